@@ -1,0 +1,284 @@
+//! What a caller asks to have saved, and what it gets back.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{CommitError, Root, Seq, ShardId};
+
+/// The largest requests that a store accepts.
+pub mod limits {
+    /// Bytes in a key.
+    pub const KEY_BYTES: usize = 4 << 10;
+    /// Bytes in a value.
+    pub const VALUE_BYTES: usize = 8 << 20;
+    /// Bytes of keys and values in a commit, its conditions included.
+    pub const COMMIT_BYTES: usize = 32 << 20;
+    /// Operations in a commit, and separately its conditions.
+    pub const COMMIT_OPS: usize = 100_000;
+    /// Bytes in a client's name.
+    pub const CLIENT_BYTES: usize = 128;
+    /// Shards in a store.
+    pub const SHARDS: u32 = 65_536;
+}
+
+/// Digits that [`Op::Append`] adds to its prefix: enough for any `seq`.
+const SEQ_DIGITS: usize = 20;
+
+/// Conditions and operations on any shards of one store, applied all or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Commit {
+    /// With an identity, a retry applies once and returns the original receipt.
+    pub id: Option<Identity>,
+    /// Checked against every earlier commit, before any of `ops` applies.
+    pub conditions: Vec<Condition>,
+    /// Applied in order.
+    pub ops: Vec<Op>,
+    /// Pays a read per key to drop puts of the same value and deletes of absent keys.
+    pub skip_unchanged: bool,
+}
+
+/// Names a commit across retries. An identity is decided once: after a conflict or a refusal, the
+/// next try needs a higher number.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Identity {
+    /// The client's name.
+    pub client: Bytes,
+    /// Rises with each of the client's commits. Gaps are fine.
+    pub number: u64,
+    /// The client will never again ask about numbers below this one, so their receipts can go.
+    pub settled_below: u64,
+    /// A `seq` that the store had reached before this commit was first sent. It lets the store
+    /// tell a new client from one that it has forgotten, so short-lived clients should set it.
+    pub since: Option<Seq>,
+    /// The store's fence when this attempt was sent. An attempt under an older fence does not run.
+    pub fence: Option<u64>,
+}
+
+/// One change to one shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants' docs cover their fields")]
+pub enum Op {
+    /// Sets `key` to `value`.
+    Put { shard: ShardId, key: Bytes, value: Bytes },
+    /// Removes `key`.
+    Delete { shard: ShardId, key: Bytes },
+    /// Removes the keys from `start` up to but not including `end`, or to the shard's end. With
+    /// `before_seq`, it removes only keys whose version is lower.
+    DeleteRange { shard: ShardId, start: Bytes, end: Option<Bytes>, before_seq: Option<Seq> },
+    /// Adds `by` to a counter: a signed 64-bit number in decimal text, 0 when absent. Any other
+    /// value, or an overflow, is a conflict.
+    Add { shard: ShardId, key: Bytes, by: i64 },
+    /// Puts `value` under [`appended_key`] of `prefix` and the commit's `seq`.
+    Append { shard: ShardId, prefix: Bytes, value: Bytes },
+}
+
+/// Something that must hold of one key for a commit to apply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Condition {
+    /// The key's shard.
+    pub shard: ShardId,
+    /// The key.
+    pub key: Bytes,
+    /// What must hold.
+    pub expect: Expect,
+}
+
+/// What a [`Condition`] expects of its key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Expect {
+    /// It has no value.
+    Absent,
+    /// It has a value.
+    Present,
+    /// It has a value, last written by this `seq`.
+    Version(Seq),
+    /// It has this value.
+    Value(Bytes),
+}
+
+/// Says that a commit is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The commit's own `seq`, or `root_seq` if it changed nothing.
+    pub seq: Seq,
+    /// The global root after the commit's batch.
+    pub root: Root,
+    /// The last `seq` in that batch.
+    pub root_seq: Seq,
+}
+
+/// How a commit ended.
+pub type Outcome = Result<Receipt, CommitError>;
+
+/// The key that [`Op::Append`] writes: `prefix`, then `seq` as 20 decimal digits.
+pub fn appended_key(prefix: &[u8], seq: Seq) -> Vec<u8> {
+    [prefix, format!("{seq:0SEQ_DIGITS$}").as_bytes()].concat()
+}
+
+impl Identity {
+    /// Commit `number` of `client`.
+    pub fn new(client: impl Into<Bytes>, number: u64) -> Self {
+        Self { client: client.into(), number, ..Self::default() }
+    }
+}
+
+impl Op {
+    /// The shard that this operation changes.
+    pub fn shard(&self) -> ShardId {
+        match *self {
+            Op::Put { shard, .. }
+            | Op::Delete { shard, .. }
+            | Op::DeleteRange { shard, .. }
+            | Op::Add { shard, .. }
+            | Op::Append { shard, .. } => shard,
+        }
+    }
+
+    /// The lengths of its key, of a range's end key, and of its value.
+    fn lengths(&self) -> [usize; 3] {
+        match self {
+            Op::Put { key, value, .. } => [key.len(), 0, value.len()],
+            Op::Delete { key, .. } | Op::Add { key, .. } => [key.len(), 0, 0],
+            Op::DeleteRange { start, end, .. } => {
+                [start.len(), end.as_ref().map_or(0, Bytes::len), 0]
+            }
+            Op::Append { prefix, value, .. } => [prefix.len() + SEQ_DIGITS, 0, value.len()],
+        }
+    }
+}
+
+impl Condition {
+    fn lengths(&self) -> [usize; 3] {
+        let value = if let Expect::Value(value) = &self.expect { value.len() } else { 0 };
+        [self.key.len(), 0, value]
+    }
+}
+
+impl Commit {
+    /// A commit with no conditions and no operations.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Adds an [`Op::Put`].
+    pub fn put(self, shard: ShardId, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+        self.op(Op::Put { shard, key: key.into(), value: value.into() })
+    }
+
+    /// Adds an [`Op::Delete`].
+    pub fn delete(self, shard: ShardId, key: impl Into<Bytes>) -> Self {
+        self.op(Op::Delete { shard, key: key.into() })
+    }
+
+    /// Adds an [`Op::DeleteRange`] of every version from `start` up to but not including `end`.
+    pub fn delete_range(
+        self,
+        shard: ShardId,
+        start: impl Into<Bytes>,
+        end: impl Into<Bytes>,
+    ) -> Self {
+        self.op(Op::DeleteRange {
+            shard,
+            start: start.into(),
+            end: Some(end.into()),
+            before_seq: None,
+        })
+    }
+
+    /// Adds an [`Op::Add`].
+    pub fn add(self, shard: ShardId, key: impl Into<Bytes>, by: i64) -> Self {
+        self.op(Op::Add { shard, key: key.into(), by })
+    }
+
+    /// Adds an [`Op::Append`].
+    pub fn append(self, shard: ShardId, prefix: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+        self.op(Op::Append { shard, prefix: prefix.into(), value: value.into() })
+    }
+
+    /// Adds any operation.
+    pub fn op(mut self, op: Op) -> Self {
+        self.ops.push(op);
+        self
+    }
+
+    /// Adds a condition.
+    pub fn when(mut self, shard: ShardId, key: impl Into<Bytes>, expect: Expect) -> Self {
+        self.conditions.push(Condition { shard, key: key.into(), expect });
+        self
+    }
+
+    /// Sets the identity.
+    pub fn id(mut self, client: impl Into<Bytes>, number: u64) -> Self {
+        self.id = Some(Identity::new(client, number));
+        self
+    }
+
+    /// Bytes of keys and values, as [`limits::COMMIT_BYTES`] counts them.
+    pub fn bytes(&self) -> usize {
+        self.items().flat_map(|(_, lengths)| lengths).sum()
+    }
+
+    /// Checks the commit against the [`limits`] and a store of `shards` shards.
+    pub fn validate(&self, shards: u32) -> Result<(), CommitError> {
+        self.check(shards).map_err(CommitError::Invalid)
+    }
+
+    fn items(&self) -> impl Iterator<Item = (ShardId, [usize; 3])> {
+        let conditions =
+            self.conditions.iter().map(|condition| (condition.shard, condition.lengths()));
+        conditions.chain(self.ops.iter().map(|op| (op.shard(), op.lengths())))
+    }
+
+    fn check(&self, shards: u32) -> Result<(), String> {
+        within("commit", self.ops.len(), limits::COMMIT_OPS, "operations")?;
+        within("commit", self.conditions.len(), limits::COMMIT_OPS, "conditions")?;
+        if let Some(id) = &self.id {
+            within("client name", id.client.len(), limits::CLIENT_BYTES, "bytes")?;
+        }
+        let mut total = 0;
+        for (shard, [key, end, value]) in self.items() {
+            check_key(shard, key.max(end), shards)?;
+            within("value", value, limits::VALUE_BYTES, "bytes")?;
+            total += key + end + value;
+        }
+        within("commit", total, limits::COMMIT_BYTES, "bytes")?;
+
+        let mut appends = BTreeSet::new();
+        for op in &self.ops {
+            match op {
+                Op::DeleteRange { start, end: Some(end), .. } if start > end => {
+                    return Err("delete_range has its start after its end; swap them".into());
+                }
+                Op::Append { shard, prefix, .. } if !appends.insert((shard, prefix)) => {
+                    return Err(format!(
+                        "two appends to prefix \"{}\" of shard {shard} would write one key; \
+                         use two commits or two prefixes",
+                        prefix.escape_ascii()
+                    ));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Checks that `shard` exists and that a key of `key_bytes` is within its limit.
+pub(crate) fn check_key(shard: ShardId, key_bytes: usize, shards: u32) -> Result<(), String> {
+    if shard >= shards {
+        return Err(format!(
+            "shard {shard} is out of range: this store has shards 0 to {}",
+            shards - 1
+        ));
+    }
+    within("key", key_bytes, limits::KEY_BYTES, "bytes")
+}
+
+fn within(what: &str, size: usize, limit: usize, unit: &str) -> Result<(), String> {
+    if size > limit {
+        return Err(format!("{what} too large: {size} {unit}, and the limit is {limit}"));
+    }
+    Ok(())
+}

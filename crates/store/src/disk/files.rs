@@ -1,0 +1,232 @@
+//! A store's files by name: whole reads and writes, errors that name the file, and a bounded
+//! cache of descriptors for reading.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use quick_cache::UnitWeighter;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+
+use super::{Disk, File, Lock, Mode, Space};
+use crate::format::{Dir, Extent, Name};
+use crate::{Error, Result};
+
+type Readers = Cache<Name, Arc<Handle>, UnitWeighter, foldhash::fast::FixedState>;
+
+/// The files of one store.
+pub struct Files {
+    disk: Arc<dyn Disk>,
+    readers: Readers,
+}
+
+/// An open file that knows its name.
+pub struct Handle {
+    name: Name,
+    file: Box<dyn File>,
+}
+
+fn dir_error(dir: Dir) -> impl FnOnce(io::Error) -> Error {
+    move |source| Error::Io { file: Path::new(".").join(dir.path()), source }
+}
+
+impl Files {
+    /// Keeps at most `descriptors` files open for reading.
+    pub fn new(disk: Arc<dyn Disk>, descriptors: usize) -> Self {
+        let hasher = foldhash::fast::FixedState::default();
+        let readers = Cache::with(
+            descriptors,
+            descriptors as u64,
+            UnitWeighter,
+            hasher,
+            DefaultLifecycle::default(),
+        );
+        Self { disk, readers }
+    }
+
+    /// The disk underneath.
+    pub fn disk(&self) -> &Arc<dyn Disk> {
+        &self.disk
+    }
+
+    /// Opens a file that should be there, or be made: a missing one is [`Error::Damaged`].
+    pub fn open(&self, name: Name, mode: Mode) -> Result<Handle> {
+        self.try_open(name, mode)?.ok_or_else(|| name.damaged("it is missing"))
+    }
+
+    /// Opens a file, or gives `None` if it is missing.
+    pub fn try_open(&self, name: Name, mode: Mode) -> Result<Option<Handle>> {
+        let file = name.if_present(self.disk.open(&name.path(), mode))?;
+        Ok(file.map(|file| Handle { name, file }))
+    }
+
+    /// A shared read-only handle, from the cache if it is there.
+    pub fn reader(&self, name: Name) -> Result<Arc<Handle>> {
+        self.readers.get_or_insert_with(&name, || self.open(name, Mode::Read).map(Arc::new))
+    }
+
+    /// Drops a cached handle. An open handle keeps a removed file's space in use.
+    pub fn forget(&self, name: Name) {
+        self.readers.remove(&name);
+    }
+
+    /// Drops every cached handle.
+    pub fn forget_all(&self) {
+        self.readers.clear();
+    }
+
+    /// Reads all of `extent`.
+    pub fn read(&self, extent: Extent) -> Result<Vec<u8>> {
+        self.reader(extent.file)?.read(extent.offset, extent.len as usize)
+    }
+
+    /// Makes `name` hold `bytes`, and syncs it. Its directory entry is not yet durable.
+    pub fn write_whole(&self, name: Name, bytes: &[u8]) -> Result<()> {
+        let file = self.open(name, Mode::Create)?;
+        file.write(bytes, 0)?;
+        file.set_size(bytes.len() as u64)?;
+        file.sync()
+    }
+
+    /// Makes `name` hold `bytes` durably, in one step: a crash leaves the old file or the new.
+    pub fn publish(&self, name: Name, bytes: &[u8]) -> Result<()> {
+        let draft = Name::Draft(name.dir());
+        self.write_whole(draft, bytes)?;
+        self.rename(draft, name)?;
+        self.sync_dir(name.dir())
+    }
+
+    /// The store's files in `dir`, sorted. Anything else there is left out.
+    pub fn list(&self, dir: Dir) -> Result<Vec<Name>> {
+        let entries = self.disk.list(dir.path()).map_err(dir_error(dir))?;
+        let mut names: Vec<Name> =
+            entries.iter().filter_map(|entry| Name::parse(dir, entry)).collect();
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// A file's length, or `None` if it is missing.
+    pub fn size(&self, name: Name) -> Result<Option<u64>> {
+        name.if_present(self.disk.size(&name.path()))
+    }
+
+    /// See [`Disk::rename`].
+    pub fn rename(&self, from: Name, to: Name) -> Result<()> {
+        self.disk.rename(&from.path(), &to.path()).map_err(|error| from.failed(error))?;
+        self.forget(from);
+        self.forget(to);
+        Ok(())
+    }
+
+    /// Removes a file if it is there.
+    pub fn remove(&self, name: Name) -> Result<()> {
+        name.if_present(self.disk.remove(&name.path()))?;
+        self.forget(name);
+        Ok(())
+    }
+
+    /// See [`Disk::create_dir`].
+    pub fn create_dir(&self, dir: Dir) -> Result<()> {
+        self.disk.create_dir(dir.path()).map_err(dir_error(dir))
+    }
+
+    /// See [`Disk::sync_dir`].
+    pub fn sync_dir(&self, dir: Dir) -> Result<()> {
+        self.disk.sync_dir(dir.path()).map_err(dir_error(dir))
+    }
+
+    /// See [`Disk::space`].
+    pub fn space(&self) -> Result<Space> {
+        self.disk.space().map_err(dir_error(Dir::Top))
+    }
+}
+
+impl Handle {
+    /// The name that it was opened under.
+    pub fn name(&self) -> Name {
+        self.name
+    }
+
+    /// Reads exactly `len` bytes: a file that ends sooner is [`Error::Damaged`].
+    pub fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let mut buffer = vec![0; len];
+        if self.read_some(&mut buffer, offset)? < len {
+            return Err(self.name.damaged(format!("it ends before byte {}", offset + len as u64)));
+        }
+        Ok(buffer)
+    }
+
+    /// Reads the whole file.
+    pub fn read_all(&self) -> Result<Vec<u8>> {
+        self.read(0, self.size()? as usize)
+    }
+
+    /// Fills `buffer`, or as much of it as the file has, and says how much that was.
+    pub fn read_some(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
+        let mut filled = 0;
+        while filled < buffer.len() {
+            match self.named(self.file.read_at(&mut buffer[filled..], offset + filled as u64))? {
+                0 => break,
+                count => filled += count,
+            }
+        }
+        Ok(filled)
+    }
+
+    /// Writes all of `bytes`.
+    pub fn write(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        let mut written = 0;
+        while written < bytes.len() {
+            match self.named(self.file.write_at(&bytes[written..], offset + written as u64))? {
+                0 => return Err(self.name.failed(io::ErrorKind::WriteZero.into())),
+                count => written += count,
+            }
+        }
+        Ok(())
+    }
+
+    /// See [`File::sync`].
+    pub fn sync(&self) -> Result<()> {
+        self.named(self.file.sync())
+    }
+
+    /// See [`File::size`].
+    pub fn size(&self) -> Result<u64> {
+        self.named(self.file.size())
+    }
+
+    /// See [`File::set_size`].
+    pub fn set_size(&self, size: u64) -> Result<()> {
+        self.named(self.file.set_size(size))
+    }
+
+    /// See [`File::punch`].
+    pub fn punch(&self, range: Range<u64>) -> Result<()> {
+        self.named(self.file.punch(range))
+    }
+
+    /// See [`File::allocate`].
+    pub fn allocate(&self, size: u64) -> Result<()> {
+        self.named(self.file.allocate(size))
+    }
+
+    /// See [`File::uncache`].
+    pub fn uncache(&self) {
+        self.file.uncache();
+    }
+
+    /// See [`File::try_lock`].
+    pub fn try_lock(&self, lock: Lock, range: Range<u64>) -> Result<bool> {
+        self.named(self.file.try_lock(lock, range))
+    }
+
+    /// See [`File::exclusive_lock_start`].
+    pub fn exclusive_lock_start(&self, range: Range<u64>) -> Result<Option<u64>> {
+        self.named(self.file.exclusive_lock_start(range))
+    }
+
+    fn named<T>(&self, result: io::Result<T>) -> Result<T> {
+        result.map_err(|error| self.name.failed(error))
+    }
+}

@@ -1,0 +1,94 @@
+//! The one door to the disk. Everything that a store or an observer does to files passes here, so
+//! the same code runs on a real file system and on a simulated one.
+
+mod files;
+mod os;
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+pub use files::{Files, Handle};
+pub use os::OsDisk;
+
+/// One store's directory. Paths are relative to it, and the empty path is the directory itself.
+pub trait Disk: Send + Sync {
+    /// Where the directory is, for messages.
+    fn location(&self) -> &Path;
+    /// Opens a file.
+    fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>>;
+    /// Makes a directory if it is missing. The store's own directory is durable when this returns;
+    /// any other needs a [`sync_dir`](Self::sync_dir) of its parent.
+    fn create_dir(&self, path: &Path) -> io::Result<()>;
+    /// The names in a directory, in no set order.
+    fn list(&self, path: &Path) -> io::Result<Vec<String>>;
+    /// A file's length.
+    fn size(&self, path: &Path) -> io::Result<u64>;
+    /// Gives a file a new name in one step, in place of any file with that name.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Removes a file's name. Open handles keep working.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    /// Makes a directory's entries durable.
+    fn sync_dir(&self, path: &Path) -> io::Result<()>;
+    /// The file system's size and free space.
+    fn space(&self) -> io::Result<Space>;
+}
+
+/// An open file. Dropping it releases its locks.
+pub trait File: Send + Sync {
+    /// Reads some bytes at `offset`; 0 at the end of the file.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Writes some of `bytes` at `offset`, and says how many.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize>;
+    /// Makes the contents and length durable. After an error, the bytes written since the last
+    /// good sync may never reach the disk, whatever later syncs say.
+    fn sync(&self) -> io::Result<()>;
+    /// The length.
+    fn size(&self) -> io::Result<u64>;
+    /// Cuts the file, or extends it with a hole.
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    /// Turns a range into a hole, which reads as zeros. It keeps the length and needs no space.
+    fn punch(&self, range: Range<u64>) -> io::Result<()>;
+    /// Extends the file to `size` and takes the space for it.
+    fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Hints that the file's clean pages need not stay cached.
+    fn uncache(&self);
+    /// Locks or unlocks a byte range for this handle, without waiting. False if another handle's
+    /// lock is in the way. An exclusive lock needs a writable handle.
+    fn try_lock(&self, lock: Lock, range: Range<u64>) -> io::Result<bool>;
+    /// Where another handle's exclusive lock that overlaps `range` starts, if there is one.
+    fn exclusive_lock_start(&self, range: Range<u64>) -> io::Result<Option<u64>>;
+}
+
+/// How to open a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Mode {
+    /// Strictly for reading.
+    Read,
+    /// For reading and writing; it must exist.
+    Write,
+    /// As `Write`, but a missing file is made. An existing one keeps its contents.
+    Create,
+    /// As `Create`, but only its owner may open a new file.
+    CreatePrivate,
+}
+
+/// What [`File::try_lock`] should leave on a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lock {
+    /// No lock.
+    None,
+    /// A lock that other shared locks may overlap.
+    Shared,
+    /// A lock that nothing may overlap.
+    Exclusive,
+}
+
+/// A file system's size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    /// Bytes in all.
+    pub total: u64,
+    /// Bytes that an unprivileged process may still use.
+    pub free: u64,
+}

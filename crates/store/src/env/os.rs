@@ -1,0 +1,36 @@
+//! A running system's clocks, randomness and limits.
+
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::Clock;
+
+pub(super) struct OsClock;
+
+fn read(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().unwrap_or_default()
+}
+
+impl Clock for OsClock {
+    fn monotonic(&self) -> Duration {
+        // Unlike CLOCK_MONOTONIC this runs during a suspend, so a replica wakes up stale.
+        read(ClockId::Boottime)
+    }
+
+    fn wall_micros(&self) -> u64 {
+        read(ClockId::Realtime).as_micros() as u64
+    }
+}
+
+pub(super) fn random() -> u64 {
+    getrandom::u64().expect("Linux always has random numbers")
+}
+
+/// Raises the process's soft limit on open files to its hard limit, and gives the limit in force.
+pub fn raise_descriptor_limit() -> usize {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    raised.map_or(current, |()| maximum).map_or(usize::MAX, |limit| limit as usize)
+}

@@ -1,0 +1,160 @@
+//! Thread pools that grow with the work and shrink to nothing, so an idle store costs little.
+//!
+//! No thread spins, and the one that slept last is woken first, while its caches are warm.
+
+#![expect(clippy::disallowed_methods, reason = "this is where real threads and timers live")]
+
+use std::collections::{BTreeMap, VecDeque};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use super::{Job, Pool, Scheduler};
+
+/// How long a thread waits for work before it ends.
+const LINGER: Duration = Duration::from_secs(5);
+
+pub(super) struct Threads {
+    cores: usize,
+    pools: [Arc<Workers>; 4],
+    timer: Arc<Timer>,
+}
+
+struct Workers {
+    name: &'static str,
+    most: usize,
+    state: Mutex<WorkersState>,
+}
+
+#[derive(Default)]
+struct WorkersState {
+    jobs: VecDeque<Job>,
+    asleep: Vec<Thread>,
+    threads: usize,
+}
+
+#[derive(Default)]
+struct Timer {
+    state: Mutex<TimerState>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct TimerState {
+    /// By deadline, then by arrival.
+    due: BTreeMap<(Instant, u64), (Arc<Workers>, Job)>,
+    arrivals: u64,
+    running: bool,
+}
+
+impl Threads {
+    pub(super) fn new() -> Self {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let pool = |name, most| Arc::new(Workers { name, most, state: Mutex::default() });
+        // In the order of `Pool`.
+        let pools = [
+            pool("commit", cores + 8),
+            pool("wait", 256),
+            pool("checkpoint", 64),
+            pool("background", 64),
+        ];
+        Self { cores, pools, timer: Arc::default() }
+    }
+}
+
+impl Scheduler for Threads {
+    fn spawn(&self, pool: Pool, job: Job) {
+        self.pools[pool as usize].push(job);
+    }
+
+    fn spawn_after(&self, delay: Duration, pool: Pool, job: Job) {
+        let mut state = self.timer.state.lock();
+        state.arrivals += 1;
+        let key = (Instant::now() + delay, state.arrivals);
+        state.due.insert(key, (self.pools[pool as usize].clone(), job));
+        if !std::mem::replace(&mut state.running, true) {
+            let timer = self.timer.clone();
+            start("timer", move || timer.run());
+        } else if state.due.first_key_value().is_some_and(|(first, _)| *first == key) {
+            self.timer.changed.notify_one();
+        }
+    }
+
+    fn cores(&self) -> usize {
+        self.cores
+    }
+}
+
+fn start(name: &str, body: impl FnOnce() + Send + 'static) {
+    thread::Builder::new()
+        .name(format!("sr-{name}"))
+        .spawn(body)
+        .expect("the system refused a new thread");
+}
+
+impl Workers {
+    fn push(self: &Arc<Self>, job: Job) {
+        let mut state = self.state.lock();
+        state.jobs.push_back(job);
+        if let Some(sleeper) = state.asleep.pop() {
+            drop(state);
+            sleeper.unpark();
+        } else if state.threads < self.most {
+            state.threads += 1;
+            drop(state);
+            let workers = self.clone();
+            start(self.name, move || workers.run());
+        }
+    }
+
+    fn run(&self) {
+        let me = thread::current();
+        let mut state = self.state.lock();
+        loop {
+            while let Some(job) = state.jobs.pop_front() {
+                // A job that panicked may have left the store half-changed, with callers waiting
+                // on it for ever. Recovery is the way back.
+                if MutexGuard::unlocked(&mut state, || catch_unwind(AssertUnwindSafe(job))).is_err()
+                {
+                    std::process::abort();
+                }
+            }
+            state.asleep.push(me.clone());
+            let slept = Instant::now();
+            MutexGuard::unlocked(&mut state, || thread::park_timeout(LINGER));
+            state.asleep.retain(|sleeper| sleeper.id() != me.id());
+            if state.jobs.is_empty() && slept.elapsed() >= LINGER {
+                state.threads -= 1;
+                return;
+            }
+        }
+    }
+}
+
+impl Timer {
+    fn run(&self) {
+        let mut state = self.state.lock();
+        loop {
+            let deadline = state.due.first_key_value().map(|(&(deadline, _), _)| deadline);
+            match deadline {
+                Some(deadline) if deadline > Instant::now() => {
+                    self.changed.wait_until(&mut state, deadline);
+                }
+                Some(_) => {
+                    let (_, (workers, job)) = state.due.pop_first().expect("it has a deadline");
+                    MutexGuard::unlocked(&mut state, || workers.push(job));
+                }
+                None => {
+                    if self.changed.wait_for(&mut state, LINGER).timed_out() && state.due.is_empty()
+                    {
+                        state.running = false;
+                        return;
+                    }
+                }
+            }
+        }
+    }
+}

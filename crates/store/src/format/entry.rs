@@ -1,0 +1,189 @@
+//! A shard log's entries: one for each commit that changed the shard.
+//!
+//! ```text
+//! entry = checksum:u32  length:u32  seq:u64  ops[length]
+//! op    = 1 key value | 2 key | 3 start end before_seq | 4 start before_seq
+//! ```
+//!
+//! Keys and values are a varint length, then bytes. An entry says nothing of its batch, so a
+//! shard's log has the same bytes on every replica, and `ops` is what its root hashes.
+
+use bytes::Bytes;
+
+use super::checksum;
+use crate::{Op, Seq, ShardId};
+
+/// Bytes before an entry's operations.
+pub const HEADER: usize = 16;
+
+/// An operation as it is logged: `add` and `append` have become puts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are those of `Op`")]
+pub enum LoggedOp<'a> {
+    /// See [`Op::Put`].
+    Put { key: &'a [u8], value: &'a [u8] },
+    /// See [`Op::Delete`].
+    Delete { key: &'a [u8] },
+    /// See [`Op::DeleteRange`]. With no bound on versions, `before_seq` is `Seq::MAX`.
+    DeleteRange { start: &'a [u8], end: Option<&'a [u8]>, before_seq: Seq },
+}
+
+/// One commit's operations on one shard.
+#[derive(Clone, Copy, Debug)]
+pub struct Entry<'a> {
+    /// The commit.
+    pub seq: Seq,
+    /// The encoded operations.
+    pub ops: &'a [u8],
+}
+
+impl<'a> LoggedOp<'a> {
+    /// Appends the encoded operation to `out`.
+    pub fn encode(self, out: &mut Vec<u8>) {
+        match self {
+            LoggedOp::Put { key, value } => {
+                out.push(1);
+                put_bytes(out, key);
+                put_bytes(out, value);
+            }
+            LoggedOp::Delete { key } => {
+                out.push(2);
+                put_bytes(out, key);
+            }
+            LoggedOp::DeleteRange { start, end, before_seq } => {
+                out.push(if end.is_some() { 3 } else { 4 });
+                put_bytes(out, start);
+                if let Some(end) = end {
+                    put_bytes(out, end);
+                }
+                put_varint(out, before_seq);
+            }
+        }
+    }
+
+    /// Takes one operation off the front of `input`, or gives `None` if there is no whole one.
+    pub fn decode(input: &mut &'a [u8]) -> Option<Self> {
+        let tag = *input.split_off_first()?;
+        let key = take_bytes(input)?;
+        Some(match tag {
+            1 => LoggedOp::Put { key, value: take_bytes(input)? },
+            2 => LoggedOp::Delete { key },
+            3 | 4 => {
+                let end = if tag == 3 { Some(take_bytes(input)?) } else { None };
+                LoggedOp::DeleteRange { start: key, end, before_seq: take_varint(input)? }
+            }
+            _ => return None,
+        })
+    }
+
+    /// The same operation as a caller would write it.
+    pub fn to_op(self, shard: ShardId) -> Op {
+        let own = Bytes::copy_from_slice;
+        match self {
+            LoggedOp::Put { key, value } => Op::Put { shard, key: own(key), value: own(value) },
+            LoggedOp::Delete { key } => Op::Delete { shard, key: own(key) },
+            LoggedOp::DeleteRange { start, end, before_seq } => Op::DeleteRange {
+                shard,
+                start: own(start),
+                end: end.map(own),
+                before_seq: (before_seq != Seq::MAX).then_some(before_seq),
+            },
+        }
+    }
+}
+
+impl<'a> Entry<'a> {
+    /// The operations, in order.
+    pub fn decoded(self) -> impl Iterator<Item = LoggedOp<'a>> {
+        let mut input = self.ops;
+        std::iter::from_fn(move || LoggedOp::decode(&mut input))
+    }
+
+    /// The entry's length in the log.
+    pub fn size(self) -> usize {
+        HEADER + self.ops.len()
+    }
+}
+
+/// Starts an entry at the end of `log`. Encode its operations after it, then call [`finish`].
+pub fn begin(log: &mut Vec<u8>, seq: Seq) {
+    log.extend_from_slice(&[0; 8]);
+    log.extend_from_slice(&seq.to_le_bytes());
+}
+
+/// Fills in the length and checksum of `entry`, which starts where [`begin`] wrote.
+pub fn finish(entry: &mut [u8], shard: ShardId) {
+    let length = (entry.len() - HEADER) as u32;
+    entry[4..8].copy_from_slice(&length.to_le_bytes());
+    let sum = entry_checksum(entry, shard);
+    entry[..4].copy_from_slice(&sum.to_le_bytes());
+}
+
+/// The entries in `log`, which was written by this process or has passed [`check`].
+pub fn entries(mut log: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    std::iter::from_fn(move || {
+        let (header, rest) = log.split_first_chunk::<HEADER>()?;
+        let length = u32::from_le_bytes(*header[4..].first_chunk()?);
+        let (ops, rest) = rest.split_at_checked(length as usize)?;
+        log = rest;
+        Some(Entry { seq: u64::from_le_bytes(*header.last_chunk()?), ops })
+    })
+}
+
+/// Checks that `log` is whole entries of `shard`, rising from above `after`. Gives the last `seq`,
+/// or the offset of the first bad entry.
+pub fn check(log: &[u8], shard: ShardId, mut after: Seq) -> Result<Seq, usize> {
+    let mut offset = 0;
+    for entry in entries(log) {
+        let bytes = &log[offset..offset + entry.size()];
+        let mut ops = entry.ops;
+        while !ops.is_empty() {
+            LoggedOp::decode(&mut ops).ok_or(offset)?;
+        }
+        if entry.seq <= after || bytes[..4] != entry_checksum(bytes, shard).to_le_bytes() {
+            return Err(offset);
+        }
+        after = entry.seq;
+        offset += entry.size();
+    }
+    if offset == log.len() { Ok(after) } else { Err(offset) }
+}
+
+/// The shard is mixed in, so that an entry in another shard's file does not pass.
+fn entry_checksum(entry: &[u8], shard: ShardId) -> u32 {
+    checksum(&entry[4..]) ^ shard
+}
+
+/// Appends `value` as unsigned LEB128.
+pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// Takes an unsigned LEB128 number off the front of `input`.
+pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *input.split_off_first()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+/// Appends the length of `bytes`, then `bytes`.
+pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+/// Takes what [`put_bytes`] wrote off the front of `input`.
+pub fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::try_from(take_varint(input)?).ok()?;
+    input.split_off(..length)
+}

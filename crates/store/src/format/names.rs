@@ -1,0 +1,171 @@
+//! Every file that a store's directory can hold.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::{Error, Result, Seq, ShardId};
+
+/// A directory of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Dir {
+    /// The store's own directory.
+    Top,
+    /// The commit log.
+    Commits,
+    /// Manifests, and the pages that they share.
+    Manifests,
+    /// Shard logs.
+    Logs,
+    /// Shard tables.
+    Tables,
+}
+
+/// A file of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Name {
+    /// Locked by the one writer. Only the owner can open it, so no reader can hold the lock.
+    Lock,
+    /// Empty. The writer's locks on it tell observers what was returned.
+    Watermark,
+    /// Space that is given up when the disk fills, so that deletes still work.
+    Reserve,
+    /// A replica's own state, which the store does not read.
+    Replica,
+    /// A file being written, before it is renamed into place.
+    Draft(Dir),
+    /// A file of the commit log.
+    Segment {
+        /// Counts up from 1, with no gaps.
+        number: u64,
+        /// The length that it was made with. A shorter file is damaged.
+        size: u64,
+    },
+    /// The manifest of a generation.
+    Manifest(u64),
+    /// The pages that a generation wrote.
+    Pages(u64),
+    /// A file of a shard's log.
+    Log {
+        /// The shard.
+        shard: ShardId,
+        /// The `seq` of its first entry.
+        first_seq: Seq,
+    },
+    /// A table of a shard.
+    Table {
+        /// The shard.
+        shard: ShardId,
+        /// Unique in the store, and higher for a later table.
+        id: u64,
+    },
+}
+
+/// A run of bytes in a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    /// The file.
+    pub file: Name,
+    /// The first byte.
+    pub offset: u64,
+    /// How many bytes.
+    pub len: u64,
+}
+
+impl Dir {
+    /// Every directory, parents first.
+    pub const ALL: [Dir; 5] = [Dir::Top, Dir::Commits, Dir::Manifests, Dir::Logs, Dir::Tables];
+
+    /// The path, relative to the store.
+    pub fn path(self) -> &'static Path {
+        Path::new(match self {
+            Dir::Top => "",
+            Dir::Commits => "commits",
+            Dir::Manifests => "manifests",
+            Dir::Logs => "logs",
+            Dir::Tables => "tables",
+        })
+    }
+}
+
+impl Name {
+    /// The directory that holds it.
+    pub fn dir(self) -> Dir {
+        match self {
+            Name::Lock | Name::Watermark | Name::Reserve | Name::Replica => Dir::Top,
+            Name::Draft(dir) => dir,
+            Name::Segment { .. } => Dir::Commits,
+            Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
+            Name::Log { .. } => Dir::Logs,
+            Name::Table { .. } => Dir::Tables,
+        }
+    }
+
+    /// The shard that it belongs to, if it belongs to one.
+    pub fn shard(self) -> Option<ShardId> {
+        match self {
+            Name::Log { shard, .. } | Name::Table { shard, .. } => Some(shard),
+            _ => None,
+        }
+    }
+
+    /// The path, relative to the store.
+    pub fn path(self) -> PathBuf {
+        self.dir().path().join(self.file_name())
+    }
+
+    fn file_name(self) -> String {
+        match self {
+            Name::Lock => "lock".into(),
+            Name::Watermark => "watermark".into(),
+            Name::Reserve => "reserve".into(),
+            Name::Replica => "replica".into(),
+            Name::Draft(_) => "draft".into(),
+            Name::Segment { number, size } => format!("{number:010}-{size}.commits"),
+            Name::Manifest(generation) => format!("{generation:010}.manifest"),
+            Name::Pages(generation) => format!("{generation:010}.pages"),
+            Name::Log { shard, first_seq } => format!("{shard:05}-{first_seq}.log"),
+            Name::Table { shard, id } => format!("{shard:05}-{id}.table"),
+        }
+    }
+
+    /// The file that `text` names in `dir`, if it is spelled exactly as the store spells it.
+    pub fn parse(dir: Dir, text: &str) -> Option<Name> {
+        let name = match text.split_once('.') {
+            None => [Name::Lock, Name::Watermark, Name::Reserve, Name::Replica, Name::Draft(dir)]
+                .into_iter()
+                .find(|name| name.file_name() == text)?,
+            Some((stem, "manifest")) => Name::Manifest(stem.parse().ok()?),
+            Some((stem, "pages")) => Name::Pages(stem.parse().ok()?),
+            Some((stem, extension)) => {
+                let (first, second) = stem.split_once('-')?;
+                let second = second.parse().ok()?;
+                match extension {
+                    "commits" => Name::Segment { number: first.parse().ok()?, size: second },
+                    "log" => Name::Log { shard: first.parse().ok()?, first_seq: second },
+                    "table" => Name::Table { shard: first.parse().ok()?, id: second },
+                    _ => return None,
+                }
+            }
+        };
+        (name.dir() == dir && name.file_name() == text).then_some(name)
+    }
+
+    /// The error that says what is wrong with this file's saved bytes.
+    pub fn damaged(self, detail: impl Into<String>) -> Error {
+        Error::Damaged { file: self.path(), shard: self.shard(), detail: detail.into() }
+    }
+
+    /// The error that says the disk failed on this file.
+    pub fn failed(self, source: io::Error) -> Error {
+        Error::Io { file: self.path(), source }
+    }
+
+    /// Turns "not found" into `None`.
+    pub(crate) fn if_present<T>(self, result: io::Result<T>) -> Result<Option<T>> {
+        match result {
+            Ok(value) => Ok(Some(value)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(self.failed(error)),
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! A writer's settings. None of them changes a root.
+
+use std::time::Duration;
+
+/// How to open a store for writing.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Makes the store if the directory has none. Off, an unmounted volume is an error.
+    pub create: bool,
+    /// The shard count of a new store, 4,096 by default. An existing store must match it.
+    pub shards: Option<u32>,
+    /// Bytes for all shards' recent writes, cached blocks and queued commits together.
+    pub memory: u64,
+    /// Bytes of history to keep. By default, an hour of it or 2% of the disk, whichever is less.
+    pub history: Option<u64>,
+    /// A batch's part of a shard up to this size is copied into the commit record, and the shard's
+    /// log is synced later. A larger part is synced in the shard's log before the record.
+    pub carry_limit: u64,
+    /// The most bytes of such copies in one record. Parts beyond it are synced.
+    pub carry_cap: u64,
+    /// Commit-log bytes between checkpoints. It bounds what a restart replays.
+    pub checkpoint_bytes: u64,
+    /// How long after the last commit a checkpoint starts.
+    pub idle_checkpoint: Duration,
+    /// The size that commit-log files grow to under load.
+    pub segment_bytes: u64,
+    /// The most files to keep open. By default, what the process's limit leaves room for.
+    pub descriptors: Option<usize>,
+    /// The most bytes of dead files that readers may pin. By default, 10% of the disk.
+    pub pin_cap: Option<u64>,
+}
+
+impl Options {
+    /// The shard count of a new store when none is given.
+    pub const DEFAULT_SHARDS: u32 = 4096;
+
+    /// The defaults, with [`create`](Self::create) set.
+    pub fn creating() -> Self {
+        Self { create: true, ..Self::default() }
+    }
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            create: false,
+            shards: None,
+            memory: 1 << 30,
+            history: None,
+            carry_limit: 0,
+            carry_cap: 8 << 20,
+            checkpoint_bytes: 192 << 20,
+            idle_checkpoint: Duration::from_secs(2),
+            segment_bytes: 32 << 20,
+            descriptors: None,
+            pin_cap: None,
+        }
+    }
+}

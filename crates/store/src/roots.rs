@@ -1,0 +1,145 @@
+//! Shard roots, and the hash tree that makes one global root of them.
+//!
+//! Every hash is keyed BLAKE3, and the key names its domain and version. `docs/format.md` has the
+//! same rules in prose, with a test vector.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Seq, ShardId};
+
+const OPS: [u8; 32] = domain("shardroot 1 ops");
+const CHAIN: [u8; 32] = domain("shardroot 1 chain");
+const NODE: [u8; 32] = domain("shardroot 1 node");
+const GLOBAL: [u8; 32] = domain("shardroot 1 global");
+
+const fn domain(name: &str) -> [u8; 32] {
+    let mut key = [0; 32];
+    key.split_at_mut(name.len()).0.copy_from_slice(name.as_bytes());
+    key
+}
+
+/// A 32-byte hash, shown as hex. The default, all zeros, is the root of a shard never written.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Root(pub [u8; 32]);
+
+/// A global root, and the last `seq` that it covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The last commit in it.
+    pub seq: Seq,
+    /// The global root.
+    pub root: Root,
+}
+
+impl Root {
+    /// The shard root that follows this one when commit `seq` applies the encoded `ops`.
+    pub fn advance(self, seq: Seq, ops: &[u8]) -> Root {
+        let mut input = [0; 72];
+        input[..32].copy_from_slice(&self.0);
+        input[32..40].copy_from_slice(&seq.to_le_bytes());
+        input[40..].copy_from_slice(&hash(&OPS, ops).0);
+        hash(&CHAIN, &input)
+    }
+
+    /// The global root that `path` leads to, if this is the root of `shard` out of `shards`.
+    /// `None` if the shard or the path's length does not fit that count.
+    pub fn climb(self, shard: ShardId, shards: u32, path: &[Root]) -> Option<Root> {
+        if shard >= shards || path.len() != shards.checked_next_power_of_two()?.ilog2() as usize {
+            return None;
+        }
+        let top = path.iter().enumerate().fold(self, |node, (level, &sibling)| {
+            if (shard >> level) & 1 == 0 { join(node, sibling) } else { join(sibling, node) }
+        });
+        Some(global(shards, top))
+    }
+}
+
+fn hash(domain: &[u8; 32], input: &[u8]) -> Root {
+    Root(blake3::keyed_hash(domain, input).into())
+}
+
+fn join(left: Root, right: Root) -> Root {
+    hash(&NODE, [left.0, right.0].as_flattened())
+}
+
+fn global(shards: u32, top: Root) -> Root {
+    hash(&GLOBAL, &[&shards.to_le_bytes()[..], &top.0].concat())
+}
+
+/// A complete binary tree over the shard roots, padded with empty ones to a power of two.
+#[derive(Clone)]
+pub struct HashTree {
+    shards: u32,
+    /// Node 1 is the top, and node `n` has children `2n` and `2n + 1`.
+    nodes: Vec<Root>,
+}
+
+impl HashTree {
+    /// The tree of a store in which no shard was written.
+    pub fn new(shards: u32) -> Self {
+        let mut first = shards.next_power_of_two() as usize;
+        let mut nodes = vec![Root::default(); 2 * first];
+        while first > 1 {
+            let parent = join(nodes[first], nodes[first]);
+            nodes[first / 2..first].fill(parent);
+            first /= 2;
+        }
+        Self { shards, nodes }
+    }
+
+    /// Sets some shards' roots and rehashes the paths above them. In shard order, each node is
+    /// hashed once.
+    pub fn update(&mut self, roots: impl IntoIterator<Item = (ShardId, Root)>) {
+        let mut dirty = Vec::new();
+        for (shard, root) in roots {
+            let leaf = self.leaf(shard);
+            self.nodes[leaf] = root;
+            dirty.push(leaf);
+        }
+        while dirty.first().is_some_and(|&node| node > 1) {
+            dirty.iter_mut().for_each(|node| *node /= 2);
+            dirty.dedup();
+            for &node in &dirty {
+                self.nodes[node] = join(self.nodes[2 * node], self.nodes[2 * node + 1]);
+            }
+        }
+    }
+
+    /// The global root.
+    pub fn root(&self) -> Root {
+        global(self.shards, self.nodes[1])
+    }
+
+    /// The siblings on the way up from `shard`, lowest first. [`Root::climb`] checks them.
+    pub fn path(&self, shard: ShardId) -> Vec<Root> {
+        let leaf = self.leaf(shard);
+        (0..leaf.ilog2()).map(|level| self.nodes[(leaf >> level) ^ 1]).collect()
+    }
+
+    fn leaf(&self, shard: ShardId) -> usize {
+        self.nodes.len() / 2 + shard as usize
+    }
+}
+
+impl fmt::Display for Root {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Root {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for Root {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Root)
+    }
+}

@@ -1,0 +1,1 @@
+//! A seeded disk, clock and scheduler that the real store runs on.
