@@ -1,0 +1,77 @@
+//! The settings of a store's writer.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use shardroot_store::disk::OsDisk;
+use shardroot_store::env::Env;
+use shardroot_store::{Options, limits};
+
+use super::{Size, Span};
+
+/// How to run a store that this process, or a node that it starts, writes.
+#[derive(Clone, Debug, Default, PartialEq, clap::Args)]
+#[command(next_help_heading = "Store")]
+pub struct StoreArgs {
+    /// Shards in a new store; an existing one must match [default: 4096]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::SHARDS)))]
+    pub shards: Option<u32>,
+    /// Memory for recent writes, cached blocks and queued commits [default: 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<Size>,
+    /// History for the change feed, backups and lagging peers [default: an hour, at most 2% of the
+    /// disk]
+    #[arg(long, value_name = "SIZE")]
+    pub history: Option<Size>,
+    /// A shard's part of a batch up to this size is copied into the commit record instead of being
+    /// synced first; 0 syncs every dirty shard
+    #[arg(long, value_name = "SIZE")]
+    pub carry_limit: Option<Size>,
+    /// Added to every fsync, for test rigs
+    #[arg(long, value_name = "DURATION")]
+    pub fsync_delay: Option<Span>,
+}
+
+/// Permission to make a store.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Create {
+    /// Make the store if the directory has none. Without this, an unmounted volume is an error
+    #[arg(long, help_heading = "Store")]
+    pub create: bool,
+}
+
+impl StoreArgs {
+    /// The store's options.
+    pub fn options(&self, create: bool) -> Options {
+        let defaults = Options::default();
+        Options {
+            create,
+            shards: self.shards,
+            memory: self.memory.map_or(defaults.memory, |size| size.0),
+            history: self.history.map(|size| size.0),
+            carry_limit: self.carry_limit.map_or(defaults.carry_limit, |size| size.0),
+            ..defaults
+        }
+    }
+
+    /// The world for a store in `dir`.
+    pub fn env(&self, dir: &Path) -> Env {
+        let delay = self.fsync_delay.map(|span| span.0).unwrap_or_default();
+        Env::os_with(Arc::new(OsDisk::new(dir).with_sync_delay(delay)))
+    }
+
+    /// The same settings as flags, for a child process.
+    pub fn argv(&self) -> Vec<String> {
+        fn flag(name: &str, value: Option<impl ToString>) -> Vec<String> {
+            value.map(|value| vec![name.to_owned(), value.to_string()]).unwrap_or_default()
+        }
+        [
+            flag("--shards", self.shards),
+            flag("--memory", self.memory),
+            flag("--history", self.history),
+            flag("--carry-limit", self.carry_limit),
+            flag("--fsync-delay", self.fsync_delay),
+        ]
+        .concat()
+    }
+}

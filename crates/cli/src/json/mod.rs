@@ -1,0 +1,5 @@
+//! Requests and results as JSON.
+
+mod result;
+
+pub use result::{Field, HeadLine};

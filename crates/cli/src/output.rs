@@ -1,0 +1,112 @@
+//! Results, on standard output: JSON Lines for programs, text for people.
+
+use std::io::{self, BufWriter, IsTerminal, StdoutLock, Write};
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::Value;
+
+/// Where a command prints its results.
+#[derive(Clone, Copy)]
+pub struct Output {
+    json: bool,
+}
+
+/// Prints many lines with few system calls. Flush it before waiting for anything, and at the end.
+pub struct Lines {
+    json: bool,
+    writer: BufWriter<StdoutLock<'static>>,
+}
+
+/// The program that read standard output has closed it.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output was closed")]
+pub struct ReaderGone;
+
+impl Output {
+    pub(crate) fn new(json: bool) -> Self {
+        Self { json: json || !io::stdout().is_terminal() }
+    }
+
+    /// Whether results are JSON Lines.
+    pub fn is_json(self) -> bool {
+        self.json
+    }
+
+    /// Prints one result and flushes it. People see its fields as `name: value`.
+    pub fn line(self, result: &impl Serialize) -> Result<()> {
+        let mut lines = self.lines();
+        lines.push(result)?;
+        lines.flush()
+    }
+
+    /// Prints one result and flushes it. People see `text` instead.
+    pub fn line_as(self, result: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        let mut lines = self.lines();
+        lines.push_as(result, text)?;
+        lines.flush()
+    }
+
+    /// Starts printing in bulk.
+    pub fn lines(self) -> Lines {
+        Lines { json: self.json, writer: BufWriter::with_capacity(64 << 10, io::stdout().lock()) }
+    }
+}
+
+impl Lines {
+    /// Adds a result. People see its fields as `name: value`.
+    pub fn push(&mut self, result: &impl Serialize) -> Result<()> {
+        self.push_as(result, || text(&serde_json::to_value(result).unwrap_or_default()))
+    }
+
+    /// Adds a result. People see `text` instead.
+    pub fn push_as(
+        &mut self,
+        result: &impl Serialize,
+        text: impl FnOnce() -> String,
+    ) -> Result<()> {
+        let written = if self.json {
+            serde_json::to_writer(&mut self.writer, result).map_err(io::Error::from)
+        } else {
+            self.writer.write_all(text().as_bytes())
+        };
+        written.and_then(|()| self.writer.write_all(b"\n")).map_err(write_error)
+    }
+
+    /// Hands everything so far to the reader.
+    pub fn flush(&mut self) -> Result<()> {
+        self.writer.flush().map_err(write_error)
+    }
+}
+
+fn write_error(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::BrokenPipe => ReaderGone.into(),
+        _ => anyhow::Error::from(error).context("cannot write to standard output"),
+    }
+}
+
+/// Fields on one line, and each object of a list on an indented line of its own.
+fn text(value: &Value) -> String {
+    let join = |parts: Vec<String>, separator| parts.join(separator);
+    match value {
+        Value::Object(fields) => join(
+            fields.iter().map(|(name, value)| format!("{name}: {}", text(value))).collect(),
+            "  ",
+        ),
+        Value::Array(items) if items.iter().any(Value::is_object) => {
+            items.iter().flat_map(|item| ["\n  ".into(), text(item)]).collect()
+        }
+        Value::Array(items) => format!("[{}]", join(items.iter().map(text).collect(), ", ")),
+        // Stored text must not be able to send escape sequences to a terminal.
+        Value::String(string) if !string.contains(char::is_control) => string.clone(),
+        other => other.to_string(),
+    }
+}
+
+/// An error and its causes, without the causes that an outer message already quotes.
+pub(crate) fn explain(error: &anyhow::Error) -> String {
+    error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |message, cause| {
+        if message.contains(&cause) { message } else { format!("{message}: {cause}") }
+    })
+}

@@ -1,0 +1,5 @@
+//! The binary, run as users run it.
+
+pub mod support;
+
+mod usage;
