@@ -1,1 +1,16 @@
-//! A seeded disk, clock and scheduler that the real store runs on.
+//! A seeded world that the real store runs in, and a model to judge it by.
+//!
+//! A [`World`] has one timeline. On it are [`Machine`]s, each with a [`SimDisk`] and a clock, and
+//! on those are [`Process`]es. [`Process::env`] is what a store or an observer opens in. Jobs run
+//! one at a time, in an order drawn from the seed, so a run replays exactly.
+
+mod disk;
+mod model;
+mod workload;
+mod world;
+
+pub use disk::{Call, CallKind, Fault, SimDisk, Survival};
+pub use fastrand::Rng;
+pub use model::{Model, Verdict};
+pub use workload::Workload;
+pub use world::{Machine, Process, Timeline, World};

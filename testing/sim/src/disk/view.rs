@@ -1,0 +1,245 @@
+//! A process's way to a simulated disk: the store's traits, with the hook before every call.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use shardroot_store::disk::{Disk, File, Lock, Mode, Space};
+
+use super::content::{Content, Luck};
+use super::volume::{Volume, errno};
+use super::{Call, CallKind, Fault, SimDisk};
+use crate::Process;
+
+pub(crate) struct View {
+    process: Process,
+    /// `None` for whichever disk the machine has at the time of each call.
+    disk: Option<SimDisk>,
+    writable: bool,
+}
+
+struct OpenFile {
+    process: Process,
+    disk: SimDisk,
+    handle: u64,
+    path: Arc<Path>,
+    writable: bool,
+}
+
+/// Asks the hook about a call.
+fn admit(process: &Process, writable: bool, call: Call) -> io::Result<Fault> {
+    assert!(writable || !call.kind.changes_disk(), "{call} without the right to write");
+    process.admit(call).ok_or(errno(libc::EIO))
+}
+
+/// Runs `action` unless `fault` prevents it, and fails as `fault` says.
+fn suffer<T>(fault: Fault, action: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    match fault {
+        Fault::None | Fault::Short(_) => action(),
+        Fault::FailAfter => action().and(Err(errno(libc::EIO))),
+        Fault::Full => Err(errno(libc::ENOSPC)),
+        Fault::Fail | Fault::Torn(_) | Fault::Kill => Err(errno(libc::EIO)),
+    }
+}
+
+fn shortened(fault: Fault, len: usize) -> usize {
+    match fault {
+        Fault::Short(most) => len.min(most.max(1)),
+        Fault::Torn(most) => len.min(most),
+        _ => len,
+    }
+}
+
+impl View {
+    pub(crate) fn new(process: Process, disk: Option<SimDisk>, writable: bool) -> Self {
+        Self { process, disk, writable }
+    }
+
+    fn call<T>(
+        &self,
+        kind: CallKind,
+        path: &Path,
+        action: impl FnOnce(&SimDisk) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let call = Call { number: 0, kind, path: path.into(), range: 0..0 };
+        let fault = admit(&self.process, self.writable, call)?;
+        suffer(fault, || action(&self.disk.clone().unwrap_or(self.process.machine().disk())))
+    }
+}
+
+impl Disk for View {
+    fn location(&self) -> &Path {
+        Path::new("/simulated")
+    }
+
+    fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>> {
+        assert!(self.writable || mode == Mode::Read, "{path:?} opened without the right to write");
+        let creates = matches!(mode, Mode::Create | Mode::CreatePrivate);
+        self.call(if creates { CallKind::Create } else { CallKind::Open }, path, |disk| {
+            let mut volume = disk.volume();
+            let node = volume.find_or_create(path, mode)?;
+            Ok(Box::new(OpenFile {
+                handle: volume.open(node, self.process.id(), self.writable)?,
+                process: self.process.clone(),
+                disk: disk.clone(),
+                path: path.into(),
+                writable: mode != Mode::Read,
+            }) as Box<dyn File>)
+        })
+    }
+
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        self.call(CallKind::CreateDir, path, |disk| disk.volume().create_dir(path))
+    }
+
+    fn list(&self, path: &Path) -> io::Result<Vec<String>> {
+        self.call(CallKind::List, path, |disk| {
+            let mut volume = disk.volume();
+            let mut names: Vec<_> = volume.entries(volume.find(path)?)?.keys().cloned().collect();
+            volume.rng.shuffle(&mut names);
+            Ok(names)
+        })
+    }
+
+    fn size(&self, path: &Path) -> io::Result<u64> {
+        self.call(CallKind::Size, path, |disk| disk.size(path).ok_or(errno(libc::ENOENT)))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.call(CallKind::Rename, to, |disk| disk.volume().rename(from, to))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.call(CallKind::Remove, path, |disk| disk.volume().remove(path))
+    }
+
+    fn sync_dir(&self, path: &Path) -> io::Result<()> {
+        self.call(CallKind::SyncDir, path, |disk| disk.volume().sync_dir(path))
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.call(CallKind::Space, Path::new(""), |disk| {
+            let volume = disk.volume();
+            Ok(Space { total: volume.capacity, free: volume.free() })
+        })
+    }
+}
+
+impl OpenFile {
+    fn admit(&self, kind: CallKind, range: Range<u64>) -> io::Result<Fault> {
+        let call = Call { number: 0, kind, path: self.path.clone(), range };
+        admit(&self.process, self.writable, call)
+    }
+
+    fn with<T>(&self, action: impl FnOnce(&mut Volume, u64) -> io::Result<T>) -> io::Result<T> {
+        let mut volume = self.disk.volume();
+        let node = volume.opened(self.handle)?;
+        action(&mut volume, node)
+    }
+
+    fn edit<T>(&self, edit: impl FnOnce(&mut Content) -> T) -> io::Result<T> {
+        self.with(|volume, node| Ok(volume.edit(node, |content, _| edit(content))))
+    }
+
+    /// Calls `take` with how much of `range` there is room for.
+    fn with_room<T>(
+        &self,
+        range: Range<u64>,
+        take: impl FnOnce(&mut Content, u64) -> Option<T>,
+    ) -> io::Result<T> {
+        self.with(|volume, node| {
+            let free = volume.free();
+            let taken = volume.edit(node, |content, _| take(content, content.fits(range, free)));
+            taken.ok_or(errno(libc::ENOSPC))
+        })
+    }
+}
+
+impl File for OpenFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let fault = self.admit(CallKind::Read, offset..offset + buffer.len() as u64)?;
+        let len = shortened(fault, buffer.len());
+        suffer(fault, || self.edit(|content| content.read(&mut buffer[..len], offset)))
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+        let fault = self.admit(CallKind::Write, offset..offset + bytes.len() as u64)?;
+        let len = shortened(fault, bytes.len()) as u64;
+        suffer(if matches!(fault, Fault::Torn(_)) { Fault::FailAfter } else { fault }, || {
+            self.with_room(offset..offset + len, |content, room| {
+                content.write(&bytes[..room as usize], offset);
+                (room > 0 || len == 0).then_some(room as usize)
+            })
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let fault = self.admit(CallKind::Sync, 0..0)?;
+        let percent = match fault {
+            Fault::Fail | Fault::Full => Some(0),
+            Fault::Torn(_) => Some(50),
+            _ => None,
+        };
+        self.with(|volume, node| {
+            volume.edit(node, |content, rng| match percent {
+                Some(percent) => content.drop_unsynced(&mut Luck { rng, percent }),
+                None => content.sync(),
+            });
+            let failed_earlier = std::mem::take(&mut volume.node(node).unreported_error);
+            suffer(if failed_earlier { Fault::Fail } else { fault }, || Ok(()))
+        })
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        suffer(self.admit(CallKind::Size, 0..0)?, || self.edit(|content| content.size()))
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        let fault = self.admit(CallKind::SetSize, 0..size)?;
+        suffer(fault, || self.edit(|content| content.set_size(size)))
+    }
+
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        assert!(!range.is_empty(), "the kernel refuses to punch {range:?}");
+        let fault = self.admit(CallKind::Punch, range.clone())?;
+        suffer(fault, || self.edit(|content| content.punch(range)))
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        assert!(size > 0, "the kernel refuses to allocate nothing");
+        suffer(self.admit(CallKind::Allocate, 0..size)?, || {
+            // As on ext4, an allocation that runs out of space keeps what it got.
+            self.with_room(0..size, |content, room| {
+                content.allocate(0..room);
+                (room == size).then_some(())
+            })
+        })
+    }
+
+    fn uncache(&self) {
+        // A dead process has nothing to evict.
+        let _ = self.edit(Content::evict);
+    }
+
+    fn try_lock(&self, lock: Lock, range: Range<u64>) -> io::Result<bool> {
+        assert!(self.writable || lock != Lock::Exclusive, "an exclusive lock needs write access");
+        suffer(self.admit(CallKind::Lock, range.clone())?, || {
+            self.with(|volume, node| Ok(volume.node(node).locks.try_lock(self.handle, lock, range)))
+        })
+    }
+
+    fn exclusive_lock_start(&self, range: Range<u64>) -> io::Result<Option<u64>> {
+        suffer(self.admit(CallKind::QueryLock, range.clone())?, || {
+            self.with(|volume, node| {
+                Ok(volume.node(node).locks.blocker(self.handle, Lock::Shared, &range))
+            })
+        })
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        self.disk.volume().close(self.handle);
+    }
+}
