@@ -1,0 +1,155 @@
+//! Commits and their outcomes, to and from the wire.
+
+use shardroot_store::{Cause, Commit, CommitError, Condition, Expect, Identity, Op, Receipt};
+
+use crate::pb::{self, condition, op::Kind};
+use crate::{Malformed, parse_all, repeated, root_bytes};
+
+/// The fence belongs to an attempt, so it travels in the request around the commit.
+impl From<Commit> for pb::Commit {
+    fn from(commit: Commit) -> Self {
+        Self {
+            id: commit.id.map(|Identity { client, number, settled_below, since, fence: _ }| {
+                pb::Identity { client, number, settled_below, since }
+            }),
+            conditions: repeated(commit.conditions),
+            ops: repeated(commit.ops),
+            skip_unchanged: commit.skip_unchanged,
+        }
+    }
+}
+
+impl pb::Commit {
+    /// The store's form of this commit, as an attempt under `fence`.
+    pub fn attempt(self, fence: Option<u64>) -> Result<Commit, Malformed> {
+        Ok(Commit {
+            id: self.id.map(|pb::Identity { client, number, settled_below, since }| Identity {
+                client,
+                number,
+                settled_below,
+                since,
+                fence,
+            }),
+            conditions: parse_all(self.conditions)?,
+            ops: parse_all(self.ops)?,
+            skip_unchanged: self.skip_unchanged,
+        })
+    }
+}
+
+impl From<Op> for pb::Op {
+    fn from(op: Op) -> Self {
+        let kind = match op {
+            Op::Put { shard, key, value } => Kind::Put(pb::Put { shard, key, value }),
+            Op::Delete { shard, key } => Kind::Delete(pb::Delete { shard, key }),
+            Op::DeleteRange { shard, start, end, before_seq } => {
+                Kind::DeleteRange(pb::DeleteRange { shard, start, end, before_seq })
+            }
+            Op::Add { shard, key, by } => Kind::Add(pb::Add { shard, key, by }),
+            Op::Append { shard, prefix, value } => {
+                Kind::Append(pb::Append { shard, prefix, value })
+            }
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl TryFrom<pb::Op> for Op {
+    type Error = Malformed;
+
+    fn try_from(op: pb::Op) -> Result<Self, Malformed> {
+        let missing = Malformed("an op needs one of put, delete, delete_range, add and append");
+        Ok(match op.kind.ok_or(missing)? {
+            Kind::Put(pb::Put { shard, key, value }) => Op::Put { shard, key, value },
+            Kind::Delete(pb::Delete { shard, key }) => Op::Delete { shard, key },
+            Kind::DeleteRange(pb::DeleteRange { shard, start, end, before_seq }) => {
+                Op::DeleteRange { shard, start, end, before_seq }
+            }
+            Kind::Add(pb::Add { shard, key, by }) => Op::Add { shard, key, by },
+            Kind::Append(pb::Append { shard, prefix, value }) => {
+                Op::Append { shard, prefix, value }
+            }
+        })
+    }
+}
+
+impl From<Condition> for pb::Condition {
+    fn from(Condition { shard, key, expect }: Condition) -> Self {
+        let expect = match expect {
+            Expect::Absent => condition::Expect::Absent(true),
+            Expect::Present => condition::Expect::Absent(false),
+            Expect::Version(seq) => condition::Expect::Version(seq),
+            Expect::Value(value) => condition::Expect::Value(value),
+        };
+        Self { shard, key, expect: Some(expect) }
+    }
+}
+
+impl TryFrom<pb::Condition> for Condition {
+    type Error = Malformed;
+
+    fn try_from(pb::Condition { shard, key, expect }: pb::Condition) -> Result<Self, Malformed> {
+        let missing = Malformed("a condition needs one of absent, version and value");
+        let expect = match expect.ok_or(missing)? {
+            condition::Expect::Absent(true) => Expect::Absent,
+            condition::Expect::Absent(false) => Expect::Present,
+            condition::Expect::Version(seq) => Expect::Version(seq),
+            condition::Expect::Value(value) => Expect::Value(value),
+        };
+        Ok(Self { shard, key, expect })
+    }
+}
+
+impl From<Receipt> for pb::Receipt {
+    fn from(receipt: Receipt) -> Self {
+        Self { seq: receipt.seq, root: root_bytes(receipt.root), root_seq: receipt.root_seq }
+    }
+}
+
+impl pb::Unsaved {
+    /// Says that the commit at `position` ended in `error`.
+    pub fn new(position: u64, error: CommitError) -> Self {
+        let (verdict, cause, message) = match error {
+            CommitError::Invalid(message) => (pb::Verdict::Invalid, None, message),
+            CommitError::Conflict(message) => (pb::Verdict::Conflict, None, message),
+            CommitError::Refused(cause, message) => (pb::Verdict::Refused, Some(cause), message),
+            CommitError::Unknown(cause, message) => (pb::Verdict::Unknown, Some(cause), message),
+        };
+        let cause = cause.map(pb::Cause::from).unwrap_or_default();
+        Self { position, verdict: verdict.into(), cause: cause.into(), message }
+    }
+}
+
+/// A verdict that this release does not know reads as unknown, which is always safe.
+impl From<pb::Unsaved> for CommitError {
+    fn from(unsaved: pb::Unsaved) -> Self {
+        let cause = unsaved.cause().into();
+        match unsaved.verdict() {
+            pb::Verdict::Invalid => CommitError::Invalid(unsaved.message),
+            pb::Verdict::Conflict => CommitError::Conflict(unsaved.message),
+            pb::Verdict::Refused => CommitError::Refused(cause, unsaved.message),
+            pb::Verdict::Unknown => CommitError::Unknown(cause, unsaved.message),
+        }
+    }
+}
+
+macro_rules! same_causes {
+    ($($cause:ident),*) => {
+        impl From<Cause> for pb::Cause {
+            fn from(cause: Cause) -> Self {
+                match cause { $(Cause::$cause => Self::$cause),* }
+            }
+        }
+
+        impl From<pb::Cause> for Cause {
+            fn from(cause: pb::Cause) -> Self {
+                match cause { $(pb::Cause::$cause => Self::$cause),* }
+            }
+        }
+    };
+}
+
+same_causes! {
+    Unreachable, Overloaded, DiskFull, DiskError, Damaged, Superseded, Forgotten, Fenced, NotLeader,
+    Closed
+}

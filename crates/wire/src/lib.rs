@@ -1,0 +1,100 @@
+//! Shardroot's gRPC protocol, and the connections that carry it.
+//!
+//! The protocol is defined in `proto/`. This crate adds conversions to and from the store's types.
+
+mod commit;
+mod dial;
+mod read;
+mod status;
+mod tls;
+
+use shardroot_store::{Bytes, Head, Root, limits};
+use tonic::Status;
+
+pub use dial::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW, dial};
+pub use status::{commit_status, status_of, trailers};
+pub use tls::{Tls, TlsFiles};
+
+/// The messages and services of package `shardroot.v1`.
+#[allow(missing_docs, clippy::all, reason = "generated")]
+pub mod pb {
+    tonic::include_proto!("shardroot.v1");
+
+    /// The schema, as gRPC reflection serves it.
+    pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+}
+
+/// The protocol version that this release speaks.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// The largest request. It leaves room for the framing of the largest commit.
+pub const MAX_MESSAGE_BYTES: usize = limits::COMMIT_BYTES + (8 << 20);
+
+/// Refuses a version other than ours. A caller that gives none, which reads as 0, is accepted.
+pub fn check_version(version: u32) -> Result<(), Status> {
+    if version == 0 || version == PROTOCOL_VERSION {
+        return Ok(());
+    }
+    Err(Status::failed_precondition(format!(
+        "protocol version {version} does not match this release's {PROTOCOL_VERSION}: \
+         upgrade the older side"
+    )))
+}
+
+/// A message that decodes, but lacks a field or has one of the wrong length.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct Malformed(pub &'static str);
+
+impl From<Malformed> for Status {
+    fn from(malformed: Malformed) -> Self {
+        Status::invalid_argument(malformed.to_string())
+    }
+}
+
+/// A root as the protocol carries it.
+pub fn root_bytes(root: Root) -> Bytes {
+    Bytes::copy_from_slice(&root.0)
+}
+
+/// The root in `bytes`.
+pub fn parse_root(bytes: &[u8]) -> Result<Root, Malformed> {
+    bytes.try_into().map(Root).map_err(|_| Malformed("a root must have 32 bytes"))
+}
+
+/// The head in a field that must be set.
+pub fn parse_head(head: Option<&pb::Head>) -> Result<Head, Malformed> {
+    let head = head.ok_or(Malformed("an answer needs a head"))?;
+    Ok(Head { seq: head.seq, root: parse_root(&head.root)? })
+}
+
+/// Converts each of a repeated field's messages.
+pub fn parse_all<M, T>(messages: Vec<M>) -> Result<Vec<T>, Malformed>
+where
+    T: TryFrom<M, Error = Malformed>,
+{
+    messages.into_iter().map(T::try_from).collect()
+}
+
+/// Converts each of `items` to its message.
+pub fn repeated<T, M: From<T>>(items: Vec<T>) -> Vec<M> {
+    items.into_iter().map(M::from).collect()
+}
+
+impl From<Head> for pb::Head {
+    fn from(head: Head) -> Self {
+        Self { seq: head.seq, root: root_bytes(head.root) }
+    }
+}
+
+impl pb::Role {
+    /// `leader`, `follower`, `recovering` or `down`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Leader => "leader",
+            Self::Follower => "follower",
+            Self::Recovering => "recovering",
+            Self::Down => "down",
+        }
+    }
+}

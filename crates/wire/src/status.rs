@@ -1,0 +1,60 @@
+//! The store's errors as gRPC statuses.
+
+use shardroot_store::{Cause, CommitError, Error};
+use tonic::metadata::MetadataValue;
+use tonic::{Code, Status};
+
+use crate::pb;
+
+/// The trailers that say more about a failed call.
+pub mod trailers {
+    /// `invalid`, `conflict`, `refused` or `unknown`: what became of a commit.
+    pub const ERROR: &str = "shardroot-error";
+    /// Why a commit is refused or unknown, such as `disk_full`.
+    pub const CAUSE: &str = "shardroot-cause";
+    /// The address to try next.
+    pub const LEADER: &str = "shardroot-leader";
+}
+
+/// The status of anything but a commit.
+pub fn status_of(error: Error) -> Status {
+    let code = match error {
+        Error::Invalid(_) => Code::InvalidArgument,
+        Error::TooOld { .. } => Code::OutOfRange,
+        Error::Unavailable(_) => Code::Unavailable,
+        Error::Damaged { .. } => Code::DataLoss,
+        _ => Code::Internal,
+    };
+    Status::new(code, error.to_string())
+}
+
+/// The status of a commit that was not saved.
+pub fn commit_status(error: &CommitError) -> Status {
+    let (code, cause) = match *error {
+        CommitError::Invalid(_) => (Code::InvalidArgument, None),
+        CommitError::Conflict(_) => (Code::Aborted, None),
+        CommitError::Refused(cause @ (Cause::Overloaded | Cause::DiskFull), _) => {
+            (Code::ResourceExhausted, Some(cause))
+        }
+        CommitError::Refused(cause, _) => (Code::FailedPrecondition, Some(cause)),
+        CommitError::Unknown(cause, _) => (Code::Unavailable, Some(cause)),
+    };
+    let mut status = Status::new(code, error.to_string());
+    status.metadata_mut().insert(trailers::ERROR, MetadataValue::from_static(error.kind()));
+    if let Some(Ok(cause)) = cause.map(|cause| cause.to_string().parse()) {
+        status.metadata_mut().insert(trailers::CAUSE, cause);
+    }
+    status
+}
+
+impl From<Status> for pb::Failure {
+    fn from(status: Status) -> Self {
+        Self { code: status.code().into(), message: status.message().into() }
+    }
+}
+
+impl From<pb::Failure> for Status {
+    fn from(failure: pb::Failure) -> Self {
+        Status::new(failure.code.into(), failure.message)
+    }
+}
