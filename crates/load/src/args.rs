@@ -1,0 +1,136 @@
+//! A whole benchmark as flags, so that Shardroot and its peers are asked in the same words.
+
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::time::Duration;
+
+use crate::{Control, Generator, Length, Mix, Pace, Phase, Plan, Report, Target, Workload};
+
+/// Requests a second that one lane makes with room to spare, a target's share of the work included.
+const LANE_RATE: f64 = 100_000.0;
+const IN_FLIGHT: usize = 8192;
+/// Reads that check the store after the timed part.
+const READ_BACK: u64 = 2000;
+
+/// The traffic of one benchmark.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Load")]
+pub struct LoadArgs {
+    /// The kind of traffic
+    #[arg(long, value_name = "NAME", default_value = "standard")]
+    pub workload: Workload,
+    /// Commits due each second, or reads if there are no commits
+    #[arg(long, value_name = "N", default_value = "25000", value_parser = LoadArgs::positive)]
+    pub rate: f64,
+    /// Closed loop instead: go as fast as the target answers
+    #[arg(long, conflicts_with = "rate")]
+    pub peak: bool,
+    /// Requests in flight at the peak [default: 8192, or one a thread for reads alone]
+    #[arg(long, value_name = "N", requires = "peak")]
+    pub in_flight: Option<NonZeroUsize>,
+    /// How long to measure
+    #[arg(long, default_value = "10s", value_parser = LoadArgs::duration)]
+    pub duration: Duration,
+    /// Commits to save before the run [default: 0, or 500000 for reads alone]
+    #[arg(long, value_name = "N")]
+    pub preload: Option<u64>,
+    /// Reads for each commit [default: 0.01; customer 5; queue 0.2]
+    #[arg(long, value_name = "X", value_parser = not_negative)]
+    pub reads: Option<f64>,
+    /// The share of reads that are scans [default: 0.1; queue 0.9]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    pub scans: Option<f64>,
+    /// Entries in a scan [default: 20, or 50 for reads alone]
+    #[arg(long, value_name = "N")]
+    pub scan_limit: Option<NonZeroUsize>,
+    /// Write only the first N shards
+    #[arg(long, value_name = "N")]
+    pub use_shards: Option<NonZeroU32>,
+    /// Conversations, each with at most one commit in flight [default: 65536; queue and reads 4096]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
+    pub conversations: Option<u32>,
+    /// Generator threads [default: one for each 100,000 requests a second]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub threads: Option<u16>,
+    /// Decides times, shards, sizes and values; keys are new in every run [default: random]
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+}
+
+impl LoadArgs {
+    /// Whether each lane only waits for its own read, and so may as well make it.
+    pub fn reads_inline(&self) -> bool {
+        self.peak && self.in_flight.is_none() && self.workload == Workload::Reads
+    }
+
+    /// Preloads, measures, and reads back. `target` has `shards` shards.
+    pub fn run(&self, target: &dyn Target, shards: u32, control: Control) -> Report {
+        let (mix, lanes) = (self.mix(), self.lanes());
+        let usual = Plan::new(self.workload, shards, self.seed);
+        let mut generator = Generator::new(&Plan {
+            shards: self.use_shards.map_or(shards, |wanted| shards.min(wanted.get())),
+            lanes,
+            conversations: self.conversations.map_or(usual.conversations, |count| count as usize),
+            namespace: rand::random(),
+            ..usual
+        });
+        let usual_preload = if self.workload == Workload::Reads { 500_000 } else { 0 };
+        let preload = Phase {
+            pace: Pace::InFlight(IN_FLIGHT),
+            length: Length::Requests(self.preload.unwrap_or(usual_preload)),
+            mix: Mix::COMMITS,
+        };
+        let untimed = Control { stop: control.stop.clone(), ..Control::default() };
+        let preloaded = generator.run(target, preload, untimed);
+
+        let pace = match self.in_flight {
+            _ if !self.peak => Pace::Rate(self.rate),
+            Some(in_flight) => Pace::InFlight(in_flight.get()),
+            None => Pace::InFlight(if self.reads_inline() { lanes } else { IN_FLIGHT }),
+        };
+        let timed = Phase { pace, length: Length::Time(self.duration), mix };
+        let mut report = generator.run(target, timed, control);
+        report.include_faults(preloaded);
+        report.include_faults(generator.read_back(target, READ_BACK, mix));
+        report
+    }
+
+    fn mix(&self) -> Mix {
+        let usual = self.workload.mix();
+        Mix {
+            reads_per_commit: self.reads.unwrap_or(usual.reads_per_commit),
+            scans: self.scans.unwrap_or(usual.scans),
+            scan_limit: self.scan_limit.map_or(usual.scan_limit, NonZeroUsize::get),
+            ..usual
+        }
+    }
+
+    fn lanes(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let needed = match self.peak {
+            true => cores / 4,
+            false => (self.mix().requests_per_s(self.rate) / LANE_RATE).ceil() as usize,
+        };
+        self.threads.map_or(needed.clamp(1, cores.div_ceil(2)), usize::from)
+    }
+
+    /// Parses a number above zero.
+    pub fn positive(text: &str) -> Result<f64, &'static str> {
+        not_negative(text).ok().filter(|&number| number > 0.0).ok_or("give a number above 0")
+    }
+
+    /// Parses a duration. A bare number is seconds.
+    pub fn duration(text: &str) -> Result<Duration, &'static str> {
+        let seconds = text.parse().ok().and_then(|number| Duration::try_from_secs_f64(number).ok());
+        let duration = seconds.or_else(|| humantime::parse_duration(text).ok());
+        duration.filter(|it| it.as_secs() < 1 << 32).ok_or("give a duration like 30s or 5m")
+    }
+}
+
+fn not_negative(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number: &f64| (0.0..1e12).contains(number));
+    number.ok_or("give a number, 0 or more")
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    not_negative(text).ok().filter(|&share| share <= 1.0).ok_or("give a number from 0 to 1")
+}

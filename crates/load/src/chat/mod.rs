@@ -1,0 +1,185 @@
+//! Made-up chat traffic whose right answers are known without storing them.
+//!
+//! Traffic is spread over conversations. Everything that a conversation holds after its first `n`
+//! commits is a pure function of its seed and `n` (see [`Script`]), and it has at most one commit in
+//! flight. So a few words per conversation are enough to judge any read of any key ever written,
+//! however long the run: the answer must be the script's for some `n` between what was saved when
+//! the read left and what was sent when it came back.
+
+mod script;
+mod shards;
+
+use std::sync::Arc;
+
+use rand::prelude::*;
+use shardroot_store::{Answer, CommitError, Seq};
+
+pub(crate) use script::Script;
+use script::{Author, Expected, Question};
+
+use crate::{Mix, Request, Response};
+
+/// How many of a lane's latest commits count as recent.
+const RECENT: usize = 4096;
+
+/// One lane's conversations.
+pub(crate) struct Chat {
+    script: Arc<Script>,
+    rng: SmallRng,
+    conversations: Vec<Conversation>,
+    /// Conversations with no commit in flight.
+    idle: Vec<u32>,
+    /// The conversations of the latest saved commits, as a ring.
+    recent: Vec<u32>,
+    saved: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Conversation {
+    author: Author,
+    /// Commits known to be saved.
+    steps: u32,
+    /// The `seq` of the last of them.
+    last_seq: Seq,
+    in_flight: bool,
+}
+
+/// What is needed to judge a response.
+pub(crate) enum Ticket {
+    Commit { index: u32, must_conflict: bool },
+    Read { index: u32, question: Question, then: Then },
+}
+
+/// A conversation as it was when a read left.
+pub(crate) struct Then(Conversation);
+
+impl Chat {
+    /// Starts `count` conversations. Their keys begin with names drawn from `namespace`.
+    pub fn new(script: Arc<Script>, seed: u64, namespace: u64, count: usize) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut names = SmallRng::seed_from_u64(namespace);
+        let start = |_| Conversation::new(script.author(names.random(), rng.random()));
+        let conversations = (0..count).map(start).collect();
+        let idle = (0..count as u32).collect();
+        Self { script, rng, conversations, idle, recent: Vec::new(), saved: 0 }
+    }
+
+    /// The next request, or `None` if every conversation waits for a commit.
+    pub fn request(&mut self, mix: &Mix) -> Option<(Request, Ticket)> {
+        if self.idle.is_empty() {
+            return None;
+        }
+        Some(if self.rng.random_bool(mix.read_share()) { self.read(mix) } else { self.commit() })
+    }
+
+    fn commit(&mut self) -> (Request, Ticket) {
+        let index = self.idle.swap_remove(self.rng.random_range(..self.idle.len()));
+        let conversation = &mut self.conversations[index as usize];
+        conversation.in_flight = true;
+        let Conversation { author, steps, last_seq, .. } = *conversation;
+        let mut commit = self.script.commit(author, steps);
+        let must_conflict = self.script.is_conditional() && self.rng.random_ratio(1, 10);
+        if self.script.is_conditional() {
+            let version = last_seq + u64::from(must_conflict);
+            commit.conditions = self.script.conditions(author, steps, version);
+        }
+        (Request::Commit(commit), Ticket::Commit { index, must_conflict })
+    }
+
+    fn read(&mut self, mix: &Mix) -> (Request, Ticket) {
+        let recent = self.recent.choose(&mut self.rng).filter(|_| self.rng.random_bool(mix.recent));
+        let anyone = self.rng.random_range(..self.conversations.len() as u32);
+        let index = recent.copied().unwrap_or(anyone);
+        let then = self.conversations[index as usize];
+        let question = if self.rng.random_bool(mix.scans) {
+            Question::Page(mix.scan_limit)
+        } else if recent.is_some() {
+            self.script.question(then.steps.saturating_sub(1), &mut self.rng)
+        } else {
+            // Now and then, ask about the commit that has not been saved.
+            let unsaved = then.steps == 0 || self.rng.random_ratio(1, 32);
+            let step = if unsaved { then.steps } else { self.rng.random_range(..then.steps) };
+            self.script.question(step, &mut self.rng)
+        };
+        let read = self.script.read(then.author, question);
+        (Request::Reads(vec![read]), Ticket::Read { index, question, then: Then(then) })
+    }
+
+    /// Says what is wrong with a response, if anything is.
+    pub fn judge(&mut self, ticket: Ticket, response: &Response, numbered: bool) -> Option<String> {
+        match (ticket, response) {
+            (Ticket::Commit { index, must_conflict }, response) => {
+                self.settle(index, must_conflict, response)
+            }
+            (Ticket::Read { index, question, then: Then(then) }, Response::Reads(answers)) => {
+                let now = &self.conversations[index as usize];
+                // A conversation that was given up took at most its last commit with it.
+                let most = match now.author == then.author {
+                    true => now.steps + u32::from(now.in_flight),
+                    false => then.steps + script::STEPS_DURING_A_READ,
+                };
+                let fits = |steps| {
+                    let expected = self.script.expect(then.author, question, steps);
+                    matches!(&answers[..], [answer] if then.accepts(&expected, answer, numbered))
+                };
+                (!(then.steps..=most).any(fits)).then(|| {
+                    let read = self.script.read(then.author, question);
+                    format!("after {} commits, {read:?} gave {answers:?}", then.steps)
+                })
+            }
+            (Ticket::Read { .. }, _) => None,
+        }
+    }
+
+    fn settle(&mut self, index: u32, must_conflict: bool, response: &Response) -> Option<String> {
+        self.idle.push(index);
+        let conversation = &mut self.conversations[index as usize];
+        conversation.in_flight = false;
+        match response {
+            Response::Commit(Ok(receipt)) => {
+                conversation.steps += 1;
+                conversation.last_seq = receipt.seq;
+                match self.recent.get_mut(self.saved % RECENT) {
+                    Some(oldest) => *oldest = index,
+                    None => self.recent.push(index),
+                }
+                self.saved += 1;
+                must_conflict.then(|| format!("seq {} was saved on a false condition", receipt.seq))
+            }
+            Response::Commit(Err(CommitError::Conflict(reason))) => {
+                (!must_conflict).then(|| format!("a commit that had to pass conflicted: {reason}"))
+            }
+            Response::Commit(Err(CommitError::Refused(..) | CommitError::Invalid(_))) => None,
+            // Its state can no longer be known, so another takes its place.
+            _ => {
+                let name = SmallRng::seed_from_u64(conversation.author.name).random();
+                *conversation = Conversation::new(self.script.author(name, self.rng.random()));
+                None
+            }
+        }
+    }
+}
+
+impl Conversation {
+    fn new(author: Author) -> Self {
+        Self { author, steps: 0, last_seq: 0, in_flight: false }
+    }
+
+    fn accepts(&self, expected: &[Expected], answer: &Answer, numbered: bool) -> bool {
+        let fits = |expected: &Expected, value: &[u8], version: Seq| {
+            let order = (expected.written_by + 1).cmp(&self.steps);
+            expected.value == value && (!numbered || version.cmp(&self.last_seq) == order)
+        };
+        match (answer, expected) {
+            (Answer::Value(None), []) => true,
+            (Answer::Value(Some(found)), [expected]) => fits(expected, &found.value, found.version),
+            (Answer::Value(_), _) => false,
+            (Answer::Page(page), _) => {
+                page.entries.len() == expected.len()
+                    && page.entries.iter().zip(expected).all(|(found, expected)| {
+                        found.key == expected.key[..] && fits(expected, &found.value, found.version)
+                    })
+            }
+        }
+    }
+}

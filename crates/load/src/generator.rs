@@ -1,0 +1,157 @@
+//! Made-up traffic, in phases that build on one another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::prelude::*;
+
+use crate::arrivals::Arrivals;
+use crate::chat::{Chat, Script, Ticket};
+use crate::lane::{Next, Traffic};
+use crate::run::run;
+use crate::{Control, Mix, Report, Response, Target, Workload};
+
+/// How long after a phase's end a lane that is behind goes on sending.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// What a [`Generator`] writes.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// What commits look like.
+    pub workload: Workload,
+    /// Commits go to the shards below this number.
+    pub shards: u32,
+    /// Threads, each with a session of its own.
+    pub lanes: usize,
+    /// Conversations over all lanes. Each has at most one commit in flight.
+    pub conversations: usize,
+    /// Decides arrival times, shards, sizes and values.
+    pub seed: u64,
+    /// Decides the keys. Generators that share a store, at any time, need different ones.
+    pub namespace: u64,
+}
+
+/// One stretch of load.
+#[derive(Clone, Copy, Debug)]
+pub struct Phase {
+    /// How fast requests come.
+    pub pace: Pace,
+    /// When they stop.
+    pub length: Length,
+    /// Which of them are reads.
+    pub mix: Mix,
+}
+
+/// How fast requests come.
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    /// Open loop: this many commits a second, or reads if there are no commits.
+    Rate(f64),
+    /// Closed loop: as fast as the target answers, with this many requests in flight.
+    InFlight(usize),
+}
+
+/// When requests stop.
+#[derive(Clone, Copy, Debug)]
+pub enum Length {
+    /// After this long, not counting the warm-up.
+    Time(Duration),
+    /// After this many.
+    Requests(u64),
+}
+
+/// Makes traffic, and remembers enough to check reads of all that it has written.
+pub struct Generator {
+    chats: Vec<Chat>,
+    rng: SmallRng,
+    bursts: bool,
+}
+
+/// One lane's share of a phase.
+struct Paced<'a> {
+    chat: &'a mut Chat,
+    mix: Mix,
+    arrivals: Option<Arrivals>,
+    window: usize,
+    end: Duration,
+    left: u64,
+}
+
+impl Plan {
+    /// `workload` on one lane, with the same requests for the same `seed`.
+    pub fn new(workload: Workload, shards: u32, seed: u64) -> Self {
+        let conversations = workload.conversations();
+        Self { workload, shards, lanes: 1, conversations, seed, namespace: seed }
+    }
+}
+
+impl Generator {
+    /// A generator that has written nothing.
+    pub fn new(plan: &Plan) -> Self {
+        let script = Arc::new(Script::new(plan.workload, plan.shards));
+        let mut rng = SmallRng::seed_from_u64(plan.seed);
+        let mut names = SmallRng::seed_from_u64(!plan.namespace);
+        let each = plan.conversations.div_ceil(plan.lanes);
+        let chat = |_| Chat::new(script.clone(), rng.random(), names.random(), each);
+        let chats = (0..plan.lanes).map(chat).collect();
+        Self { chats, rng, bursts: plan.workload == Workload::Bursts }
+    }
+
+    /// Runs one phase. `target` must hold what the earlier ones wrote.
+    pub fn run(&mut self, target: &dyn Target, phase: Phase, control: Control) -> Report {
+        let lanes = self.chats.len() as u64;
+        let Phase { pace, length, mix } = phase;
+        let paced = self.chats.iter_mut().zip(0..).map(|(chat, lane)| {
+            let share = |total: u64| total / lanes + u64::from(lane < total % lanes);
+            let (arrivals, window) = match pace {
+                Pace::Rate(rate) => {
+                    let rate = mix.requests_per_s(rate) / lanes as f64;
+                    (Some(Arrivals::new(self.rng.random(), rate, self.bursts)), usize::MAX)
+                }
+                Pace::InFlight(total) => (None, share(total as u64) as usize),
+            };
+            let (end, left) = match length {
+                _ if window == 0 => (Duration::ZERO, 0),
+                Length::Time(time) => (control.warmup + time, u64::MAX),
+                Length::Requests(total) => (Duration::MAX, share(total)),
+            };
+            Paced { chat, mix, arrivals, window, end, left }
+        });
+        run(target, paced.collect(), control)
+    }
+
+    /// Checks `reads` reads of the kinds in `mix`, spread evenly over everything written so far.
+    pub fn read_back(&mut self, target: &dyn Target, reads: u64, mix: Mix) -> Report {
+        let mix = Mix { scans: mix.scans, scan_limit: mix.scan_limit, ..Mix::READS };
+        let pace = Pace::InFlight(16 * self.chats.len());
+        let phase = Phase { pace, length: Length::Requests(reads), mix };
+        self.run(target, phase, Control::default())
+    }
+}
+
+impl Traffic for Paced<'_> {
+    type Ticket = Ticket;
+
+    fn next(&mut self, now: Duration, in_flight: usize) -> Next<Ticket> {
+        let due = self.arrivals.as_ref().map_or(now, Arrivals::due);
+        if self.left == 0 || (due >= self.end && now >= self.end) {
+            return Next::Done { unsent: 0 };
+        }
+        if let Some(arrivals) = &self.arrivals
+            && now > self.end.saturating_add(GRACE)
+        {
+            return Next::Done { unsent: arrivals.left_before(self.end) };
+        }
+        if due > now || in_flight >= self.window {
+            return Next::Wait(due.min(self.end));
+        }
+        let Some((request, ticket)) = self.chat.request(&self.mix) else { return Next::Wait(now) };
+        self.left -= 1;
+        self.arrivals.iter_mut().for_each(Arrivals::advance);
+        Next::Send(due, request, ticket)
+    }
+
+    fn judge(&mut self, ticket: Ticket, response: &Response, numbered: bool) -> Option<String> {
+        self.chat.judge(ticket, response, numbered)
+    }
+}

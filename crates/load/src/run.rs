@@ -1,0 +1,80 @@
+//! Runs lanes side by side, and collects what they count.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+
+use crate::lane::{Course, Lane, Traffic};
+use crate::report::Tally;
+use crate::{Report, Second, Target, Usage};
+
+/// How a run starts, stops and shows its progress.
+#[derive(Default)]
+pub struct Control<'a> {
+    /// When to start, so that generators on many machines line up. By default, at once.
+    pub start_at: Option<SystemTime>,
+    /// Requests due in this much time from the start are checked, but neither timed nor counted.
+    pub warmup: Duration,
+    /// Setting it ends the run early.
+    pub stop: Arc<AtomicBool>,
+    /// Gets the figures of each second after the warm-up.
+    pub each_second: Option<&'a mut dyn FnMut(&Second)>,
+}
+
+pub(crate) fn run(
+    target: &dyn Target,
+    traffics: Vec<impl Traffic>,
+    mut control: Control,
+) -> Report {
+    let sessions: Vec<_> = traffics.iter().map(|_| target.session()).collect();
+    let tallies: Vec<Mutex<Tally>> = traffics.iter().map(|_| Mutex::default()).collect();
+    let usage = || [Usage::of(std::process::id()), target.server_usage()];
+    let mut before = usage();
+
+    let now = SystemTime::now();
+    let delay = control.start_at.and_then(|at| at.duration_since(now).ok()).unwrap_or_default();
+    let (start, warmup) = (Instant::now() + delay, control.warmup);
+    let course = Course { start, warmup, numbered: target.numbers_commits(), stop: &control.stop };
+    let (timed_from, timed_from_wall) = (start + warmup, now + delay + warmup);
+
+    let mut total = Tally::default();
+    let (running, ended) = channel::<()>();
+    let ended_by = |deadline: Instant| {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        ended.recv_timeout(timeout) == Err(RecvTimeoutError::Disconnected)
+    };
+    let elapsed = thread::scope(|scope| {
+        for ((traffic, session), tally) in traffics.into_iter().zip(sessions).zip(&tallies) {
+            let running = running.clone();
+            let lane = move || {
+                Lane::new(course, traffic, session, tally).run();
+                drop(running);
+            };
+            thread::Builder::new().name("load".into()).spawn_scoped(scope, lane).expect("a thread");
+        }
+        drop(running);
+        if !(delay + warmup).is_zero() && !ended_by(timed_from) {
+            before = usage();
+        }
+        for second in 0.. {
+            let last = ended_by(timed_from + Duration::from_secs(second + 1));
+            let mut tally = Tally::default();
+            tallies.iter().for_each(|lane| tally.add(std::mem::take(&mut lane.lock())));
+            if let Some(each_second) = &mut control.each_second {
+                each_second(&tally.second(second));
+            }
+            total.add(tally);
+            if last {
+                break;
+            }
+        }
+        timed_from.elapsed()
+    });
+    let after = usage();
+    let [own, servers] = [0, 1].map(|which| after[which]?.since(before[which]?));
+    total.report(timed_from_wall, elapsed, own, servers)
+}

@@ -1,0 +1,110 @@
+//! The generator against a small model of a store, with and without planted faults.
+
+mod model;
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use model::{Fault, Model};
+use shardroot_load::*;
+use shardroot_store::{Commit, Op, Read};
+
+const SHARDS: u32 = 512;
+
+fn drive(model: &Model, workload: Workload, requests: u64) -> Report {
+    let plan = Plan { lanes: 2, conversations: 32, ..Plan::new(workload, SHARDS, 7) };
+    let mix = Mix { reads_per_commit: 2.0, recent: 0.5, ..workload.mix() };
+    let phase = Phase { pace: Pace::InFlight(16), length: Length::Requests(requests), mix };
+    let mut generator = Generator::new(&plan);
+    let mut report = generator.run(model, phase, Control::default());
+    report.include_faults(generator.read_back(model, 500, mix));
+    report
+}
+
+#[test]
+fn a_correct_store_passes_every_workload() {
+    for &workload in Workload::value_variants() {
+        let requests = if workload == Workload::Wide { 600 } else { 6000 };
+        let report = drive(&Model::new(None), workload, requests);
+        assert_eq!((report.wrong, report.errors), (0, 0), "{workload:?}: {report:?}");
+        assert_eq!(report.commits + report.conflicts + report.reads, requests);
+        assert_eq!(report.conflicts > 0, workload == Workload::Conditions);
+    }
+}
+
+#[test]
+fn each_planted_fault_is_caught() {
+    for (fault, workload) in [
+        (Fault::LosesACommit, Workload::Standard),
+        (Fault::TearsACommit, Workload::Standard),
+        (Fault::FlipsABit, Workload::Standard),
+        (Fault::RepeatsASeq, Workload::Standard),
+        (Fault::MisreportsAVersion, Workload::Standard),
+        (Fault::AppliesARefusal, Workload::Customer),
+        (Fault::AppliesTwice, Workload::Customer),
+        (Fault::KeepsDeleted, Workload::Customer),
+        (Fault::KeepsDeleted, Workload::Queue),
+        (Fault::IgnoresConditions, Workload::Conditions),
+    ] {
+        let report = drive(&Model::new(Some(fault)), workload, 6000);
+        assert!(report.wrong > 0 && report.first_wrong.is_some(), "{fault:?} got through");
+    }
+}
+
+#[test]
+fn honest_failures_are_misses_and_not_wrong() {
+    for fault in [Fault::Refuses, Fault::LosesAReply] {
+        let report = drive(&Model::new(Some(fault)), Workload::Customer, 6000);
+        assert_eq!(report.wrong, 0, "{report:?}");
+        assert!(report.errors > 100 && report.p99_ms >= 600_000.0, "{report:?}");
+    }
+}
+
+#[test]
+fn a_stall_counts_against_every_request_that_it_held_up() {
+    let phase =
+        Phase { pace: Pace::Rate(2000.0), length: Length::Requests(400), mix: Mix::COMMITS };
+    let mut generator = Generator::new(&Plan::new(Workload::Standard, SHARDS, 1));
+    let report = generator.run(&Model::new(Some(Fault::StallsOnce)), phase, Control::default());
+    // Only the first call is slow, for 400 ms, but all the others fall due in half that time.
+    assert!(report.p50_ms > 200.0, "{report:?}");
+}
+
+#[test]
+fn the_standard_load_has_its_stated_shape() {
+    let model = Model::new(None);
+    let phase =
+        Phase { pace: Pace::InFlight(64), length: Length::Requests(20_000), mix: Mix::COMMITS };
+    Generator::new(&Plan::new(Workload::Standard, 4096, 3)).run(&model, phase, Control::default());
+    let mut touches = vec![0; 4096];
+    for commit in model.commits() {
+        let shards: HashSet<_> = commit.ops.iter().map(Op::shard).collect();
+        assert!((2..=5).contains(&shards.len()) && shards.len() == commit.ops.len());
+        assert_eq!(commit.bytes(), 24 + 250 + (shards.len() - 1) * (24 + 40));
+        shards.into_iter().for_each(|shard| touches[shard as usize] += 1);
+    }
+    touches.sort_unstable_by(|a, b| b.cmp(a));
+    // Zipf(0.99) gives the first of 4,096 shards 10.8% of draws: 33% of commits of 3.5 keys.
+    assert!((6200..7000).contains(&touches[0]), "{}", touches[0]);
+    assert!((650..900).contains(&touches[9]), "{}", touches[9]);
+}
+
+#[test]
+fn a_replay_checks_what_it_put() {
+    let trace = || {
+        (0..200u32).flat_map(|n| {
+            let key = format!("k{}", n % 150);
+            let put = Commit::new().put(n % 3, key.clone(), format!("v{n}"));
+            let commit = if n % 3 == 0 { put.delete(0, "k3") } else { put };
+            let get = Read::Get { shard: n % 3, key: key.into() };
+            [Request::Commit(commit), Request::Reads(vec![get])]
+                .map(|request| (Duration::from_micros(100) * n, request))
+        })
+    };
+    let report = replay(&Model::new(None), trace(), Control::default());
+    assert_eq!((report.commits, report.reads, report.wrong), (200, 200, 0), "{report:?}");
+    for fault in [Fault::LosesACommit, Fault::FlipsABit] {
+        assert!(replay(&Model::new(Some(fault)), trace(), Control::default()).wrong > 0);
+    }
+}
