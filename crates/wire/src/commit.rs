@@ -153,3 +153,15 @@ same_causes! {
     Unreachable, Overloaded, DiskFull, DiskError, Damaged, Superseded, Forgotten, Fenced, NotLeader,
     Closed
 }
+
+/// Whether `error` leaves its commit for another attempt to decide. Such an answer ends a stream,
+/// so that no later commit overtakes it.
+pub fn is_undecided(error: &CommitError) -> bool {
+    match error {
+        CommitError::Unknown(cause, _) => *cause != Cause::Forgotten,
+        CommitError::Refused(cause, _) => {
+            matches!(cause, Cause::NotLeader | Cause::Fenced | Cause::Closed)
+        }
+        CommitError::Invalid(_) | CommitError::Conflict(_) => false,
+    }
+}

@@ -11,6 +11,7 @@ mod tls;
 use shardroot_store::{Bytes, Head, Root, limits};
 use tonic::Status;
 
+pub use commit::is_undecided;
 pub use dial::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW, dial};
 pub use status::{commit_status, status_of, trailers};
 pub use tls::{Tls, TlsFiles};

@@ -1,0 +1,160 @@
+//! The client's handle: commits and reads.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use shardroot_wire::Malformed;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use crate::commits::Commits;
+use crate::fleet::Fleet;
+use crate::lane::Lane;
+use crate::reads::Queries;
+use crate::route::Route;
+use crate::search::Want;
+use crate::{
+    Answer, Bytes, Cause, Commit, CommitError, Config, Error, Outcome, Page, Read, Reads, Result,
+    Scan, ShardId, Versioned,
+};
+
+/// Streams to spread reads over: one for each of a partition's replicas.
+const REPLICAS: usize = 3;
+/// The size of the pages that a long scan is fetched in.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// Sends requests to one partition. Clones are cheap, and share one ordered stream of commits.
+#[derive(Clone)]
+pub struct Client {
+    session: Arc<Session>,
+    sessions: Arc<Mutex<HashMap<u32, Arc<Session>>>>,
+}
+
+struct Session {
+    route: Arc<Route>,
+    commits: OnceLock<Lane<Commits>>,
+    queries: [OnceLock<Lane<Queries>>; REPLICAS],
+    turn: AtomicUsize,
+}
+
+impl Client {
+    /// A client that starts from the `HOST:PORT` of any of a cluster's nodes. It connects when it
+    /// is first used. Make it within a Tokio runtime, which then does its work.
+    pub fn new(addrs: impl IntoIterator<Item = impl Into<String>>, config: Config) -> Result<Self> {
+        let seeds: Vec<String> = addrs.into_iter().map(Into::into).collect();
+        if seeds.is_empty() {
+            return Err(Error::Invalid("give the address of at least one node".into()));
+        }
+        let runtime = Handle::try_current().map_err(|error| Error::Invalid(error.to_string()))?;
+        let partition = config.partition;
+        let fleet = Fleet::new(seeds, config, runtime);
+        fleet.seeds.iter().try_for_each(|addr| fleet.rpc(addr).map(drop))?;
+        Ok(Self::open(fleet, Arc::default(), partition))
+    }
+
+    /// Like [`new`](Self::new), but fails at once unless one of the addresses answers.
+    pub async fn connect(
+        addrs: impl IntoIterator<Item = impl Into<String>>,
+        config: Config,
+    ) -> Result<Self> {
+        let client = Self::new(addrs, config)?;
+        client.route().fleet.any_seed().await?;
+        Ok(client)
+    }
+
+    /// A client of another partition, with the same connections and map.
+    pub fn partition(&self, partition: u32) -> Self {
+        Self::open(self.route().fleet.clone(), self.sessions.clone(), partition)
+    }
+
+    /// A client of the same partition, with its own connections and its own order of commits.
+    pub fn fork(&self) -> Self {
+        let Route { fleet, partition, .. } = &**self.route();
+        let fleet = Fleet::new(fleet.seeds.clone(), fleet.config.clone(), fleet.runtime.clone());
+        Self::open(fleet, Arc::default(), *partition)
+    }
+
+    /// Saves `commit`. It is queued by this call, whether or not the future is awaited, and applies
+    /// at most once and after the commits queued before it, through any failover.
+    ///
+    /// It ends as unknown only when time runs out. To be able to ask again after that, or after
+    /// this process has died, give the commit an identity.
+    pub fn commit(&self, commit: Commit) -> impl Future<Output = Outcome> + Send + use<> {
+        let (done, outcome) = oneshot::channel();
+        self.submit(commit, move |outcome| drop(done.send(outcome)));
+        let lost = |_| Err(CommitError::Unknown(Cause::Closed, Error::stopped().to_string()));
+        async move { outcome.await.unwrap_or_else(lost) }
+    }
+
+    /// Like [`commit`](Self::commit), with a callback. It must be quick, and must not block.
+    pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
+        self.commits().submit(commit, done);
+    }
+
+    /// Waits until the queue has room for a commit. A full queue turns commits away as overloaded.
+    pub async fn ready(&self) {
+        self.commits().ready().await;
+    }
+
+    /// Answers `reads` at one root, which holds every commit that was saved before this call. They
+    /// are queued by the call. Scans that together pass 32 MiB end early, with a cursor.
+    pub fn read(&self, reads: Vec<Read>) -> impl Future<Output = Result<Reads>> + Send + use<> {
+        let Session { route, queries, turn, .. } = &*self.session;
+        let spread = route.fleet.config.follower_reads;
+        let turn = if spread { turn.fetch_add(1, Ordering::Relaxed) % REPLICAS } else { 0 };
+        queries[turn].get_or_init(|| Lane::start(route, route.reader(turn), Queries)).query(reads)
+    }
+
+    /// Reads one key.
+    pub async fn get(&self, shard: ShardId, key: impl Into<Bytes>) -> Result<Option<Versioned>> {
+        match self.read(vec![Read::Get { shard, key: key.into() }]).await?.answers.pop() {
+            Some(Answer::Value(value)) => Ok(value),
+            _ => Err(Malformed("a get needs a value").into()),
+        }
+    }
+
+    /// Reads a range up to the scan's limits. Past 1 MiB it takes several requests, each at the
+    /// latest root; [`read`](Self::read) and [`dump`](Self::dump) stay at one.
+    pub async fn scan(&self, mut rest: Scan) -> Result<Page> {
+        let mut entries = Vec::new();
+        loop {
+            let next = Scan { max_bytes: rest.max_bytes.min(PAGE_BYTES), ..rest.clone() };
+            let Some(Answer::Page(page)) = self.read(vec![Read::Scan(next)]).await?.answers.pop()
+            else {
+                return Err(Malformed("a scan needs a page").into());
+            };
+            let bytes = page.entries.iter().map(|item| item.key.len() + item.value.len()).sum();
+            let full = page.entries.len() >= rest.limit || bytes > rest.max_bytes;
+            rest.limit = rest.limit.saturating_sub(page.entries.len());
+            rest.max_bytes = rest.max_bytes.saturating_sub(bytes);
+            entries.extend(page.entries);
+            match page.cursor {
+                Some(cursor) if !full => rest = rest.resume(cursor),
+                cursor => return Ok(Page { entries, cursor }),
+            }
+        }
+    }
+
+    pub(crate) fn route(&self) -> &Arc<Route> {
+        &self.session.route
+    }
+
+    fn commits(&self) -> &Lane<Commits> {
+        self.session.commits.get_or_init(|| Lane::start(self.route(), Want::LEADER, Commits::new()))
+    }
+
+    fn open(
+        fleet: Arc<Fleet>,
+        sessions: Arc<Mutex<HashMap<u32, Arc<Session>>>>,
+        partition: u32,
+    ) -> Self {
+        let new = || {
+            let (commits, queries, turn) = Default::default();
+            Arc::new(Session { route: Route::new(fleet, partition), commits, queries, turn })
+        };
+        let session = sessions.lock().entry(partition).or_insert_with(new).clone();
+        Self { session, sessions }
+    }
+}

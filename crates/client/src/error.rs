@@ -1,0 +1,77 @@
+//! Errors, sorted by what the caller should do next.
+
+use std::error::Error as _;
+
+use shardroot_wire::Malformed;
+use tonic::{Code, Status};
+
+/// The result of anything but a commit.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a request other than a commit failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Correct the request or the settings.
+    #[error("{0}")]
+    Invalid(String),
+    /// Use a certificate with the role that the request needs.
+    #[error("{0}")]
+    Denied(String),
+    /// The history asked for is gone. Start again from a dump.
+    #[error("{0}")]
+    TooOld(String),
+    /// No node could answer in time. Try again.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The store is damaged, rolled back or replaced, or speaks another protocol. It needs an
+    /// operator.
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl Error {
+    pub(crate) fn stopped() -> Self {
+        Error::Unavailable("the client's runtime has stopped".into())
+    }
+
+    /// Says which node an `Unavailable` came from.
+    pub(crate) fn at(self, addr: &str) -> Self {
+        match self {
+            Error::Unavailable(why) => Error::Unavailable(format!("{addr}: {why}")),
+            error => error,
+        }
+    }
+}
+
+impl From<Status> for Error {
+    fn from(status: Status) -> Self {
+        // Only a status that the transport made has a source. The deepest one says the most.
+        if let Some(cause) = std::iter::successors(status.source(), |&error| error.source()).last()
+        {
+            return Error::Unavailable(cause.to_string());
+        }
+        let message = status.message().to_owned();
+        match status.code() {
+            Code::InvalidArgument => Error::Invalid(message),
+            Code::PermissionDenied | Code::Unauthenticated => Error::Denied(message),
+            Code::OutOfRange => Error::TooOld(message),
+            Code::FailedPrecondition | Code::DataLoss => Error::Failed(message),
+            Code::Unimplemented => Error::Failed(format!(
+                "the server does not know this call: check its address and release {message}"
+            )),
+            _ => Error::Unavailable(message),
+        }
+    }
+}
+
+impl From<Malformed> for Error {
+    fn from(malformed: Malformed) -> Self {
+        Error::Failed(malformed.to_string())
+    }
+}
+
+impl From<shardroot_store::Error> for Error {
+    fn from(error: shardroot_store::Error) -> Self {
+        shardroot_wire::status_of(error).into()
+    }
+}

@@ -1,0 +1,101 @@
+//! What all partitions share: the first addresses, the connections, and the map.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::{self, StreamExt};
+use parking_lot::Mutex;
+use shardroot_wire::pb::{self, store_client::StoreClient};
+use tokio::runtime::Handle;
+use tonic::transport::Channel;
+
+use crate::{Config, Error, Result};
+
+pub(crate) type Rpc = StoreClient<Channel>;
+
+/// A node that takes longer than this to say what it is counts as down.
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Fleet {
+    pub seeds: Vec<String>,
+    pub config: Config,
+    pub runtime: Handle,
+    connections: Mutex<HashMap<String, Rpc>>,
+    map: Mutex<Arc<pb::PartitionMap>>,
+}
+
+impl Fleet {
+    pub fn new(seeds: Vec<String>, config: Config, runtime: Handle) -> Arc<Self> {
+        let (connections, map) = Default::default();
+        Arc::new(Self { seeds, config, runtime, connections, map })
+    }
+
+    /// The connection to `addr`, which is made when it is first used.
+    pub fn rpc(&self, addr: &str) -> Result<Rpc> {
+        let mut connections = self.connections.lock();
+        if let Some(rpc) = connections.get(addr) {
+            return Ok(rpc.clone());
+        }
+        let _runtime = self.runtime.enter();
+        let channel = shardroot_wire::dial(addr, self.config.tls.as_ref())
+            .map_err(|error| Error::Invalid(error.to_string()))?;
+        let rpc = StoreClient::new(channel).max_decoding_message_size(usize::MAX);
+        connections.insert(addr.to_owned(), rpc.clone());
+        Ok(rpc)
+    }
+
+    /// Asks `addr` what it is.
+    pub async fn locate(&self, addr: &str) -> Result<pb::NodeInfo> {
+        let info = ask(addr, self.rpc(addr)?.locate(pb::LocateRequest {})).await?;
+        shardroot_wire::check_version(info.version)?;
+        Ok(info)
+    }
+
+    /// Asks `addr` for the map, and keeps it.
+    pub async fn fetch_map(&self, addr: &str) -> Result<Arc<pb::PartitionMap>> {
+        let map = Arc::new(ask(addr, self.rpc(addr)?.map(pb::MapRequest {})).await?);
+        *self.map.lock() = map.clone();
+        Ok(map)
+    }
+
+    /// The addresses that the last map gave for `partition`.
+    pub fn members(&self, partition: u32) -> Vec<String> {
+        let map = self.map.lock().clone();
+        let found = map.partitions.iter().filter(|found| found.id == partition);
+        found.flat_map(|found| &found.members).map(|member| member.addr.clone()).collect()
+    }
+
+    /// The first seed to answer. Each is asked once.
+    pub async fn any_seed(&self) -> Result<String> {
+        let ask = |addr: String| async { self.locate(&addr).await.map(|_| addr) };
+        let mut answers = stream::iter(self.seeds.clone()).map(ask).buffer_unordered(3);
+        let mut reasons = Vec::new();
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Err(Error::Unavailable(why)) => reasons.push(why),
+                answer => return answer,
+            }
+        }
+        let tls = match self.config.tls {
+            Some(_) => "uses TLS with the same authority",
+            None => "does not need TLS (--tls-ca, --tls-cert, --tls-key)",
+        };
+        Err(Error::Unavailable(format!(
+            "no node answered ({}): check the address, and that the node runs and {tls}",
+            reasons.join("; ")
+        )))
+    }
+}
+
+/// Waits for a call that any live node answers at once.
+pub(crate) async fn ask<T>(
+    addr: &str,
+    call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
+) -> Result<T> {
+    match tokio::time::timeout(ASK_TIMEOUT, call).await {
+        Ok(Ok(response)) => Ok(response.into_inner()),
+        Ok(Err(status)) => Err(Error::from(status).at(addr)),
+        Err(_) => Err(Error::Unavailable(format!("no answer in {ASK_TIMEOUT:?}")).at(addr)),
+    }
+}

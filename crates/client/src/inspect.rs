@@ -1,0 +1,154 @@
+//! Requests about a whole store or its nodes.
+
+use std::time::Duration;
+
+use futures_util::future::{join_all, try_join_all};
+use shardroot_wire::{Malformed, parse_head, pb};
+use tonic::Streaming;
+
+use crate::fleet::ask;
+use crate::route::Node;
+use crate::search::Want;
+use crate::{Client, Error, Head, Item, Result, Seq, ShardId};
+
+/// How long to wait for a serving node before asking one that may be behind.
+const SERVING_WAIT: Duration = Duration::from_millis(300);
+
+/// How a partition is doing.
+#[derive(Clone, Debug)]
+pub struct PartitionStatus {
+    /// The latest root that any of its nodes reports.
+    pub head: Head,
+    /// How many shards its store has.
+    pub shards: u32,
+    /// Each of its nodes.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// How a node is doing.
+#[derive(Clone, Debug)]
+pub struct NodeStatus {
+    /// Its address.
+    pub addr: String,
+    /// Its part in the partition. A node that does not answer is down.
+    pub role: pb::Role,
+    /// Its root, if it has a store open.
+    pub head: Option<Head>,
+    /// Why it is down, recovering or waiting.
+    pub detail: String,
+    /// Its gauges and counters, if it has a store open.
+    pub stats: Option<pb::Stats>,
+}
+
+/// Every entry at one root, by shard and key.
+pub struct Dump {
+    /// The root.
+    pub head: Head,
+    chunks: Streaming<pb::DumpChunk>,
+    last: bool,
+    shard: ShardId,
+    entries: std::vec::IntoIter<pb::Entry>,
+}
+
+impl Client {
+    /// Asks each of the partition's nodes how it is doing. It needs no leader.
+    pub async fn status(&self) -> Result<PartitionStatus> {
+        let addrs = self.members().await?;
+        let answers = join_all(addrs.iter().map(|addr| async move {
+            ask(addr, self.route().fleet.rpc(addr)?.status(pb::StatusRequest {})).await
+        }));
+        let mut status = PartitionStatus { head: Head::default(), shards: 0, nodes: Vec::new() };
+        for (answer, addr) in answers.await.into_iter().zip(addrs) {
+            let pb::StatusResponse { info, stats } = answer.unwrap_or_else(|error| {
+                let (role, detail) = (pb::Role::Down.into(), error.to_string());
+                let info = Some(pb::NodeInfo { role, detail, ..Default::default() });
+                pb::StatusResponse { info, stats: None }
+            });
+            let info = info.ok_or(Malformed("a status needs info"))?;
+            let head = parse_head(info.head.as_ref()).ok();
+            if let Some(head) = head.filter(|head| status.shards == 0 || head.seq > status.head.seq)
+            {
+                (status.head, status.shards) = (head, info.shards);
+            }
+            let role = info.role();
+            status.nodes.push(NodeStatus { addr, role, head, detail: info.detail, stats });
+        }
+        Ok(status)
+    }
+
+    /// Fetches the map of partitions. A lone node's is empty.
+    pub async fn map(&self) -> Result<pb::PartitionMap> {
+        let fleet = &self.route().fleet;
+        let fetch = |node: Node| async move { fleet.fetch_map(&node.addr).await };
+        Ok(self.route().retry(Want::Member, fetch).await?.as_ref().clone())
+    }
+
+    /// The `seq` that the store had reached at a time, in microseconds since 1970.
+    pub async fn seq_at(&self, time_micros: u64) -> Result<Seq> {
+        let route = self.route();
+        let call = |mut node: Node| async move {
+            let request = pb::SeqAtRequest { header: route.header(), time_micros };
+            Ok(node.rpc.seq_at(request).await?.into_inner().seq)
+        };
+        route.retry(route.reader(0), call).await
+    }
+
+    /// Starts to list everything, at a root that holds every commit saved before this call.
+    pub async fn dump(&self) -> Result<Dump> {
+        let route = self.route();
+        let call = |mut node: Node| async move {
+            let request = pb::DumpRequest { header: route.header() };
+            let mut chunks = node.rpc.dump(request).await?.into_inner();
+            let head = parse_head(chunks.message().await?.and_then(|chunk| chunk.head).as_ref())?;
+            route.saw(head.seq);
+            Ok(Dump { head, chunks, last: false, shard: 0, entries: Default::default() })
+        };
+        route.retry(route.reader(0), call).await
+    }
+
+    /// Removes deleted values from one shard or all, on every replica, and gives each one's address
+    /// and report. It takes as long as it takes.
+    pub async fn compact(
+        &self,
+        shard: Option<ShardId>,
+    ) -> Result<Vec<(String, pb::CompactResponse)>> {
+        let route = self.route();
+        let calls = self.members().await?.into_iter().map(|addr| async move {
+            let request = pb::CompactRequest { header: route.header(), shard };
+            match route.fleet.rpc(&addr)?.compact(request).await {
+                Ok(response) => Ok((addr, response.into_inner())),
+                Err(status) => Err(Error::from(status).at(&addr)),
+            }
+        });
+        try_join_all(calls).await
+    }
+
+    /// The partition's addresses, by a serving node's word if one answers promptly.
+    async fn members(&self) -> Result<Vec<String>> {
+        let route = self.route();
+        let serving = tokio::time::timeout(SERVING_WAIT, route.find(Want::Replica { turn: 0 }));
+        let Node { addr, info, .. } = match serving.await {
+            Ok(node) => node?,
+            Err(_) => route.retry(Want::Member, |node| async { Ok(node) }).await?,
+        };
+        Ok(if info.members.is_empty() { vec![addr] } else { info.members })
+    }
+}
+
+impl Dump {
+    /// The next entry and its shard. After an error the dump is incomplete: start another.
+    pub async fn next(&mut self) -> Result<Option<(ShardId, Item)>> {
+        loop {
+            if let Some(entry) = self.entries.next() {
+                return Ok(Some((self.shard, entry.into())));
+            }
+            if self.last {
+                return Ok(None);
+            }
+            let cut = || Error::Unavailable("the dump was cut short: start it again".into());
+            let chunk = self.chunks.message().await?.ok_or_else(cut)?;
+            self.last = chunk.last;
+            (self.shard, self.entries) = (chunk.shard, chunk.entries.into_iter());
+        }
+    }
+}

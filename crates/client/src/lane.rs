@@ -1,0 +1,307 @@
+//! A queue of requests, and the task that keeps them flowing to a node.
+//!
+//! The task sends whatever is waiting as one batch, without waiting for earlier answers. When its
+//! stream fails, or a silent node has been succeeded, it sends every unanswered request again, in
+//! order, on a new stream.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::future::{Fuse, FusedFuture};
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Response, Status, Streaming};
+
+use crate::fleet::Rpc;
+use crate::route::{Backoff, Node, Route, SUSPECT_AFTER};
+use crate::search::Want;
+use crate::window::{Slot, Window};
+use crate::{Error, Result};
+
+/// A batch holds requests up to this cost, or one larger request.
+const BATCH_COST: usize = 256 << 10;
+/// How often deadlines and silence are checked.
+const TICK: Duration = Duration::from_millis(25);
+/// An idle stream is closed after this long, and one to a second-choice replica is moved.
+const LEASE: Duration = Duration::from_secs(5);
+
+/// What differs between commits and reads.
+pub(crate) trait Traffic: Send + 'static {
+    type Request: Send;
+    type Batch: Send;
+    type Answers: Send;
+
+    fn open(
+        rpc: Rpc,
+        batches: ReceiverStream<Self::Batch>,
+    ) -> impl Future<Output = tonic::Result<Response<Streaming<Self::Answers>>>> + Send;
+
+    /// Whether `request`, the next in order, may be sent now.
+    fn may_send(&mut self, _request: &Self::Request, _window: &Window<Self::Request>) -> bool {
+        true
+    }
+
+    /// Called when the window has been rewound.
+    fn restart(&mut self) {}
+
+    fn new_batch(route: &Route, node: &Node) -> Self::Batch;
+
+    /// Moves the window's next request into `batch`.
+    fn add(&mut self, window: &mut Window<Self::Request>, batch: &mut Self::Batch);
+
+    /// Hands answers to their callers. An error means that the rest need a new stream.
+    fn settle(
+        answers: Self::Answers,
+        window: &mut Window<Self::Request>,
+        route: &Route,
+    ) -> Result<()>;
+
+    /// Tells a caller that no answer will come.
+    fn abandon(slot: Slot<Self::Request>, error: &Error);
+}
+
+/// The callers' end of a lane. Its task ends once this is dropped and all is answered.
+pub(crate) struct Lane<T: Traffic> {
+    queue: mpsc::UnboundedSender<Slot<T::Request>>,
+    load: Arc<Load>,
+    timeout: Duration,
+}
+
+/// The cost of all unanswered requests. It passes the limit by at most one request per caller.
+struct Load {
+    cost: AtomicUsize,
+    limit: usize,
+    fell: Notify,
+}
+
+impl<T: Traffic> Lane<T> {
+    pub fn start(route: &Arc<Route>, want: Want, traffic: T) -> Self {
+        let (queue, inbox) = mpsc::unbounded_channel();
+        let config = &route.fleet.config;
+        let (cost, fell) = Default::default();
+        let load = Arc::new(Load { cost, limit: config.queue_bytes.max(1), fell });
+        let inbox = Some(inbox);
+        let pump = Pump { want, traffic, inbox, window: Window::new(), load: load.clone() };
+        route.fleet.runtime.spawn(pump.run(route.clone()));
+        // An instant cannot hold `Duration::MAX`, which callers use for "never".
+        Self { queue, load, timeout: config.timeout.min(Duration::from_secs(1 << 30)) }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.load.cost.load(Ordering::Relaxed) < self.load.limit
+    }
+
+    pub async fn ready(&self) {
+        while !self.has_room() {
+            let fell = self.load.fell.notified();
+            if !self.has_room() {
+                fell.await;
+            }
+        }
+    }
+
+    pub fn push(&self, request: T::Request, cost: usize) {
+        self.load.cost.fetch_add(cost, Ordering::Relaxed);
+        let slot = Slot { request, cost, deadline: Instant::now() + self.timeout, sends: 0 };
+        if let Err(mpsc::error::SendError(slot)) = self.queue.send(slot) {
+            self.load.cost.fetch_sub(cost, Ordering::Relaxed);
+            T::abandon(slot, &Error::stopped());
+        }
+    }
+}
+
+struct Pump<T: Traffic> {
+    want: Want,
+    traffic: T,
+    /// `None` once the callers are gone.
+    inbox: Option<mpsc::UnboundedReceiver<Slot<T::Request>>>,
+    window: Window<T::Request>,
+    load: Arc<Load>,
+}
+
+/// Why a stream was left.
+enum Left {
+    /// Its lease ran out, or there is nothing more to do.
+    Freely,
+    Failed(Error),
+    For(Box<Node>),
+}
+
+impl<T: Traffic> Pump<T> {
+    async fn run(mut self, route: Arc<Route>) {
+        let mut pause = Backoff::default();
+        while !self.window.is_empty() || self.receive().await {
+            let Some(mut node) = self.find(&route, &mut pause).await else { continue };
+            loop {
+                match self.stream(&route, &node, &mut pause).await {
+                    Left::For(rival) => {
+                        node = *rival;
+                        continue;
+                    }
+                    Left::Freely => pause = Backoff::default(),
+                    Left::Failed(Error::Unavailable(why)) => {
+                        route.note_trouble(format!("{}: {why}", node.addr));
+                    }
+                    Left::Failed(error) => self.abandon(&error),
+                }
+                break;
+            }
+        }
+    }
+
+    /// Waits for new requests. False means that the callers are gone.
+    async fn receive(&mut self) -> bool {
+        let Some(inbox) = &mut self.inbox else { return false };
+        let Some(slot) = inbox.recv().await else {
+            self.inbox = None;
+            return false;
+        };
+        self.window.push(slot);
+        for _ in 0..inbox.len() {
+            inbox.try_recv().into_iter().for_each(|slot| self.window.push(slot));
+        }
+        true
+    }
+
+    /// Searches while requests come and run out of time. `None` means that none is left.
+    async fn find(&mut self, route: &Route, pause: &mut Backoff) -> Option<Node> {
+        let want = self.want;
+        let mut search = pin!(pause.wait().then(|()| route.find(want)));
+        let mut tick = pin!(sleep(TICK));
+        while !self.window.is_empty() {
+            tokio::select! {
+                found = &mut search => {
+                    return found.inspect_err(|error| self.abandon(error)).ok();
+                }
+                _ = self.receive(), if self.inbox.is_some() => {}
+                () = &mut tick => {
+                    self.expire(route);
+                    tick.set(sleep(TICK));
+                }
+            }
+        }
+        None
+    }
+
+    async fn stream(&mut self, route: &Route, node: &Node, pause: &mut Backoff) -> Left {
+        self.window.rewind();
+        self.traffic.restart();
+        let (sender, batches) = mpsc::channel(2);
+        let call = T::open(node.rpc.clone(), ReceiverStream::new(batches));
+        let mut answers = pin!(call.map_ok(Response::into_inner).try_flatten_stream());
+        // After a fault nothing more is sent. The node answers what it took, and ends the stream.
+        let mut sender = Ok(sender);
+        let mut rival = pin!(Fuse::terminated());
+        let mut tick = pin!(sleep(TICK));
+        let (opened, mut heard, mut idle) = (Instant::now(), Instant::now(), false);
+
+        while self.inbox.is_some() || !self.window.is_empty() {
+            let sending = sender.as_ref().ok().filter(|_| self.may_send()).cloned();
+            tokio::select! {
+                answer = answers.next() => {
+                    let Some(Ok(answer)) = answer else {
+                        let status = answer.and_then(Result::err);
+                        return Left::Failed(sender.err().unwrap_or_else(|| self.ended(status)));
+                    };
+                    heard = Instant::now();
+                    rival.set(Fuse::terminated());
+                    match T::settle(answer, &mut self.window, route) {
+                        Ok(()) if sender.is_ok() => *pause = Backoff::default(),
+                        settled => sender = sender.and_then(|sender| settled.map(|()| sender)),
+                    }
+                    self.release();
+                }
+                Some(room) = reserve(sending) => drop(room.send(self.batch(route, node))),
+                _ = self.receive(), if self.inbox.is_some() => if std::mem::take(&mut idle) {
+                    heard = Instant::now();
+                    tick.set(sleep(TICK));
+                },
+                found = &mut rival, if !rival.is_terminated() => {
+                    return Result::map(found, Box::new).map_or_else(Left::Failed, Left::For);
+                }
+                () = &mut tick => {
+                    if idle || (opened.elapsed() >= LEASE && !self.want.prefers(&node.info)) {
+                        break;
+                    }
+                    self.expire(route);
+                    idle = self.window.is_empty();
+                    if idle {
+                        rival.set(Fuse::terminated());
+                    } else if heard.elapsed() >= SUSPECT_AFTER && rival.is_terminated() {
+                        rival.set(route.rival(node, self.want).fuse());
+                    }
+                    tick.set(sleep(if idle { LEASE } else { TICK }));
+                }
+            }
+        }
+        Left::Freely
+    }
+
+    /// Why a stream ended. A node that turns one down has run none of its unanswered requests.
+    fn ended(&mut self, status: Option<Status>) -> Error {
+        let error = status.map_or(Error::Unavailable("the stream ended".into()), Error::from);
+        if !matches!(error, Error::Unavailable(_)) {
+            self.window.unsend();
+        }
+        error
+    }
+
+    fn may_send(&mut self) -> bool {
+        self.window.peek().is_some_and(|slot| self.traffic.may_send(&slot.request, &self.window))
+    }
+
+    fn batch(&mut self, route: &Route, node: &Node) -> T::Batch {
+        let mut batch = T::new_batch(route, node);
+        let mut cost = 0;
+        while let Some(slot) = self.window.peek()
+            && (cost == 0 || cost + slot.cost <= BATCH_COST)
+            && self.traffic.may_send(&slot.request, &self.window)
+        {
+            cost += slot.cost;
+            self.traffic.add(&mut self.window, &mut batch);
+        }
+        batch
+    }
+
+    fn expire(&mut self, route: &Route) {
+        let now = Instant::now();
+        while let Some(slot) = self.window.take_oldest(|slot| slot.deadline <= now) {
+            T::abandon(slot, &route.timed_out());
+        }
+        self.release();
+    }
+
+    fn abandon(&mut self, error: &Error) {
+        while let Some(slot) = self.window.take_oldest(|_| true) {
+            T::abandon(slot, error);
+        }
+        self.release();
+    }
+
+    fn release(&mut self) {
+        let freed = self.window.take_freed();
+        if freed > 0 {
+            self.load.cost.fetch_sub(freed, Ordering::Relaxed);
+            self.load.fell.notify_waiters();
+        }
+    }
+}
+
+/// When the runtime stops, every caller still gets its answer.
+impl<T: Traffic> Drop for Pump<T> {
+    fn drop(&mut self) {
+        if let Some(inbox) = &mut self.inbox {
+            inbox.close();
+            std::iter::from_fn(|| inbox.try_recv().ok()).for_each(|slot| self.window.push(slot));
+        }
+        self.abandon(&Error::stopped());
+    }
+}
+
+async fn reserve<B>(sender: Option<mpsc::Sender<B>>) -> Option<mpsc::OwnedPermit<B>> {
+    sender?.reserve_owned().await.ok()
+}

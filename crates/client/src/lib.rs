@@ -1,0 +1,64 @@
+//! A Shardroot client that batches, follows leaders and retries exactly once.
+//!
+//! ```no_run
+//! use shardroot_client::{Client, Commit, Config};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(["127.0.0.1:7400"], Config::default()).await?;
+//! let message = Commit::new().append(17, "c/9/m/", "hi").add(3, "unread/bob", 1);
+//! let receipt = client.commit(message).await?;
+//! let unread = client.get(3, "unread/bob").await?;
+//! assert!(unread.is_some_and(|unread| unread.version >= receipt.seq));
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod commits;
+mod error;
+mod fleet;
+mod inspect;
+mod lane;
+mod reads;
+mod route;
+mod search;
+mod window;
+
+use std::time::Duration;
+
+pub use shardroot_store::{
+    Answer, Bytes, Cause, Commit, CommitError, Condition, Expect, Head, Identity, Item, Op,
+    Outcome, Page, Read, Reads, Receipt, Root, Scan, Seq, ShardId, Versioned,
+};
+pub use shardroot_wire::{Tls, TlsFiles, pb};
+
+pub use client::Client;
+pub use error::{Error, Result};
+pub use inspect::{Dump, NodeStatus, PartitionStatus};
+
+/// A client's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The partition to use. [`Client::partition`] reaches the others.
+    pub partition: u32,
+    /// The client's certificate, for nodes that use TLS.
+    pub tls: Option<Tls>,
+    /// How long a request may take, over all of its retries.
+    pub timeout: Duration,
+    /// Spreads reads over all replicas. They stay linearizable.
+    pub follower_reads: bool,
+    /// How many bytes of unanswered commits to hold for a partition, and separately of reads.
+    pub queue_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            partition: 0,
+            tls: None,
+            timeout: Duration::from_secs(30),
+            follower_reads: false,
+            queue_bytes: 64 << 20,
+        }
+    }
+}

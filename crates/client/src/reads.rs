@@ -1,0 +1,101 @@
+//! Reads, batched on a stream. They change nothing, so they are safe to send again.
+
+use shardroot_store::limits;
+use shardroot_wire::{pb, repeated};
+use tokio::sync::oneshot;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Code, Response, Status, Streaming};
+
+use crate::fleet::Rpc;
+use crate::lane::{Lane, Traffic};
+use crate::route::{Node, Route};
+use crate::window::{Slot, Window};
+use crate::{Error, Read, Reads, Result};
+
+/// Roughly what a query and each of its reads hold besides keys.
+const OVERHEAD: usize = 100;
+
+pub(crate) struct Queries;
+
+pub(crate) struct Request {
+    reads: Vec<pb::Read>,
+    done: oneshot::Sender<Result<Reads>>,
+}
+
+impl Lane<Queries> {
+    pub fn query(&self, reads: Vec<Read>) -> impl Future<Output = Result<Reads>> + use<> {
+        let queued = self.enqueue(reads);
+        async { queued?.await.unwrap_or_else(|_| Err(Error::stopped())) }
+    }
+
+    fn enqueue(&self, reads: Vec<Read>) -> Result<oneshot::Receiver<Result<Reads>>> {
+        let keys = reads.iter().map(|read| match read {
+            Read::Get { key, .. } => key.len(),
+            Read::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, |end| end.len()),
+        });
+        let cost = keys.sum::<usize>() + OVERHEAD * (1 + reads.len());
+        if cost > limits::COMMIT_BYTES {
+            return Err(Error::Invalid(format!(
+                "read too large: {cost} bytes, and the limit is {}; split it",
+                limits::COMMIT_BYTES
+            )));
+        }
+        if !self.has_room() {
+            let why = "overloaded: the client's queue of reads is full; wait for some answers";
+            return Err(Error::Unavailable(why.into()));
+        }
+        let (done, answer) = oneshot::channel();
+        self.push(Request { reads: repeated(reads), done }, cost);
+        Ok(answer)
+    }
+}
+
+impl Traffic for Queries {
+    type Request = Request;
+    type Batch = pb::ReadBatch;
+    type Answers = pb::AnswerBatch;
+
+    async fn open(
+        mut rpc: Rpc,
+        batches: ReceiverStream<pb::ReadBatch>,
+    ) -> tonic::Result<Response<Streaming<pb::AnswerBatch>>> {
+        rpc.read_stream(batches).await
+    }
+
+    fn new_batch(route: &Route, _: &Node) -> pb::ReadBatch {
+        pb::ReadBatch { header: route.header(), queries: Vec::new() }
+    }
+
+    fn add(&mut self, window: &mut Window<Request>, batch: &mut pb::ReadBatch) {
+        if let Some((_, tag, request)) = window.advance() {
+            batch.queries.push(pb::Query { tag, reads: request.reads.clone() });
+        }
+    }
+
+    fn settle(answers: pb::AnswerBatch, window: &mut Window<Request>, route: &Route) -> Result<()> {
+        let mut result = Ok(());
+        for pb::Reply { tag, result: reply } in answers.replies {
+            let reads = match reply {
+                Some(pb::reply::Result::Response(response)) => Ok(Reads::try_from(response)?),
+                Some(pb::reply::Result::Failure(failure)) => Err(Status::from(failure)),
+                None => Err(Status::internal("a reply has no result")),
+            };
+            match &reads {
+                Ok(reads) => route.saw(reads.head.seq),
+                Err(status) if status.code() == Code::Unavailable => {
+                    result = Err(Error::Unavailable(status.message().into()));
+                    continue;
+                }
+                Err(_) => {}
+            }
+            if let Some(slot) = window.take(tag) {
+                slot.request.done.send(reads.map_err(Error::from)).ok();
+            }
+        }
+        result
+    }
+
+    fn abandon(slot: Slot<Request>, error: &Error) {
+        slot.request.done.send(Err(error.clone())).ok();
+    }
+}

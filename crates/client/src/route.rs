@@ -1,0 +1,161 @@
+//! What a client knows of one partition, and how a request reaches it.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardroot_wire::{PROTOCOL_VERSION, pb};
+use tokio::time::{sleep, timeout};
+
+use crate::fleet::{Fleet, Rpc};
+use crate::search::{Search, Want};
+use crate::{Error, Result, Seq};
+
+/// After this long without an answer, the client looks for a node to move to.
+pub(crate) const SUSPECT_AFTER: Duration = Duration::from_millis(100);
+
+/// A node that a search found.
+#[derive(Clone)]
+pub(crate) struct Node {
+    /// The address that it answered at.
+    pub addr: String,
+    pub rpc: Rpc,
+    pub info: pb::NodeInfo,
+}
+
+pub(crate) struct Route {
+    pub fleet: Arc<Fleet>,
+    pub partition: u32,
+    /// Addresses worth asking, the likeliest leader first.
+    known: Mutex<Vec<String>>,
+    /// The id and epoch of the store that first answered. Any other is an error.
+    origin: OnceLock<(String, u64)>,
+    /// The highest `seq` in any answer.
+    seen: AtomicU64,
+    /// What last went wrong, for the message of a request that runs out of time.
+    trouble: Mutex<String>,
+}
+
+impl Route {
+    pub fn new(fleet: Arc<Fleet>, partition: u32) -> Arc<Self> {
+        let (known, origin, seen, trouble) = Default::default();
+        Arc::new(Self { fleet, partition, known, origin, seen, trouble })
+    }
+
+    pub fn seen(&self) -> Seq {
+        self.seen.load(Ordering::Relaxed)
+    }
+
+    pub fn saw(&self, seq: Seq) {
+        self.seen.fetch_max(seq, Ordering::Relaxed);
+    }
+
+    pub fn header(&self) -> Option<pb::Header> {
+        let (store_id, epoch) = self.origin.get().cloned().unwrap_or_default();
+        let partition = Some(self.partition);
+        let seen_seq = self.seen();
+        Some(pb::Header { version: PROTOCOL_VERSION, partition, store_id, epoch, seen_seq })
+    }
+
+    /// Every address that may belong to the partition or know of it, the likeliest first.
+    pub fn candidates(&self) -> Vec<String> {
+        let known = self.known.lock().clone();
+        [known, self.fleet.members(self.partition), self.fleet.seeds.clone()].concat()
+    }
+
+    /// Remembers what a serving node says of its partition.
+    pub fn learn(&self, Node { addr, info, .. }: &Node) -> Result<()> {
+        let (id, epoch) = self.origin.get_or_init(|| (info.store_id.clone(), info.epoch));
+        if (id, *epoch) != (&info.store_id, info.epoch) {
+            return Err(Error::Failed(format!(
+                "{addr} holds store {} at epoch {}, but this client was using {id} at epoch \
+                 {epoch}: it was restored or replaced; check the address, then make a new client",
+                info.store_id, info.epoch
+            )));
+        }
+        self.saw(info.head.as_ref().map_or(0, |head| head.seq));
+        let leader = if info.role() == pb::Role::Leader { addr } else { &info.leader };
+        let known = std::iter::once(leader).chain(&info.members).filter(|addr| !addr.is_empty());
+        *self.known.lock() = known.cloned().collect();
+        Ok(())
+    }
+
+    pub fn note_trouble(&self, trouble: String) {
+        *self.trouble.lock() = trouble;
+    }
+
+    pub fn timed_out(&self) -> Error {
+        let (partition, timeout) = (self.partition, self.fleet.config.timeout);
+        let trouble = self.trouble.lock();
+        let last = if trouble.is_empty() { String::new() } else { format!(" (last: {trouble})") };
+        Error::Unavailable(format!(
+            "partition {partition} gave no answer in {timeout:?}{last}: check its nodes' status"
+        ))
+    }
+
+    /// Searches, for as long as it takes.
+    pub async fn find(&self, want: Want) -> Result<Node> {
+        Search::new(self, want).run().await
+    }
+
+    /// Finds the node to move to while `node` is silent. Being slow is not enough: a leader must
+    /// have been succeeded, and a replica must have stopped answering at all.
+    pub async fn rival(&self, node: &Node, want: Want) -> Result<Node> {
+        if let Want::Leader { .. } = want {
+            return self.find(Want::Leader { min_term: node.info.term + 1 }).await;
+        }
+        while let Ok(Ok(_)) = timeout(2 * SUSPECT_AFTER, self.fleet.locate(&node.addr)).await {
+            sleep(SUSPECT_AFTER).await;
+        }
+        self.find(want).await
+    }
+
+    /// Runs a request that is safe to repeat, until a node answers it or time runs out.
+    pub async fn retry<T, F>(&self, want: Want, mut call: impl FnMut(Node) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let attempts = async {
+            let mut node = self.find(want).await?;
+            let mut pause = Backoff::default();
+            loop {
+                node = tokio::select! {
+                    result = call(node.clone()) => match result {
+                        Err(Error::Unavailable(why)) => {
+                            self.note_trouble(format!("{}: {why}", node.addr));
+                            pause.wait().await;
+                            self.find(want).await?
+                        }
+                        result => return result,
+                    },
+                    rival = async {
+                        sleep(SUSPECT_AFTER).await;
+                        self.rival(&node, want).await
+                    } => rival?,
+                };
+            }
+        };
+        timeout(self.fleet.config.timeout, attempts).await.map_err(|_| self.timed_out())?
+    }
+
+    /// Where a read that needs no leader goes.
+    pub fn reader(&self, turn: usize) -> Want {
+        if self.fleet.config.follower_reads { Want::Replica { turn } } else { Want::LEADER }
+    }
+}
+
+/// Pauses between failures in a row: none after the first, then 1 ms doubling to 128 ms.
+#[derive(Default)]
+pub(crate) struct Backoff {
+    failures: u32,
+}
+
+impl Backoff {
+    pub async fn wait(&mut self) {
+        self.failures = (self.failures + 1).min(9);
+        if let Some(doublings) = self.failures.checked_sub(2) {
+            sleep(Duration::from_millis(1 << doublings)).await;
+        }
+    }
+}
