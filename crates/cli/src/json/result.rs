@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
-use shardroot_store::{Head, Seq};
+use shardroot_store::{Answer, CommitError, Head, Item, Reads, Receipt, Seq};
 
 /// Bytes under a name: `"key":"text"` when they are UTF-8, and otherwise `"key_base64":"…"`. Put it
 /// in a struct with `#[serde(flatten)]`.
@@ -21,17 +21,111 @@ pub struct HeadLine {
     reason: Option<String>,
 }
 
+/// The result of one request.
+#[derive(Debug)]
+pub enum ResultLine {
+    /// A saved commit.
+    Saved(Receipt),
+    /// A get or a scan.
+    Answer(Answer),
+    /// Several reads at one root.
+    Reads(Reads),
+    /// Anything else.
+    Failed(Failure),
+}
+
+/// Why a request has no result.
+#[derive(Debug, Serialize, thiserror::Error)]
+#[error("{error}: {message}")]
+pub struct Failure {
+    /// `conflict`, `refused`, `unknown` or `invalid`.
+    pub error: &'static str,
+    /// The cause, and the way out.
+    pub message: String,
+}
+
+/// The answer to a get or a scan.
+pub struct AnswerLine<'a>(pub &'a Answer);
+
+/// One entry of a scan or a dump.
+pub struct ItemLine<'a>(pub &'a Item);
+
 impl Serialize for Field<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        self.add_to(&mut map)?;
+        map.end()
+    }
+}
+
+impl Field<'_> {
+    fn add_to<M: SerializeMap>(&self, map: &mut M) -> Result<(), M::Error> {
         let Field(name, bytes) = *self;
-        let mut map = serializer.serialize_map(Some(1))?;
         match str::from_utf8(bytes) {
-            Ok(text) => map.serialize_entry(name, text)?,
-            Err(_) => {
-                map.serialize_entry(&format!("{name}_base64"), &BASE64_STANDARD.encode(bytes))?
+            Ok(text) => map.serialize_entry(name, text),
+            Err(_) => map.serialize_entry(&format!("{name}_base64"), &BASE64_STANDARD.encode(bytes)),
+        }
+    }
+}
+
+impl Serialize for ItemLine<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        Field("key", &self.0.key).add_to(&mut map)?;
+        Field("value", &self.0.value).add_to(&mut map)?;
+        map.serialize_entry("version", &self.0.version)?;
+        map.end()
+    }
+}
+
+impl Serialize for AnswerLine<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        match self.0 {
+            Answer::Value(None) => map.serialize_entry("value", &())?,
+            Answer::Value(Some(found)) => {
+                Field("value", &found.value).add_to(&mut map)?;
+                map.serialize_entry("version", &found.version)?;
+            }
+            Answer::Page(page) => {
+                let entries: Vec<_> = page.entries.iter().map(ItemLine).collect();
+                map.serialize_entry("entries", &entries)?;
+                if let Some(cursor) = &page.cursor {
+                    Field("cursor", cursor).add_to(&mut map)?;
+                }
             }
         }
         map.end()
+    }
+}
+
+impl Serialize for ResultLine {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let start = |serializer: S, seq: Seq, root: String| {
+            let mut map = serializer.serialize_map(None)?;
+            map.serialize_entry("seq", &seq)?;
+            map.serialize_entry("root", &root).map(|()| map)
+        };
+        match self {
+            Self::Answer(answer) => AnswerLine(answer).serialize(serializer),
+            Self::Failed(failure) => failure.serialize(serializer),
+            Self::Saved(receipt) => {
+                let mut map = start(serializer, receipt.seq, receipt.root.to_string())?;
+                map.serialize_entry("root_seq", &receipt.root_seq)?;
+                map.end()
+            }
+            Self::Reads(Reads { head, answers }) => {
+                let mut map = start(serializer, head.seq, head.root.to_string())?;
+                map.serialize_entry("results", &answers.iter().map(AnswerLine).collect::<Vec<_>>())?;
+                map.end()
+            }
+        }
+    }
+}
+
+impl From<CommitError> for Failure {
+    fn from(error: CommitError) -> Self {
+        Self { error: error.kind(), message: error.to_string() }
     }
 }
 

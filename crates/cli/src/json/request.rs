@@ -1,0 +1,287 @@
+//! One request line, from JSON. A field that is unknown, repeated or out of place is a mistake:
+//! ignoring a misspelled condition would save a commit that was meant to fail.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde::Deserialize;
+use shardroot_store::{
+    Bytes, Commit, CommitError, Condition, Expect, Identity, Op, Read, Scan, Seq, ShardId,
+};
+
+type Result<T> = std::result::Result<T, String>;
+
+/// A request, and its time in a trace.
+#[derive(Debug, PartialEq)]
+pub struct Line {
+    /// Microseconds from the trace's start.
+    pub at_us: Option<f64>,
+    /// The request.
+    pub asked: Asked,
+}
+
+/// What a line asks for.
+#[derive(Debug, PartialEq)]
+pub enum Asked {
+    /// A commit.
+    Commit(Commit),
+    /// One get or scan.
+    Read(Read),
+    /// Several, at one root.
+    Reads(Vec<Read>),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a request")]
+struct RawLine {
+    ops: Option<Vec<RawOp>>,
+    #[serde(rename = "if")]
+    conditions: Option<Vec<RawCondition>>,
+    id: Option<RawId>,
+    skip_unchanged: Option<bool>,
+    get: Option<RawGet>,
+    scan: Option<RawScan>,
+    reads: Option<Vec<RawRead>>,
+    at_us: Option<f64>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Kind {
+    Put,
+    Delete,
+    DeleteRange,
+    Add,
+    Append,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an operation")]
+struct RawOp {
+    op: Kind,
+    shard: ShardId,
+    key: Option<String>,
+    key_base64: Option<String>,
+    value: Option<String>,
+    value_base64: Option<String>,
+    start: Option<String>,
+    start_base64: Option<String>,
+    end: Option<String>,
+    end_base64: Option<String>,
+    prefix: Option<String>,
+    prefix_base64: Option<String>,
+    before_seq: Option<Seq>,
+    by: Option<i64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a condition")]
+struct RawCondition {
+    shard: ShardId,
+    key: Option<String>,
+    key_base64: Option<String>,
+    absent: Option<bool>,
+    version: Option<Seq>,
+    value: Option<String>,
+    value_base64: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an identity: `client` and `n`")]
+struct RawId {
+    client: Option<String>,
+    client_base64: Option<String>,
+    n: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case", expecting = "a `get` or a `scan`")]
+enum RawRead {
+    Get(RawGet),
+    Scan(RawScan),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a get: `shard` and `key`")]
+struct RawGet {
+    shard: ShardId,
+    key: Option<String>,
+    key_base64: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a scan")]
+struct RawScan {
+    shard: ShardId,
+    start: Option<String>,
+    start_base64: Option<String>,
+    end: Option<String>,
+    end_base64: Option<String>,
+    prefix: Option<String>,
+    prefix_base64: Option<String>,
+    cursor: Option<String>,
+    cursor_base64: Option<String>,
+    reverse: Option<bool>,
+    limit: Option<usize>,
+}
+
+/// A field that holds bytes, as text or as base64.
+struct Spelled(&'static str, Option<Bytes>);
+
+impl Line {
+    /// Parses one line. The error names the cause.
+    pub fn parse(text: &[u8]) -> Result<Self> {
+        let text = str::from_utf8(text).map_err(|error| {
+            let column = error.valid_up_to() + 1;
+            format!("not UTF-8 at column {column}: save the file as UTF-8, or use `value_base64`")
+        })?;
+        if !text.trim_start().starts_with('{') {
+            return Err("not a request: each line must be one whole JSON object".into());
+        }
+        let raw: RawLine = serde_json::from_str(text).map_err(|error| match error.is_eof() {
+            true => "the JSON ends early: each request must be on one line".into(),
+            false => error.to_string().replace(" at line 1 column ", " at column "),
+        })?;
+        Ok(Self { at_us: raw.at_us, asked: raw.asked()? })
+    }
+}
+
+impl Asked {
+    /// Checks it against the limits and a store of `shards` shards.
+    pub fn validate(&self, shards: u32) -> Result<()> {
+        let check = |read: &Read| read.validate(shards).map_err(|error| error.to_string());
+        match self {
+            Self::Commit(commit) => commit.validate(shards).map_err(|e: CommitError| e.to_string()),
+            Self::Read(read) => check(read),
+            Self::Reads(reads) => reads.iter().try_for_each(check),
+        }
+    }
+}
+
+impl RawLine {
+    fn asked(self) -> Result<Asked> {
+        let is_commit = self.ops.is_some()
+            || self.conditions.is_some()
+            || self.id.is_some()
+            || self.skip_unchanged.is_some();
+        match (is_commit, self.get, self.scan, self.reads) {
+            (true, None, None, None) => Ok(Asked::Commit(Commit {
+                id: self.id.map(RawId::identity).transpose()?,
+                conditions: each("if", self.conditions.unwrap_or_default(), RawCondition::build)?,
+                ops: each("ops", self.ops.ok_or("a commit needs `ops`, even if empty")?, RawOp::build)?,
+                skip_unchanged: self.skip_unchanged.unwrap_or(false),
+            })),
+            (false, Some(get), None, None) => RawRead::Get(get).build().map(Asked::Read),
+            (false, None, Some(scan), None) => RawRead::Scan(scan).build().map(Asked::Read),
+            (false, None, None, Some(reads)) => each("reads", reads, RawRead::build).map(Asked::Reads),
+            _ => Err("a request is exactly one of a commit (`ops`), `get`, `scan` and `reads`".into()),
+        }
+    }
+}
+
+fn each<R, T>(list: &str, raw: Vec<R>, build: impl Fn(R) -> Result<T>) -> Result<Vec<T>> {
+    let mut built = Vec::with_capacity(raw.len());
+    for (index, item) in raw.into_iter().enumerate() {
+        built.push(build(item).map_err(|cause| format!("{list}[{index}]: {cause}"))?);
+    }
+    Ok(built)
+}
+
+impl RawOp {
+    fn build(mut self) -> Result<Op> {
+        let shard = self.shard;
+        let mut key = Spelled::new("key", self.key, self.key_base64)?;
+        let mut value = Spelled::new("value", self.value, self.value_base64)?;
+        let mut start = Spelled::new("start", self.start, self.start_base64)?;
+        let mut end = Spelled::new("end", self.end, self.end_base64)?;
+        let mut prefix = Spelled::new("prefix", self.prefix, self.prefix_base64)?;
+        let op = match self.op {
+            Kind::Put => Op::Put { shard, key: key.take()?, value: value.take()? },
+            Kind::Delete => Op::Delete { shard, key: key.take()? },
+            Kind::DeleteRange => {
+                let before_seq = self.before_seq.take();
+                Op::DeleteRange { shard, start: start.take()?, end: end.1.take(), before_seq }
+            }
+            Kind::Add => {
+                Op::Add { shard, key: key.take()?, by: self.by.take().ok_or("missing field `by`")? }
+            }
+            Kind::Append => Op::Append { shard, prefix: prefix.take()?, value: value.take()? },
+        };
+        let bytes = [key, value, start, end, prefix].map(|field| field.1.and(Some(field.0)));
+        let numbers = [self.before_seq.and(Some("before_seq")), self.by.and(Some("by"))];
+        match bytes.into_iter().chain(numbers).flatten().next() {
+            Some(unused) => Err(format!("this operation takes no `{unused}`")),
+            None => Ok(op),
+        }
+    }
+}
+
+impl RawCondition {
+    fn build(self) -> Result<Condition> {
+        let key = Spelled::new("key", self.key, self.key_base64)?.take()?;
+        let value = Spelled::new("value", self.value, self.value_base64)?.1;
+        let expect = match (self.absent, self.version, value) {
+            (Some(true), None, None) => Expect::Absent,
+            (Some(false), None, None) => Expect::Present,
+            (None, Some(version), None) => Expect::Version(version),
+            (None, None, Some(value)) => Expect::Value(value),
+            _ => return Err("a condition has exactly one of `absent`, `version` and `value`".into()),
+        };
+        Ok(Condition { shard: self.shard, key, expect })
+    }
+}
+
+impl RawId {
+    fn identity(self) -> Result<Identity> {
+        Ok(Identity::new(Spelled::new("client", self.client, self.client_base64)?.take()?, self.n))
+    }
+}
+
+impl RawRead {
+    fn build(self) -> Result<Read> {
+        match self {
+            Self::Get(get) => {
+                let key = Spelled::new("key", get.key, get.key_base64)?.take()?;
+                Ok(Read::Get { shard: get.shard, key })
+            }
+            Self::Scan(scan) => scan.build().map(Read::Scan),
+        }
+    }
+}
+
+impl RawScan {
+    fn build(self) -> Result<Scan> {
+        let start = Spelled::new("start", self.start, self.start_base64)?.1;
+        let end = Spelled::new("end", self.end, self.end_base64)?.1;
+        let range = match (Spelled::new("prefix", self.prefix, self.prefix_base64)?.1, start, end) {
+            (None, start, end) => {
+                Scan { start: start.unwrap_or_default(), end, ..Scan::all(self.shard) }
+            }
+            (Some(prefix), None, None) => Scan::prefix(self.shard, prefix),
+            _ => return Err("a scan has `prefix`, or `start` and `end`, but not both".into()),
+        };
+        let (reverse, limit) = (self.reverse.unwrap_or(false), self.limit.unwrap_or(usize::MAX));
+        let scan = Scan { reverse, limit, ..range };
+        Ok(match Spelled::new("cursor", self.cursor, self.cursor_base64)?.1 {
+            Some(cursor) => scan.resume(cursor),
+            None => scan,
+        })
+    }
+}
+
+impl Spelled {
+    fn new(name: &'static str, text: Option<String>, base64: Option<String>) -> Result<Self> {
+        let bytes = match (text, base64) {
+            (text, None) => text.map(Bytes::from),
+            (None, Some(base64)) => match BASE64_STANDARD.decode(base64) {
+                Ok(bytes) => Some(bytes.into()),
+                Err(error) => return Err(format!("`{name}_base64` is not base64: {error}")),
+            },
+            (Some(_), Some(_)) => return Err(format!("give `{name}` or `{name}_base64`, not both")),
+        };
+        Ok(Self(name, bytes))
+    }
+
+    fn take(&mut self) -> Result<Bytes> {
+        self.1.take().ok_or_else(|| format!("missing field `{}`", self.0))
+    }
+}
