@@ -1,5 +1,6 @@
 //! Progress bars, on standard error. They draw nothing unless that is a terminal.
 
+use std::io::IsTerminal;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -17,6 +18,11 @@ pub fn items(label: &str, total: u64) -> ProgressBar {
 /// A spinner, for work of unknown length.
 pub fn spinner(label: &str) -> ProgressBar {
     bar(label, None, "{spinner} {elapsed} {msg}")
+}
+
+/// Hides `bar` if results are going to the terminal too, where it would draw over them.
+pub fn beside_results(bar: ProgressBar) -> ProgressBar {
+    if std::io::stdout().is_terminal() { ProgressBar::hidden() } else { bar }
 }
 
 fn bar(label: &str, total: Option<u64>, template: &str) -> ProgressBar {

@@ -2,6 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
+use anyhow::{Result, bail};
+use shardroot_client::{Client, Config, Tls, TlsFiles};
+
 use super::Span;
 
 /// `--dir DIR`, or `--addr HOST:PORT[,…] [--partition P]`.
@@ -10,7 +13,7 @@ use super::Span;
 #[command(group(clap::ArgGroup::new("target").required(true).args(["dir", "addr"])))]
 pub struct Target {
     /// A store's directory
-    #[arg(long, conflicts_with_all = ["partition", "timeout", "tls_ca", "tls_cert"])]
+    #[arg(long, conflicts_with_all = ["partition", "timeout", "tls_ca", "tls_cert", "tls_key"])]
     pub dir: Option<PathBuf>,
     /// The cluster, when there is no `dir`.
     #[command(flatten)]
@@ -26,7 +29,7 @@ pub struct Remote {
     /// The partition to work on [default: 0]
     #[arg(long, value_name = "P")]
     pub partition: Option<u32>,
-    /// How long to keep retrying a request, through failovers
+    /// How long to keep retrying a request, through failovers [default: 30s]
     #[arg(long, value_name = "DURATION")]
     pub timeout: Option<Span>,
     /// Certificates.
@@ -41,10 +44,10 @@ pub struct TlsArgs {
     #[arg(long, value_name = "FILE", help_heading = "TLS")]
     pub tls_ca: Option<PathBuf>,
     /// The certificate to present
-    #[arg(long, value_name = "FILE", requires = "tls_key", help_heading = "TLS")]
+    #[arg(long, value_name = "FILE", help_heading = "TLS")]
     pub tls_cert: Option<PathBuf>,
     /// That certificate's private key
-    #[arg(long, value_name = "FILE", requires = "tls_cert", help_heading = "TLS")]
+    #[arg(long, value_name = "FILE", help_heading = "TLS")]
     pub tls_key: Option<PathBuf>,
 }
 
@@ -60,5 +63,32 @@ impl Target {
     /// The directory or the cluster.
     pub fn place(&self) -> Place<'_> {
         self.dir.as_deref().map_or(Place::Remote(&self.remote), Place::Dir)
+    }
+}
+
+impl Remote {
+    /// Reaches the cluster, or fails at once if none of the addresses answers.
+    pub async fn connect(&self) -> Result<Client> {
+        let usual = Config::default();
+        let config = Config {
+            partition: self.partition.unwrap_or(0),
+            tls: self.tls.load()?,
+            timeout: self.timeout.map_or(usual.timeout, |span| span.0),
+            ..usual
+        };
+        Ok(Client::connect(self.addr.iter().map(|addr| addr.trim()), config).await?)
+    }
+}
+
+impl TlsArgs {
+    /// Reads the files, if any were given.
+    pub fn load(&self) -> Result<Option<Tls>> {
+        match self.clone() {
+            Self { tls_ca: Some(ca), tls_cert: Some(cert), tls_key: Some(key) } => {
+                Ok(Some(Tls::load(TlsFiles { ca, cert, key })?))
+            }
+            Self { tls_ca: None, tls_cert: None, tls_key: None } => Ok(None),
+            _ => bail!("TLS needs all of --tls-ca, --tls-cert and --tls-key"),
+        }
     }
 }

@@ -3,12 +3,12 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use shardroot_store::{
     Bytes, Commit, CommitError, Condition, Expect, Identity, Op, Read, Scan, Seq, ShardId,
 };
 
-type Result<T> = std::result::Result<T, String>;
+type Result<T, E = String> = std::result::Result<T, E>;
 
 /// A request, and its time in a trace.
 #[derive(Debug, PartialEq)]
@@ -65,7 +65,8 @@ struct RawOp {
     value_base64: Option<String>,
     start: Option<String>,
     start_base64: Option<String>,
-    end: Option<String>,
+    #[serde(default, deserialize_with = "given")]
+    end: Option<Option<String>>,
     end_base64: Option<String>,
     prefix: Option<String>,
     prefix_base64: Option<String>,
@@ -167,15 +168,29 @@ impl RawLine {
             (true, None, None, None) => Ok(Asked::Commit(Commit {
                 id: self.id.map(RawId::identity).transpose()?,
                 conditions: each("if", self.conditions.unwrap_or_default(), RawCondition::build)?,
-                ops: each("ops", self.ops.ok_or("a commit needs `ops`, even if empty")?, RawOp::build)?,
+                ops: each(
+                    "ops",
+                    self.ops.ok_or("a commit needs `ops`, even if empty")?,
+                    RawOp::build,
+                )?,
                 skip_unchanged: self.skip_unchanged.unwrap_or(false),
             })),
             (false, Some(get), None, None) => RawRead::Get(get).build().map(Asked::Read),
             (false, None, Some(scan), None) => RawRead::Scan(scan).build().map(Asked::Read),
-            (false, None, None, Some(reads)) => each("reads", reads, RawRead::build).map(Asked::Reads),
-            _ => Err("a request is exactly one of a commit (`ops`), `get`, `scan` and `reads`".into()),
+            (false, None, None, Some(reads)) => {
+                each("reads", reads, RawRead::build).map(Asked::Reads)
+            }
+            _ => {
+                Err("a request is exactly one of a commit (`ops`), `get`, `scan` and `reads`"
+                    .into())
+            }
         }
     }
+}
+
+/// Tells a field that is `null` from one that is missing.
+fn given<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Option<String>>, D::Error> {
+    Deserialize::deserialize(field).map(Some)
 }
 
 fn each<R, T>(list: &str, raw: Vec<R>, build: impl Fn(R) -> Result<T>) -> Result<Vec<T>> {
@@ -192,11 +207,16 @@ impl RawOp {
         let mut key = Spelled::new("key", self.key, self.key_base64)?;
         let mut value = Spelled::new("value", self.value, self.value_base64)?;
         let mut start = Spelled::new("start", self.start, self.start_base64)?;
-        let mut end = Spelled::new("end", self.end, self.end_base64)?;
+        let open_ended = matches!(self.end, Some(None));
+        let mut end = Spelled::new("end", self.end.flatten(), self.end_base64)?;
         let mut prefix = Spelled::new("prefix", self.prefix, self.prefix_base64)?;
         let op = match self.op {
             Kind::Put => Op::Put { shard, key: key.take()?, value: value.take()? },
             Kind::Delete => Op::Delete { shard, key: key.take()? },
+            // A forgotten `end` must not delete the rest of the shard.
+            Kind::DeleteRange if end.1.is_none() && !open_ended => {
+                return Err("missing field `end`; give null for the shard's end".into());
+            }
             Kind::DeleteRange => {
                 let before_seq = self.before_seq.take();
                 Op::DeleteRange { shard, start: start.take()?, end: end.1.take(), before_seq }
@@ -224,7 +244,9 @@ impl RawCondition {
             (Some(false), None, None) => Expect::Present,
             (None, Some(version), None) => Expect::Version(version),
             (None, None, Some(value)) => Expect::Value(value),
-            _ => return Err("a condition has exactly one of `absent`, `version` and `value`".into()),
+            _ => {
+                return Err("a condition has exactly one of `absent`, `version` and `value`".into());
+            }
         };
         Ok(Condition { shard: self.shard, key, expect })
     }
@@ -276,7 +298,9 @@ impl Spelled {
                 Ok(bytes) => Some(bytes.into()),
                 Err(error) => return Err(format!("`{name}_base64` is not base64: {error}")),
             },
-            (Some(_), Some(_)) => return Err(format!("give `{name}` or `{name}_base64`, not both")),
+            (Some(_), Some(_)) => {
+                return Err(format!("give `{name}` or `{name}_base64`, not both"));
+            }
         };
         Ok(Self(name, bytes))
     }

@@ -63,7 +63,9 @@ impl Field<'_> {
         let Field(name, bytes) = *self;
         match str::from_utf8(bytes) {
             Ok(text) => map.serialize_entry(name, text),
-            Err(_) => map.serialize_entry(&format!("{name}_base64"), &BASE64_STANDARD.encode(bytes)),
+            Err(_) => {
+                map.serialize_entry(&format!("{name}_base64"), &BASE64_STANDARD.encode(bytes))
+            }
         }
     }
 }
@@ -116,7 +118,10 @@ impl Serialize for ResultLine {
             }
             Self::Reads(Reads { head, answers }) => {
                 let mut map = start(serializer, head.seq, head.root.to_string())?;
-                map.serialize_entry("results", &answers.iter().map(AnswerLine).collect::<Vec<_>>())?;
+                map.serialize_entry(
+                    "results",
+                    &answers.iter().map(AnswerLine).collect::<Vec<_>>(),
+                )?;
                 map.end()
             }
         }
