@@ -8,6 +8,7 @@ pub mod format;
 mod options;
 mod read;
 pub mod roots;
+mod table;
 pub mod tree;
 
 pub use bytes::Bytes;

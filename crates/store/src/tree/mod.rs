@@ -1,58 +1,53 @@
-//! One shard's keys: its recent log in memory, over its tables on disk.
+//! One shard's keys: its unflushed log in memory, over runs of tables on disk.
+//!
+//! Only the log has more than one version of a key, so a tree can be read as of any `seq` from its
+//! last flush on. Nothing here schedules anything: `maintenance` decides when to flush and merge.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
+#![allow(dead_code, unused_imports, reason = "maintenance is not wired in yet")]
+
+mod cover;
+mod deletes;
+mod flush;
+mod forest;
+mod gaps;
+mod index;
+mod log;
+mod log_cursor;
+mod memtable;
+mod merge;
+mod merged;
+mod order;
+mod output;
+mod read;
+mod set;
+mod survey;
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use parking_lot::{Mutex, RwLock};
 
-use crate::disk::Files;
-use crate::format::Extent;
-use crate::format::entry::{self, LoggedOp};
-use crate::{Item, Page, Result, Root, Scan, Seq, ShardId, Versioned};
+pub use forest::Forest;
+pub(crate) use merge::Merge;
+pub(crate) use output::Output;
+pub use set::TableSet;
+pub(crate) use survey::Unreviewed;
 
-/// What the manifest says of one table.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableMeta {
-    /// The number in its file's name.
-    pub id: u64,
-    /// The file's length.
-    pub size: u64,
-    /// Plain BLAKE3 of the file.
-    pub hash: Root,
-}
+pub use crate::table::{TableMeta, verify_table};
 
-/// A shard's tables. A clone is cheap.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableSet(Vec<TableMeta>);
-
-impl TableSet {
-    /// Every table.
-    pub fn tables(&self) -> impl Iterator<Item = &TableMeta> {
-        self.0.iter()
-    }
-}
-
-/// What all of a store's shards share.
-pub struct Forest {
-    files: Arc<Files>,
-}
-
-impl Forest {
-    /// Keeps recent writes and cached blocks within `memory` bytes.
-    pub fn new(files: Arc<Files>, _memory: u64) -> Arc<Self> {
-        Arc::new(Self { files })
-    }
-}
+use crate::format::{Extent, entry};
+use crate::table::{Access, Step, Stop};
+use crate::{Page, Result, Scan, Seq, ShardId, Versioned};
+use memtable::Memtable;
+use read::View;
 
 /// How far a read may go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
-    /// It must not wait for the disk.
+    /// It must be quick: it neither waits for the disk nor indexes a long stretch of log.
     Memory,
-    /// It may.
+    /// It may take as long as it needs.
     Disk,
 }
 
@@ -61,51 +56,57 @@ pub enum Reach {
 pub enum Lookup<T> {
     /// The answer.
     Found(T),
-    /// Ask again with [`Reach::Disk`].
+    /// Ask again with [`Reach::Disk`]. That need not leave the answer in memory.
     NeedsDisk,
     /// The tables now cover more than the `seq` asked for. Ask again at a later one.
     Gone,
 }
 
-/// One shard's keys.
+/// One shard's keys. No lock in it is held for long, except by a load against a relocation.
 pub struct Tree {
     shard: ShardId,
-    flushed_seq: Seq,
-    state: Mutex<State>,
+    state: RwLock<State>,
+    /// Held while the cold log is read.
+    loading: Mutex<()>,
 }
 
-#[derive(Default)]
 struct State {
+    tables: TableSet,
+    /// The tables hold everything up to this, and the log everything after.
+    flushed: Seq,
+    /// The start of the log, not yet read. The memtable is not indexed until it has been.
     cold: Vec<Extent>,
-    log: Vec<u8>,
-    indexed: usize,
-    keys: BTreeMap<Bytes, Vec<(Seq, Option<Bytes>)>>,
+    /// Replaced whenever entries leave it, so that a reader's copy only ever grows.
+    memtable: Arc<RwLock<Memtable>>,
 }
 
 impl Tree {
-    /// A shard whose `tables` hold everything up to `flushed_seq`, and `cold_log` the rest.
-    pub fn new(shard: ShardId, _tables: TableSet, flushed_seq: Seq, cold_log: Vec<Extent>) -> Self {
-        Self { shard, flushed_seq, state: Mutex::new(State { cold: cold_log, ..State::default() }) }
+    /// A shard whose `tables` hold everything up to `flushed_seq`, and `cold_log` the rest. Each
+    /// extent is whole entries, and is read on first use.
+    pub fn new(shard: ShardId, tables: TableSet, flushed_seq: Seq, cold_log: Vec<Extent>) -> Self {
+        let state =
+            State { tables, flushed: flushed_seq, cold: cold_log, memtable: Arc::default() };
+        Self { shard, state: RwLock::new(state), loading: Mutex::new(()) }
     }
 
-    /// Adds whole log entries, with rising `seq`.
-    pub fn append(&self, _forest: &Forest, entries: &[u8]) {
-        self.state.lock().log.extend_from_slice(entries);
+    /// Adds whole log entries, with rising `seq`. It only copies them.
+    pub fn append(&self, forest: &Forest, entries: &[u8]) {
+        self.state.read().memtable.write().append(forest, self.shard, entries);
     }
 
     /// Forgets appended entries above `last_seq`.
-    pub fn truncate(&self, _forest: &Forest, last_seq: Seq) {
-        let mut state = self.state.lock();
-        let kept = entry::entries(&state.log).take_while(|entry| entry.seq <= last_seq);
-        let kept = kept.map(|entry| entry.size()).sum();
-        state.log.truncate(kept);
-        state.keys.clear();
-        state.indexed = 0;
+    pub fn truncate(&self, forest: &Forest, last_seq: Seq) {
+        let mut state = self.state.write();
+        let kept = state.memtable.read().up_to(last_seq);
+        if let Some(kept) = kept {
+            state.memtable = kept.share(forest, self.shard);
+        }
     }
 
-    /// Says that the same cold bytes now lie elsewhere.
+    /// Says that the same cold bytes now lie elsewhere. It waits for a load in progress.
     pub fn relocate(&self, cold_log: Vec<Extent>) {
-        let mut state = self.state.lock();
+        let _loading = self.loading.lock();
+        let mut state = self.state.write();
         if !state.cold.is_empty() {
             state.cold = cold_log;
         }
@@ -119,7 +120,7 @@ impl Tree {
         at: Seq,
         reach: Reach,
     ) -> Result<Lookup<Option<Versioned>>> {
-        self.read(forest, reach, |state| visible(state.keys.get(key)?, at))
+        self.read(forest, at, reach, |view| view.get(key, at))
     }
 
     /// A page of `scan` as of `at`.
@@ -130,77 +131,110 @@ impl Tree {
         at: Seq,
         reach: Reach,
     ) -> Result<Lookup<Page>> {
-        self.read(forest, reach, |state| {
-            let mut page = Page::default();
-            if scan.end.as_ref().is_some_and(|end| *end <= scan.start) {
-                return page;
-            }
-            let end = scan.end.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
-            let mut keys = state.keys.range::<Bytes, _>((Bound::Included(&scan.start), end));
-            let mut bytes = 0;
-            while let Some((key, all)) = if scan.reverse { keys.next_back() } else { keys.next() } {
-                let Some(Versioned { value, version }) = visible(all, at) else { continue };
-                if page.entries.len() == scan.limit || bytes > scan.max_bytes {
-                    page.cursor = Some(key.clone());
-                    break;
-                }
-                bytes += key.len() + value.len();
-                page.entries.push(Item { key: key.clone(), value, version });
-            }
-            page
-        })
+        self.read(forest, at, reach, |view| view.scan(scan, at))
+    }
+
+    /// The tables, and the `seq` up to which they hold everything.
+    pub(crate) fn tables(&self) -> (TableSet, Seq) {
+        let state = self.state.read();
+        (state.tables.clone(), state.flushed)
+    }
+
+    /// Bytes of memory that the unflushed log takes, or would once it was loaded.
+    pub(crate) fn weight(&self) -> u64 {
+        let state = self.state.read();
+        state.cold.iter().map(|extent| extent.len).sum::<u64>() + state.memtable.read().memory()
+    }
+
+    /// Replaces the tables, and forgets the log up to `flushed`, which they must hold.
+    pub(crate) fn install(&self, forest: &Forest, tables: TableSet, flushed: Seq) {
+        let mut state = self.state.write();
+        let _freed_unlocked = (flushed > state.flushed).then(|| {
+            assert!(state.cold.is_empty(), "a flush loads the log");
+            let rest = state.memtable.read().after(flushed).share(forest, self.shard);
+            std::mem::replace(&mut state.memtable, rest)
+        });
+        let _old_tables = std::mem::replace(&mut state.tables, tables);
+        state.flushed = flushed;
+        drop(state);
     }
 
     fn read<T>(
         &self,
         forest: &Forest,
+        at: Seq,
         reach: Reach,
-        read: impl Fn(&State) -> T,
+        read: impl Fn(&View<'_>) -> Step<T>,
     ) -> Result<Lookup<T>> {
-        let state = &mut *self.state.lock();
-        if !state.cold.is_empty() {
-            if reach == Reach::Memory {
-                return Ok(Lookup::NeedsDisk);
+        let access = if reach == Reach::Memory { Access::Memory } else { Access::Disk };
+        loop {
+            let Some(view) = self.view(forest, access)? else { return Ok(Lookup::NeedsDisk) };
+            if at < view.flushed {
+                return Ok(Lookup::Gone);
             }
-            let (mut log, mut after) = (Vec::new(), self.flushed_seq);
-            for &extent in &state.cold {
-                let bytes = forest.files.read(extent)?;
-                after = entry::check(&bytes, self.shard, after).map_err(|at| {
-                    let at = extent.offset + at as u64;
-                    extent.file.damaged(format!("bad entry of shard {} at byte {at}", self.shard))
-                })?;
-                log.extend(bytes);
-            }
-            state.log.splice(..0, log);
-            state.cold.clear();
-        }
-        for entry in entry::entries(&state.log[state.indexed..]) {
-            for op in entry.decoded() {
-                let own = Bytes::copy_from_slice;
-                let (key, value) = match op {
-                    LoggedOp::Put { key, value } => (key, Some(own(value))),
-                    LoggedOp::Delete { key } => (key, None),
-                    LoggedOp::DeleteRange { start, end, before_seq } => {
-                        for (key, all) in state.keys.range_mut(own(start)..) {
-                            if end.is_some_and(|end| &key[..] >= end) {
-                                break;
-                            }
-                            if all.last().is_some_and(|(seq, _)| *seq < before_seq) {
-                                all.push((entry.seq, None));
-                            }
-                        }
-                        continue;
-                    }
-                };
-                state.keys.entry(own(key)).or_default().push((entry.seq, value));
+            match read(&view) {
+                Ok(found) => return Ok(Lookup::Found(found)),
+                Err(Stop::NeedsDisk) => return Ok(Lookup::NeedsDisk),
+                // A merge may have replaced the table, and a checkpoint removed its file.
+                Err(Stop::Failed(_)) if self.state.read().tables != view.tables => {}
+                Err(Stop::Failed(error)) => return Err(*error),
             }
         }
-        state.indexed = state.log.len();
-        Ok(Lookup::Found(read(state)))
     }
-}
 
-fn visible(all: &[(Seq, Option<Bytes>)], at: Seq) -> Option<Versioned> {
-    let (version, value) = all.iter().rfind(|(seq, _)| *seq <= at)?;
-    Some(Versioned { value: value.clone()?, version: *version })
+    /// The tree as it is now, or `None` if the log is cold and `access` forbids reading it.
+    fn view<'a>(&self, forest: &'a Forest, access: Access) -> Result<Option<View<'a>>> {
+        if access != Access::Memory {
+            forest.rebalance();
+        }
+        loop {
+            let state = self.state.read();
+            if state.cold.is_empty() {
+                return Ok(Some(View {
+                    forest,
+                    reader: forest.reader(self.shard, access),
+                    tables: state.tables.clone(),
+                    flushed: state.flushed,
+                    memtable: state.memtable.clone(),
+                }));
+            }
+            drop(state);
+            if access == Access::Memory {
+                return Ok(None);
+            }
+            self.load(forest)?;
+        }
+    }
+
+    /// As [`view`](Self::view), for work that reads each block once.
+    fn bulk_view<'a>(&self, forest: &'a Forest) -> Result<View<'a>> {
+        Ok(self.view(forest, Access::Once)?.expect("it may use the disk"))
+    }
+
+    fn load(&self, forest: &Forest) -> Result<()> {
+        let _loading = self.loading.lock();
+        let (extents, mut after) = {
+            let state = self.state.read();
+            (state.cold.clone(), state.flushed)
+        };
+        if extents.is_empty() {
+            return Ok(());
+        }
+        let mut log = log::Log::default();
+        for extent in extents {
+            let bytes = forest.files().read(extent)?;
+            after = entry::check(&bytes, self.shard, after).map_err(|offset| {
+                crate::Error::Damaged {
+                    file: extent.file.path(),
+                    shard: Some(self.shard),
+                    detail: format!("bad log entry at byte {}", extent.offset + offset as u64),
+                }
+            })?;
+            log.append(&bytes);
+        }
+        let mut state = self.state.write();
+        state.memtable.write().prepend(forest, self.shard, log);
+        state.cold = Vec::new();
+        Ok(())
+    }
 }

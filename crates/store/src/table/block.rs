@@ -1,0 +1,153 @@
+//! A sorted list of keys and payloads: the body of data, index and top blocks.
+//!
+//! ```text
+//! block = prefix (suffix_length:varint suffix payload)* start:u16* count:u16
+//! ```
+//!
+//! Only the prefix that all the keys share is taken out. Unlike prefixes shared between neighbours,
+//! that leaves every entry readable by itself, so a search decodes nothing that it passes over and
+//! a reverse scan costs the same as a forward one.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::Edge;
+use crate::format::entry::{put_bytes, take_bytes};
+
+/// A builder that has passed this size must take no more entries: their starts would not fit.
+pub(super) const LIMIT: usize = 60 << 10;
+
+/// A block in memory. Malformed entries read as empty ones.
+#[derive(Clone, Default)]
+pub(super) struct Block {
+    bytes: Bytes,
+    count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Builder {
+    /// Whole keys, each followed by its payload.
+    bytes: Vec<u8>,
+    /// Where each key lies in `bytes`.
+    keys: Vec<Range<usize>>,
+}
+
+pub(crate) fn shared_prefix(left: &[u8], right: &[u8]) -> usize {
+    left.iter().zip(right).take_while(|(left, right)| left == right).count()
+}
+
+impl Block {
+    pub fn parse(bytes: Bytes) -> Option<Self> {
+        let count = usize::from(u16::from_le_bytes(*bytes.last_chunk()?));
+        (2 * count + 2 <= bytes.len()).then_some(Self { bytes, count })
+    }
+
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The entries' bytes, and where each starts.
+    fn split(&self) -> (&[u8], &[[u8; 2]]) {
+        let (body, starts) = self.bytes.split_at(self.bytes.len() - 2 * self.count - 2);
+        (body, &starts.as_chunks().0[..self.count])
+    }
+
+    /// What every key starts with.
+    pub fn prefix(&self) -> &[u8] {
+        let (body, starts) = self.split();
+        starts.first().and_then(|first| body.get(..position(first))).unwrap_or_default()
+    }
+
+    /// The rest of the key at `at`, and its payload.
+    pub fn entry(&self, at: usize) -> (&[u8], &[u8]) {
+        let (body, starts) = self.split();
+        let end = starts.get(at + 1).map_or(body.len(), position);
+        let mut entry = body.get(position(&starts[at])..end).unwrap_or_default();
+        take_bytes(&mut entry).map(|suffix| (suffix, entry)).unwrap_or_default()
+    }
+
+    pub fn key(&self, at: usize) -> Vec<u8> {
+        [self.prefix(), self.entry(at).0].concat()
+    }
+
+    /// How many keys are lower than `key`.
+    pub fn rank(&self, key: &[u8]) -> usize {
+        let prefix = self.prefix();
+        let Some(suffix) = key.strip_prefix(prefix) else {
+            return if key < prefix { 0 } else { self.count };
+        };
+        let (body, starts) = self.split();
+        starts.partition_point(|start| {
+            let mut entry = body.get(position(start)..).unwrap_or_default();
+            take_bytes(&mut entry).unwrap_or_default() < suffix
+        })
+    }
+
+    /// How many keys lie below `edge`.
+    pub fn below(&self, edge: &Edge) -> usize {
+        edge.key().map_or(self.count, |key| self.rank(key))
+    }
+
+    /// The entry that holds the byte at `offset`, or the nearest.
+    pub fn at_byte(&self, offset: usize) -> Option<usize> {
+        let starts = self.split().1;
+        Some(starts.get(1..)?.partition_point(|start| position(start) <= offset))
+    }
+
+    /// The payload of exactly `key`.
+    pub fn find(&self, key: &[u8]) -> Option<&[u8]> {
+        let at = Some(self.rank(key)).filter(|&at| at < self.count)?;
+        let (suffix, payload) = self.entry(at);
+        (key.strip_prefix(self.prefix()) == Some(suffix)).then_some(payload)
+    }
+}
+
+fn position(start: &[u8; 2]) -> usize {
+    usize::from(u16::from_le_bytes(*start))
+}
+
+impl Builder {
+    /// Adds a key above all before it, with the payload that `write` appends.
+    pub fn add(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
+        debug_assert!(self.size() <= LIMIT);
+        self.keys.push(self.bytes.len()..self.bytes.len() + key.len());
+        self.bytes.extend_from_slice(key);
+        write(&mut self.bytes);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
+    /// At least the size of the finished block's entries.
+    pub fn size(&self) -> usize {
+        self.bytes.len() + 4 * self.keys.len()
+    }
+
+    /// Appends the block to `out`, and starts a new one.
+    pub fn finish(&mut self, out: &mut Vec<u8>) {
+        let base = out.len();
+        let key =
+            |range: Option<&Range<usize>>| range.map_or(&[][..], |at| &self.bytes[at.clone()]);
+        let shared = shared_prefix(key(self.keys.first()), key(self.keys.last()));
+        out.extend_from_slice(&self.bytes[..shared]);
+
+        let mut starts = Vec::with_capacity(2 * self.keys.len() + 2);
+        for (at, key) in self.keys.iter().enumerate() {
+            let start = u16::try_from(out.len() - base).expect("the block is within its limit");
+            starts.extend_from_slice(&start.to_le_bytes());
+            let end = self.keys.get(at + 1).map_or(self.bytes.len(), |next| next.start);
+            put_bytes(out, &self.bytes[key.start + shared..key.end]);
+            out.extend_from_slice(&self.bytes[key.end..end]);
+        }
+        out.extend_from_slice(&starts);
+        out.extend_from_slice(&(self.keys.len() as u16).to_le_bytes());
+        self.bytes.clear();
+        self.keys.clear();
+    }
+}

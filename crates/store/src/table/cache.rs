@@ -1,0 +1,73 @@
+//! The one cache of blocks, for every table of every shard.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::fast::FixedState;
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{OptionsBuilder, Weighter};
+
+use super::TableMeta;
+use super::frame::Location;
+use super::parts::{Cached, Part};
+
+/// What a block costs beyond its bytes: the cache's entry, its ghost, and the allocator's headers.
+const OVERHEAD: u64 = 256;
+
+/// A table is named by its hash, since a restored directory can use an id again.
+type Key = (u64, u64);
+
+pub(crate) struct Cache {
+    blocks: quick_cache::sync::Cache<Key, Cached, ByMemory, FixedState>,
+    capacity: AtomicU64,
+    /// Blocks that reads had to fetch from a file.
+    pub misses: AtomicU64,
+}
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<Key, Cached> for ByMemory {
+    fn weight(&self, _: &Key, block: &Cached) -> u64 {
+        block.memory() as u64 + OVERHEAD
+    }
+}
+
+fn key(table: &TableMeta, location: Location) -> Key {
+    (u64::from_le_bytes(table.hash.0.as_chunks().0[0]), location.offset)
+}
+
+impl Cache {
+    pub fn new(capacity: u64) -> Self {
+        // A block that is larger than one of the cache's shards is never kept.
+        let options = OptionsBuilder::new()
+            .shards((capacity >> 21).clamp(1, 128) as usize)
+            .estimated_items_capacity((capacity >> 12).clamp(16, 1 << 24) as usize)
+            .weight_capacity(capacity)
+            .build()
+            .expect("both capacities are set");
+        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
+        let blocks = quick_cache::sync::Cache::with_options(options, ByMemory, hasher, lifecycle);
+        Self { blocks, capacity: capacity.into(), misses: 0.into() }
+    }
+
+    pub(super) fn get<P: Part>(&self, table: &TableMeta, location: Location) -> Option<P> {
+        P::from_cached(self.blocks.get(&key(table, location))?)
+    }
+
+    pub(super) fn insert(&self, table: &TableMeta, location: Location, part: impl Part) {
+        self.blocks.insert(key(table, location), part.into_cached());
+    }
+
+    /// Bytes in use.
+    pub fn memory(&self) -> u64 {
+        self.blocks.weight()
+    }
+
+    /// Evicts down to `capacity`, or allows growth up to it, unless it is within `slack` already.
+    pub fn resize(&self, capacity: u64, slack: u64) {
+        if self.capacity.load(Ordering::Relaxed).abs_diff(capacity) > slack {
+            self.capacity.store(capacity, Ordering::Relaxed);
+            self.blocks.set_capacity(capacity);
+        }
+    }
+}

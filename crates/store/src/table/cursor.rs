@@ -1,0 +1,222 @@
+//! Walks a run of tables in either direction.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::block::Block;
+use super::frame::Location;
+use super::parts::Top;
+use super::{Access, Direction, Edge, Reader, Record, Span, Step, TableMeta};
+use crate::Seq;
+
+/// How much a merge reads of each input at a time.
+const READ_AHEAD: u64 = 256 << 10;
+
+/// A position in tables that are sorted and disjoint.
+pub(crate) struct Cursor<'a> {
+    reader: Reader<'a>,
+    direction: Direction,
+    /// The current table and those still to come.
+    tables: &'a [TableMeta],
+    /// The keys still to visit.
+    span: Span,
+    /// Where to leave the current table.
+    exit: Edge,
+    top: Option<Arc<Top>>,
+    partition: usize,
+    index: Level,
+    data: Level,
+    key: Vec<u8>,
+    /// Bytes of the current table that were read ahead, and their offset.
+    ahead: (u64, Bytes),
+}
+
+/// A position in a block. One that is too high has run off either end.
+#[derive(Default)]
+struct Level {
+    block: Block,
+    at: usize,
+}
+
+impl<'a> Cursor<'a> {
+    /// At the first key of `span` in `direction`.
+    pub fn new(
+        reader: Reader<'a>,
+        tables: &'a [TableMeta],
+        span: &Span,
+        direction: Direction,
+    ) -> Step<Self> {
+        let mut cursor = Self {
+            reader,
+            direction,
+            tables,
+            span: span.clone(),
+            exit: Edge::End,
+            top: None,
+            partition: 0,
+            index: Level::default(),
+            data: Level::default(),
+            key: Vec::new(),
+            ahead: Default::default(),
+        };
+        cursor.enter_span()?;
+        Ok(cursor)
+    }
+
+    /// The table that it is in, or `None` once it has ended.
+    pub fn table(&self) -> Option<&'a TableMeta> {
+        match self.direction {
+            Direction::Forward => self.tables.first(),
+            Direction::Reverse => self.tables.last(),
+        }
+    }
+
+    /// The current key, or `None` once it has ended.
+    pub fn key(&self) -> Option<&[u8]> {
+        (!self.tables.is_empty()).then_some(&self.key)
+    }
+
+    /// The current key's version.
+    pub fn record(&self) -> Step<Record<'_>> {
+        let record = Record::decode(self.data.block.entry(self.data.at).1);
+        record.ok_or_else(|| self.reader.malformed(self.table().expect("it has not ended")))
+    }
+
+    /// The bytes that the current value lies in.
+    pub fn owner(&self) -> &Bytes {
+        self.data.block.bytes()
+    }
+
+    pub fn advance(&mut self) -> Step<()> {
+        self.data.at = self.direction.step(self.data.at);
+        match self.table() {
+            Some(table) if !self.settle(table)? => self.seek(&self.exit.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Goes on to the first key beyond `edge`, unless it is there already.
+    pub fn skip_to(&mut self, edge: &Edge) -> Step<()> {
+        let Some(table) = self.table() else { return Ok(()) };
+        if !self.direction.is_short_of(&self.key, edge) {
+            return Ok(());
+        }
+        let at = self.direction.first(self.data.block.below(edge));
+        if at < self.data.block.len() {
+            self.data.at = at;
+            if self.settle(table)? {
+                return Ok(());
+            }
+        }
+        self.seek(edge)
+    }
+
+    /// Passes the current key, which is in `span`. If the table has only versions below `seq`, it
+    /// passes the rest of what the table has there too.
+    pub fn skip_below(&mut self, seq: Seq, span: &Span) -> Step<()> {
+        self.advance()?;
+        match self.table() {
+            Some(table) if table.horizon <= seq => {
+                self.skip_to(self.direction.exit(&span.within(&table.span)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn seek(&mut self, edge: &Edge) -> Step<()> {
+        self.span = self.direction.rest(&self.span, edge);
+        self.enter_span()
+    }
+
+    fn enter_span(&mut self) -> Step<()> {
+        loop {
+            let first = self.tables.partition_point(|table| table.span.end <= self.span.start);
+            let rest = &self.tables[first..];
+            let count = rest.partition_point(|table| table.span.start < self.span.end);
+            self.tables = if self.span.is_empty() { &[] } else { &rest[..count] };
+            match self.table() {
+                Some(table) if !self.enter(table)? => {
+                    self.span = self.direction.rest(&self.span, self.direction.exit(&table.span));
+                }
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// Goes to the first key of the span in `table`, and says if there is one.
+    fn enter(&mut self, table: &TableMeta) -> Step<bool> {
+        let span = self.span.within(&table.span);
+        let edge = self.direction.entry(&span);
+        self.exit = self.direction.exit(&span).clone();
+        self.ahead = Default::default();
+
+        // The first bound at or above the edge names the one block that can hold both sides of it.
+        let around = |bounds: &Block| bounds.below(edge).min(bounds.len().saturating_sub(1));
+        let top = self.reader.top(table)?;
+        self.partition = around(&top.partitions);
+        self.top = Some(top);
+        if !self.load_index(table)? {
+            return Ok(false);
+        }
+        self.index.at = around(&self.index.block);
+        if !self.load_data(table)? {
+            return Err(self.reader.malformed(table));
+        }
+        self.data.at = self.direction.first(self.data.block.below(edge));
+        self.settle(table)
+    }
+
+    /// Moves on from the end of a block, and says if it is then at a key that it should visit.
+    fn settle(&mut self, table: &TableMeta) -> Step<bool> {
+        while self.data.at >= self.data.block.len() {
+            self.index.at = self.direction.step(self.index.at);
+            while !self.load_data(table)? {
+                self.partition = self.direction.step(self.partition);
+                if !self.load_index(table)? {
+                    return Ok(false);
+                }
+            }
+        }
+        self.key.clear();
+        self.key.extend_from_slice(self.data.block.prefix());
+        self.key.extend_from_slice(self.data.block.entry(self.data.at).0);
+        Ok(self.direction.is_short_of(&self.key, &self.exit))
+    }
+
+    fn load_index(&mut self, table: &TableMeta) -> Step<bool> {
+        let top = self.top.as_ref().expect("it has entered the table");
+        let Some(partition) = self.reader.partition(table, top, self.partition)? else {
+            return Ok(false);
+        };
+        self.index = self.level(self.reader.part(table, partition.index)?);
+        Ok(true)
+    }
+
+    fn load_data(&mut self, table: &TableMeta) -> Step<bool> {
+        let Some(location) = self.reader.data_location(table, &self.index.block, self.index.at)?
+        else {
+            return Ok(false);
+        };
+        let block = match self.reader.access {
+            Access::Once => self.read_ahead(table, location)?,
+            Access::Memory | Access::Disk => self.reader.part(table, location)?,
+        };
+        self.data = self.level(block);
+        Ok(true)
+    }
+
+    fn level(&self, block: Block) -> Level {
+        Level { at: self.direction.start(block.len()), block }
+    }
+
+    fn read_ahead(&mut self, table: &TableMeta, location: Location) -> Step<Block> {
+        let Location { offset, len } = location;
+        if offset < self.ahead.0 || location.end() > self.ahead.0 + self.ahead.1.len() as u64 {
+            let len = len.max(READ_AHEAD.min(table.size.saturating_sub(offset)));
+            self.ahead = (offset, self.reader.fetch(table, Location { offset, len })?);
+        }
+        let start = (offset - self.ahead.0) as usize;
+        self.reader.parse(table, location, self.ahead.1.slice(start..start + len as usize))
+    }
+}

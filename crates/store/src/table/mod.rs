@@ -1,0 +1,78 @@
+//! Tables: immutable files of sorted keys, one version of each.
+//!
+//! ```text
+//! table     = partition* top footer
+//! partition = data* filter index
+//! ```
+//!
+//! The top block finds a partition, whose filter rules most absent keys out and whose index finds a
+//! data block. All four kinds of block are paged through one cache, so an unread table costs no
+//! memory beyond its [`TableMeta`]. `docs/storage.md` has the bytes.
+
+#![allow(dead_code, reason = "maintenance is not wired in yet")]
+
+mod block;
+mod cache;
+mod cursor;
+mod frame;
+mod parts;
+mod ranges;
+mod reader;
+mod span;
+mod verify;
+mod writer;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use block::shared_prefix;
+pub(crate) use cache::Cache;
+pub(crate) use cursor::Cursor;
+pub(crate) use parts::{Record, key_hash};
+pub(crate) use ranges::{Moment, Ranges};
+pub(crate) use reader::{Access, Reader, Step, Stop};
+pub(crate) use span::{Direction, Edge, Span};
+pub use verify::verify_table;
+pub(crate) use writer::Writer;
+
+use crate::format::Name;
+use crate::{Root, Seq, ShardId};
+
+/// What the manifest says of one table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableMeta {
+    /// The number in its file's name. Nothing in the file depends on it.
+    pub id: u64,
+    /// The file's length.
+    pub size: u64,
+    /// Plain BLAKE3 of the file.
+    pub hash: Root,
+    /// The keys that it speaks for. Whatever the file holds outside them is ignored.
+    pub(crate) span: Span,
+    /// Whether a merge has taken over part of the span that it was written with.
+    pub(crate) clipped: bool,
+    /// A range delete of every version below this leaves nothing of it.
+    pub(crate) horizon: Seq,
+    /// Keys, with or without a value.
+    pub(crate) records: u64,
+    /// Keys that are marked as deleted.
+    pub(crate) tombstones: u64,
+    /// Whether it deletes ranges of older tables.
+    pub(crate) has_ranges: bool,
+    /// The size of its largest key and value.
+    pub(crate) largest: u32,
+    /// Mixed into every checksum, so that another table's block does not pass.
+    pub(crate) salt: u32,
+    pub(crate) top: frame::Location,
+}
+
+impl TableMeta {
+    /// Its file, given that it belongs to `shard`.
+    pub fn name(&self, shard: ShardId) -> Name {
+        Name::Table { shard, id: self.id }
+    }
+
+    /// Whether it hides anything in older tables without replacing it.
+    pub(crate) fn has_deletes(&self) -> bool {
+        self.tombstones > 0 || self.has_ranges
+    }
+}

@@ -1,0 +1,153 @@
+//! What each kind of block says.
+//!
+//! ```text
+//! data   = block of  key -> (seq * 2 + is_deleted):varint value
+//! index  = block of  bound -> data:location
+//! top    = ranges, then a block of  bound -> filter:location index:location
+//! filter = seed:u64 fingerprint:u8*
+//! ```
+//!
+//! A bound is at or above every key of its block or partition, and below every later key.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use xorf::Xor8;
+
+use super::Ranges;
+use super::block::Block;
+use super::frame::Location;
+use crate::Seq;
+use crate::format::entry::{put_varint, take_varint};
+
+/// One version of a key.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Record<'a> {
+    pub seq: Seq,
+    /// `None` if this version deletes the key.
+    pub value: Option<&'a [u8]>,
+}
+
+/// A table's range deletes, and where its partitions are.
+pub(super) struct Top {
+    pub ranges: Ranges,
+    pub partitions: Block,
+}
+
+pub(super) struct Partition {
+    pub filter: Location,
+    pub index: Location,
+}
+
+/// A block of any kind, as the cache holds it.
+#[derive(Clone)]
+pub(super) enum Cached {
+    Block(Block),
+    Top(Arc<Top>),
+    Filter(Arc<Xor8>),
+}
+
+/// A kind of block.
+pub(super) trait Part: Clone {
+    fn parse(body: Bytes) -> Option<Self>;
+    fn into_cached(self) -> Cached;
+    fn from_cached(cached: Cached) -> Option<Self>;
+}
+
+/// What a filter holds of a key.
+pub(crate) fn key_hash(key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(key)
+}
+
+/// Appends the filter of `hashes`, and empties that list.
+pub(super) fn encode_filter(hashes: &mut Vec<u64>, out: &mut Vec<u8>) {
+    // Building would never end on a repeated hash.
+    hashes.sort_unstable();
+    hashes.dedup();
+    let filter = Xor8::from(&*hashes);
+    out.extend_from_slice(&filter.seed.to_le_bytes());
+    out.extend_from_slice(&filter.fingerprints);
+    hashes.clear();
+}
+
+impl<'a> Record<'a> {
+    pub(super) fn encode(self, out: &mut Vec<u8>) {
+        put_varint(out, self.seq << 1 | u64::from(self.value.is_none()));
+        out.extend_from_slice(self.value.unwrap_or_default());
+    }
+
+    pub(super) fn decode(mut payload: &'a [u8]) -> Option<Self> {
+        let tagged = take_varint(&mut payload)?;
+        Some(Self { seq: tagged >> 1, value: (tagged & 1 == 0).then_some(payload) })
+    }
+}
+
+impl Partition {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.filter.encode(out);
+        self.index.encode(out);
+    }
+
+    pub fn decode(mut payload: &[u8]) -> Option<Self> {
+        let filter = Location::decode(&mut payload)?;
+        Some(Self { filter, index: Location::decode(&mut payload)? })
+    }
+}
+
+impl Cached {
+    /// Bytes of memory that it points to.
+    pub fn memory(&self) -> usize {
+        match self {
+            Cached::Block(block) => block.bytes().len(),
+            Cached::Top(top) => top.partitions.bytes().len() + 2 * top.ranges.memory(),
+            Cached::Filter(filter) => filter.fingerprints.len(),
+        }
+    }
+}
+
+impl Part for Block {
+    fn parse(body: Bytes) -> Option<Self> {
+        Block::parse(body)
+    }
+
+    fn into_cached(self) -> Cached {
+        Cached::Block(self)
+    }
+
+    fn from_cached(cached: Cached) -> Option<Self> {
+        if let Cached::Block(block) = cached { Some(block) } else { None }
+    }
+}
+
+impl Part for Arc<Top> {
+    fn parse(body: Bytes) -> Option<Self> {
+        let mut rest = &body[..];
+        let ranges = Ranges::decode(&body, &mut rest)?;
+        Some(Arc::new(Top { ranges, partitions: Block::parse(body.slice_ref(rest))? }))
+    }
+
+    fn into_cached(self) -> Cached {
+        Cached::Top(self)
+    }
+
+    fn from_cached(cached: Cached) -> Option<Self> {
+        if let Cached::Top(top) = cached { Some(top) } else { None }
+    }
+}
+
+impl Part for Arc<Xor8> {
+    fn parse(body: Bytes) -> Option<Self> {
+        let (seed, fingerprints) = body.split_first_chunk()?;
+        let block_length = Some(fingerprints.len() / 3).filter(|&length| length > 0)?;
+        let seed = u64::from_le_bytes(*seed);
+        Some(Arc::new(Xor8 { seed, block_length, fingerprints: fingerprints.into() }))
+    }
+
+    fn into_cached(self) -> Cached {
+        Cached::Filter(self)
+    }
+
+    fn from_cached(cached: Cached) -> Option<Self> {
+        if let Cached::Filter(filter) = cached { Some(filter) } else { None }
+    }
+}

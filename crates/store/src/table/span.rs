@@ -1,0 +1,148 @@
+//! Places between keys, and the runs of keys between two of them.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A place between keys. Seeking to one means the same in both directions.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Edge {
+    /// Just below this key.
+    Before(Bytes),
+    /// Above every key.
+    End,
+}
+
+/// The keys between two edges.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub start: Edge,
+    pub end: Edge,
+}
+
+/// The way that a cursor moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Forward,
+    Reverse,
+}
+
+impl Edge {
+    /// Below every key.
+    pub const START: Edge = Edge::Before(Bytes::new());
+
+    pub fn before(key: &[u8]) -> Self {
+        Edge::Before(Bytes::copy_from_slice(key))
+    }
+
+    pub fn after(key: &[u8]) -> Self {
+        Edge::Before([key, &[0]].concat().into())
+    }
+
+    /// The lowest key above this edge.
+    pub fn key(&self) -> Option<&Bytes> {
+        match self {
+            Edge::Before(key) => Some(key),
+            Edge::End => None,
+        }
+    }
+
+    pub fn is_above(&self, key: &[u8]) -> bool {
+        self.key().is_none_or(|edge| key < &edge[..])
+    }
+}
+
+impl Span {
+    pub const ALL: Span = Span { start: Edge::START, end: Edge::End };
+
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.end.is_above(key) && !self.start.is_above(key)
+    }
+
+    pub fn overlaps(&self, other: &Span) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+
+    /// The keys that are in both.
+    pub fn within(&self, other: &Span) -> Span {
+        Span {
+            start: (&self.start).max(&other.start).clone(),
+            end: (&self.end).min(&other.end).clone(),
+        }
+    }
+}
+
+impl Direction {
+    pub fn opposite(self) -> Self {
+        if self == Direction::Forward { Direction::Reverse } else { Direction::Forward }
+    }
+
+    /// `Less` if a cursor meets `left` first.
+    pub fn order<T: Ord + ?Sized>(self, left: &T, right: &T) -> Ordering {
+        match self {
+            Direction::Forward => left.cmp(right),
+            Direction::Reverse => right.cmp(left),
+        }
+    }
+
+    /// Where a cursor enters `span`.
+    pub fn entry(self, span: &Span) -> &Edge {
+        match self {
+            Direction::Forward => &span.start,
+            Direction::Reverse => &span.end,
+        }
+    }
+
+    /// Where a cursor leaves `span`.
+    pub fn exit(self, span: &Span) -> &Edge {
+        match self {
+            Direction::Forward => &span.end,
+            Direction::Reverse => &span.start,
+        }
+    }
+
+    /// Whether a cursor at `key` has yet to cross `edge`.
+    pub fn is_short_of(self, key: &[u8], edge: &Edge) -> bool {
+        edge.is_above(key) == (self == Direction::Forward)
+    }
+
+    /// The edge that a cursor crosses as it leaves `key`.
+    pub fn past(self, key: &[u8]) -> Edge {
+        match self {
+            Direction::Forward => Edge::after(key),
+            Direction::Reverse => Edge::before(key),
+        }
+    }
+
+    /// What is left of `span` for a cursor that has reached `edge`.
+    pub fn rest(self, span: &Span, edge: &Edge) -> Span {
+        span.within(&match self {
+            Direction::Forward => Span { start: edge.clone(), end: Edge::End },
+            Direction::Reverse => Span { start: Edge::START, end: edge.clone() },
+        })
+    }
+
+    /// The first position to visit, given how many lie below the edge. Like [`step`](Self::step),
+    /// it leaves either end of a list for a position that is too high.
+    pub fn first(self, below: usize) -> usize {
+        below.wrapping_sub(usize::from(self == Direction::Reverse))
+    }
+
+    /// The first position to visit in a list of `len`.
+    pub fn start(self, len: usize) -> usize {
+        self.first(if self == Direction::Forward { 0 } else { len })
+    }
+
+    /// The position to visit after `at`.
+    pub fn step(self, at: usize) -> usize {
+        match self {
+            Direction::Forward => at.wrapping_add(1),
+            Direction::Reverse => at.wrapping_sub(1),
+        }
+    }
+}

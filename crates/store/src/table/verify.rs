@@ -1,0 +1,60 @@
+//! Checks every byte of a table.
+
+use std::sync::Arc;
+
+use xorf::{Filter, Xor8};
+
+use super::block::Block;
+use super::{Access, Cache, Reader, Record, Step, TableMeta, key_hash};
+use crate::disk::Files;
+use crate::{Result, Root, ShardId};
+
+const READ_BYTES: u64 = 1 << 20;
+
+/// Reads all of `table` from its file. Checks each block's checksum, that the keys are in order and
+/// agree with the indexes and filters, and the file's length and hash.
+pub fn verify_table(files: &Files, shard: ShardId, table: &TableMeta) -> Result<()> {
+    let name = table.name(shard);
+    let file = files.reader(name)?;
+    let size = file.size()?;
+    if size != table.size {
+        return Err(name.damaged(format!("it has {size} bytes, and should have {}", table.size)));
+    }
+    check_blocks(Reader { files, cache: &Cache::new(0), shard, access: Access::Once }, table)?;
+
+    let mut hasher = blake3::Hasher::new();
+    for offset in (0..size).step_by(READ_BYTES as usize) {
+        hasher.update(&file.read(offset, READ_BYTES.min(size - offset) as usize)?);
+    }
+    if Root(hasher.finalize().into()) != table.hash {
+        return Err(name.damaged("its hash is not the one in the manifest"));
+    }
+    Ok(())
+}
+
+fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
+    let top = reader.top(table)?;
+    let (mut previous, mut records) = (None, 0);
+    for number in 0.. {
+        let Some(partition) = reader.partition(table, &top, number)? else { break };
+        let filter: Arc<Xor8> = reader.part(table, partition.filter)?;
+        let index: Block = reader.part(table, partition.index)?;
+        for block in 0.. {
+            let Some(location) = reader.data_location(table, &index, block)? else { break };
+            let data: Block = reader.part(table, location)?;
+            for at in 0..data.len() {
+                let key = data.key(at);
+                let sound = previous.is_none_or(|previous| previous < key)
+                    && (top.partitions.rank(&key), index.rank(&key)) == (number, block)
+                    && filter.contains(&key_hash(&key))
+                    && Record::decode(data.entry(at).1).is_some_and(|it| it.seq < table.horizon);
+                if !sound {
+                    return Err(reader.malformed(table));
+                }
+                previous = Some(key);
+                records += 1;
+            }
+        }
+    }
+    if records == table.records { Ok(()) } else { Err(reader.malformed(table)) }
+}

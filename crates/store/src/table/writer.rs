@@ -1,0 +1,244 @@
+//! Writes one table, in key order and in bounded memory.
+
+use bytes::Bytes;
+
+use super::block::{self, Builder, shared_prefix};
+use super::frame::{self, Location};
+use super::parts::{Partition, encode_filter};
+use super::{Edge, Moment, Ranges, Record, Span, TableMeta, key_hash};
+use crate::disk::{Files, Handle, Mode};
+use crate::format::{Name, VERSION};
+use crate::{Result, Root, ShardId};
+
+/// Ends every table.
+const MAGIC: &[u8; 8] = b"srtable\n";
+
+/// Bytes gathered for one write.
+const WRITE_BYTES: usize = 256 << 10;
+
+/// Bytes written between syncs. A commit's sync can queue behind one of these, so they stay small.
+const SYNC_BYTES: u64 = 2 << 20;
+
+/// After a block that would not compress, this many are stored without trying.
+const PLAIN_STREAK: u32 = 7;
+
+/// A table being written. It makes its file late, and the caller removes it after an error.
+pub(crate) struct Writer<'a> {
+    output: Output<'a>,
+    meta: TableMeta,
+    block_bytes: usize,
+    data: Builder,
+    index: Builder,
+    top: Builder,
+    hashes: Vec<u64>,
+    ranges: Ranges,
+    range_bytes: usize,
+    first_key: Option<Bytes>,
+    last_key: Vec<u8>,
+    /// Scratch space for the block being finished.
+    body: Vec<u8>,
+}
+
+/// Frames on their way into the file.
+struct Output<'a> {
+    files: &'a Files,
+    name: Name,
+    file: Option<Handle>,
+    salt: u32,
+    pending: Vec<u8>,
+    written: u64,
+    synced: u64,
+    hasher: blake3::Hasher,
+    plain_streak: u32,
+}
+
+impl<'a> Writer<'a> {
+    /// Table `id` of `shard`, with data blocks of about `block_bytes`.
+    pub fn new(files: &'a Files, shard: ShardId, id: u64, block_bytes: usize) -> Self {
+        let salt = key_hash([id, shard.into()].map(u64::to_le_bytes).as_flattened()) as u32;
+        let meta = TableMeta {
+            id,
+            size: 0,
+            hash: Root::default(),
+            span: Span::ALL,
+            clipped: false,
+            horizon: 0,
+            records: 0,
+            tombstones: 0,
+            has_ranges: false,
+            largest: 0,
+            salt,
+            top: Location::default(),
+        };
+        let output = Output {
+            files,
+            name: meta.name(shard),
+            file: None,
+            salt,
+            pending: Vec::new(),
+            written: 0,
+            synced: 0,
+            hasher: blake3::Hasher::new(),
+            plain_streak: 0,
+        };
+        Self {
+            output,
+            meta,
+            block_bytes,
+            data: Builder::default(),
+            index: Builder::default(),
+            top: Builder::default(),
+            hashes: Vec::new(),
+            ranges: Ranges::default(),
+            range_bytes: 0,
+            first_key: None,
+            last_key: Vec::new(),
+            body: Vec::new(),
+        }
+    }
+
+    /// Whether it has reached `bytes`, or its top block is as large as one should get.
+    pub fn is_full(&self, bytes: u64) -> bool {
+        self.output.size() + (self.data.size() + self.range_bytes) as u64 >= bytes
+            || self.top.size() + self.range_bytes >= block::LIMIT / 2
+    }
+
+    /// Adds a key above all before it.
+    pub fn add(&mut self, key: &[u8], record: Record<'_>) -> Result<()> {
+        let size = key.len() + record.value.map_or(0, <[u8]>::len);
+        // A large value gets a block of its own, so that reading its neighbours stays cheap.
+        if self.data.size() >= self.block_bytes || size >= self.block_bytes {
+            self.finish_data(Some(key))?;
+        }
+        self.data.add(key, |out| record.encode(out));
+        self.hashes.push(key_hash(key));
+        self.first_key.get_or_insert_with(|| Bytes::copy_from_slice(key));
+        key.clone_into(&mut self.last_key);
+
+        self.meta.records += 1;
+        self.meta.tombstones += u64::from(record.value.is_none());
+        self.meta.horizon = self.meta.horizon.max(record.seq + 1);
+        self.meta.largest = self.meta.largest.max(size as u32);
+        Ok(())
+    }
+
+    /// From `key` until the next call's, deletes the versions in older tables that are `below`.
+    pub fn delete_from(&mut self, key: Bytes, below: Moment) {
+        let below = Moment::of(below.seq);
+        if self.ranges.below(&key) != below {
+            self.range_bytes += key.len() + size_of::<u64>();
+            self.ranges.push(key, below);
+        }
+    }
+
+    /// Ends the table at `end` and syncs it, or gives `None` if there is nothing in it.
+    pub fn finish(mut self, end: &Edge) -> Result<Option<TableMeta>> {
+        if let Some(end) = end.key() {
+            self.delete_from(end.clone(), Moment::default());
+        }
+        let Some(span) = self.span() else { return Ok(None) };
+        self.finish_data(None)?;
+        self.ranges.encode(&mut self.body);
+        self.top.finish(&mut self.body);
+        let top = self.output.frame(&mut self.body, false)?;
+        let (size, hash) = self.output.finish(top)?;
+        let horizon = self.meta.horizon.max(self.ranges.horizon());
+        let has_ranges = self.ranges.span().is_some();
+        Ok(Some(TableMeta { size, hash, span, horizon, has_ranges, top, ..self.meta }))
+    }
+
+    fn span(&self) -> Option<Span> {
+        let keys = self.first_key.as_ref().map(|first| Span {
+            start: Edge::Before(first.clone()),
+            end: Edge::after(&self.last_key),
+        });
+        // A range's keys can be slices of a cached block, which the manifest must not keep.
+        let own = |edge: Edge| edge.key().map_or(Edge::End, |key| Edge::before(key));
+        let ranges =
+            self.ranges.span().map(|all| Span { start: own(all.start), end: own(all.end) });
+        keys.into_iter().chain(ranges).reduce(|keys, ranges| Span {
+            start: keys.start.min(ranges.start),
+            end: keys.end.max(ranges.end),
+        })
+    }
+
+    /// Ends the data block before the `next` key, and its partition too if that is full.
+    fn finish_data(&mut self, next: Option<&[u8]>) -> Result<()> {
+        if self.data.is_empty() {
+            return Ok(());
+        }
+        self.data.finish(&mut self.body);
+        let location = self.output.frame(&mut self.body, true)?;
+        let bound = next.map_or(&self.last_key[..], |next| bound(&self.last_key, next));
+        self.index.add(bound, |out| location.encode(out));
+
+        let partition_bytes = self.block_bytes.min(4 << 10);
+        if next.is_none() || self.hashes.len().max(self.index.size()) >= partition_bytes {
+            encode_filter(&mut self.hashes, &mut self.body);
+            let filter = self.output.frame(&mut self.body, false)?;
+            self.index.finish(&mut self.body);
+            let index = self.output.frame(&mut self.body, false)?;
+            self.top.add(bound, |out| Partition { filter, index }.encode(out));
+        }
+        Ok(())
+    }
+}
+
+/// A short key that is at or above `last` and below `next`.
+fn bound<'k>(last: &'k [u8], next: &'k [u8]) -> &'k [u8] {
+    let len = shared_prefix(last, next) + 1;
+    if len < next.len() { &next[..len] } else { last }
+}
+
+impl Output<'_> {
+    fn size(&self) -> u64 {
+        self.written + self.pending.len() as u64
+    }
+
+    /// Moves `body` into the table.
+    fn frame(&mut self, body: &mut Vec<u8>, is_data: bool) -> Result<Location> {
+        let offset = self.size();
+        let try_lz4 = is_data && self.plain_streak == 0;
+        let compressed = frame::seal(body, try_lz4, self.salt, offset, &mut self.pending);
+        self.plain_streak = match try_lz4 && !compressed {
+            true => PLAIN_STREAK,
+            false => self.plain_streak.saturating_sub(1),
+        };
+        body.clear();
+        let location = Location { offset, len: self.size() - offset };
+        if self.pending.len() >= WRITE_BYTES {
+            self.write(false)?;
+        }
+        Ok(location)
+    }
+
+    /// Adds the footer, with which a table can be read without its manifest.
+    fn finish(&mut self, top: Location) -> Result<(u64, Root)> {
+        self.pending.extend_from_slice(&top.offset.to_le_bytes());
+        self.pending.extend_from_slice(&self.salt.to_le_bytes());
+        self.pending.extend_from_slice(&VERSION.to_le_bytes());
+        self.pending.extend_from_slice(MAGIC);
+        self.write(true)?;
+        Ok((self.written, Root(self.hasher.finalize().into())))
+    }
+
+    fn write(&mut self, is_last: bool) -> Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(self.files.open(self.name, Mode::Create)?),
+        };
+        file.write(&self.pending, self.written)?;
+        self.hasher.update(&self.pending);
+        self.written += self.pending.len() as u64;
+        self.pending.clear();
+        // A crash can leave a longer file with this name, since its id was never published.
+        if is_last && file.size()? > self.written {
+            file.set_size(self.written)?;
+        }
+        if is_last || self.written - self.synced >= SYNC_BYTES {
+            file.sync()?;
+            self.synced = self.written;
+        }
+        Ok(())
+    }
+}

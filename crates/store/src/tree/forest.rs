@@ -1,0 +1,108 @@
+//! What all of a store's shards share: the files, the cache and the memory budget.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+
+use crate::ShardId;
+use crate::disk::Files;
+use crate::table::{Access, Cache, Reader};
+
+/// What all of a store's shards share.
+pub struct Forest {
+    files: Arc<Files>,
+    memory: u64,
+    cache: Cache,
+    /// Bytes in all memtables. The cache has the rest of the budget.
+    logs: Arc<AtomicU64>,
+    /// Shards that have changed in a way that maintenance should hear of.
+    notices: Mutex<BTreeSet<ShardId>>,
+}
+
+/// One memtable's part of the budget, given back when it is dropped.
+#[derive(Default)]
+pub(super) struct Charge {
+    account: Option<Arc<AtomicU64>>,
+    bytes: u64,
+}
+
+impl Forest {
+    /// Shares `memory` bytes between unflushed logs and cached blocks.
+    pub fn new(files: Arc<Files>, memory: u64) -> Arc<Self> {
+        let cache = Cache::new(memory);
+        Arc::new(Self { files, memory, cache, logs: Arc::default(), notices: Mutex::default() })
+    }
+
+    /// The budget.
+    pub fn memory(&self) -> u64 {
+        self.memory
+    }
+
+    /// Bytes of unflushed log in memory, with their indexes.
+    pub fn log_memory(&self) -> u64 {
+        self.logs.load(Ordering::Relaxed)
+    }
+
+    /// Bytes of cached blocks.
+    pub fn cache_memory(&self) -> u64 {
+        self.cache.memory()
+    }
+
+    /// How many blocks reads have fetched from tables because they were not cached.
+    pub fn block_reads(&self) -> u64 {
+        self.cache.misses.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn files(&self) -> &Files {
+        &self.files
+    }
+
+    /// Gives the cache what the logs leave of the budget. It may evict, so `append` never calls it.
+    pub(crate) fn rebalance(&self) {
+        let slack = self.memory / 64;
+        let left = self.memory.saturating_sub(self.log_memory() + slack);
+        self.cache.resize(left.max(self.memory / 8), slack);
+    }
+
+    /// The shards whose logs have changed size, or that have changed since their last review.
+    pub(crate) fn take_notices(&self) -> BTreeSet<ShardId> {
+        std::mem::take(&mut self.notices.lock())
+    }
+
+    pub(crate) fn has_notices(&self) -> bool {
+        !self.notices.lock().is_empty()
+    }
+
+    pub(crate) fn notice(&self, shard: ShardId) {
+        self.notices.lock().insert(shard);
+    }
+
+    pub(super) fn reader(&self, shard: ShardId, access: Access) -> Reader<'_> {
+        Reader { files: &self.files, cache: &self.cache, shard, access }
+    }
+}
+
+impl Charge {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn set(&mut self, forest: &Forest, shard: ShardId, bytes: u64) {
+        if bytes != self.bytes {
+            let account = self.account.get_or_insert_with(|| forest.logs.clone());
+            account.fetch_add(bytes.wrapping_sub(self.bytes), Ordering::Relaxed);
+            self.bytes = bytes;
+            forest.notice(shard);
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        if let Some(account) = &self.account {
+            account.fetch_sub(self.bytes, Ordering::Relaxed);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Spans in which scans found only deleted keys, so that later scans can jump over them.
+//!
+//! The head of a queue has every consumed entry before it, until a merge reaches the oldest run.
+//! One scan walks them and leaves a gap. A later put inside a gap splits it, so a gap that is up to
+//! date holds for every read at or after its `seq`, whatever kind of delete emptied it.
+
+use std::sync::Arc;
+
+use super::index::SLICE;
+use super::log::{Log, Place};
+use crate::Seq;
+use crate::format::entry::LoggedOp;
+use crate::table::{Edge, Span};
+
+/// Fewer deleted keys than this are quicker to walk than to jump over.
+pub(super) const WORTH_A_JUMP: u64 = 32;
+
+/// Beyond this many gaps in a shard, the lightest are forgotten.
+const MOST: usize = 256;
+
+/// Keys that have no value from `since` on.
+#[derive(Clone)]
+pub(super) struct Gap {
+    pub span: Span,
+    pub since: Seq,
+    /// About how many deleted keys it saves a scan from.
+    pub weight: u64,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Gaps {
+    /// In key order, and disjoint.
+    list: Arc<Vec<Gap>>,
+    /// The list allows for every put up to this.
+    checked: Seq,
+    /// Where checking goes on, if that is known.
+    next: Option<Place>,
+}
+
+/// The gap in `list` that holds `key`.
+pub(super) fn find(list: &[Gap], key: &[u8]) -> Option<usize> {
+    let at = list.partition_point(|gap| !gap.span.end.is_above(key));
+    list.get(at).is_some_and(|gap| gap.span.contains(key)).then_some(at)
+}
+
+impl Gaps {
+    pub fn is_ready(&self, at: Seq) -> bool {
+        self.list.is_empty() || self.checked >= at
+    }
+
+    /// The gaps, for a read that they are ready for.
+    pub fn list(&self) -> Arc<Vec<Gap>> {
+        self.list.clone()
+    }
+
+    /// What can be kept for the log after `flushed`.
+    pub fn after(&self, flushed: Seq) -> Option<Gaps> {
+        (!self.list.is_empty() && self.checked >= flushed)
+            .then(|| Gaps { next: None, ..self.clone() })
+    }
+
+    /// Allows for one more slice of the puts up to `at`.
+    pub fn catch_up(&mut self, log: &Log, at: Seq) {
+        if self.is_ready(at) {
+            return;
+        }
+        let ops = log.ops(self.next.unwrap_or_else(|| log.seek(self.checked)));
+        for (count, logged) in ops.take_while(|it| it.moment.seq <= at).enumerate() {
+            if count == SLICE {
+                return;
+            }
+            if let LoggedOp::Put { key, .. } = logged.op {
+                self.split(key, logged.moment.seq);
+            }
+            self.next = Some(logged.next);
+        }
+        self.checked = at;
+    }
+
+    fn split(&mut self, key: &[u8], seq: Seq) {
+        let Some(at) = find(&self.list, key).filter(|&at| self.list[at].since < seq) else {
+            return;
+        };
+        let list = Arc::make_mut(&mut self.list);
+        let Gap { span, since, weight } = list[at].clone();
+        let sides = [
+            Span { start: span.start, end: Edge::before(key) },
+            Span { start: Edge::after(key), end: span.end },
+        ];
+        let sides = sides.map(|span| Gap { span, since, weight: weight / 2 });
+        let kept =
+            sides.into_iter().filter(|gap| gap.weight >= WORTH_A_JUMP && !gap.span.is_empty());
+        list.splice(at..=at, kept);
+        trim(list);
+    }
+
+    /// Adds gaps that a scan found as of `at`.
+    pub fn learn(&mut self, found: Vec<Gap>, at: Seq) {
+        self.checked = if self.list.is_empty() { at } else { self.checked.min(at) };
+        self.next = None;
+        let list = Arc::make_mut(&mut self.list);
+        // Joining makes a gap as young as its youngest part. New ones wait for the next round, so
+        // that a read which started a moment earlier can still use the rest.
+        list.dedup_by(|next, gap| {
+            let touches = gap.span.end == next.span.start;
+            if touches {
+                gap.span.end = next.span.end.clone();
+                gap.since = gap.since.max(next.since);
+                gap.weight += next.weight;
+            }
+            touches
+        });
+        for gap in found {
+            let first = list.partition_point(|old| old.span.end <= gap.span.start);
+            let end = list.partition_point(|old| old.span.start < gap.span.end);
+            if list[first..end].iter().all(|old| old.weight < gap.weight) {
+                list.splice(first..end, [gap]);
+            }
+            trim(list);
+        }
+    }
+}
+
+fn trim(list: &mut Vec<Gap>) {
+    if list.len() > MOST {
+        list.remove((0..list.len()).min_by_key(|&at| list[at].weight).expect("it is not empty"));
+    }
+}

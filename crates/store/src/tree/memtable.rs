@@ -1,0 +1,119 @@
+//! A shard's unflushed log with its index, charged to the memory budget.
+
+use std::sync::Arc;
+
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use super::Forest;
+use super::forest::Charge;
+use super::gaps::Gap;
+use super::index::Index;
+use super::log::Log;
+use crate::table::{Access, Step, Stop};
+use crate::{Seq, ShardId};
+
+/// The slices that a read may index when it must be quick: a few hundred microseconds of work.
+const QUICK_SLICES: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Memtable {
+    pub log: Log,
+    /// Whether maintenance has been told of a change since it last reviewed the shard.
+    pub noticed: bool,
+    index: Option<Box<Index>>,
+    charge: Charge,
+}
+
+impl Memtable {
+    pub fn memory(&self) -> u64 {
+        self.charge.bytes()
+    }
+
+    pub fn append(&mut self, forest: &Forest, shard: ShardId, entries: &[u8]) {
+        let before = self.log.memory();
+        self.log.append(entries);
+        if self.log.memory() != before {
+            self.recharge(forest, shard);
+        }
+        if !std::mem::replace(&mut self.noticed, true) {
+            forest.notice(shard);
+        }
+    }
+
+    /// Puts `earlier` before the first entry.
+    pub fn prepend(&mut self, forest: &Forest, shard: ShardId, earlier: Log) {
+        assert!(self.index.is_none(), "a cold log is not read");
+        self.log.prepend(earlier);
+        self.recharge(forest, shard);
+    }
+
+    /// The entries up to `last_seq`, or `None` if that is all of them.
+    pub fn up_to(&self, last_seq: Seq) -> Option<Memtable> {
+        (self.log.last_seq() > last_seq)
+            .then(|| Memtable { log: self.log.slice(0..=last_seq), ..Memtable::default() })
+    }
+
+    /// The entries after `flushed`.
+    pub fn after(&self, flushed: Seq) -> Memtable {
+        let gaps = self.index().and_then(|index| index.gaps.after(flushed));
+        let index = gaps.map(|gaps| {
+            let mut index = Box::<Index>::default();
+            index.gaps = gaps;
+            index
+        });
+        Memtable { log: self.log.slice(flushed + 1..=Seq::MAX), index, ..Memtable::default() }
+    }
+
+    pub fn share(mut self, forest: &Forest, shard: ShardId) -> Arc<RwLock<Memtable>> {
+        self.recharge(forest, shard);
+        forest.notice(shard);
+        Arc::new(RwLock::new(self))
+    }
+
+    /// `None` if no read has needed one.
+    pub fn index(&self) -> Option<&Index> {
+        self.index.as_deref()
+    }
+
+    /// Remembers gaps that a scan found as of `at`.
+    pub fn learn(&mut self, found: Vec<Gap>, at: Seq) {
+        self.index.get_or_insert_default().gaps.learn(found, at);
+    }
+
+    fn is_ready(&self, at: Seq, ordered: bool) -> bool {
+        self.index().map_or(self.log.last_seq() == 0, |index| index.is_ready(at, ordered))
+    }
+
+    fn recharge(&mut self, forest: &Forest, shard: ShardId) {
+        let index = self.index().map_or(0, Index::memory);
+        self.charge.set(forest, shard, (self.log.memory() + index) as u64);
+    }
+}
+
+/// Locks `memtable` once it is indexed as of `at`: for point reads, or if `ordered` for scans too.
+/// The lock is handed on between slices, so that an append never waits for more than one.
+pub(super) fn indexed<'a>(
+    memtable: &'a RwLock<Memtable>,
+    forest: &Forest,
+    (shard, access): (ShardId, Access),
+    at: Seq,
+    ordered: bool,
+) -> Step<RwLockReadGuard<'a, Memtable>> {
+    let guard = memtable.read();
+    let at = at.min(guard.log.last_seq());
+    if guard.is_ready(at, ordered) {
+        return Ok(guard);
+    }
+    drop(guard);
+    let mut guard = memtable.write();
+    for _ in 0..if access == Access::Memory { QUICK_SLICES } else { usize::MAX } {
+        let Memtable { log, index, .. } = &mut *guard;
+        index.get_or_insert_default().catch_up(log, at, ordered);
+        guard.recharge(forest, shard);
+        if guard.is_ready(at, ordered) {
+            return Ok(RwLockWriteGuard::downgrade(guard));
+        }
+        RwLockWriteGuard::bump(&mut guard);
+    }
+    Err(Stop::NeedsDisk)
+}

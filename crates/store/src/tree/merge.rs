@@ -1,0 +1,148 @@
+//! Merges neighbouring runs into one, a table at a time.
+//!
+//! Each step writes the next stretch of keys as one table, puts it in the newest of the runs, and
+//! takes that stretch away from the old tables. So the set is whole after every step, an old table
+//! goes as soon as the merge has passed it, and a merge of any size needs only a few tables of
+//! spare disk. A merge that a crash cut short needs no repair.
+
+use std::ops::RangeInclusive;
+
+use super::cover::Cover;
+use super::merged::Merged;
+use super::output::{Input, discard};
+use super::set::Run;
+use super::{Forest, Output, TableSet, Tree};
+use crate::table::{Access, Direction, Edge, Span, TableMeta};
+use crate::{Result, Seq, ShardId};
+
+/// A merge in progress. Others may run beside it, on other runs.
+#[derive(Clone, Debug)]
+pub(crate) struct Merge {
+    /// The runs, by their `seq`.
+    pub runs: RangeInclusive<Seq>,
+    /// The keys below this are done.
+    from: Edge,
+}
+
+/// One step of a merge, not yet part of the tree.
+pub(crate) struct Stretch {
+    span: Span,
+    tables: Vec<TableMeta>,
+    is_oldest: bool,
+    /// How many tables the merge had left when the step began.
+    inputs: usize,
+    /// Bytes of new tables. The others were moved as they are.
+    pub written: u64,
+}
+
+impl Stretch {
+    /// Removes the file that it wrote.
+    pub fn discard(self, forest: &Forest, shard: ShardId) {
+        if self.written > 0 {
+            self.tables.iter().for_each(|table| discard(forest, table.name(shard)));
+        }
+    }
+}
+
+impl Merge {
+    /// A merge of `runs`, which are neighbours, newest first.
+    pub fn of(runs: &[Run]) -> Self {
+        Self { runs: runs[runs.len() - 1].seq..=runs[0].seq, from: Edge::START }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.from == Edge::End
+    }
+
+    /// Bytes of `tables` that it has yet to pass.
+    pub fn bytes_left(&self, tables: &TableSet) -> u64 {
+        self.remaining(tables.window(&self.runs).0).map(|table| table.size).sum()
+    }
+
+    /// Whether `stretch` still fits `tables`. If an input expired during the step, the delete that
+    /// hid it may be gone too, and the step's copy of it would come back to life.
+    pub fn accepts(&self, stretch: &Stretch, tables: &TableSet) -> bool {
+        self.remaining(tables.window(&self.runs).0).count() == stretch.inputs
+    }
+
+    /// `tables` after the step that made `stretch`, which it must accept.
+    pub fn apply(&mut self, stretch: Stretch, tables: &TableSet) -> TableSet {
+        let rest = tables.without(&self.runs, &stretch.span);
+        self.from = stretch.span.end;
+        rest.with(*self.runs.end(), stretch.tables, stretch.is_oldest)
+    }
+
+    fn remaining<'a>(&self, runs: &'a [Run]) -> impl Iterator<Item = &'a TableMeta> {
+        runs.iter().flat_map(|run| run.tables.iter()).filter(|table| table.span.end > self.from)
+    }
+}
+
+impl Tree {
+    /// Does the next step of `merge`. The tree is unchanged.
+    pub(crate) fn merge_step(
+        &self,
+        forest: &Forest,
+        merge: &Merge,
+        output: &Output<'_>,
+    ) -> Result<Stretch> {
+        let (set, _) = self.tables();
+        let (runs, is_oldest) = set.window(&merge.runs);
+        let mut remaining: Vec<&TableMeta> = merge.remaining(runs).collect();
+        remaining.sort_by(|left, right| left.span.start.cmp(&right.span.start));
+
+        // A table that overlaps no other has nothing to gain from being written again.
+        let mut reached = &Edge::START;
+        let stays = remaining.iter().enumerate().map(|(at, table)| {
+            let alone = *reached <= table.span.start
+                && remaining.get(at + 1).is_none_or(|next| table.span.end <= next.span.start);
+            reached = reached.max(&table.span.end);
+            let is_large = table.size >= output.table_bytes / 2 || remaining.len() == 1;
+            alone && is_large && !table.clipped && !(is_oldest && table.has_deletes())
+        });
+        let stays: Vec<bool> = stays.collect();
+        let moves = stays.first().is_none_or(|&stays| stays);
+        let count = stays.iter().take_while(|&&stays| stays == moves).count();
+        let end = remaining.get(count).map_or(Edge::End, |table| table.span.start.clone());
+        let span = Span { start: merge.from.clone(), end };
+        let inputs = remaining.len();
+        if moves {
+            let tables = remaining[..count].iter().map(|&table| table.clone()).collect();
+            return Ok(Stretch { span, tables, is_oldest: false, inputs, written: 0 });
+        }
+
+        let reader = forest.reader(self.shard, Access::Once);
+        let keys = Merged::new(None, reader, runs, &span, Direction::Forward)?;
+        let mut input = Input { keys, cover: Cover::new(reader, Vec::new(), runs), is_oldest };
+        let (table, end) = output.write_table(forest, self.shard, &mut input, &span)?;
+        let written = table.as_ref().map_or(0, |table| table.size);
+        Ok(Stretch {
+            span: Span { end, ..span },
+            tables: Vec::from_iter(table),
+            is_oldest,
+            inputs,
+            written,
+        })
+    }
+
+    /// The ids of tables in which range deletes have left nothing. It reads no data.
+    pub(crate) fn expired(&self, forest: &Forest) -> Result<Vec<u64>> {
+        let (set, _) = self.tables();
+        let reader = forest.reader(self.shard, Access::Once);
+        let mut expired = Vec::new();
+        for (newer, run) in set.runs().iter().enumerate() {
+            let mut cover = Cover::new(reader, Vec::new(), &set.runs()[..newer]);
+            'tables: for table in run.tables.iter() {
+                let mut edge = table.span.start.clone();
+                while let Some(key) = edge.key().filter(|_| edge < table.span.end) {
+                    let piece = cover.at(key)?;
+                    if piece.below.seq < table.horizon {
+                        continue 'tables;
+                    }
+                    edge = piece.reach.end.clone();
+                }
+                expired.push(table.id);
+            }
+        }
+        Ok(expired)
+    }
+}

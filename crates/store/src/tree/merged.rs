@@ -1,0 +1,133 @@
+//! Several sorted sources as one, with the newest version of each key.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+
+use super::cover::Piece;
+use super::set::Run;
+use crate::table::{Cursor, Direction, Edge, Moment, Reader, Record, Span, Step};
+
+/// Keys in the order of a walk, with one version of each.
+pub(super) trait Source {
+    /// The current key, or `None` at the end. The other methods need one.
+    fn key(&self) -> Option<&[u8]>;
+    fn record(&self) -> Step<(Moment, Record<'_>)>;
+    /// The current `value`, to keep.
+    fn keep(&self, value: &[u8]) -> Bytes;
+    fn advance(&mut self) -> Step<()>;
+    /// Goes on to the first key beyond `edge`, unless it is there already.
+    fn skip_to(&mut self, edge: &Edge) -> Step<()>;
+    /// Passes the current key, which `piece` deletes, and any more that it is sure to.
+    fn skip_covered(&mut self, _piece: &Piece) -> Step<()> {
+        self.advance()
+    }
+}
+
+pub(super) struct Merged<'a> {
+    direction: Direction,
+    /// Newest first.
+    sources: Vec<Box<dyn Source + 'a>>,
+    /// The sources that have not ended, by key and then by age. There are few, and the first tends
+    /// to stay first, so this beats a heap.
+    order: Vec<usize>,
+}
+
+impl<'a> Merged<'a> {
+    /// The keys of `span` in `log` and the `runs` under it.
+    pub fn new(
+        log: Option<Box<dyn Source + 'a>>,
+        reader: Reader<'a>,
+        runs: &'a [Run],
+        span: &Span,
+        direction: Direction,
+    ) -> Step<Self> {
+        let mut sources = Vec::from_iter(log);
+        for run in runs {
+            let cursor = Cursor::new(reader, &run.tables, span, direction)?;
+            if cursor.key().is_some() {
+                sources.push(Box::new(cursor));
+            }
+        }
+        let mut merged = Self { direction, sources, order: Vec::new() };
+        merged.sort();
+        Ok(merged)
+    }
+
+    /// The next key, and the source that has its newest version.
+    pub fn peek(&self) -> Option<(&[u8], &dyn Source)> {
+        let source = &*self.sources[*self.order.first()?];
+        Some((source.key()?, source))
+    }
+
+    /// Passes the next key. If `piece` deletes it, each of its sources may pass more.
+    pub fn advance(&mut self, deleted_by: Option<&Piece>) -> Step<()> {
+        let key = self.sources[self.order[0]].key();
+        let others =
+            self.order[1..].iter().take_while(|&&at| self.sources[at].key() == key).count();
+        for place in (0..=others).rev() {
+            let source = &mut self.sources[self.order[place]];
+            match deleted_by {
+                Some(piece) => source.skip_covered(piece)?,
+                None => source.advance()?,
+            }
+            self.sink(place);
+        }
+        Ok(())
+    }
+
+    pub fn skip_to(&mut self, edge: &Edge) -> Step<()> {
+        for &at in &self.order {
+            self.sources[at].skip_to(edge)?;
+        }
+        self.sort();
+        Ok(())
+    }
+
+    fn sort(&mut self) {
+        self.order.clear();
+        self.order.extend(0..self.sources.len());
+        (0..self.order.len()).rev().for_each(|place| self.sink(place));
+    }
+
+    /// Moves the source at `place` back among the sorted ones behind it, or out if it has ended.
+    fn sink(&mut self, place: usize) {
+        let at = self.order[place];
+        let Some(key) = self.sources[at].key() else {
+            self.order.remove(place);
+            return;
+        };
+        let goes_first = |&&other: &&usize| {
+            let order = self.direction.order(self.sources[other].key().unwrap_or_default(), key);
+            order.then(other.cmp(&at)) == Ordering::Less
+        };
+        let passed = self.order[place + 1..].iter().take_while(goes_first).count();
+        self.order[place..=place + passed].rotate_left(1);
+    }
+}
+
+impl Source for Cursor<'_> {
+    fn key(&self) -> Option<&[u8]> {
+        Cursor::key(self)
+    }
+
+    fn record(&self) -> Step<(Moment, Record<'_>)> {
+        Cursor::record(self).map(|record| (Moment::of(record.seq), record))
+    }
+
+    fn keep(&self, value: &[u8]) -> Bytes {
+        self.owner().slice_ref(value)
+    }
+
+    fn advance(&mut self) -> Step<()> {
+        Cursor::advance(self)
+    }
+
+    fn skip_to(&mut self, edge: &Edge) -> Step<()> {
+        Cursor::skip_to(self, edge)
+    }
+
+    fn skip_covered(&mut self, piece: &Piece) -> Step<()> {
+        self.skip_below(piece.below.seq, &piece.reach)
+    }
+}

@@ -1,0 +1,96 @@
+//! Writes merged keys and range deletes out as tables, for both flushes and merges.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::Forest;
+use super::cover::Cover;
+use super::merged::Merged;
+use crate::format::Name;
+use crate::table::{Edge, Span, Step, TableMeta, Writer};
+use crate::{Error, Result, ShardId};
+
+/// How to write tables.
+pub(crate) struct Output<'a> {
+    /// Gives the id of each new table.
+    pub next_id: &'a dyn Fn() -> u64,
+    /// The size at which a table ends.
+    pub table_bytes: u64,
+    /// The size at which a data block ends.
+    pub block_bytes: usize,
+    /// Set from outside to abandon the work.
+    pub cancelled: &'a AtomicBool,
+}
+
+/// What a flush or a merge reads.
+pub(super) struct Input<'a> {
+    pub keys: Merged<'a>,
+    pub cover: Cover<'a>,
+    /// Whether nothing older exists, so that deletes have nothing left to hide.
+    pub is_oldest: bool,
+}
+
+impl Output<'_> {
+    /// Writes the start of `span` as one table, unless there is nothing to keep of it, and says
+    /// where that start ends. After an error there is no new file.
+    pub(super) fn write_table(
+        &self,
+        forest: &Forest,
+        shard: ShardId,
+        input: &mut Input<'_>,
+        span: &Span,
+    ) -> Result<(Option<TableMeta>, Edge)> {
+        let id = (self.next_id)();
+        let mut writer = Writer::new(forest.files(), shard, id, self.block_bytes);
+        let written = self.fill(&mut writer, input, span).map_err(Error::from);
+        let written = written.and_then(|end| Ok((writer.finish(&end)?, end)));
+        if written.is_err() {
+            discard(forest, Name::Table { shard, id });
+        }
+        written
+    }
+
+    fn fill(&self, writer: &mut Writer<'_>, input: &mut Input<'_>, span: &Span) -> Step<Edge> {
+        // Range deletes have been written up to here.
+        let mut ranges = if input.is_oldest { Edge::End } else { span.start.clone() };
+        // Input that is mostly deleted must not make one step last for ever.
+        let mut budget = self.table_bytes.saturating_mul(8);
+        // A table can end only at a key that it has nothing of, and only above its start.
+        let mut latest = span.start.clone();
+        loop {
+            if self.cancelled.load(Ordering::Relaxed) {
+                return Err(Error::Unavailable("the store is closing".into()).into());
+            }
+            let is_full = budget == 0 || writer.is_full(self.table_bytes);
+            let next = input.keys.peek();
+            if ranges < span.end && next.is_none_or(|(key, _)| !ranges.is_above(key)) {
+                if is_full {
+                    return Ok(ranges);
+                }
+                let start = ranges.key().expect("it is below the end").clone();
+                let piece = input.cover.at(&start)?;
+                writer.delete_from(start, piece.below);
+                latest = std::mem::replace(&mut ranges, piece.span.end.clone());
+                continue;
+            }
+            let Some((key, source)) = next else { return Ok(span.end.clone()) };
+            if is_full && latest.key().is_some_and(|latest| latest != key) {
+                return Ok(Edge::before(key));
+            }
+            let (moment, record) = source.record()?;
+            let piece = Some(input.cover.at(key)?).filter(|piece| moment < piece.below);
+            if piece.is_none() && (record.value.is_some() || !input.is_oldest) {
+                writer.add(key, record)?;
+            }
+            budget =
+                budget.saturating_sub((key.len() + record.value.map_or(0, <[u8]>::len)) as u64);
+            input.keys.advance(piece)?;
+        }
+    }
+}
+
+/// Removes a table that no manifest names. If that fails, the next open finds it.
+pub(super) fn discard(forest: &Forest, table: Name) {
+    if let Err(error) = forest.files().remove(table) {
+        tracing::warn!(%error, "could not remove an unfinished table");
+    }
+}

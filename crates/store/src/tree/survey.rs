@@ -1,0 +1,139 @@
+//! Estimates how much of a shard's disk holds versions that nobody can read any more.
+//!
+//! Counting tombstones says little: one range delete may free everything or nothing, and an
+//! overwrite leaves no tombstone at all. So the survey picks bytes of the shard at even steps, and
+//! asks of each whether the version that it belongs to is still the current one.
+
+use super::log::Place;
+use super::read::View;
+use super::{Forest, Tree};
+use crate::format::entry::LoggedOp;
+use crate::table::{Step, TableMeta, key_hash};
+use crate::{Result, Seq};
+
+/// Samples in a round. One round is enough to clear a shard that has next to no garbage.
+const ROUND: u64 = 16;
+const ROUNDS: u64 = 6;
+
+/// What a stretch of a shard's history could have turned into garbage.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Unreviewed {
+    /// Puts and deletes. Each ends at most one version.
+    pub ops: u64,
+    /// The largest key and value among them.
+    pub largest: u64,
+    /// Whether there was a range delete, which can end any number.
+    pub has_ranges: bool,
+}
+
+/// What a survey found.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Survey {
+    /// Bytes of tables and unflushed log.
+    pub bytes: u64,
+    /// About how many of them a flush and a merge of everything would free.
+    pub garbage: u64,
+}
+
+impl Unreviewed {
+    /// Allows for the history that was flushed into `table`.
+    pub fn add(&mut self, table: &TableMeta) {
+        self.ops += table.records;
+        self.largest = self.largest.max(table.largest.into());
+        self.has_ranges |= table.has_ranges;
+    }
+}
+
+impl Tree {
+    /// Has the next append tell maintenance, whatever its size.
+    pub(crate) fn watch(&self) {
+        self.state.read().memtable.write().noticed = false;
+    }
+
+    /// Surveys the shard, unless its log and the `flushed` history cannot have turned `enough`
+    /// bytes of it into garbage. `enough` is given the shard's size.
+    pub(crate) fn survey(
+        &self,
+        forest: &Forest,
+        flushed: Unreviewed,
+        enough: impl Fn(u64) -> u64,
+    ) -> Result<Option<Survey>> {
+        let view = self.bulk_view(forest)?;
+        let log = view.memtable.read().log.slice(0..=Seq::MAX);
+        let (mut changes, mut log_bytes) = (flushed, 0);
+        for logged in log.ops(Place::default()) {
+            let size = op_bytes(logged.op);
+            log_bytes += size;
+            changes.ops += 1;
+            changes.largest = changes.largest.max(size);
+            changes.has_ranges |= matches!(logged.op, LoggedOp::DeleteRange { .. });
+        }
+        let bytes = view.tables.bytes() + log_bytes;
+        let largest = view.tables.tables().map(|table| table.largest.into()).max().unwrap_or(0);
+        let most =
+            if changes.has_ranges { bytes } else { changes.ops * changes.largest.max(largest) };
+        if most.min(bytes) < enough(bytes).max(1) {
+            return Ok(None);
+        }
+
+        let (mut dead, mut taken) = (0, 0);
+        while taken < ROUND * ROUNDS && (taken != ROUND || dead > 0) {
+            // The same shard gives the same picks, so a simulation repeats itself.
+            let step = bytes.div_ceil(ROUND);
+            let jitter =
+                |at: u64| key_hash([bytes, at].map(u64::to_le_bytes).as_flattened()) % step;
+            let picks = (0..ROUND).map(|at| (at * step + jitter(taken + at)) % bytes);
+            let mut ops = log.ops(Place::default()).peekable();
+            let mut passed = 0;
+            for pick in picks {
+                let is_live = match pick.checked_sub(view.tables.bytes()) {
+                    None => view.is_live_at(pick, log.last_seq())?,
+                    Some(offset) => {
+                        while let Some(early) = ops.next_if(|it| passed + op_bytes(it.op) <= offset)
+                        {
+                            passed += op_bytes(early.op);
+                        }
+                        match ops.peek().map(|logged| (logged.op, logged.moment.seq)) {
+                            Some((LoggedOp::Put { key, .. }, seq)) => {
+                                view.is_current(key, seq, log.last_seq())?
+                            }
+                            _ => false,
+                        }
+                    }
+                };
+                dead += u64::from(!is_live);
+            }
+            taken += ROUND;
+        }
+        Ok(Some(Survey { bytes, garbage: bytes * dead / taken }))
+    }
+}
+
+fn op_bytes(op: LoggedOp<'_>) -> u64 {
+    (match op {
+        LoggedOp::Put { key, value } => key.len() + value.len(),
+        LoggedOp::Delete { key } | LoggedOp::DeleteRange { start: key, .. } => key.len(),
+    }) as u64
+}
+
+impl View<'_> {
+    /// Whether byte `offset` of all the tables belongs to a version that is current as of `at`.
+    fn is_live_at(&self, mut offset: u64, at: Seq) -> Step<bool> {
+        for table in self.tables.tables() {
+            let Some(beyond) = offset.checked_sub(table.size) else {
+                return match self.reader.sample(table, offset)? {
+                    Some((key, seq)) => {
+                        Ok(table.span.contains(&key) && self.is_current(&key, seq, at)?)
+                    }
+                    None => Ok(!table.has_ranges),
+                };
+            };
+            offset = beyond;
+        }
+        Ok(true)
+    }
+
+    fn is_current(&self, key: &[u8], seq: Seq, at: Seq) -> Step<bool> {
+        Ok(self.get(key, at)?.is_some_and(|found| found.version == seq))
+    }
+}
