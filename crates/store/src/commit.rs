@@ -17,6 +17,8 @@ pub mod limits {
     pub const COMMIT_BYTES: usize = 32 << 20;
     /// Operations in a commit, and separately its conditions.
     pub const COMMIT_OPS: usize = 100_000;
+    /// Bytes of keys and values in the answers to one list of reads.
+    pub const READ_BYTES: usize = 64 << 20;
     /// Bytes in a client's name.
     pub const CLIENT_BYTES: usize = 128;
     /// Shards in a store.

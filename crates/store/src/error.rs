@@ -1,6 +1,7 @@
 //! Errors, sorted by what the caller should do next.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::{fmt, io};
 
 use crate::{Seq, ShardId};
@@ -9,7 +10,7 @@ use crate::{Seq, ShardId};
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a store could not be opened or read.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// Correct the request or the options.
     #[error("{0}")]
@@ -62,11 +63,15 @@ pub enum Error {
         /// The file, relative to the store.
         file: PathBuf,
         /// The system's error.
-        source: io::Error,
+        source: Arc<io::Error>,
     },
 }
 
 impl Error {
+    pub(crate) fn closed() -> Self {
+        Error::Unavailable("the store is closed".into())
+    }
+
     /// Whether the disk or the user's quota is full.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Error::Io { source, .. }

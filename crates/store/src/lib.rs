@@ -1,23 +1,66 @@
 //! A storage engine that commits thousands of shards as one state.
+//!
+//! Each shard is an ordered map with its own log and its own root. A commit may change any of
+//! them, all or not at all, and only those shards do disk work.
+//!
+//! ```
+//! use shardroot_store::{Commit, Expect, Options, Scan, Store};
+//!
+//! # let dir = tempfile::tempdir()?;
+//! let store = Store::open(dir.path(), Options::creating())?;
+//! let message = Commit::new()
+//!     .when(17, "chat/9/closed", Expect::Absent)
+//!     .append(17, "chat/9/m/", "hello")
+//!     .add(3, "unread/bob", 1);
+//! let receipt = store.commit(message)?;
+//!
+//! assert_eq!(store.head().root, receipt.root);
+//! assert_eq!(store.get(3, b"unread/bob")?.unwrap().value, "1");
+//! let latest = store.scan(Scan::prefix(17, "chat/9/m/").reverse().limit(50))?;
+//! assert_eq!(latest.entries[0].value, "hello");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! The items at the top level are the stable interface. The public modules are for tools that copy,
+//! check or simulate a store, and may change between releases.
 
+pub mod catalog;
+mod checkpoint;
+mod close;
 mod commit;
+mod core;
 pub mod disk;
 pub mod env;
 mod error;
 pub mod format;
+pub mod layout;
+mod ledger;
+pub mod log;
+mod open;
 mod options;
+mod pipeline;
 mod read;
+mod replica;
 pub mod roots;
+mod space;
+mod stats;
+mod store;
 mod table;
 pub mod tree;
+pub mod watermark;
 
 pub use bytes::Bytes;
 
+pub use catalog::Info;
 pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appended_key, limits};
 pub use error::{Cause, CommitError, Error, Result};
+pub use open::Recovery;
 pub use options::Options;
 pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned};
+pub use replica::{Bounds, Event, LogEntry, ReplicaLog};
 pub use roots::{Head, Root};
+pub use stats::Stats;
+pub use store::{Store, Stream};
 
 /// A commit's place in the store's one order. A new store is at 0.
 pub type Seq = u64;

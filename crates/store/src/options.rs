@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Info;
+
 /// How to open a store for writing.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -9,6 +11,9 @@ pub struct Options {
     pub create: bool,
     /// The shard count of a new store, 4,096 by default. An existing store must match it.
     pub shards: Option<u32>,
+    /// What a new store is made as, in place of `shards` and a random id. The copies of a
+    /// partition share it.
+    pub identity: Option<Info>,
     /// Bytes for all shards' recent writes, cached blocks and queued commits together.
     pub memory: u64,
     /// Bytes of history to keep. By default, an hour of it or 2% of the disk, whichever is less.
@@ -45,6 +50,7 @@ impl Default for Options {
         Self {
             create: false,
             shards: None,
+            identity: None,
             memory: 1 << 30,
             history: None,
             carry_limit: 0,

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 
 use crate::commit::check_key;
-use crate::{Error, Head, Result, Seq, ShardId};
+use crate::tree::{Forest, Lookup, Reach, Tree};
+use crate::{Error, Head, Result, Seq, ShardId, limits};
 
 /// One of several reads that are answered at one root.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -147,5 +148,67 @@ impl Read {
             }
         };
         check_key(self.shard(), key_bytes, shards).map_err(Error::Invalid)
+    }
+}
+
+impl Answer {
+    fn bytes(&self) -> usize {
+        match self {
+            Answer::Value(found) => found.as_ref().map_or(0, |found| found.value.len()),
+            Answer::Page(page) => {
+                page.entries.iter().map(|item| item.key.len() + item.value.len()).sum()
+            }
+        }
+    }
+}
+
+/// Answers valid `reads` at `head`, from the trees that `tree_of` gives.
+pub(crate) fn answer<T: std::ops::Deref<Target = Tree>>(
+    forest: &Forest,
+    mut tree_of: impl FnMut(ShardId) -> T,
+    reads: &[Read],
+    head: Head,
+    reach: Reach,
+) -> Result<Lookup<Reads>> {
+    let mut answers = Vec::with_capacity(reads.len());
+    let mut room = limits::READ_BYTES;
+    for read in reads {
+        let tree = tree_of(read.shard());
+        let found = match read {
+            Read::Get { key, .. } => tree.get(forest, key, head.seq, reach)?.map(Answer::Value),
+            // One scan alone may be as large as its caller asks.
+            Read::Scan(scan) if reads.len() == 1 => {
+                tree.scan(forest, scan, head.seq, reach)?.map(Answer::Page)
+            }
+            Read::Scan(scan) => {
+                let scan = Scan { max_bytes: scan.max_bytes.min(room), ..scan.clone() };
+                tree.scan(forest, &scan, head.seq, reach)?.map(Answer::Page)
+            }
+        };
+        let answer = match found {
+            Lookup::Found(answer) => answer,
+            Lookup::NeedsDisk => return Ok(Lookup::NeedsDisk),
+            Lookup::Gone => return Ok(Lookup::Gone),
+        };
+        if reads.len() > 1 {
+            room = room.checked_sub(answer.bytes()).ok_or_else(|| {
+                let limit = limits::READ_BYTES;
+                Error::Invalid(format!(
+                    "the answers pass the limit of {limit} bytes; ask for less at once"
+                ))
+            })?;
+        }
+        answers.push(answer);
+    }
+    Ok(Lookup::Found(Reads { head, answers }))
+}
+
+impl<T> Lookup<T> {
+    fn map<U>(self, change: impl FnOnce(T) -> U) -> Lookup<U> {
+        match self {
+            Lookup::Found(found) => Lookup::Found(change(found)),
+            Lookup::NeedsDisk => Lookup::NeedsDisk,
+            Lookup::Gone => Lookup::Gone,
+        }
     }
 }

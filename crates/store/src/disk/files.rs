@@ -28,7 +28,7 @@ pub struct Handle {
 }
 
 fn dir_error(dir: Dir) -> impl FnOnce(io::Error) -> Error {
-    move |source| Error::Io { file: Path::new(".").join(dir.path()), source }
+    move |source| Error::Io { file: Path::new(".").join(dir.path()), source: source.into() }
 }
 
 impl Files {
@@ -97,9 +97,13 @@ impl Files {
         self.sync_dir(name.dir())
     }
 
-    /// The store's files in `dir`, sorted. Anything else there is left out.
+    /// The store's files in `dir`, sorted. Anything else there is left out, and a missing
+    /// directory has none.
     pub fn list(&self, dir: Dir) -> Result<Vec<Name>> {
-        let entries = self.disk.list(dir.path()).map_err(dir_error(dir))?;
+        let entries = match self.disk.list(dir.path()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            entries => entries.map_err(dir_error(dir))?,
+        };
         let mut names: Vec<Name> =
             entries.iter().filter_map(|entry| Name::parse(dir, entry)).collect();
         names.sort_unstable();

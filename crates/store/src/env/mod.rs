@@ -14,6 +14,8 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 
+pub use os::raise_descriptor_limit;
+
 use crate::disk::{Disk, OsDisk};
 
 /// The world that a store or an observer runs in.
@@ -61,6 +63,11 @@ pub trait Scheduler: Send + Sync {
     fn spawn_after(&self, delay: Duration, pool: Pool, job: Job);
     /// How many jobs can compute at once.
     fn cores(&self) -> usize;
+    /// Whether jobs run one at a time, in an order that a simulation chooses. Work that would
+    /// otherwise stay on one thread is then cut into more jobs, to give it more orders to try.
+    fn is_simulated(&self) -> bool {
+        true
+    }
     /// A scheduler with no threads of its own runs one job here, letting time pass if it must, and
     /// says true. That is how blocking calls make progress in a simulation.
     fn run_one(&self) -> bool {
@@ -107,5 +114,3 @@ impl Env {
         }
     }
 }
-
-pub use os::raise_descriptor_limit;

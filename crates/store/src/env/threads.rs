@@ -86,6 +86,10 @@ impl Scheduler for Threads {
     fn cores(&self) -> usize {
         self.cores
     }
+
+    fn is_simulated(&self) -> bool {
+        false
+    }
 }
 
 fn start(name: &str, body: impl FnOnce() + Send + 'static) {

@@ -1,8 +1,11 @@
 //! The bytes on disk, as `docs/format.md` describes them. For tools that copy or check a store;
 //! the files' format is stable, and these types are not.
 
+pub mod batch;
 pub mod entry;
+pub mod manifest;
 mod names;
+pub mod record;
 
 pub use names::{Dir, Extent, Name};
 
@@ -12,4 +15,9 @@ pub const VERSION: u32 = 1;
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
+}
+
+/// Appends `value` to `out`, in postcard's wire format.
+pub(crate) fn serialize(value: &impl serde::Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("these types always serialize, and a Vec takes any length");
 }

@@ -48,7 +48,7 @@ pub enum Name {
     Log {
         /// The shard.
         shard: ShardId,
-        /// The `seq` of its first entry.
+        /// The first `seq` of the batch that began it.
         first_seq: Seq,
     },
     /// A table of a shard.
@@ -108,6 +108,16 @@ impl Name {
         }
     }
 
+    /// A segment's number; 0 for any other file.
+    pub fn segment_number(self) -> u64 {
+        if let Name::Segment { number, .. } = self { number } else { 0 }
+    }
+
+    /// The length that a segment was made with; 0 for any other file.
+    pub fn segment_size(self) -> u64 {
+        if let Name::Segment { size, .. } = self { size } else { 0 }
+    }
+
     /// The path, relative to the store.
     pub fn path(self) -> PathBuf {
         self.dir().path().join(self.file_name())
@@ -157,7 +167,7 @@ impl Name {
 
     /// The error that says the disk failed on this file.
     pub fn failed(self, source: io::Error) -> Error {
-        Error::Io { file: self.path(), source }
+        Error::Io { file: self.path(), source: source.into() }
     }
 
     /// Turns "not found" into `None`.

@@ -1,0 +1,256 @@
+//! What each client has saved, so that a retry applies once and gets its original receipt.
+//!
+//! The table is bounded, and forgetting is always safe: a retry that it can no longer judge is
+//! answered *unknown*, never run again and never called refused.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Pages;
+use crate::format::batch::Summary;
+use crate::format::checksum;
+use crate::{Identity, Receipt, Seq};
+
+const PAGES: usize = 256;
+/// Twice the commits that a store holds in flight, so a client that settles never loses one.
+const CLIENT_RECEIPTS: usize = 1 << 18;
+const ALL_RECEIPTS: usize = 1 << 19;
+/// Clients that do not send `since`, and clients that do. The second kind comes and goes with
+/// every process, and must not push out the first.
+const CLIENTS: [usize; 2] = [1 << 17, 1 << 15];
+
+/// All remembered clients.
+#[derive(Clone)]
+pub struct Clients {
+    pages: Pages<BTreeMap<Bytes, Arc<Client>>>,
+    receipts: usize,
+    /// Indexed by `transient`.
+    counts: [usize; 2],
+}
+
+/// One client's saved commits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Client {
+    transient: bool,
+    /// The first and last numbers saved since the store came to know the client.
+    first: u64,
+    highest: u64,
+    last_seq: Seq,
+    /// Every saved number from here up is in `receipts`.
+    floor: u64,
+    receipts: VecDeque<(u64, Receipt)>,
+}
+
+/// What is known of the clients that were dropped from the table.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Forgotten {
+    /// None of them saved anything after this.
+    last_seq: Seq,
+    /// One of them did not send `since`.
+    named: bool,
+}
+
+impl Forgotten {
+    /// Whether `id` might have been saved by a client that was then dropped.
+    pub fn covers(&self, id: &Identity) -> bool {
+        id.since.map_or(self.named, |since| since < self.last_seq)
+    }
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self::from_pages(vec![None; PAGES])
+    }
+}
+
+impl Clients {
+    /// The table that `pages` hold.
+    pub fn from_pages(pages: Pages<BTreeMap<Bytes, Arc<Client>>>) -> Self {
+        let (mut receipts, mut counts) = (0, [0; 2]);
+        for client in pages.iter().flatten().flat_map(|page| page.values()) {
+            receipts += client.receipts.len();
+            counts[usize::from(client.transient)] += 1;
+        }
+        Self { pages, receipts, counts }
+    }
+
+    /// The table's pages.
+    pub fn pages(&self) -> &Pages<BTreeMap<Bytes, Arc<Client>>> {
+        &self.pages
+    }
+
+    /// The highest number that `name` has saved, if it is remembered.
+    pub fn highest(&self, name: &[u8]) -> Option<u64> {
+        self.get(name).map(|client| client.highest)
+    }
+
+    /// The receipt of `id`, if it was saved and is remembered.
+    pub fn receipt(&self, id: &Identity) -> Option<Receipt> {
+        let receipts = &self.get(&id.client)?.receipts;
+        receipts
+            .binary_search_by_key(&id.number, |&(number, _)| number)
+            .ok()
+            .map(|at| receipts[at].1)
+    }
+
+    /// Whether the lack of a receipt proves that `id` was not saved.
+    pub fn would_remember(&self, id: &Identity, forgotten: &Forgotten) -> bool {
+        match self.get(&id.client) {
+            Some(client) if id.number >= client.first => id.number >= client.floor,
+            _ => !forgotten.covers(id),
+        }
+    }
+
+    pub(super) fn apply(&mut self, summary: &Summary, forgotten: &mut Forgotten) {
+        for saved in &summary.clients {
+            let (Some(&(first, _)), Some(&(highest, _))) =
+                (saved.commits.first(), saved.commits.last())
+            else {
+                continue;
+            };
+            let page = Arc::make_mut(self.pages[page_of(&saved.name)].get_or_insert_default());
+            let client = Arc::make_mut(page.entry(saved.name.clone()).or_insert_with(|| {
+                self.counts[usize::from(saved.transient)] += 1;
+                let transient = saved.transient;
+                Arc::new(Client {
+                    transient,
+                    first,
+                    highest,
+                    last_seq: 0,
+                    floor: 0,
+                    receipts: VecDeque::new(),
+                })
+            }));
+            // Once a client has left `since` out, it is protected as one that never sends it.
+            if client.transient && !saved.transient {
+                client.transient = false;
+                self.counts = [self.counts[0] + 1, self.counts[1] - 1];
+            }
+            (client.highest, client.last_seq) = (highest, summary.head.seq);
+            client.receipts.extend(
+                saved.commits.iter().map(|&(number, place)| (number, summary.receipt(place))),
+            );
+            let settled =
+                client.receipts.partition_point(|&(number, _)| number < saved.settled_below);
+            let dropped = settled.max(client.receipts.len().saturating_sub(CLIENT_RECEIPTS));
+            client.drop_receipts(dropped);
+            self.receipts = self.receipts + saved.commits.len() - dropped;
+        }
+        if self.receipts > ALL_RECEIPTS
+            || self.counts.iter().zip(CLIENTS).any(|(&count, most)| count > most)
+        {
+            self.shed(forgotten);
+        }
+    }
+
+    /// Drops receipts and clients, the longest silent first. It frees an eighth of each limit, so
+    /// it runs rarely.
+    fn shed(&mut self, forgotten: &mut Forgotten) {
+        let clients = self.pages.iter().flatten().flat_map(|page| page.iter());
+        let mut by_age: Vec<_> = clients
+            .map(|(name, client)| (client.last_seq, name.clone(), client.transient))
+            .collect();
+        by_age.sort_unstable();
+        let crowded = [0, 1].map(|kind| self.counts[kind] > CLIENTS[kind]);
+        for (last_seq, name, transient) in by_age {
+            let kind = usize::from(transient);
+            let forget = crowded[kind] && self.counts[kind] > CLIENTS[kind] / 8 * 7;
+            let excess = self.receipts.saturating_sub(ALL_RECEIPTS / 8 * 7);
+            if !forget && excess == 0 {
+                continue;
+            }
+            let page = Arc::make_mut(self.pages[page_of(&name)].get_or_insert_default());
+            if forget {
+                self.receipts -= page.remove(&name).map_or(0, |client| client.receipts.len());
+                self.counts[kind] -= 1;
+                *forgotten = Forgotten {
+                    last_seq: forgotten.last_seq.max(last_seq),
+                    named: forgotten.named || !transient,
+                };
+            } else if let Some(client) = page.get_mut(&name) {
+                let dropped = excess.min(client.receipts.len());
+                Arc::make_mut(client).drop_receipts(dropped);
+                self.receipts -= dropped;
+            }
+        }
+    }
+
+    fn get(&self, name: &[u8]) -> Option<&Client> {
+        self.pages[page_of(name)].as_ref()?.get(name).map(Arc::as_ref)
+    }
+}
+
+impl Client {
+    fn drop_receipts(&mut self, count: usize) {
+        if let Some((number, _)) = self.receipts.drain(..count).next_back() {
+            self.floor = number.saturating_add(1);
+        }
+        if self.receipts.capacity() > 8 * self.receipts.len().max(1) {
+            self.receipts.shrink_to(2 * self.receipts.len());
+        }
+    }
+}
+
+fn page_of(name: &[u8]) -> usize {
+    checksum(name) as usize % PAGES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Head;
+    use crate::format::batch::ClientCommits;
+
+    fn save(clients: &mut Clients, forgotten: &mut Forgotten, seq: Seq, id: &Identity) {
+        let saved = ClientCommits {
+            name: id.client.clone(),
+            transient: id.since.is_some(),
+            settled_below: id.settled_below,
+            commits: vec![(id.number, 0)],
+        };
+        let head = Head { seq, ..Head::default() };
+        clients.apply(
+            &Summary { head, commits: 1, clients: vec![saved], ..Summary::default() },
+            forgotten,
+        );
+    }
+
+    #[test]
+    fn passing_clients_are_forgotten_safely_and_do_not_push_out_named_ones() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let named = Identity::new("api-7", 1);
+        let passing =
+            |seq: Seq| Identity { since: Some(seq - 1), ..Identity::new(format!("p{seq}"), 1) };
+        save(&mut clients, &mut forgotten, 1, &named);
+        for seq in 2..100_000 {
+            save(&mut clients, &mut forgotten, seq, &passing(seq));
+        }
+        assert!(clients.counts[1] <= CLIENTS[1]);
+        assert_eq!(clients.receipt(&named).map(|receipt| receipt.seq), Some(1));
+        for seq in 2..100_000 {
+            let id = passing(seq);
+            assert!(
+                clients.receipt(&id).is_some() || !clients.would_remember(&id, &forgotten),
+                "{seq}"
+            );
+        }
+        assert!(clients.would_remember(&passing(100_000), &forgotten));
+        assert!(clients.would_remember(&Identity::new("api-8", 1), &forgotten));
+    }
+
+    #[test]
+    fn clients_that_never_settle_lose_their_oldest_receipts() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let id = |seq: Seq| Identity::new(format!("c{}", seq % 3), seq);
+        for seq in 1..=900_000 {
+            save(&mut clients, &mut forgotten, seq, &id(seq));
+        }
+        assert!(clients.receipts <= ALL_RECEIPTS);
+        assert_eq!(Clients::from_pages(clients.pages.clone()).receipts, clients.receipts);
+        assert!(clients.receipt(&id(5)).is_none() && !clients.would_remember(&id(5), &forgotten));
+        assert_eq!(clients.receipt(&id(900_000)).map(|receipt| receipt.seq), Some(900_000));
+    }
+}

@@ -1,0 +1,155 @@
+//! What a store holds as of one returned record: every shard's root and files, and the receipts
+//! that retries need. A manifest is a saved catalog.
+//!
+//! A catalog is made of copy-on-write pages. A clone is a snapshot, and the pages that two
+//! snapshots do not share are exactly those that changed, so nothing needs to visit every shard.
+
+mod clients;
+mod shard;
+mod timeline;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use clients::{Clients, Forgotten};
+pub use shard::{LogFile, ShardState};
+pub use timeline::Timeline;
+
+use crate::format::record::{Position, Record};
+use crate::roots::HashTree;
+use crate::{Seq, ShardId};
+
+/// Shards in a page.
+const PAGE_SHARDS: u32 = 64;
+
+/// How many changes of term are remembered. Entries before those cannot be sent to a peer.
+pub(crate) const TERMS_KEPT: usize = 1024;
+
+/// Shared pages; `None` is an empty one.
+pub type Pages<T> = Vec<Option<Arc<T>>>;
+
+/// A store's state as of one record.
+#[derive(Clone)]
+pub struct Catalog {
+    /// What is not per shard or per client.
+    pub overview: Overview,
+    /// What each client has saved.
+    pub clients: Clients,
+    /// Only shards that were written are in a page.
+    pub(crate) shards: Pages<BTreeMap<ShardId, ShardState>>,
+}
+
+/// What identifies a store. Cursors and backups carry it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Info {
+    /// Drawn when the store was made, and shared by its replicas and restores.
+    pub id: u128,
+    /// A restore starts a new one, since it may give old `seq`s to new commits.
+    pub epoch: u64,
+    /// The shard count.
+    pub shards: u32,
+}
+
+/// The small part of a [`Catalog`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Overview {
+    /// Which store this is.
+    pub info: Info,
+    /// It is one copy of a partition, so others may have gone on without it.
+    pub replicated: bool,
+    /// Mixed into the records' checksums. It belongs to this directory, and no client learns it.
+    pub salt: u64,
+    /// The last record that the catalog covers.
+    pub position: Position,
+    /// The latest note in any record, with that record's index.
+    pub note: Option<(u64, Bytes)>,
+    /// Each recent term's first index, and the term.
+    pub terms: Vec<(u64, u64)>,
+    /// Which clients may have been forgotten.
+    pub forgotten: Forgotten,
+    /// Maps dates to `seq`s.
+    pub timeline: Timeline,
+}
+
+impl Catalog {
+    /// A catalog with no shard written and no client.
+    pub fn new(overview: Overview) -> Self {
+        let shards = vec![None; overview.info.shards.div_ceil(PAGE_SHARDS) as usize];
+        Self { overview, clients: Clients::default(), shards }
+    }
+
+    /// The last record that it covers.
+    pub fn position(&self) -> &Position {
+        &self.overview.position
+    }
+
+    /// One shard's state.
+    pub fn shard(&self, shard: ShardId) -> &ShardState {
+        static UNWRITTEN: LazyLock<ShardState> = LazyLock::new(ShardState::default);
+        let page = self.shards.get((shard / PAGE_SHARDS) as usize).and_then(Option::as_ref);
+        page.and_then(|page| page.get(&shard)).unwrap_or(&UNWRITTEN)
+    }
+
+    /// One shard's state, to change. Its page is copied if a snapshot shares it.
+    pub fn shard_mut(&mut self, shard: ShardId) -> &mut ShardState {
+        let page = self.shards[(shard / PAGE_SHARDS) as usize].get_or_insert_default();
+        Arc::make_mut(page).entry(shard).or_default()
+    }
+
+    /// The shards that were ever written, in order.
+    pub fn written(&self) -> impl Iterator<Item = (ShardId, &ShardState)> {
+        self.shards
+            .iter()
+            .flatten()
+            .flat_map(|page| page.iter())
+            .map(|(&shard, state)| (shard, state))
+    }
+
+    /// The shards that differ from `earlier`, a snapshot that this catalog grew from.
+    pub fn changed_since<'a>(
+        &'a self,
+        earlier: &'a Catalog,
+    ) -> impl Iterator<Item = (ShardId, &'a ShardState)> {
+        let pages = self.shards.iter().zip(&earlier.shards);
+        let changed = pages.filter_map(|(page, old)| {
+            page.as_ref().filter(|page| !old.as_ref().is_some_and(|old| Arc::ptr_eq(old, page)))
+        });
+        let states = changed.flat_map(|page| page.iter()).map(|(&shard, state)| (shard, state));
+        states.filter(|&(shard, state)| state != earlier.shard(shard))
+    }
+
+    /// The hash tree over all shard roots. It hashes every written shard's path.
+    pub fn hash_tree(&self) -> HashTree {
+        let mut tree = HashTree::new(self.overview.info.shards);
+        tree.update(self.written().map(|(shard, state)| (shard, state.root)));
+        tree
+    }
+
+    /// A `seq` whose commits were all made by `wall_micros`. See [`Timeline`] for how close it is.
+    pub fn seq_at(&self, wall_micros: u64) -> Seq {
+        self.overview.timeline.seq_at(wall_micros, self.position())
+    }
+
+    /// Takes in the record that follows [`position`](Self::position).
+    pub fn apply(&mut self, record: &Record) {
+        let position = record.position();
+        assert_eq!(position.index, self.position().index + 1, "records apply in order");
+        for part in &record.parts {
+            self.shard_mut(part.shard).apply(part, &position);
+        }
+        let overview = &mut self.overview;
+        self.clients.apply(&record.summary, &mut overview.forgotten);
+        overview.timeline.advance(&overview.position, position.time);
+        if let Some(note) = &record.note {
+            overview.note = Some((position.index, note.clone()));
+        }
+        if position.term != overview.position.term {
+            overview.terms.drain(..overview.terms.len().saturating_sub(TERMS_KEPT - 1));
+            overview.terms.push((position.index, position.term));
+        }
+        overview.position = position;
+    }
+}

@@ -1,0 +1,86 @@
+//! Makes carried parts durable in their shards' logs, so that their copies are no longer needed.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use crate::catalog::Catalog;
+use crate::core::Core;
+use crate::disk::Handle;
+use crate::format::entry;
+use crate::format::record::Position;
+use crate::layout::Copies;
+use crate::log::Reader;
+use crate::{Result, Seq, ShardId};
+
+/// Adjacent copies are written together, up to this size.
+const WRITE_BYTES: usize = 1 << 20;
+
+/// The log files that gained carried parts between two catalogs.
+pub(super) struct Mender {
+    core: Arc<Core>,
+    files: Vec<(ShardId, Seq, Range<u64>)>,
+    records: Range<Position>,
+    /// Found only if some file needs them, which takes an error, an eviction or a restart.
+    copies: OnceLock<Result<Copies>>,
+}
+
+impl Mender {
+    pub fn new(core: Arc<Core>, from: &Catalog, to: &Catalog) -> Self {
+        let mut files = Vec::new();
+        for (shard, state) in to.changed_since(from) {
+            for log in &state.logs {
+                let durable = from.shard(shard).log(log.first_seq).map_or(0, |old| old.len);
+                files.extend((log.carried_end > durable).then_some((
+                    shard,
+                    log.first_seq,
+                    durable..log.carried_end,
+                )));
+            }
+        }
+        Self { core, files, records: *from.position()..*to.position(), copies: OnceLock::new() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.files.len()
+    }
+
+    pub fn make_durable(&self, at: usize) -> Result<()> {
+        let (shard, log, ref range) = self.files[at];
+        self.core.logs.sync(shard, log, |file, trusted_from| match range.start < trusted_from {
+            true => self.rewrite(file, shard, log, trusted_from),
+            false => Ok(()),
+        })
+    }
+
+    /// Writes the carried parts below `end` again, from their copies.
+    fn rewrite(&self, file: &Handle, shard: ShardId, log: Seq, end: u64) -> Result<()> {
+        let copies =
+            self.copies.get_or_init(|| self.find_copies()).as_ref().map_err(Clone::clone)?;
+        let (mut start, mut run) = (0, Vec::new());
+        for copy in copies.of(shard).iter().filter(|copy| copy.log == log && copy.offset < end) {
+            if copy.offset != start + run.len() as u64 || run.len() > WRITE_BYTES {
+                file.write(&run, start)?;
+                (start, run) = (copy.offset, Vec::new());
+            }
+            let bytes = self.core.files.read(copy.source)?;
+            entry::check(&bytes, shard, 0)
+                .map_err(|_| copy.source.file.damaged("a carried copy fails its checks"))?;
+            run.extend(bytes);
+        }
+        file.write(&run, start)
+    }
+
+    fn find_copies(&self) -> Result<Copies> {
+        let mut reader = Reader::new(
+            self.core.files.clone(),
+            &self.core.checkpointer.published().manifest.overview,
+        );
+        let (mut copies, mut position) = (Copies::default(), self.records.start);
+        while position.index < self.records.end.index {
+            let (record, _) = reader.next_saved(&position)?;
+            copies.add(&record);
+            position = record.position();
+        }
+        Ok(copies)
+    }
+}

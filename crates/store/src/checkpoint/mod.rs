@@ -1,0 +1,348 @@
+//! Checkpoints: sync the shard logs that changed, then publish a manifest, so that the commit log
+//! before it is needed only as history.
+
+mod mend;
+mod reclaim;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+pub(crate) use reclaim::{Garbage, Held, Reclaimer};
+
+use self::mend::Mender;
+use crate::catalog::Catalog;
+use crate::core::Core;
+use crate::env::Pool;
+use crate::format::manifest::Manifest;
+use crate::format::{Dir, Extent, Name};
+use crate::{Error, Result, ShardId};
+
+/// Under steady light load, this bounds how long dead files wait.
+const LONGEST_GAP: Duration = Duration::from_secs(60);
+/// Shard logs synced together. A file system can share one journal write among them.
+const SYNC_GROUP: usize = 32;
+/// The longest that one checkpoint's syncs are spread over.
+const LONGEST_SPREAD: Duration = Duration::from_secs(4);
+/// How often pins and history are looked at.
+const RECLAIM_GAP: Duration = Duration::from_secs(1);
+
+type Done = Box<dyn FnOnce(Result<()>) + Send>;
+
+pub(crate) struct Checkpointer {
+    schedule: Mutex<Schedule>,
+    published: Mutex<Arc<Published>>,
+    pub reclaimer: Mutex<Reclaimer>,
+    /// Trees that recovery pointed at copies in the commit log, and where the same bytes are once
+    /// a checkpoint has reached the index given.
+    pub relocations: Mutex<Option<Relocations>>,
+}
+
+pub(crate) type Relocations = (u64, Vec<(ShardId, Vec<Extent>)>);
+
+/// The manifest in force.
+pub(crate) struct Published {
+    pub manifest: Manifest,
+    pub catalog: Catalog,
+    /// The ledger's `version` and `log_bytes` when it was taken.
+    version: u64,
+    log_bytes: u64,
+}
+
+#[derive(Default)]
+struct Schedule {
+    /// A checkpoint or a reclaim is under way. One runs at a time.
+    running: bool,
+    requests: Vec<Done>,
+    next_generation: u64,
+    last_commit: Duration,
+    last_start: Duration,
+    last_failed: bool,
+    last_reclaim: Duration,
+    last_roll: Duration,
+}
+
+/// One checkpoint.
+struct Run {
+    core: Arc<Core>,
+    base: Arc<Published>,
+    catalog: Catalog,
+    vouched: u64,
+    closed: bool,
+    version: u64,
+    log_bytes: u64,
+    retired: Vec<Garbage>,
+    requests: Vec<Done>,
+    mender: Arc<Mender>,
+    /// The time to give each group of syncs.
+    pace: Duration,
+}
+
+impl Checkpointer {
+    pub fn new(manifest: Manifest, catalog: Catalog, reclaimer: Reclaimer, now: Duration) -> Self {
+        let next_generation = manifest.generation + 1;
+        let schedule =
+            Schedule { next_generation, last_commit: now, last_start: now, ..Schedule::default() };
+        Self {
+            schedule: Mutex::new(schedule),
+            published: Mutex::new(Arc::new(Published {
+                manifest,
+                catalog,
+                version: 0,
+                log_bytes: 0,
+            })),
+            reclaimer: Mutex::new(reclaimer),
+            relocations: Mutex::default(),
+        }
+    }
+
+    pub fn published(&self) -> Arc<Published> {
+        self.published.lock().clone()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.schedule.lock().running
+    }
+}
+
+impl Core {
+    /// Commit-log bytes that a restart would replay.
+    pub fn replay_bytes(&self) -> u64 {
+        let covered = self.checkpointer.published().log_bytes;
+        self.ledger.lock().log_bytes - covered
+    }
+
+    /// Whether anything has changed since the manifest in force.
+    pub fn needs_checkpoint(&self) -> bool {
+        let published = self.checkpointer.published();
+        let ledger = self.ledger.lock();
+        ledger.version != published.version || ledger.saved().index > published.manifest.vouched
+    }
+
+    pub fn note_commits(self: &Arc<Self>) {
+        self.checkpointer.schedule.lock().last_commit = self.now();
+        let backlog = self.replay_bytes() as f64 / self.checkpoint_bytes() as f64;
+        if backlog >= 1.0 {
+            self.tick_checkpoints();
+        }
+        // Restart time is bounded only if commits cannot outrun checkpoints.
+        self.hold_commits(Duration::from_millis(2).mul_f64((backlog - 3.0).clamp(0.0, 25.0)));
+    }
+
+    /// Starts a checkpoint or a reclaim, if one is due.
+    pub fn tick_checkpoints(self: &Arc<Self>) {
+        let mut schedule = self.checkpointer.schedule.lock();
+        if schedule.running || self.is_closing() {
+            return;
+        }
+        let now = self.now();
+        let (quiet, gap) =
+            (now.saturating_sub(schedule.last_commit), now.saturating_sub(schedule.last_start));
+        let idle = self.options.idle_checkpoint;
+        let bytes = self.replay_bytes().max(self.ledger.lock().retired_bytes / 2);
+        let due = (bytes >= self.checkpoint_bytes() && !schedule.last_failed)
+            || (gap >= idle && (quiet >= idle || schedule.last_failed))
+            || gap >= LONGEST_GAP;
+        if !schedule.requests.is_empty() || (due && self.needs_checkpoint()) {
+            schedule.running = true;
+            let core = self.clone();
+            self.env.spawn(Pool::Checkpoint, move || core.checkpoint(false));
+        } else if now >= schedule.last_reclaim + RECLAIM_GAP {
+            (schedule.running, schedule.last_reclaim) = (true, now);
+            let core = self.clone();
+            self.env.spawn(Pool::Checkpoint, move || {
+                core.reclaim();
+                core.checkpointer.schedule.lock().running = false;
+            });
+        }
+    }
+
+    /// Calls `done` once a manifest covers all that was returned before this call.
+    pub fn request_checkpoint(self: &Arc<Self>, done: Done) {
+        let mut schedule = self.checkpointer.schedule.lock();
+        if self.is_closing() {
+            drop(schedule);
+            return done(Err(Error::closed()));
+        }
+        schedule.requests.push(done);
+        drop(schedule);
+        self.tick_checkpoints();
+    }
+
+    /// The checkpoint that closes the store. Nothing else may be running.
+    pub fn last_checkpoint(self: &Arc<Self>, clean: bool, done: Done) {
+        self.checkpointer.schedule.lock().requests.push(done);
+        self.checkpoint(clean);
+    }
+
+    /// Has the spare segments made, now that the log has moved on to `current`.
+    pub fn prepare_segments(self: &Arc<Self>, current: u64) {
+        let now = self.now();
+        let took = now.saturating_sub(std::mem::replace(
+            &mut self.checkpointer.schedule.lock().last_roll,
+            now,
+        ));
+        let filled = self.segments.name(current - 1).map_or(0, Name::segment_size);
+        let rate = (filled as f64 / took.as_secs_f64().max(0.001)) as u64;
+        self.spawn(Pool::Checkpoint, move |core| {
+            // Without it, the record that needs the segment makes a plain one.
+            if !core.space.is_full()
+                && let Err(error) = core.segments.prepare(current, rate)
+            {
+                tracing::warn!(%error, "could not prepare the next commit-log segment");
+            }
+        });
+    }
+
+    fn checkpoint_bytes(&self) -> u64 {
+        self.options.checkpoint_bytes.max(1)
+    }
+
+    fn checkpoint(self: &Arc<Self>, closed: bool) {
+        let now = self.now();
+        let mut schedule = self.checkpointer.schedule.lock();
+        let requests = std::mem::take(&mut schedule.requests);
+        let gap = now.saturating_sub(std::mem::replace(&mut schedule.last_start, now));
+        let spread = if requests.is_empty() && now < schedule.last_commit + RECLAIM_GAP {
+            gap / 3
+        } else {
+            Duration::ZERO
+        };
+        drop(schedule);
+
+        let base = self.checkpointer.published();
+        let mut ledger = self.ledger.lock();
+        let catalog = ledger.catalog.clone();
+        let (vouched, version, log_bytes) =
+            (ledger.saved().index, ledger.version, ledger.log_bytes);
+        let retired = std::mem::take(&mut ledger.retired);
+        ledger.retired_bytes = 0;
+        drop(ledger);
+
+        let mender = Arc::new(Mender::new(self.clone(), &base.catalog, &catalog));
+        let pace = spread.min(LONGEST_SPREAD) / mender.count().div_ceil(SYNC_GROUP).max(1) as u32;
+        let core = self.clone();
+        Run {
+            core,
+            base,
+            catalog,
+            vouched,
+            closed,
+            version,
+            log_bytes,
+            retired,
+            requests,
+            mender,
+            pace,
+        }
+        .sync_from(0);
+    }
+}
+
+impl Run {
+    /// Syncs the changed logs a group at a time, so that the disk always has room for records.
+    fn sync_from(self, first: usize) {
+        let count = self.mender.count().saturating_sub(first).min(SYNC_GROUP);
+        if count == 0 {
+            let result = self.publish();
+            return self.end(result);
+        }
+        let (core, mender, started) = (self.core.clone(), self.mender.clone(), self.core.now());
+        let work = move |at| mender.make_durable(first + at);
+        core.env.fan_out(Pool::Checkpoint, core.sync_width, count, work, move |results| {
+            if let Err(error) = results.into_iter().collect::<Result<()>>() {
+                return self.end(Err(error));
+            }
+            let core = self.core.clone();
+            let hurry = core.is_closing() || core.replay_bytes() > 2 * core.checkpoint_bytes();
+            let pause = if hurry {
+                Duration::ZERO
+            } else {
+                (started + self.pace).saturating_sub(core.now())
+            };
+            core.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_from(first + count));
+        });
+    }
+
+    fn publish(&self) -> Result<Option<Manifest>> {
+        let (core, base) = (&self.core, &self.base);
+        let unchanged = self.version == base.version && self.vouched <= base.manifest.vouched;
+        if unchanged && (base.manifest.closed || !self.closed) {
+            return Ok(None);
+        }
+        let (mut new_logs, mut new_tables) = (false, false);
+        for (shard, state) in self.catalog.changed_since(&base.catalog) {
+            let old = base.catalog.shard(shard);
+            new_logs |= state.logs.iter().any(|log| old.log(log.first_seq).is_none());
+            new_tables |= state.tables != old.tables;
+        }
+        for (dir, changed) in [(Dir::Logs, new_logs), (Dir::Tables, new_tables)] {
+            if changed {
+                core.files.sync_dir(dir)?;
+            }
+        }
+
+        // A publish that fails may still take effect, so its number is never used again.
+        let mut schedule = core.checkpointer.schedule.lock();
+        let generation = schedule.next_generation;
+        schedule.next_generation += 1;
+        drop(schedule);
+        let (mut manifest, pages) =
+            Manifest::of(&self.catalog, generation, Some((&base.manifest, &base.catalog)));
+        manifest.closed = self.closed;
+        manifest.vouched = self.vouched.max(base.manifest.vouched);
+        manifest.next_table = core.next_table.load(Ordering::SeqCst);
+        core.checkpointer.reclaimer.lock().add_manifest(&manifest);
+        manifest.publish(&core.files, &pages)?;
+        Ok(Some(manifest))
+    }
+
+    fn end(mut self, result: Result<Option<Manifest>>) {
+        let core = self.core.clone();
+        let failure = match result {
+            Ok(None) => None,
+            Ok(Some(manifest)) => {
+                core.counters.checkpointed();
+                core.checkpointer
+                    .reclaimer
+                    .lock()
+                    .published(manifest.generation, std::mem::take(&mut self.retired));
+                let Run { catalog, version, log_bytes, .. } = self;
+                let index = catalog.position().index;
+                *core.checkpointer.published.lock() =
+                    Arc::new(Published { manifest, catalog, version, log_bytes });
+                let moved =
+                    core.checkpointer.relocations.lock().take_if(|(needed, _)| *needed <= index);
+                for (shard, extents) in moved.into_iter().flat_map(|(_, shards)| shards) {
+                    core.tree(shard).relocate(extents);
+                }
+                core.space
+                    .restore_reserve()
+                    .unwrap_or_else(|error| tracing::warn!(%error, "the store has no reserve"));
+                None
+            }
+            Err(error) => {
+                tracing::warn!(%error, "a checkpoint failed, and will be tried again");
+                if error.is_disk_full() {
+                    core.space.give_up_reserve();
+                }
+                core.report(&error);
+                core.ledger.lock().retired.append(&mut self.retired);
+                Some(error)
+            }
+        };
+        core.reclaim();
+        let mut schedule = core.checkpointer.schedule.lock();
+        (schedule.running, schedule.last_failed) = (false, failure.is_some());
+        let more = !schedule.requests.is_empty();
+        drop(schedule);
+        for done in self.requests {
+            done(failure.clone().map_or(Ok(()), Err));
+        }
+        if more {
+            core.tick_checkpoints();
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Closing: answer what was admitted, let background work end, checkpoint, and let go.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_channel::oneshot;
+
+use crate::core::Core;
+use crate::env::Pool;
+use crate::{Cause, Error, Result};
+
+const POLL: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(crate) struct Closer {
+    result: Option<Result<()>>,
+    waiters: Vec<oneshot::Sender<Result<()>>>,
+}
+
+impl Core {
+    /// Starts to close, if nothing has yet. The receiver gets the result.
+    pub fn begin_close(self: &Arc<Self>) -> oneshot::Receiver<Result<()>> {
+        let (sender, receiver) = oneshot::channel();
+        match &mut *self.closer.lock() {
+            Closer { result: Some(result), .. } => drop(sender.send(result.clone())),
+            Closer { waiters, .. } => waiters.push(sender),
+        }
+        if !self.closing.swap(true, Ordering::SeqCst) {
+            if self.events.is_some() {
+                self.follow(Cause::Closed);
+            }
+            // One more try at voiding, if that is owed.
+            self.tick_pipeline();
+            let core = self.clone();
+            self.env.spawn(Pool::Checkpoint, move || core.close_when_quiet());
+        }
+        receiver
+    }
+
+    /// Stops as a crash would, with no disk work.
+    pub fn abandon(&self) {
+        self.closing.store(true, Ordering::SeqCst);
+        let queued = self.pipeline.state.lock().abandon();
+        drop(queued);
+        self.closed(Err(Error::closed()));
+    }
+
+    fn close_when_quiet(self: Arc<Self>) {
+        if self.closer.lock().result.is_some() {
+            return;
+        }
+        let mut state = self.pipeline.state.lock();
+        let (quiet, stuck) = (state.is_quiet(), state.is_stuck());
+        let all_saved = state.durable_index == state.saved_index;
+        if quiet {
+            state.abandon();
+        }
+        drop(state);
+        if !quiet || self.busy.load(Ordering::SeqCst) > 0 || self.checkpointer.is_running() {
+            let core = self.clone();
+            return self.env.spawn_after(POLL, Pool::Checkpoint, move || core.close_when_quiet());
+        }
+
+        let untouched = self.checkpointer.published().manifest.closed && !self.needs_checkpoint();
+        // Reused segments hold old records, which the next open would have to clear.
+        let blanked = match untouched || stuck {
+            true => Ok(()),
+            false => self
+                .segments
+                .drop_reusable()
+                .and_then(|()| self.pipeline.writer.lock().blank_spares()),
+        };
+        let clean = blanked.is_ok() && !stuck && all_saved && self.ledger.lock().all_returned();
+        let core = self.clone();
+        self.last_checkpoint(clean, Box::new(move |result| core.closed(blanked.and(result))));
+    }
+
+    fn closed(&self, result: Result<()>) {
+        self.logs.release_all();
+        self.files.forget_all();
+        self.watermark.lock().take();
+        self.writer_lock.lock().take();
+        let mut closer = self.closer.lock();
+        closer.waiters.drain(..).for_each(|waiter| drop(waiter.send(result.clone())));
+        closer.result.get_or_insert(result);
+    }
+}

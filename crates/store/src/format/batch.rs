@@ -1,0 +1,126 @@
+//! A batch: the commits that share one global root. It is the same on every replica, and is what
+//! a leader sends to its followers.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::entry::{self, put_varint, take_varint};
+use crate::{Head, Receipt, Seq, ShardId};
+
+/// All of a batch but its operations.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The last `seq`, and the global root after it.
+    pub head: Head,
+    /// How many commits it has. They end at `head.seq`.
+    pub commits: u32,
+    /// The leader's wall time, in microseconds since 1970.
+    pub time: u64,
+    /// The last root that had been returned when the batch was made.
+    pub returned_seq: Seq,
+    /// The identities of its commits.
+    pub clients: Vec<ClientCommits>,
+    /// Varints: for each commit its count of operations, then each one's shard. The shard logs
+    /// alone do not say how a commit's operations were interleaved.
+    pub op_shards: Bytes,
+}
+
+/// One client's commits in a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientCommits {
+    /// The client.
+    pub name: Bytes,
+    /// It sends `since`, so it can be forgotten without risk.
+    pub transient: bool,
+    /// See [`Identity::settled_below`](crate::Identity::settled_below).
+    pub settled_below: u64,
+    /// Each commit's number, rising, and its place in the batch, from 0.
+    pub commits: Vec<(u64, u32)>,
+}
+
+/// A batch's entries for one shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// The shard.
+    pub shard: ShardId,
+    /// Where the entries lie in [`Batch::data`].
+    pub range: Range<usize>,
+}
+
+/// A batch with its operations.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    /// Everything else about it.
+    pub summary: Summary,
+    /// One for each dirty shard, in shard order.
+    pub parts: Vec<Part>,
+    /// The parts' entries, end to end.
+    pub data: Bytes,
+}
+
+impl Summary {
+    /// The `seq` before the batch's first commit.
+    pub fn base_seq(&self) -> Seq {
+        self.head.seq.saturating_sub(self.commits.into())
+    }
+
+    /// The receipt of the commit at `place` in the batch.
+    pub fn receipt(&self, place: u32) -> Receipt {
+        let seq = self.base_seq().saturating_add(u64::from(place) + 1);
+        Receipt { seq, root: self.head.root, root_seq: self.head.seq }
+    }
+
+    /// For each commit in turn, the shards of its operations, in the caller's order.
+    pub fn op_order(&self) -> impl Iterator<Item = Vec<ShardId>> {
+        let mut input = &self.op_shards[..];
+        std::iter::from_fn(move || {
+            let count = take_varint(&mut input)?;
+            (0..count).map(|_| take_varint(&mut input)?.try_into().ok()).collect()
+        })
+    }
+}
+
+/// Appends one commit to what will be [`Summary::op_shards`].
+pub(crate) fn put_op_order(out: &mut Vec<u8>, shards: impl ExactSizeIterator<Item = ShardId>) {
+    put_varint(out, shards.len() as u64);
+    shards.for_each(|shard| put_varint(out, shard.into()));
+}
+
+impl Batch {
+    /// The entries of `part`.
+    pub fn entries(&self, part: &Part) -> &[u8] {
+        &self.data[part.range.clone()]
+    }
+
+    /// The bytes that travel between replicas.
+    pub fn encode(&self) -> Bytes {
+        let lengths: Vec<_> =
+            self.parts.iter().map(|part| (part.shard, part.range.len())).collect();
+        let mut out = Vec::with_capacity(self.data.len() + self.data.len() / 8 + 128);
+        super::serialize(&(&self.summary, lengths), &mut out);
+        out.extend_from_slice(&self.data);
+        out.into()
+    }
+
+    /// Reads what [`encode`](Self::encode) wrote, and checks each entry of it.
+    pub fn decode(bytes: &Bytes, shards: u32) -> Option<Batch> {
+        let ((summary, lengths), data): ((Summary, Vec<(ShardId, usize)>), _) =
+            postcard::take_from_bytes(bytes).ok()?;
+        let mut parts: Vec<Part> = Vec::with_capacity(lengths.len());
+        let mut end = 0usize;
+        for (shard, len) in lengths {
+            let range = end..end.checked_add(len)?;
+            let last_seq =
+                entry::check(data.get(range.clone())?, shard, summary.base_seq()).ok()?;
+            let in_order = parts.last().is_none_or(|last| last.shard < shard);
+            if len == 0 || shard >= shards || last_seq > summary.head.seq || !in_order {
+                return None;
+            }
+            end = range.end;
+            parts.push(Part { shard, range });
+        }
+        (end == data.len()).then(|| Batch { summary, parts, data: bytes.slice_ref(data) })
+    }
+}

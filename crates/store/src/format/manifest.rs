@@ -1,0 +1,204 @@
+//! A manifest: a [`Catalog`] on disk.
+//!
+//! ```text
+//! manifest = "shardroot"  version:u32  postcard(Manifest)  blake3 of all that
+//! ```
+//!
+//! The catalog's pages lie in `.pages` files. A checkpoint writes only the pages that changed, and
+//! its manifest points to the others where they already are.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Dir, Name, VERSION};
+use crate::catalog::{Catalog, Clients, Overview, Pages};
+use crate::disk::{Files, Mode};
+use crate::{Error, Result, Root, limits};
+
+const MAGIC: &[u8] = b"shardroot";
+
+/// One generation of a store's checkpointed state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Counts up with each manifest. The highest in the directory is the one in force.
+    pub generation: u64,
+    /// The writer closed the store with this manifest, and every root had been returned.
+    pub closed: bool,
+    /// As [`Header::vouched`](super::record::Header::vouched). It may lie past `overview`.
+    pub vouched: u64,
+    /// No table that it names has this id or a higher one.
+    pub next_table: u64,
+    /// The part of the catalog that is not in pages.
+    pub overview: Overview,
+    /// Where each page of shards lies; `None` if it is empty.
+    shard_pages: Vec<Option<PageRef>>,
+    /// The same for clients.
+    client_pages: Vec<Option<PageRef>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct PageRef {
+    generation: u64,
+    offset: u64,
+    len: u64,
+    hash: Root,
+}
+
+fn hash(bytes: &[u8]) -> Root {
+    Root(blake3::hash(bytes).into())
+}
+
+impl Manifest {
+    /// Describes `catalog`, and gives the contents of the new generation's `.pages` file. Pages
+    /// that are unchanged since `base` are shared with it.
+    pub fn of(
+        catalog: &Catalog,
+        generation: u64,
+        base: Option<(&Manifest, &Catalog)>,
+    ) -> (Manifest, Vec<u8>) {
+        let mut pages = Vec::new();
+        let old_shards =
+            base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
+        let old_clients =
+            base.map(|(manifest, catalog)| (&manifest.client_pages[..], catalog.clients.pages()));
+        let manifest = Manifest {
+            generation,
+            closed: false,
+            vouched: catalog.overview.position.index,
+            next_table: 0,
+            overview: catalog.overview.clone(),
+            shard_pages: write_pages(&catalog.shards, old_shards, generation, &mut pages),
+            client_pages: write_pages(catalog.clients.pages(), old_clients, generation, &mut pages),
+        };
+        (manifest, pages)
+    }
+
+    /// Makes `pages` durable, and then this manifest. Every file that it names must be durable.
+    pub fn publish(&self, files: &Files, pages: &[u8]) -> Result<()> {
+        if !pages.is_empty() {
+            files.write_whole(Name::Pages(self.generation), pages)?;
+            files.sync_dir(Dir::Manifests)?;
+        }
+        let mut bytes = [MAGIC, &VERSION.to_le_bytes()].concat();
+        super::serialize(self, &mut bytes);
+        bytes.extend(hash(&bytes).0);
+        files.publish(Name::Manifest(self.generation), &bytes)
+    }
+
+    /// The generations in the directory, oldest first. Empty if there is no such directory.
+    pub fn generations(files: &Files) -> Result<Vec<u64>> {
+        let generation =
+            |name| if let Name::Manifest(generation) = name { Some(generation) } else { None };
+        Ok(files.list(Dir::Manifests)?.into_iter().filter_map(generation).collect())
+    }
+
+    /// Reads one generation.
+    pub fn read(files: &Files, generation: u64) -> Result<Manifest> {
+        let name = Name::Manifest(generation);
+        Self::decode(&files.open(name, Mode::Read)?.read_all()?, generation)
+    }
+
+    /// Reads the bytes of a manifest file.
+    pub fn decode(bytes: &[u8], generation: u64) -> Result<Manifest> {
+        let name = Name::Manifest(generation);
+        let damaged = || name.damaged("it is not a whole manifest");
+        // Every version keeps the magic, the number and the closing hash where they are.
+        let (content, _) = bytes
+            .split_last_chunk()
+            .filter(|(content, sum)| hash(content).0 == **sum)
+            .ok_or_else(damaged)?;
+        let (version, body) =
+            content.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
+        match u32::from_le_bytes(*version) {
+            VERSION => {}
+            found => return Err(Error::Version { file: name.path(), found }),
+        }
+        let manifest: Manifest = postcard::from_bytes(body).map_err(|_| damaged())?;
+        let sound = manifest.generation == generation
+            && (1..=limits::SHARDS).contains(&manifest.overview.info.shards);
+        sound.then_some(manifest).ok_or_else(damaged)
+    }
+
+    /// Reads the catalog's pages. Those that `base` has too are shared with it, and not read.
+    pub fn catalog(&self, files: &Files, base: Option<(&Manifest, &Catalog)>) -> Result<Catalog> {
+        let mut catalog = Catalog::new(self.overview.clone());
+        if (self.shard_pages.len(), self.client_pages.len())
+            != (catalog.shards.len(), catalog.clients.pages().len())
+        {
+            return Err(Name::Manifest(self.generation).damaged("it has the wrong number of pages"));
+        }
+        let old_shards =
+            base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
+        let old_clients =
+            base.map(|(manifest, catalog)| (&manifest.client_pages[..], catalog.clients.pages()));
+        catalog.shards = read_pages(files, &self.shard_pages, old_shards)?;
+        catalog.clients = Clients::from_pages(read_pages(files, &self.client_pages, old_clients)?);
+        Ok(catalog)
+    }
+
+    /// The generations whose `.pages` files it needs.
+    pub fn page_files(&self) -> BTreeSet<u64> {
+        self.shard_pages
+            .iter()
+            .chain(&self.client_pages)
+            .flatten()
+            .map(|page| page.generation)
+            .collect()
+    }
+}
+
+/// An earlier manifest's pages: where each lies, and what it holds.
+type Base<'a, T> = Option<(&'a [Option<PageRef>], &'a Pages<T>)>;
+
+fn write_pages<T: Serialize>(
+    pages: &Pages<T>,
+    base: Base<T>,
+    generation: u64,
+    out: &mut Vec<u8>,
+) -> Vec<Option<PageRef>> {
+    let write = |(number, page): (usize, &Option<Arc<T>>)| {
+        let page = page.as_ref()?;
+        if let Some((places, old)) = base
+            && old[number].as_ref().is_some_and(|old| Arc::ptr_eq(old, page))
+        {
+            return places[number];
+        }
+        let offset = out.len();
+        super::serialize(page, out);
+        let bytes = &out[offset..];
+        Some(PageRef {
+            generation,
+            offset: offset as u64,
+            len: bytes.len() as u64,
+            hash: hash(bytes),
+        })
+    };
+    pages.iter().enumerate().map(write).collect()
+}
+
+fn read_pages<T: DeserializeOwned>(
+    files: &Files,
+    places: &[Option<PageRef>],
+    base: Base<T>,
+) -> Result<Pages<T>> {
+    let read = |(number, place): (usize, &Option<PageRef>)| {
+        let Some(place) = place else { return Ok(None) };
+        if let Some((old_places, old)) = base
+            && old_places.get(number).copied().flatten().is_some_and(|old| old.hash == place.hash)
+        {
+            return Ok(old[number].clone());
+        }
+        let file = Name::Pages(place.generation);
+        // Not through the cache of handles, where it would hold the file's space once it is removed.
+        let PageRef { offset, len, .. } = *place;
+        let bytes = files.open(file, Mode::Read)?.read(offset, len as usize)?;
+        let page =
+            (hash(&bytes) == place.hash).then(|| postcard::from_bytes(&bytes).ok()).flatten();
+        page.map(|page| Some(Arc::new(page)))
+            .ok_or_else(|| file.damaged(format!("the page at byte {offset} has the wrong hash")))
+    };
+    places.iter().enumerate().map(read).collect()
+}

@@ -1,0 +1,229 @@
+//! A commit record: one batch, and where this store put its parts. It alone decides what exists.
+//!
+//! ```text
+//! record = header  postcard(note, summary, parts)  carried copies  zeros to a multiple of 4 KiB
+//! header = checksum:u32 body_checksum:u32 body_length:u32 previous:u32
+//!          index:u64 term:u64 seq:u64 vouched:u64
+//! ```
+//!
+//! No block holds two records, so a torn append cannot harm a synced one. The header's checksum
+//! also covers the store's secret salt and the record's place, so neither a value that imitates a
+//! record nor a record left in a reused file can pass for one.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::batch::Summary;
+use super::{Extent, Name, checksum};
+use crate::{Head, Root, Seq, ShardId};
+
+/// Records start at multiples of this.
+pub const ALIGN: u64 = 4096;
+
+/// A place in the commit log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// The segment's number.
+    pub segment: u64,
+    /// The offset in it.
+    pub offset: u64,
+}
+
+/// Where the commit log stands after some record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// The record's index: 0 in a new store, and one more for each record.
+    pub index: u64,
+    /// The term that it was made in; 0 in a store that was never replicated.
+    pub term: u64,
+    /// Its root.
+    pub head: Head,
+    /// Its wall time.
+    pub time: u64,
+    /// Its body's checksum, which the next record repeats.
+    pub checksum: u32,
+    /// Where it ends. The next record starts here, or at the start of the next segment.
+    pub end: Place,
+}
+
+/// The fixed-size start of a record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Header {
+    /// The checksum of the body.
+    pub body_checksum: u32,
+    /// The body's length, without padding.
+    pub body_length: u32,
+    /// The body checksum of the record before.
+    pub previous: u32,
+    /// See [`Position::index`].
+    pub index: u64,
+    /// See [`Position::term`].
+    pub term: u64,
+    /// The batch's last `seq`.
+    pub seq: Seq,
+    /// Records up to this index were synced and saved before this one was written. If one of them
+    /// cannot be read, it is damaged and not torn.
+    pub vouched: u64,
+}
+
+/// Where a batch's part lies in its shard's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placed {
+    /// The shard.
+    pub shard: ShardId,
+    /// The shard's root after the part.
+    pub root: Root,
+    /// The `first_seq` in the log file's name.
+    pub log: Seq,
+    /// The part's offset in that file.
+    pub offset: u64,
+    /// The part's length.
+    pub len: u32,
+    /// The record has a copy of the part. If not, the part was synced before the record.
+    pub carried: bool,
+}
+
+/// A record, without its carried copies.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// Its header.
+    pub header: Header,
+    /// Its segment and bytes, padding included.
+    pub extent: Extent,
+    /// What replication asked to have kept with it.
+    pub note: Option<Bytes>,
+    /// Its batch.
+    pub summary: Summary,
+    /// The dirty shards, in order.
+    pub parts: Vec<Placed>,
+}
+
+impl Header {
+    /// Bytes in a header.
+    pub const SIZE: usize = 48;
+
+    /// Bytes in the whole record, padding included.
+    pub fn record_size(&self) -> u64 {
+        (Self::SIZE as u64 + u64::from(self.body_length)).next_multiple_of(ALIGN)
+    }
+
+    /// The header's bytes at `place`.
+    pub fn encode(&self, salt: u64, place: Place) -> [u8; Self::SIZE] {
+        let small = [0, self.body_checksum, self.body_length, self.previous].map(u32::to_le_bytes);
+        let large = [self.index, self.term, self.seq, self.vouched].map(u64::to_le_bytes);
+        let mut bytes = [0; Self::SIZE];
+        bytes[..16].copy_from_slice(small.as_flattened());
+        bytes[16..].copy_from_slice(large.as_flattened());
+        let context = [salt, place.segment, place.offset].map(u64::to_le_bytes);
+        let sum = checksum(&[context.as_flattened(), &bytes[4..]].concat());
+        bytes[..4].copy_from_slice(&sum.to_le_bytes());
+        bytes
+    }
+
+    /// The header at the start of `bytes`, if this store wrote one at `place`.
+    pub fn decode(bytes: &[u8], salt: u64, place: Place) -> Option<Header> {
+        let bytes: &[u8; Self::SIZE] = bytes.first_chunk()?;
+        let small = |at: usize| u32::from_le_bytes(bytes.as_chunks().0[at]);
+        let large = |at: usize| u64::from_le_bytes(bytes.as_chunks().0[at]);
+        let header = Header {
+            body_checksum: small(1),
+            body_length: small(2),
+            previous: small(3),
+            index: large(2),
+            term: large(3),
+            seq: large(4),
+            vouched: large(5),
+        };
+        (header.index > 0 && header.encode(salt, place) == *bytes).then_some(header)
+    }
+}
+
+impl Placed {
+    /// The part's bytes in the shard's log.
+    pub fn extent(&self) -> Extent {
+        let file = Name::Log { shard: self.shard, first_seq: self.log };
+        Extent { file, offset: self.offset, len: self.len.into() }
+    }
+
+    /// The log file's length after the part.
+    pub fn end(&self) -> u64 {
+        self.offset.saturating_add(self.len.into())
+    }
+}
+
+impl Record {
+    /// Reads a record's body. Gives the record and its carried copies, end to end.
+    pub fn decode(
+        header: Header,
+        extent: Extent,
+        body: &Bytes,
+        shards: u32,
+    ) -> Option<(Record, Bytes)> {
+        if checksum(body) != header.body_checksum {
+            return None;
+        }
+        let ((note, summary, parts), copies) = postcard::take_from_bytes(body).ok()?;
+        let record = Record { header, extent, note, summary, parts };
+        let sound = record.carried_bytes() == copies.len() as u64
+            && record.summary.head.seq == header.seq
+            && record.parts.iter().all(|part| part.shard < shards);
+        sound.then(|| (record, body.slice_ref(copies)))
+    }
+
+    /// Appends the body to `out`. `entries` gives each part's bytes, in the order of `parts`.
+    pub fn encode_body<'a>(
+        note: &Option<Bytes>,
+        summary: &Summary,
+        parts: &[Placed],
+        entries: impl Iterator<Item = &'a [u8]>,
+        out: &mut Vec<u8>,
+    ) {
+        super::serialize(&(note, summary, parts), out);
+        for (_, entries) in parts.iter().zip(entries).filter(|(part, _)| part.carried) {
+            out.extend_from_slice(entries);
+        }
+    }
+
+    /// Its part of `shard`, if it has one.
+    pub fn part(&self, shard: ShardId) -> Option<&Placed> {
+        self.parts.binary_search_by_key(&shard, |part| part.shard).ok().map(|at| &self.parts[at])
+    }
+
+    /// Where the record starts.
+    pub fn start(&self) -> Place {
+        Place { segment: self.extent.file.segment_number(), offset: self.extent.offset }
+    }
+
+    /// Where the log stands after this record.
+    pub fn position(&self) -> Position {
+        Position {
+            index: self.header.index,
+            term: self.header.term,
+            head: self.summary.head,
+            time: self.summary.time,
+            checksum: self.header.body_checksum,
+            end: Place { offset: self.extent.offset + self.extent.len, ..self.start() },
+        }
+    }
+
+    /// Each part, and where to read it until a checkpoint covers this record: its copy if it has
+    /// one, and otherwise the shard's log.
+    pub fn sources(&self) -> impl Iterator<Item = (&Placed, Extent)> {
+        let body_end =
+            self.extent.offset + Header::SIZE as u64 + u64::from(self.header.body_length);
+        let mut offset = body_end - self.carried_bytes();
+        self.parts.iter().map(move |part| {
+            if !part.carried {
+                return (part, part.extent());
+            }
+            let copy = Extent { file: self.extent.file, offset, len: part.len.into() };
+            offset += copy.len;
+            (part, copy)
+        })
+    }
+
+    /// Bytes of carried copies.
+    pub fn carried_bytes(&self) -> u64 {
+        self.parts.iter().filter(|part| part.carried).map(|part| u64::from(part.len)).sum()
+    }
+}

@@ -1,0 +1,182 @@
+//! Reads a store's directory as it is, also after a power loss, and changes nothing.
+//!
+//! This is the only code that decides what a directory holds. The node runs it and then repairs;
+//! an observer runs it and shows what was returned. Sharing it is what keeps them in agreement.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::catalog::{Catalog, ShardState};
+use crate::disk::Files;
+use crate::format::manifest::Manifest;
+use crate::format::record::{Position, Record};
+use crate::format::{Dir, Extent};
+use crate::log::{Reader, Remains};
+use crate::{Error, Map, Result, Seq, ShardId};
+
+/// A manifest, and the records after it that have been read so far.
+pub struct Layout {
+    /// The manifest that it started from.
+    pub manifest: Manifest,
+    /// That manifest's catalog.
+    pub checkpointed: Catalog,
+    /// The state at the last record that is known to have been returned.
+    pub catalog: Catalog,
+    /// The records read after that one, each with its carried copies.
+    pub unreturned: VecDeque<(Record, Bytes)>,
+    /// The carried parts between `checkpointed` and `catalog`.
+    pub copies: Copies,
+    /// Commit-log bytes between `checkpointed` and `catalog`.
+    pub bytes_read: u64,
+    /// Reads the commit log.
+    pub reader: Reader,
+}
+
+/// Where the commit log has copies of parts that no checkpoint has synced in their shards' logs.
+#[derive(Clone, Default)]
+pub struct Copies(Map<ShardId, Vec<Copy>>);
+
+/// One carried part.
+#[derive(Clone, Copy, Debug)]
+pub struct Copy {
+    /// The `first_seq` of the log file that it belongs in.
+    pub log: Seq,
+    /// Its offset there.
+    pub offset: u64,
+    /// The copy.
+    pub source: Extent,
+}
+
+impl Copies {
+    /// Notes the carried parts of the next record.
+    pub fn add(&mut self, record: &Record) {
+        for (part, source) in record.sources().filter(|(part, _)| part.carried) {
+            self.0.entry(part.shard).or_default().push(Copy {
+                log: part.log,
+                offset: part.offset,
+                source,
+            });
+        }
+    }
+
+    /// A shard's copies, in log order.
+    pub fn of(&self, shard: ShardId) -> &[Copy] {
+        self.0.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    /// Where to read the log of a shard in `state`, in order: from the copies where there are any,
+    /// since the log files may have lost those bytes, and otherwise from the files.
+    pub fn extents(&self, shard: ShardId, state: &ShardState) -> Vec<Extent> {
+        let mut extents = Vec::with_capacity(state.logs.len() + self.of(shard).len());
+        for log in &state.logs {
+            let file = log.extent(shard).file;
+            let mut offset = 0;
+            for copy in self.of(shard).iter().filter(|copy| copy.log == log.first_seq) {
+                extents.extend((copy.offset > offset).then(|| Extent {
+                    file,
+                    offset,
+                    len: copy.offset - offset,
+                }));
+                extents.push(copy.source);
+                offset = copy.offset + copy.source.len;
+            }
+            extents.extend((log.len > offset).then(|| Extent {
+                file,
+                offset,
+                len: log.len - offset,
+            }));
+        }
+        extents
+    }
+}
+
+impl Layout {
+    /// The generation in force.
+    pub fn newest_generation(files: &Files) -> Result<u64> {
+        if let Some(generation) = Manifest::generations(files)?.pop() {
+            return Ok(generation);
+        }
+        // A store that was only half made has no shard files, and holds nothing.
+        if files.list(Dir::Logs)?.is_empty() && files.list(Dir::Tables)?.is_empty() {
+            return Err(Error::NoStore(files.disk().location().into()));
+        }
+        Err(Error::Damaged {
+            file: Dir::Manifests.path().into(),
+            shard: None,
+            detail: "it has no manifest".into(),
+        })
+    }
+
+    /// Starts from the newest manifest, with no record read. Under a live node, an error may only
+    /// mean that a newer manifest has replaced it.
+    pub fn open(files: &Arc<Files>) -> Result<Layout> {
+        let manifest = Manifest::read(files, Self::newest_generation(files)?)?;
+        let catalog = manifest.catalog(files, None)?;
+        Ok(Self::at(files, manifest, catalog))
+    }
+
+    /// Starts from `manifest` and its catalog, with no record read.
+    pub fn at(files: &Arc<Files>, manifest: Manifest, catalog: Catalog) -> Layout {
+        Layout {
+            reader: Reader::new(files.clone(), &manifest.overview),
+            manifest,
+            checkpointed: catalog.clone(),
+            catalog,
+            unreturned: VecDeque::new(),
+            copies: Copies::default(),
+            bytes_read: 0,
+        }
+    }
+
+    /// The last record read. After [`read_to_end`](Self::read_to_end), a reopen reports its root.
+    pub fn last(&self) -> Position {
+        self.unreturned.back().map_or(*self.catalog.position(), |(record, _)| record.position())
+    }
+
+    /// Reads the next record into `unreturned`, if there is a whole one, and says whether there was.
+    pub fn read_next(&mut self) -> Result<bool> {
+        let next = self.reader.next(&self.last())?;
+        Ok(next.map(|next| self.unreturned.push_back(next)).is_some())
+    }
+
+    /// Moves the records that have been read into the catalog, until it is at `seq`.
+    pub fn absorb_through(&mut self, seq: Seq) {
+        while self.catalog.position().head.seq < seq
+            && let Some((record, _)) = self.unreturned.pop_front()
+        {
+            self.catalog.apply(&record);
+            self.copies.add(&record);
+            self.bytes_read += record.extent.len;
+        }
+    }
+
+    /// Reads every record, absorbs those that the log proves were returned, and checks that what
+    /// follows the last is a torn tail and not damage.
+    pub fn read_to_end(&mut self) -> Result<Remains> {
+        while self.read_next()? {
+            self.absorb_through(
+                self.unreturned.back().map_or(0, |(record, _)| record.summary.returned_seq),
+            );
+        }
+        self.reader.check_end(&self.last(), self.manifest.vouched)
+    }
+
+    /// The last record that is known to have been synced and saved.
+    pub fn vouched(&self) -> u64 {
+        let by_records = self.unreturned.iter().map(|(record, _)| record.header.vouched);
+        by_records.fold(self.manifest.vouched, u64::max)
+    }
+
+    /// After [`read_to_end`](Self::read_to_end): whether the last writer that changed the store
+    /// closed it, with every root returned.
+    pub fn closed_cleanly(&self) -> bool {
+        self.manifest.closed && self.last().index == self.manifest.overview.position.index
+    }
+
+    /// Where to read a shard's log, as of `catalog`.
+    pub fn extents(&self, shard: ShardId) -> Vec<Extent> {
+        self.copies.extents(shard, self.catalog.shard(shard))
+    }
+}

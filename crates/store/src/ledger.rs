@@ -1,0 +1,214 @@
+//! What the open store has saved, and how much of that it has returned.
+
+use std::collections::{HashMap, VecDeque};
+
+use bytes::Bytes;
+
+use crate::catalog::{Catalog, LogFile};
+use crate::checkpoint::Garbage;
+use crate::format::Name;
+use crate::format::record::{Position, Record};
+use crate::tree::TableSet;
+use crate::{Cause, CommitError, Identity, Outcome, Receipt, Root, Seq, ShardId};
+
+const VERDICTS_KEPT: usize = 1 << 15;
+const RELEASES_KEPT: usize = 64;
+
+pub(crate) struct Ledger {
+    /// The state at the last returned record. Checkpoints and flushes cover no more than this, so
+    /// the last returned root stays readable to observers.
+    pub catalog: Catalog,
+    /// The saved records after that one.
+    unreturned: VecDeque<Record>,
+    /// The last returned root's `seq`.
+    returned: Seq,
+    /// Roots up to here were made by an earlier run or another leader, which may have returned them.
+    pub inherited: Seq,
+    /// Roots that a leader says were returned, and that this follower has yet to save.
+    releases: VecDeque<Seq>,
+    /// Files that have left the catalog since the last checkpoint began.
+    pub retired: Vec<Garbage>,
+    pub retired_bytes: u64,
+    /// Counts the catalog's changes.
+    pub version: u64,
+    /// Commit-log bytes that the catalog has taken in during this run or its recovery.
+    pub log_bytes: u64,
+    /// How recent commits that saved nothing ended. They are not on disk, so the fence stands in
+    /// for them after a restart.
+    verdicts: HashMap<(Bytes, u64), Outcome>,
+    verdict_order: VecDeque<(Bytes, u64)>,
+}
+
+impl Ledger {
+    pub fn new(catalog: Catalog, inherited: Seq, log_bytes: u64) -> Self {
+        Self {
+            returned: catalog.position().head.seq,
+            catalog,
+            unreturned: VecDeque::new(),
+            inherited,
+            releases: VecDeque::new(),
+            retired: Vec::new(),
+            retired_bytes: 0,
+            version: log_bytes.min(1),
+            log_bytes,
+            verdicts: HashMap::new(),
+            verdict_order: VecDeque::new(),
+        }
+    }
+
+    /// The last saved record.
+    pub fn saved(&self) -> Position {
+        self.unreturned.back().map_or(*self.catalog.position(), Record::position)
+    }
+
+    /// The last saved record that is not past `index`, or the catalog's if that is later.
+    pub fn saved_at(&self, index: u64) -> Position {
+        let record = self.unreturned.iter().rfind(|record| record.header.index <= index);
+        record.map_or(*self.catalog.position(), Record::position)
+    }
+
+    pub fn returned(&self) -> Seq {
+        self.returned
+    }
+
+    pub fn knows_returned(&self) -> bool {
+        self.returned >= self.inherited
+    }
+
+    pub fn all_returned(&self) -> bool {
+        self.unreturned.is_empty()
+    }
+
+    pub fn save(&mut self, record: Record) {
+        self.returned = self.returned.max(record.summary.returned_seq);
+        self.unreturned.push_back(record);
+    }
+
+    /// Notes that the root at `seq` was returned, here or by a leader, and gives the last returned
+    /// root that is saved here. Only such a root may be shown: an earlier one may not have been.
+    pub fn release(&mut self, seq: Seq) -> Seq {
+        if seq > self.releases.back().map_or(self.returned, |&last| last) {
+            self.releases.truncate(RELEASES_KEPT - 1);
+            self.releases.push_back(seq);
+        }
+        let saved = self.saved().head.seq;
+        while let Some(seq) = self.releases.pop_front_if(|seq| *seq <= saved) {
+            self.returned = self.returned.max(seq);
+        }
+        self.returned
+    }
+
+    /// Moves the returned records into the catalog.
+    pub fn absorb(&mut self) {
+        while let Some(record) =
+            self.unreturned.pop_front_if(|record| record.header.seq <= self.returned)
+        {
+            self.catalog.apply(&record);
+            self.log_bytes += record.extent.len;
+            self.version += 1;
+        }
+    }
+
+    /// A shard's root as of the last saved record.
+    pub fn shard_root(&self, shard: ShardId) -> Root {
+        let mut latest = self.unreturned.iter().rev().filter_map(|record| record.part(shard));
+        latest.next().map_or(self.catalog.shard(shard).root, |part| part.root)
+    }
+
+    /// The latest saved note, and its record's index.
+    pub fn note(&self) -> Option<(u64, Bytes)> {
+        let mut notes = self
+            .unreturned
+            .iter()
+            .rev()
+            .filter_map(|record| Some((record.header.index, record.note.clone()?)));
+        notes.next().or_else(|| self.catalog.overview.note.clone())
+    }
+
+    /// Gives the log files that the tables have absorbed.
+    pub fn set_tables(
+        &mut self,
+        shard: ShardId,
+        tables: TableSet,
+        flushed_seq: Seq,
+    ) -> Vec<LogFile> {
+        let state = self.catalog.shard_mut(shard);
+        let kept: Vec<u64> = tables.tables().map(|table| table.id).collect();
+        let dropped = state.tables.tables().filter(|table| !kept.contains(&table.id));
+        let mut garbage: Vec<_> = dropped
+            .map(|table| Garbage::new(Name::Table { shard, id: table.id }, table.size, 0))
+            .collect();
+        let absorbed = state.set_tables(tables, flushed_seq);
+        garbage.extend(
+            absorbed
+                .iter()
+                .map(|log| Garbage::new(log.extent(shard).file, log.len, log.uncarried_index)),
+        );
+        self.retired_bytes += garbage.iter().map(|file| file.size).sum::<u64>();
+        self.retired.append(&mut garbage);
+        self.version += 1;
+        absorbed
+    }
+
+    /// The highest number that `client` has saved, if it is remembered.
+    pub fn highest(&self, client: &[u8]) -> Option<u64> {
+        let saved = self.unreturned.iter().rev().flat_map(|record| &record.summary.clients);
+        let latest =
+            saved.filter(|saved| saved.name == client).find_map(|saved| saved.commits.last());
+        latest.map(|&(number, _)| number).or_else(|| self.catalog.clients.highest(client))
+    }
+
+    /// Remembers how a commit that saved nothing ended.
+    pub fn decide(&mut self, id: &Identity, outcome: &Outcome) {
+        let key = (Bytes::copy_from_slice(&id.client), id.number);
+        self.verdicts.insert(key.clone(), outcome.clone());
+        self.verdict_order.push_back(key);
+        if self.verdict_order.len() > VERDICTS_KEPT
+            && let Some(oldest) = self.verdict_order.pop_front()
+        {
+            self.verdicts.remove(&oldest);
+        }
+    }
+
+    pub fn forget_verdicts(&mut self) {
+        self.verdicts = HashMap::new();
+        self.verdict_order = VecDeque::new();
+    }
+
+    /// How `id` ended. Its client has had that number or a higher one decided, and all that was
+    /// ordered before this question is saved.
+    pub fn outcome_of(&self, id: &Identity) -> Outcome {
+        if let Some(receipt) = self.receipt(id) {
+            return Ok(receipt);
+        }
+        if let Some(verdict) = self.verdicts.get(&(id.client.clone(), id.number)) {
+            return verdict.clone();
+        }
+        if !self.catalog.clients.would_remember(id, &self.catalog.overview.forgotten) {
+            return Err(forgotten(id));
+        }
+        let (client, number) = (id.client.escape_ascii(), id.number);
+        let message = format!(
+            "client \"{client}\" has moved past number {number}; send it under a higher one"
+        );
+        Err(CommitError::Refused(Cause::Superseded, message))
+    }
+
+    fn receipt(&self, id: &Identity) -> Option<Receipt> {
+        let in_record = |record: &Record| {
+            let saved = record.summary.clients.iter().find(|saved| saved.name == id.client)?;
+            let at = saved.commits.binary_search_by_key(&id.number, |&(number, _)| number).ok()?;
+            Some(record.summary.receipt(saved.commits[at].1))
+        };
+        self.catalog.clients.receipt(id).or_else(|| self.unreturned.iter().find_map(in_record))
+    }
+}
+
+pub(crate) fn forgotten(id: &Identity) -> CommitError {
+    let (client, number) = (id.client.escape_ascii(), id.number);
+    let message = format!(
+        "the store no longer knows whether client \"{client}\" saved number {number}; read the data to find out, \
+         and send `since` with new commits"
+    );
+    CommitError::Unknown(Cause::Forgotten, message)
+}

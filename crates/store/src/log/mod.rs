@@ -1,0 +1,16 @@
+//! The logs: the one commit log, and each shard's own.
+//!
+//! The commit log is a run of numbered segments, each made at its full length before it is used.
+//! The last one is always unused. So a shortened or missing segment is never mistaken for the end
+//! of the log.
+
+mod reader;
+mod segments;
+mod shard;
+mod writer;
+
+pub use reader::{Reader, Remains, batch_of};
+pub(crate) use segments::Segments;
+pub use segments::create_segments;
+pub(crate) use shard::{Appended, ShardLogs, ShardTail};
+pub(crate) use writer::Writer;

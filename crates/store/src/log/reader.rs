@@ -1,0 +1,232 @@
+//! Reads the commit log, and never writes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::Result;
+use crate::catalog::Overview;
+use crate::disk::{Files, Handle, Mode};
+use crate::format::batch::{Batch, Part};
+use crate::format::record::{ALIGN, Header, Place, Position, Record};
+use crate::format::{Dir, Extent, Name, entry};
+
+/// Reads a store's records.
+pub struct Reader {
+    files: Arc<Files>,
+    salt: u64,
+    shards: u32,
+    /// The segments as last listed, in order.
+    listed: Vec<Name>,
+    open: Option<Arc<Handle>>,
+}
+
+/// What lies past the last whole record.
+#[derive(Clone, Debug, Default)]
+pub struct Remains {
+    /// The stretches of segments that are not blank.
+    pub extents: Vec<Extent>,
+    /// Records there that have at least a header. None of them was saved.
+    pub records: u64,
+}
+
+impl Reader {
+    /// A reader of the store that `overview` describes.
+    pub fn new(files: Arc<Files>, overview: &Overview) -> Self {
+        Self {
+            files,
+            salt: overview.salt,
+            shards: overview.info.shards,
+            listed: Vec::new(),
+            open: None,
+        }
+    }
+
+    /// The record that follows `after`, with its carried copies, if a whole one does.
+    pub fn next(&mut self, after: &Position) -> Result<Option<(Record, Bytes)>> {
+        for place in [after.end, Place { segment: after.end.segment + 1, offset: 0 }] {
+            if let Some(header) = self.header(place)?
+                && (header.index, header.previous) == (after.index + 1, after.checksum)
+            {
+                return self.body(place, header);
+            }
+        }
+        Ok(None)
+    }
+
+    /// As [`next`](Self::next), for a record that is known to be saved.
+    pub fn next_saved(&mut self, after: &Position) -> Result<(Record, Bytes)> {
+        let segment = self.segment(after.end.segment)?.name();
+        self.next(after)?.ok_or_else(|| self.unreadable(segment, after))
+    }
+
+    /// The first record in history that `reached` accepts, or `None` if there is none. `reached`
+    /// must be false up to some record and true from there on. If history starts later than the
+    /// caller hoped, the record's header shows that.
+    pub fn find(&mut self, reached: impl Fn(&Header) -> bool) -> Result<Option<(Record, Bytes)>> {
+        self.relist()?;
+        let numbers: Vec<u64> =
+            unbroken_end(&self.listed).iter().map(|name| name.segment_number()).collect();
+        let (mut low, mut high) = (0, numbers.len());
+        while high - low > 1 {
+            let middle = (low + high) / 2;
+            match self.header(Place { segment: numbers[middle], offset: 0 })? {
+                Some(header) if !reached(&header) => low = middle,
+                _ => high = middle,
+            }
+        }
+        for &segment in numbers.iter().skip(low).take(2) {
+            let mut place = Place { segment, offset: 0 };
+            while let Some(header) = self.header(place)? {
+                if reached(&header) {
+                    return self.body(place, header);
+                }
+                place.offset += header.record_size();
+            }
+        }
+        Ok(None)
+    }
+
+    /// The record at `place`, if a whole one starts there.
+    pub fn at(&mut self, place: Place) -> Result<Option<(Record, Bytes)>> {
+        self.header(place)?.map_or(Ok(None), |header| self.body(place, header))
+    }
+
+    /// The header at `place`, if there is one.
+    pub fn header(&mut self, place: Place) -> Result<Option<Header>> {
+        let mut bytes = [0; Header::SIZE];
+        let len = self.segment(place.segment)?.read_some(&mut bytes, place.offset)?;
+        Ok(Header::decode(&bytes[..len], self.salt, place))
+    }
+
+    /// Decides whether the log really ends at `last`, given that no whole record follows it.
+    ///
+    /// It does not if the manifest (`vouched`) or any later record says that more was saved. That
+    /// is damage, and an error. Anything else past `last` is a torn tail.
+    pub fn check_end(&mut self, last: &Position, vouched: u64) -> Result<Remains> {
+        let here = self.segment(last.end.segment)?.name();
+        let mut remains = Remains::default();
+        let mut vouched = vouched;
+        self.relist()?;
+        let spare = self.listed.last().map_or(0, |name| name.segment_number());
+        for segment in last.end.segment..=spare.max(last.end.segment + 1) {
+            let file = self.segment(segment)?;
+            let start = if segment == last.end.segment { last.end.offset } else { 0 };
+            let end = if segment == spare { start } else { file.size()? };
+            let mut blank = true;
+            for chunk_start in (start..end).step_by(1 << 20) {
+                let chunk = file.read(chunk_start, (end - chunk_start).min(1 << 20) as usize)?;
+                for (block, offset) in
+                    chunk.chunks(ALIGN as usize).zip((chunk_start..).step_by(ALIGN as usize))
+                {
+                    blank &= block == &[0; ALIGN as usize][..block.len()];
+                    if let Some(header) =
+                        Header::decode(block, self.salt, Place { segment, offset })
+                    {
+                        remains.records += 1;
+                        vouched = vouched.max(header.vouched);
+                    }
+                }
+            }
+            if !blank {
+                remains.extents.push(Extent { file: file.name(), offset: start, len: end - start });
+            }
+        }
+        if vouched > last.index { Err(self.unreadable(here, last)) } else { Ok(remains) }
+    }
+
+    /// Lists the segments again, and closes the one that is open.
+    pub fn relist(&mut self) -> Result<()> {
+        self.open = None;
+        self.listed = list_segments(&self.files)?;
+        Ok(())
+    }
+
+    fn unreadable(&self, segment: Name, after: &Position) -> crate::Error {
+        let (index, offset, next) = (after.index + 1, after.end.offset, after.end.segment + 1);
+        let or_next =
+            self.name(next).map(|name| format!(" or the start of {}", name.path().display()));
+        segment.damaged(format!(
+            "saved record {index} is not at byte {offset}{}",
+            or_next.unwrap_or_default()
+        ))
+    }
+
+    fn body(&mut self, place: Place, header: Header) -> Result<Option<(Record, Bytes)>> {
+        let file = self.segment(place.segment)?;
+        let (start, length) = (place.offset + Header::SIZE as u64, header.body_length as usize);
+        // Only a record too large for its segment makes the file grow, and that may be torn.
+        if start + length as u64 > file.name().segment_size()
+            && start + length as u64 > file.size()?
+        {
+            return Ok(None);
+        }
+        let extent = Extent { file: file.name(), offset: place.offset, len: header.record_size() };
+        Ok(Record::decode(header, extent, &file.read(start, length)?.into(), self.shards))
+    }
+
+    fn name(&self, number: u64) -> Option<Name> {
+        self.listed
+            .binary_search_by_key(&number, |name| name.segment_number())
+            .ok()
+            .map(|at| self.listed[at])
+    }
+
+    fn segment(&mut self, number: u64) -> Result<Arc<Handle>> {
+        if let Some(open) = self.open.as_ref().filter(|open| open.name().segment_number() == number)
+        {
+            return Ok(open.clone());
+        }
+        if self.name(number).is_none() {
+            self.relist()?;
+        }
+        let name = self.name(number).ok_or_else(|| crate::Error::Damaged {
+            file: Dir::Commits.path().join(format!("{number:010}-*.commits")),
+            shard: None,
+            detail: "it is missing".into(),
+        })?;
+        let file = self.files.open(name, Mode::Read)?;
+        if file.size()? < name.segment_size() {
+            return Err(name.damaged("it is shorter than it was made"));
+        }
+        Ok(self.open.insert(Arc::new(file)).clone())
+    }
+}
+
+pub(super) fn list_segments(files: &Files) -> Result<Vec<Name>> {
+    Ok(files.list(Dir::Commits)?.into_iter().filter(|name| name.segment_number() > 0).collect())
+}
+
+/// The segments after the last gap. A crash can bring back any of the older ones that were removed.
+pub(super) fn unbroken_end(segments: &[Name]) -> &[Name] {
+    let gap = segments
+        .windows(2)
+        .rposition(|pair| pair[0].segment_number() + 1 != pair[1].segment_number());
+    &segments[gap.map_or(0, |at| at + 1)..]
+}
+
+/// Puts a record's batch together again from its `copies` and the shard logs, and checks it.
+pub fn batch_of(files: &Files, record: &Record, mut copies: &[u8]) -> Result<Batch> {
+    let mut data = Vec::with_capacity(copies.len());
+    let mut parts = Vec::with_capacity(record.parts.len());
+    for (part, source) in record.sources() {
+        let start = data.len();
+        if part.carried {
+            data.extend_from_slice(
+                copies.split_off(..part.len as usize).expect("decode checked the lengths"),
+            );
+        } else {
+            data.extend(
+                files.open(source.file, Mode::Read)?.read(source.offset, part.len as usize)?,
+            );
+        }
+        let last_seq = entry::check(&data[start..], part.shard, record.summary.base_seq());
+        if !last_seq.is_ok_and(|seq| seq <= record.header.seq) {
+            return Err(source
+                .file
+                .damaged(format!("the entries at byte {} fail their checks", source.offset)));
+        }
+        parts.push(Part { shard: part.shard, range: start..data.len() });
+    }
+    Ok(Batch { summary: record.summary.clone(), parts, data: data.into() })
+}

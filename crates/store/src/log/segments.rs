@@ -1,0 +1,130 @@
+//! The commit log's files: made ahead of need, kept as history, then reused or removed.
+//!
+//! Syncing a record costs least when its blocks are already written, since the file system then
+//! has no metadata to save. So spare segments are filled with zeros, or are old ones renamed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::reader::{list_segments, unbroken_end};
+use crate::Result;
+use crate::disk::{Files, Mode};
+use crate::format::record::ALIGN;
+use crate::format::{Dir, Name};
+
+/// The size of a quiet store's segments.
+const SMALL: u64 = 1 << 20;
+/// Unused segments to keep: one to move to, and the one that must always follow it.
+const SPARES: u64 = 2;
+
+pub(crate) struct Segments {
+    files: Arc<Files>,
+    largest: u64,
+    /// Without gaps, oldest first.
+    live: Mutex<VecDeque<Name>>,
+    /// Held while a segment is made. It holds an expired one that is waiting to be reused.
+    making: Mutex<Option<Name>>,
+}
+
+/// Makes the blank segments that a new log starts with, from `first` on, and makes them durable.
+pub fn create_segments(files: &Files, first: u64, largest: u64) -> Result<()> {
+    let size = SMALL.min(largest).next_multiple_of(ALIGN).max(ALIGN);
+    (first..=first + SPARES)
+        .try_for_each(|number| create(files, Name::Segment { number, size }, false))?;
+    files.sync_dir(Dir::Commits)
+}
+
+fn create(files: &Files, name: Name, prewrite: bool) -> Result<()> {
+    let draft = Name::Draft(Dir::Commits);
+    let size = name.segment_size();
+    files.remove(draft)?;
+    let file = files.open(draft, Mode::Create)?;
+    file.set_size(size)?;
+    if prewrite {
+        let zeros = vec![0; SMALL.min(size) as usize];
+        for offset in (0..size).step_by(zeros.len()) {
+            file.write(&zeros[..zeros.len().min((size - offset) as usize)], offset)?;
+            // In small steps, so that a record's sync never queues behind the whole file.
+            if offset % (4 * SMALL) == 3 * SMALL {
+                file.sync()?;
+            }
+        }
+    }
+    file.sync()?;
+    file.uncache();
+    files.rename(draft, name)
+}
+
+impl Segments {
+    /// Also gives the segments before a gap, which nothing needs.
+    pub fn open(files: Arc<Files>, largest: u64) -> Result<(Self, Vec<Name>)> {
+        let mut listed = list_segments(&files)?;
+        let live = listed.split_off(listed.len() - unbroken_end(&listed).len());
+        Ok((
+            Self { files, largest, live: Mutex::new(live.into()), making: Mutex::default() },
+            listed,
+        ))
+    }
+
+    pub fn all(&self) -> Vec<Name> {
+        self.live.lock().iter().copied().collect()
+    }
+
+    pub fn name(&self, number: u64) -> Option<Name> {
+        let live = self.live.lock();
+        live.get(number.checked_sub(live.front()?.segment_number())? as usize).copied()
+    }
+
+    /// Makes sure that a segment follows `number`, so that `number` may be used.
+    pub fn ensure_successor(&self, number: u64) -> Result<()> {
+        if self.name(number + 1).is_some() { Ok(()) } else { self.extend(number + 1, SMALL, false) }
+    }
+
+    /// Makes the spares after `current`, large enough for `bytes_per_second`.
+    pub fn prepare(&self, current: u64, bytes_per_second: u64) -> Result<()> {
+        let size = bytes_per_second.min(self.largest).next_power_of_two() * 2;
+        self.extend(current + SPARES, size.max(SMALL), true)
+    }
+
+    fn extend(&self, through: u64, size: u64, prewrite: bool) -> Result<()> {
+        let size = size.min(self.largest).next_multiple_of(ALIGN).max(ALIGN);
+        let mut reusable = self.making.lock();
+        loop {
+            let number = self.live.lock().back().map_or(0, |last| last.segment_number()) + 1;
+            if number > through {
+                return Ok(());
+            }
+            // An earlier try may have named a file and then failed to sync the directory.
+            let mut name =
+                list_segments(&self.files)?.pop().filter(|last| last.segment_number() == number);
+            if name.is_none() {
+                let old = reusable.take_if(|old| old.segment_size() >= size);
+                let new = Name::Segment { number, size: old.map_or(size, Name::segment_size) };
+                match old {
+                    Some(old) => self.files.rename(old, new)?,
+                    None => create(&self.files, new, prewrite)?,
+                }
+                name = Some(new);
+            }
+            self.files.sync_dir(Dir::Commits)?;
+            self.live.lock().extend(name);
+        }
+    }
+
+    /// Ends the oldest segment's time as history. With `reuse`, it may become the next spare.
+    pub fn expire_oldest(&self, reuse: bool) -> Result<()> {
+        let mut reusable = self.making.lock();
+        reusable.take().map_or(Ok(()), |old| self.files.remove(old))?;
+        let oldest = self.live.lock().pop_front();
+        *reusable = oldest;
+        drop(reusable);
+        if reuse { Ok(()) } else { self.drop_reusable() }
+    }
+
+    /// Removes the expired segment that was waiting to be reused.
+    pub fn drop_reusable(&self) -> Result<()> {
+        self.making.lock().take().map_or(Ok(()), |old| self.files.remove(old))
+    }
+}

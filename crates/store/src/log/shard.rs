@@ -1,0 +1,237 @@
+//! Appends to the shards' logs, and syncs them, within a budget of descriptors.
+//!
+//! A sync vouches only for bytes written through a handle that has stayed open, with no error,
+//! since before they were written. So each handle knows the offset that it is trusted from, and
+//! both an error and an eviction simply drop it. Carried bytes below that offset are written again
+//! from the commit log before their copies may go.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::disk::{Files, Handle, Mode};
+use crate::format::record::Placed;
+use crate::format::{Name, entry};
+use crate::{Result, Root, Seq, ShardId};
+
+/// Every shard's log, as far as batches have been written, saved or not.
+pub(crate) struct ShardLogs {
+    files: Arc<Files>,
+    shards: Box<[Slot]>,
+    /// The shards that have handles, in the order that eviction looks at them.
+    holders: Mutex<VecDeque<ShardId>>,
+    most_holders: usize,
+}
+
+#[derive(Default)]
+struct Slot {
+    log: Mutex<ShardLog>,
+    /// An error is reported to one sync only, so they take turns.
+    syncing: Mutex<()>,
+}
+
+#[derive(Default)]
+struct ShardLog {
+    root: Root,
+    /// The file that takes appends. With none, the next append starts one.
+    tail: Option<ShardTail>,
+    /// No batch after this `seq` has a part in any file but the tail.
+    closed_through: Seq,
+    /// The last `seq` of the last batch that had a part here.
+    last_seq: Seq,
+    handles: Vec<OpenLog>,
+    is_holder: bool,
+    recently_used: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ShardTail {
+    pub first_seq: Seq,
+    pub len: u64,
+    /// Its directory entry is durable, or will be before any later record is written.
+    pub named: bool,
+}
+
+struct OpenLog {
+    first_seq: Seq,
+    handle: Arc<Handle>,
+    trusted_from: u64,
+}
+
+/// A part that has its place in a log.
+pub(crate) struct Appended {
+    pub placed: Placed,
+    /// The logs' directory must be synced before the record.
+    pub needs_name: bool,
+    /// The write of a carried part. It has its place even if this failed, and must be cut back.
+    pub written: Result<()>,
+}
+
+impl ShardLogs {
+    pub fn new(files: Arc<Files>, shards: u32, descriptors: usize) -> Self {
+        let shards = (0..shards).map(|_| Slot::default()).collect();
+        Self { files, shards, holders: Mutex::default(), most_holders: descriptors.max(1) }
+    }
+
+    /// Says where a shard's log stands as of the batch that ends at `seq`. No batch after
+    /// `closed_through` has a part in any file but `tail`.
+    pub fn reset(
+        &self,
+        shard: ShardId,
+        root: Root,
+        tail: Option<ShardTail>,
+        closed_through: Seq,
+        seq: Seq,
+    ) {
+        let mut log = self.slot(shard).log.lock();
+        (log.root, log.tail, log.closed_through, log.last_seq) = (root, tail, closed_through, seq);
+    }
+
+    /// Advances the shard's root over `entries` and gives them their place. A carried part is
+    /// written now; any other waits for [`write_synced`](Self::write_synced).
+    pub fn append(
+        &self,
+        shard: ShardId,
+        entries: &[u8],
+        batch: Range<Seq>,
+        carried: bool,
+    ) -> Appended {
+        let mut log = self.slot(shard).log.lock();
+        log.root = entry::entries(entries)
+            .fold(log.root, |root, entry| root.advance(entry.seq, entry.ops));
+        let tail =
+            *log.tail.get_or_insert(ShardTail { first_seq: batch.start, len: 0, named: false });
+        let placed = Placed {
+            shard,
+            root: log.root,
+            log: tail.first_seq,
+            offset: tail.len,
+            len: entries.len() as u32,
+            carried,
+        };
+        let mut written = Ok(());
+        if carried {
+            written = self
+                .open(shard, &mut log, tail.first_seq)
+                .and_then(|open| open.handle.write(entries, tail.len));
+        }
+        log.tail = Some(ShardTail { len: placed.end(), named: tail.named || !carried, ..tail });
+        log.last_seq = batch.end - 1;
+        Appended { placed, needs_name: !carried && !tail.named, written }
+    }
+
+    /// Writes an uncarried part in its place, and syncs it.
+    pub fn write_synced(&self, part: &Placed, entries: &[u8]) -> Result<()> {
+        self.sync(part.shard, part.log, |handle, _| handle.write(entries, part.offset))
+    }
+
+    /// Syncs a log file. `before` runs first, with the file and the offset below which a sync alone
+    /// proves nothing.
+    pub fn sync(
+        &self,
+        shard: ShardId,
+        first_seq: Seq,
+        before: impl FnOnce(&Handle, u64) -> Result<()>,
+    ) -> Result<()> {
+        let slot = self.slot(shard);
+        let _turn = slot.syncing.lock();
+        let (handle, trusted_from) = {
+            let mut log = slot.log.lock();
+            let open = self.open(shard, &mut log, first_seq)?;
+            (open.handle.clone(), open.trusted_from)
+        };
+        before(&handle, trusted_from)
+            .and_then(|()| handle.sync())
+            .inspect_err(|_| self.release(shard, first_seq))
+    }
+
+    /// Removes the bytes of a part that will not be saved, and of all after it in that file.
+    pub fn cut(&self, part: &Placed) -> Result<()> {
+        let name = part.extent().file;
+        if part.offset == 0 {
+            self.release(part.shard, part.log);
+            return self.files.remove(name);
+        }
+        self.files.try_open(name, Mode::Write)?.map_or(Ok(()), |file| file.set_size(part.offset))
+    }
+
+    /// Makes the shard's next append start a new file.
+    pub fn close_tail(&self, shard: ShardId) {
+        let mut log = self.slot(shard).log.lock();
+        if log.tail.take().is_some() {
+            log.closed_through = log.last_seq;
+        }
+    }
+
+    /// If a catalog at `seq` has all there will ever be of the shard's closed files: the
+    /// `first_seq` that those files are below.
+    pub fn closed_below(&self, shard: ShardId, seq: Seq) -> Option<Seq> {
+        let log = self.slot(shard).log.lock();
+        (seq >= log.closed_through).then(|| log.tail.map_or(seq + 1, |tail| tail.first_seq))
+    }
+
+    /// Drops the handle of one log file.
+    pub fn release(&self, shard: ShardId, first_seq: Seq) {
+        self.slot(shard).log.lock().handles.retain(|open| open.first_seq != first_seq);
+    }
+
+    /// Drops every handle.
+    pub fn release_all(&self) {
+        let holders = self.holders.lock().clone();
+        holders.into_iter().for_each(|shard| self.slot(shard).log.lock().handles.clear());
+    }
+
+    fn slot(&self, shard: ShardId) -> &Slot {
+        &self.shards[shard as usize]
+    }
+
+    fn open<'a>(
+        &self,
+        shard: ShardId,
+        log: &'a mut ShardLog,
+        first_seq: Seq,
+    ) -> Result<&'a OpenLog> {
+        if let Some(at) = log.handles.iter().position(|open| open.first_seq == first_seq) {
+            log.recently_used = true;
+            return Ok(&log.handles[at]);
+        }
+        if !std::mem::replace(&mut log.is_holder, true) {
+            self.admit(shard);
+        }
+        let handle = Arc::new(self.files.open(Name::Log { shard, first_seq }, Mode::Create)?);
+        let trusted_from =
+            log.tail.filter(|tail| tail.first_seq == first_seq).map_or(u64::MAX, |tail| tail.len);
+        // The tail, and the file before it, which may still need its sync.
+        log.handles.drain(..log.handles.len().saturating_sub(1));
+        log.handles.push(OpenLog { first_seq, handle, trusted_from });
+        Ok(&log.handles[log.handles.len() - 1])
+    }
+
+    /// Counts `shard` as a holder, and evicts another if that is one too many. A shard that was
+    /// used since its last turn gets a second chance.
+    fn admit(&self, shard: ShardId) {
+        let mut holders = self.holders.lock();
+        let mut evicted = Vec::new();
+        for _ in 0..2 * holders.len() {
+            if holders.len() < self.most_holders {
+                break;
+            }
+            let other = holders.pop_front().expect("the limit is at least 1");
+            match self.slot(other).log.try_lock() {
+                Some(mut log) if !log.recently_used => {
+                    log.is_holder = false;
+                    evicted.append(&mut log.handles);
+                }
+                log => {
+                    log.into_iter().for_each(|mut log| log.recently_used = false);
+                    holders.push_back(other);
+                }
+            }
+        }
+        holders.push_back(shard);
+        // Closing is a system call, so let go of the lock first.
+        drop(holders);
+    }
+}

@@ -1,0 +1,129 @@
+//! Appends records to the commit log, and voids them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::Segments;
+use crate::Result;
+use crate::disk::{Files, Handle, Mode};
+use crate::format::batch::Batch;
+use crate::format::record::{Header, Place, Placed, Position, Record};
+use crate::format::{Extent, checksum};
+
+/// The end of the commit log. Syncing is the caller's, so that it can overlap the next append.
+pub(crate) struct Writer {
+    files: Arc<Files>,
+    segments: Arc<Segments>,
+    salt: u64,
+    last: Position,
+    /// The highest segment that a write was tried on.
+    touched: u64,
+    open: Option<Arc<Handle>>,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    pub fn new(files: Arc<Files>, segments: Arc<Segments>, salt: u64, last: Position) -> Self {
+        Self {
+            files,
+            segments,
+            salt,
+            last,
+            touched: last.end.segment,
+            open: None,
+            buffer: Vec::new(),
+        }
+    }
+
+    pub fn last(&self) -> Position {
+        self.last
+    }
+
+    /// Writes the next record. Gives it, and the file to sync.
+    pub fn append(
+        &mut self,
+        term: u64,
+        vouched: u64,
+        note: &Option<Bytes>,
+        batch: &Batch,
+        parts: &[Placed],
+    ) -> Result<(Record, Arc<Handle>)> {
+        self.buffer.clear();
+        self.buffer.shrink_to(4 << 20);
+        self.buffer.resize(Header::SIZE, 0);
+        let entries = batch.parts.iter().map(|part| batch.entries(part));
+        Record::encode_body(note, &batch.summary, parts, entries, &mut self.buffer);
+        let body = &self.buffer[Header::SIZE..];
+        let header = Header {
+            body_checksum: checksum(body),
+            body_length: body.len() as u32,
+            previous: self.last.checksum,
+            index: self.last.index + 1,
+            term,
+            seq: batch.summary.head.seq,
+            vouched,
+        };
+        let len = header.record_size();
+
+        let mut place = self.last.end;
+        if place.offset > 0
+            && place.offset + len > self.segment(place.segment)?.name().segment_size()
+        {
+            place = Place { segment: place.segment + 1, offset: 0 };
+            self.segments.ensure_successor(place.segment)?;
+        }
+        let file = self.segment(place.segment)?;
+        self.buffer[..Header::SIZE].copy_from_slice(&header.encode(self.salt, place));
+        self.buffer.resize(len as usize, 0);
+        self.touched = self.touched.max(place.segment);
+        file.write(&self.buffer, place.offset)?;
+
+        let extent = Extent { file: file.name(), offset: place.offset, len };
+        let record = Record {
+            header,
+            extent,
+            note: note.clone(),
+            summary: batch.summary.clone(),
+            parts: parts.to_vec(),
+        };
+        self.last = record.position();
+        Ok((record, file))
+    }
+
+    /// Durably blanks everything written after `last`. After an error, call it again: it repeats
+    /// every step, since a second sync alone would prove nothing.
+    pub fn void_after(&mut self, last: Position) -> Result<()> {
+        self.blank(last.end, self.touched)?;
+        (self.last, self.touched) = (last, last.end.segment);
+        Ok(())
+    }
+
+    /// Blanks all that follows the last record, what is left in reused segments included.
+    pub fn blank_spares(&mut self) -> Result<()> {
+        let through = self.segments.all().last().map_or(0, |name| name.segment_number());
+        self.blank(self.last.end, through)
+    }
+
+    fn blank(&mut self, from: Place, through: u64) -> Result<()> {
+        for number in from.segment..=through {
+            let file = self.segment(number)?;
+            let range = if number == from.segment { from.offset } else { 0 }..file.size()?;
+            if !range.is_empty() {
+                file.punch(range)?;
+                file.sync()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn segment(&mut self, number: u64) -> Result<Arc<Handle>> {
+        if let Some(open) = self.open.as_ref().filter(|open| open.name().segment_number() == number)
+        {
+            return Ok(open.clone());
+        }
+        let name =
+            self.segments.name(number).expect("a segment is made before its predecessor is used");
+        Ok(self.open.insert(Arc::new(self.files.open(name, Mode::Write)?)).clone())
+    }
+}

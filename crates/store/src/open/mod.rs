@@ -1,0 +1,239 @@
+//! Opens a store for writing: lock it, read it with [`Layout`], repair it, and start it.
+
+mod create;
+mod repair;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+
+use crate::catalog::Catalog;
+use crate::checkpoint::{Checkpointer, Reclaimer};
+use crate::core::{Core, Events};
+use crate::disk::{Files, Handle, Lock, Mode};
+use crate::env::{Env, raise_descriptor_limit};
+use crate::format::record::{Place, Record};
+use crate::format::{Dir, Name};
+use crate::layout::{Copies, Layout};
+use crate::ledger::Ledger;
+use crate::log::{Segments, ShardLogs, ShardTail, Writer, batch_of};
+use crate::pipeline::{Flight, Pipeline, Role, State};
+use crate::replica::Recent;
+use crate::space::SpaceGuard;
+use crate::stats::Counters;
+use crate::tree::{Forest, Tree};
+use crate::watermark::Watermark;
+use crate::{Error, Options, Result};
+
+/// What opening a store found and did.
+#[derive(Clone, Debug, Default)]
+#[non_exhaustive]
+pub struct Recovery {
+    /// The last writer closed it, and left nothing to repair.
+    pub clean: bool,
+    /// Records read after the manifest.
+    pub replayed_records: u64,
+    /// Commit-log bytes that they took.
+    pub replayed_bytes: u64,
+    /// Records that were torn, or lay behind a torn one. None of them was saved.
+    pub dropped_records: u64,
+    /// Bytes that unsaved commits had left in shard logs.
+    pub dropped_bytes: u64,
+    /// Shard files that are missing or too short. Other shards work as usual.
+    pub damaged: Vec<Error>,
+    /// How long it took.
+    pub took: Duration,
+}
+
+/// How the descriptors are shared out.
+struct Descriptors {
+    readers: usize,
+    writers: usize,
+    syncs: usize,
+}
+
+impl Descriptors {
+    fn of(options: &Options) -> Self {
+        // The rest is for sockets, and for the files that are open only for a moment.
+        let all = options
+            .descriptors
+            .unwrap_or_else(|| (raise_descriptor_limit() / 4 * 3).saturating_sub(64));
+        Self {
+            readers: (all / 4).max(2),
+            writers: (all / 3).max(1),
+            syncs: (all / 16).clamp(1, 256),
+        }
+    }
+}
+
+pub(crate) fn open(env: Env, options: Options, events: Option<Events>) -> Result<Arc<Core>> {
+    let started = env.clock.monotonic();
+    let replicated = events.is_some();
+    let descriptors = Descriptors::of(&options);
+    let files = Arc::new(Files::new(env.disk.clone(), descriptors.readers));
+    let writer_lock = lock(&env, &files, &options, replicated)?;
+
+    let mut layout = Layout::open(&files)?;
+    check(&files, &layout.catalog, &options, replicated)?;
+    let space = SpaceGuard::new(files.clone())?;
+    // If the disk is full, this gives up the reserve, so that the repairs have room.
+    space.is_full();
+    let (mut recovery, orphans) = repair::repair(&files, &mut layout, replicated)?;
+    if replicated && !layout.catalog.overview.replicated {
+        create::mark_replicated(&files, &mut layout)?;
+    }
+
+    let (segments, stale) = Segments::open(files.clone(), options.segment_bytes)?;
+    stale.into_iter().try_for_each(|name| files.remove(name))?;
+    let segments = Arc::new(segments);
+    let oldest = Place {
+        segment: segments.all().first().map_or(0, |name| name.segment_number()),
+        offset: 0,
+    };
+    let after_manifest = layout.checkpointed.position().index + 1;
+    let first_index =
+        layout.reader.header(oldest).ok().flatten().map_or(after_manifest, |header| header.index);
+
+    // A lone store has saved all that is durable. A replica waits for a leader's word on the rest.
+    let last = layout.last();
+    let saved_index =
+        if replicated { layout.vouched().max(layout.catalog.position().index) } else { last.index };
+    let Layout { manifest, checkpointed, catalog, unreturned, mut copies, .. } = layout;
+    let recent = Recent::new(&catalog.overview, unreturned.iter().map(|(record, _)| record));
+    let (mut saved, mut ledger) =
+        (catalog.clone(), Ledger::new(catalog, last.head.seq, recovery.replayed_bytes));
+    let mut unsaved = Vec::new();
+    for (record, carried) in unreturned {
+        if record.header.index > saved_index {
+            unsaved.push((batch_of(&files, &record, &carried)?, record));
+            continue;
+        }
+        saved.apply(&record);
+        copies.add(&record);
+        ledger.save(record);
+    }
+    ledger.absorb();
+
+    let info = saved.overview.info;
+    let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers);
+    let mut durable = saved.clone();
+    unsaved.iter().for_each(|(_, record)| durable.apply(record));
+    for (shard, state) in durable.written() {
+        let tail = state.logs.last().map(|log| ShardTail {
+            first_seq: log.first_seq,
+            len: log.len,
+            named: false,
+        });
+        logs.reset(
+            shard,
+            state.root,
+            tail,
+            state.logs.iter().rev().nth(1).map_or(0, |log| log.last_seq),
+            last.head.seq,
+        );
+    }
+    let hash_tree = durable.hash_tree();
+    if hash_tree.root() != last.head.root {
+        return Err(Name::Manifest(manifest.generation)
+            .damaged("its shard roots do not give the recorded root"));
+    }
+
+    let role = if replicated { Role::Following } else { Role::Alone };
+    let flights =
+        unsaved.iter().map(|(_, record)| Flight::recovered(Record::clone(record))).collect();
+    let state = State::new(role, (env.random)(), saved_index, flights, recent);
+    let writer = Writer::new(files.clone(), segments.clone(), manifest.overview.salt, last);
+    let reclaimer = Reclaimer::open(&files, &manifest, orphans)?;
+    let watermark = Watermark::take(&files, ledger.returned(), (env.random)())?;
+    recovery.took = env.clock.monotonic() - started;
+
+    let core = Arc::new(Core {
+        info,
+        recovery,
+        segments,
+        first_index: AtomicU64::new(first_index.min(after_manifest)),
+        logs,
+        space,
+        sync_width: descriptors.syncs,
+        forest: Forest::new(files.clone(), options.memory),
+        trees: (0..info.shards).map(|_| OnceLock::new()).collect(),
+        next_table: AtomicU64::new(manifest.next_table),
+        visible: RwLock::new(ledger.saved().head),
+        returned: AtomicU64::new(ledger.returned()),
+        ledger: Mutex::new(ledger),
+        pipeline: Pipeline::new(state, last, hash_tree, writer),
+        checkpointer: Checkpointer::new(manifest, checkpointed, reclaimer, started),
+        watermark: Mutex::new(Some(watermark)),
+        writer_lock: Mutex::new(Some(writer_lock)),
+        events,
+        counters: Counters::default(),
+        closer: Mutex::default(),
+        closing: AtomicBool::new(false),
+        busy: AtomicUsize::new(0),
+        files,
+        options,
+        env,
+    });
+    plant_trees(&core, &saved, &copies);
+    for (batch, _) in &unsaved {
+        batch
+            .parts
+            .iter()
+            .for_each(|part| core.tree(part.shard).append(&core.forest, batch.entries(part)));
+    }
+    core.recovery.damaged.iter().for_each(|error| core.report(error));
+    core.tick();
+    Ok(core)
+}
+
+/// Gives each written shard its tree. None reads anything until it is first used.
+fn plant_trees(core: &Core, saved: &Catalog, copies: &Copies) {
+    let mut relocations = Vec::new();
+    for (shard, state) in saved.written() {
+        let tree =
+            Tree::new(shard, state.tables.clone(), state.flushed_seq, copies.extents(shard, state));
+        core.trees[shard as usize].get_or_init(|| Box::new(tree));
+        if !copies.of(shard).is_empty() {
+            relocations.push((shard, Copies::default().extents(shard, state)));
+        }
+    }
+    *core.checkpointer.relocations.lock() =
+        (!relocations.is_empty()).then(|| (saved.position().index, relocations));
+}
+
+/// Becomes the directory's one writer, and makes the store if it is missing and that was asked for.
+fn lock(env: &Env, files: &Arc<Files>, options: &Options, replicated: bool) -> Result<Handle> {
+    let is_missing = || match Layout::newest_generation(files) {
+        Err(Error::NoStore(_)) if options.create => Ok(true),
+        found => found.map(|_| false),
+    };
+    if is_missing()? {
+        create::new_info(env, options)?;
+        files.create_dir(Dir::Top)?;
+    }
+    let lock = files.open(Name::Lock, Mode::CreatePrivate)?;
+    if !lock.try_lock(Lock::Exclusive, 0..1)? {
+        return Err(Error::Locked(files.disk().location().into()));
+    }
+    if is_missing()? {
+        create::create(env, files, options, replicated)?;
+    }
+    Ok(lock)
+}
+
+fn check(files: &Files, catalog: &Catalog, options: &Options, replicated: bool) -> Result<()> {
+    let (dir, shards) = (files.disk().location().display(), catalog.overview.info.shards);
+    if let Some(wanted) = options.shards.filter(|&wanted| wanted != shards) {
+        let fixed = "a store's shard count is fixed when it is made, so leave the option out";
+        return Err(Error::Invalid(format!("{dir} has {shards} shards, not {wanted}: {fixed}")));
+    }
+    if catalog.overview.replicated && !replicated {
+        let way_out = "start it as a member of its cluster, or back it up and restore it as a store of its own";
+        return Err(Error::Invalid(format!(
+            "{dir} is one copy of a partition, and writing to it alone would fork it: {way_out}"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! The door of the pipeline: limits, and a bounded queue.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::core::Core;
+use crate::{Cause, Commit, CommitError, Identity, Outcome, limits};
+
+/// The most commits that wait to be ordered.
+const QUEUE_COMMITS: usize = 1 << 16;
+/// What an operation costs in memory, beyond its key and value.
+const OP_OVERHEAD: usize = 128;
+
+/// What the commits of one [`Stream`](crate::Stream) share.
+#[derive(Default)]
+pub(crate) struct Lane {
+    /// One of them ended unknown. It may yet be retried, so no later one may run before it.
+    broken: AtomicBool,
+}
+
+/// The way back to a commit's caller.
+pub(crate) struct Reply {
+    pub id: Option<Identity>,
+    pub lane: Option<Arc<Lane>>,
+    pub callback: Box<dyn FnOnce(Outcome) + Send>,
+}
+
+/// A commit that waits to be ordered. Its identity has moved to `reply`.
+pub(crate) struct Pending {
+    pub(super) commit: Commit,
+    pub(super) reply: Reply,
+    pub(super) weight: usize,
+    /// It found the queue full, and stays only to learn whether an earlier attempt was saved.
+    pub(super) overflowed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    commits: VecDeque<Pending>,
+    weight: usize,
+}
+
+impl Reply {
+    pub fn send(self, outcome: Outcome) {
+        if let (Some(lane), Err(CommitError::Unknown(cause, _))) = (&self.lane, &outcome)
+            && *cause != Cause::Forgotten
+        {
+            lane.broken.store(true, Ordering::SeqCst);
+        }
+        super::finish::as_callback(|| (self.callback)(outcome));
+    }
+
+    /// Answers an attempt that did not run. With an identity, an earlier attempt may have.
+    pub fn turn_away(self, cause: Cause, message: &str) {
+        let error = if self.id.is_some() { CommitError::Unknown } else { CommitError::Refused };
+        self.send(Err(error(cause, message.into())));
+    }
+
+    pub(super) fn lane_is_broken(&self) -> bool {
+        self.lane.as_ref().is_some_and(|lane| lane.broken.load(Ordering::SeqCst))
+    }
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.commits.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.commits.is_empty()
+    }
+
+    /// Takes at most `count` commits, stopping once they weigh `weight`.
+    pub fn take(&mut self, count: usize, weight: usize) -> Vec<Pending> {
+        let mut taken = 0;
+        let fits = |pending: &&Pending| (taken < weight).then(|| taken += pending.weight).is_some();
+        let count = self.commits.iter().take(count).take_while(fits).count();
+        self.weight -= taken;
+        self.commits.drain(..count).collect()
+    }
+
+    pub fn take_all(&mut self) -> Vec<Pending> {
+        self.take(usize::MAX, usize::MAX)
+    }
+}
+
+pub(super) const OVERLOADED: &str = "the commit queue is full; slow down and send it again";
+
+impl Core {
+    pub fn admit(
+        self: &Arc<Self>,
+        mut commit: Commit,
+        lane: Option<Arc<Lane>>,
+        callback: Box<dyn FnOnce(Outcome) + Send>,
+    ) {
+        let valid = commit.validate(self.info.shards);
+        let reply = Reply { id: commit.id.take(), lane, callback };
+        if let Err(error) = valid {
+            return reply.send(Err(error));
+        }
+        let weight =
+            commit.bytes() + OP_OVERHEAD * (1 + commit.ops.len() + commit.conditions.len());
+        let mut pending = Pending { commit, reply, weight, overflowed: false };
+        let most_weight = (self.options.memory as usize / 8).max(2 * limits::COMMIT_BYTES);
+
+        let mut state = self.pipeline.state.lock();
+        if self.is_closing() {
+            drop(state);
+            return pending.reply.turn_away(Cause::Closed, "the store is closed");
+        }
+        let queued = state.queued();
+        if queued >= QUEUE_COMMITS || state.queue.weight + weight > most_weight {
+            if pending.reply.id.is_none() || queued >= QUEUE_COMMITS / 2 * 3 {
+                drop(state);
+                return pending.reply.turn_away(Cause::Overloaded, OVERLOADED);
+            }
+            pending = Pending { commit: Commit::new(), weight: 0, overflowed: true, ..pending };
+        }
+        state.queue.weight += pending.weight;
+        state.queue.commits.push_back(pending);
+        self.wake(state);
+    }
+}

@@ -1,0 +1,170 @@
+//! The finish stage: a saved batch becomes readable, then is returned, and only then is released
+//! to observers.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use super::admit::Reply;
+use super::state::{Stage, State, Task};
+use crate::core::Core;
+use crate::ledger::Ledger;
+use crate::replica::Event;
+use crate::watermark::Watermark;
+use crate::{Cause, CommitError, Head, Outcome, Receipt, Seq};
+
+/// What the order stage made of a commit. It holds only if all ordered before it is saved.
+pub(super) enum Verdict {
+    Applied(Seq),
+    /// It changes no shard.
+    Unchanged,
+    /// Its identity was decided before.
+    Retry,
+    Failed(CommitError),
+}
+
+/// The callers of one run of the order stage.
+pub(super) struct Replies {
+    /// They wait for this record to be saved.
+    pub index: u64,
+    /// And for this confirmation that the store still leads.
+    pub ticket: Option<u64>,
+    pub verdicts: Vec<(Reply, Verdict)>,
+}
+
+impl Replies {
+    pub fn is_due(&self, saved_index: u64, confirmed: u64) -> bool {
+        self.index <= saved_index && self.ticket.is_none_or(|ticket| ticket <= confirmed)
+    }
+}
+
+thread_local! {
+    static IN_CALLBACK: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread is in a commit's callback, where waiting for the pipeline would never end.
+pub(crate) fn in_callback() -> bool {
+    IN_CALLBACK.get()
+}
+
+pub(super) fn as_callback(callback: impl FnOnce()) {
+    let outer = IN_CALLBACK.replace(true);
+    callback();
+    IN_CALLBACK.set(outer);
+}
+
+/// Answers commits whose batch may or may not come to be saved.
+pub(super) fn leave_unknown(
+    verdicts: impl IntoIterator<Item = (Reply, Verdict)>,
+    cause: Cause,
+    message: &str,
+) {
+    for (reply, verdict) in verdicts {
+        match verdict {
+            Verdict::Applied(_) => reply.send(Err(CommitError::Unknown(cause, message.into()))),
+            _ => reply.turn_away(cause, message),
+        }
+    }
+}
+
+impl State {
+    /// Takes every waiting caller. The closure answers them, and must run with no lock held.
+    pub fn give_up_replies(&mut self, cause: Cause, message: String) -> impl FnOnce() + use<> {
+        let replies = std::mem::take(&mut self.replies);
+        move || {
+            leave_unknown(replies.into_iter().flat_map(|replies| replies.verdicts), cause, &message)
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn finish(self: &Arc<Self>) -> Option<Task> {
+        let mut state = self.pipeline.state.lock();
+        let (index, confirmed) = (state.savable().max(state.saved_index), state.confirmed);
+        let count = (index - state.saved_index) as usize;
+        let flights: Vec<_> = state.waiting(Stage::Finish).drain(..count).collect();
+        let due: Vec<_> =
+            std::iter::from_fn(|| state.replies.pop_front_if(|next| next.is_due(index, confirmed)))
+                .collect();
+        let released = state.released.take();
+        let inherits = state.is_catching_up();
+        drop(state);
+
+        let mut ledger = self.ledger.lock();
+        for flight in flights {
+            ledger.save(flight.record.expect("a durable batch has its record"));
+        }
+        *self.visible.write() = ledger.saved().head;
+        if inherits {
+            ledger.inherited = ledger.saved().head.seq;
+        }
+        drop(ledger);
+
+        let watermark = self.watermark.lock();
+        for replies in due {
+            self.answer(replies, watermark.as_ref());
+        }
+        self.release(released.unwrap_or(0), watermark.as_ref());
+        drop(watermark);
+
+        let mut state = self.pipeline.state.lock();
+        state.saved_index = index;
+        state.recent.trim(index);
+        if count > 0 {
+            self.emit(Event::Saved { index });
+        }
+        drop(state);
+        self.ledger.lock().absorb();
+        if count > 0 {
+            self.after_batches();
+        }
+
+        let mut state = self.pipeline.state.lock();
+        state.free(Stage::Finish);
+        self.proceed(state)
+    }
+
+    fn answer(&self, replies: Replies, watermark: Option<&Watermark>) {
+        let mut ledger = self.ledger.lock();
+        let head = ledger.saved_at(replies.index).head;
+        let outcome = |(reply, verdict)| (outcome(&mut ledger, head, &reply, verdict), reply);
+        let outcomes: Vec<(Outcome, Reply)> = replies.verdicts.into_iter().map(outcome).collect();
+        drop(ledger);
+
+        let returned = outcomes
+            .iter()
+            .filter_map(|(outcome, _)| outcome.as_ref().ok())
+            .map(|receipt| receipt.root_seq);
+        let returned = returned.max();
+        for (outcome, reply) in outcomes {
+            self.counters.answered(&outcome);
+            reply.send(outcome);
+        }
+        returned.into_iter().for_each(|seq| self.release(seq, watermark));
+    }
+
+    fn release(&self, seq: Seq, watermark: Option<&Watermark>) {
+        let returned = self.ledger.lock().release(seq);
+        if self.returned.load(Ordering::SeqCst) < returned {
+            match watermark.map_or(Ok(()), |watermark| watermark.raise(returned)) {
+                Ok(()) => self.returned.store(returned, Ordering::SeqCst),
+                Err(error) => tracing::warn!(%error, "observers will go stale"),
+            }
+        }
+    }
+}
+
+fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: Verdict) -> Outcome {
+    let receipt = |seq| Receipt { seq, root: head.root, root_seq: head.seq };
+    let unsaved = match verdict {
+        Verdict::Applied(seq) => return Ok(receipt(seq)),
+        Verdict::Retry => {
+            return ledger.outcome_of(reply.id.as_ref().expect("only an identity is retried"));
+        }
+        Verdict::Failed(error @ CommitError::Unknown(..)) => return Err(error),
+        Verdict::Unchanged => Ok(receipt(head.seq)),
+        Verdict::Failed(error) => Err(error),
+    };
+    reply.id.iter().for_each(|id| ledger.decide(id, &unsaved));
+    unsaved
+}

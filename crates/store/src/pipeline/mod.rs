@@ -1,0 +1,163 @@
+//! The commit pipeline. A batch passes these stages in turn:
+//!
+//! | Stage | Work |
+//! |---|---|
+//! | order | Judges commits, gives each its `seq`, and cuts them into per-shard parts |
+//! | write | Appends the parts to the shard logs and advances the shard roots, on several cores |
+//! | seal | Rehashes the dirty paths into the global root; a leader sends the batch from here |
+//! | settle | Writes and syncs the parts that are too large to carry |
+//! | record | Appends the commit record |
+//! | sync | Syncs every record that is waiting |
+//! | finish | Makes saved batches readable, answers, and then releases them to observers |
+//!
+//! Each stage takes one batch at a time, in order, and the stages run side by side. A job goes on
+//! with its batch into the next stage if that is free, so a lightly loaded store does a whole batch
+//! on one thread. An error stops the stages, and a rollback then removes every batch that is not
+//! durable, since each was built on the one before.
+//!
+//! `state` decides what runs next and does no I/O. The other modules do the work.
+
+mod admit;
+mod draft;
+mod finish;
+mod order;
+mod resolve;
+mod rollback;
+mod state;
+mod write;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+
+pub(crate) use admit::Lane;
+pub(crate) use finish::in_callback;
+pub(crate) use state::{Role, State};
+
+use self::order::Sequencer;
+use self::state::Task;
+use crate::core::Core;
+use crate::disk::Handle;
+use crate::env::Pool;
+use crate::format::batch::Batch;
+use crate::format::record::{Placed, Position, Record};
+use crate::log::Writer;
+use crate::roots::HashTree;
+
+pub(crate) struct Pipeline {
+    pub state: Mutex<State>,
+    // Each of these belongs to one stage, and to rollback, which runs alone.
+    sequencer: Mutex<Sequencer>,
+    hash_tree: Mutex<HashTree>,
+    pub writer: Mutex<Writer>,
+}
+
+/// A batch on its way through the stages.
+#[derive(Default)]
+pub(crate) struct Flight {
+    index: u64,
+    term: u64,
+    note: Option<Bytes>,
+    batch: Arc<Batch>,
+    /// It was ordered here. Otherwise it came from a leader, with a root to check.
+    own: bool,
+    /// From `write` on: where its parts are.
+    placed: Vec<Placed>,
+    /// An uncarried part lies in a file whose name is not yet durable.
+    needs_names: bool,
+    /// From `record` on.
+    record: Option<Record>,
+    /// From `record` until `sync`: the record's file.
+    unsynced: Option<Arc<Handle>>,
+}
+
+impl Flight {
+    /// A batch that recovery found durable.
+    pub fn recovered(record: Record) -> Self {
+        let (index, term, placed) = (record.header.index, record.header.term, record.parts.clone());
+        Self { index, term, placed, record: Some(record), ..Self::default() }
+    }
+}
+
+impl Pipeline {
+    /// A pipeline whose last durable record is `last`.
+    pub fn new(state: State, last: Position, hash_tree: HashTree, writer: Writer) -> Self {
+        Self {
+            state: Mutex::new(state),
+            sequencer: Mutex::new(Sequencer::new(last)),
+            hash_tree: Mutex::new(hash_tree),
+            writer: Mutex::new(writer),
+        }
+    }
+}
+
+impl Core {
+    /// Starts a job for each stage that can run.
+    pub fn wake(self: &Arc<Self>, state: MutexGuard<'_, State>) {
+        self.spawn_tasks(state, false);
+    }
+
+    /// Ends a stage, and gives the next task for this thread.
+    fn proceed(self: &Arc<Self>, state: MutexGuard<'_, State>) -> Option<Task> {
+        self.spawn_tasks(state, true)
+    }
+
+    fn spawn_tasks(
+        self: &Arc<Self>,
+        mut state: MutexGuard<'_, State>,
+        keep_one: bool,
+    ) -> Option<Task> {
+        let mine = if keep_one { state.next_task() } else { None };
+        let others: Vec<Task> = std::iter::from_fn(|| state.next_task()).collect();
+        drop(state);
+        others.into_iter().for_each(|task| self.spawn_task(Some(task)));
+        mine
+    }
+
+    fn spawn_task(self: &Arc<Self>, task: Option<Task>) {
+        if task.is_some() {
+            let core = self.clone();
+            self.env.spawn(Pool::Commit, move || core.run(task));
+        }
+    }
+
+    fn run(self: &Arc<Self>, mut next: Option<Task>) {
+        while let Some(task) = next {
+            next = match task {
+                Task::Order => self.order(),
+                Task::Write(flight) => self.write(flight),
+                Task::Seal(flight) => self.seal(flight),
+                Task::Settle(flight) => self.settle(flight),
+                Task::Record(flight) => self.record(flight),
+                Task::Sync(flights) => self.sync(flights),
+                Task::Finish => self.finish(),
+                Task::Rollback => self.rollback(),
+            };
+            if self.env.scheduler.is_simulated() {
+                self.spawn_task(next.take());
+            }
+        }
+    }
+
+    /// Orders nothing for `delay`. This is how background work that is behind slows commits down.
+    pub fn hold_commits(self: &Arc<Self>, delay: Duration) {
+        if delay.is_zero() || std::mem::replace(&mut self.pipeline.state.lock().held, true) {
+            return;
+        }
+        let core = self.clone();
+        self.env.spawn_after(delay, Pool::Commit, move || {
+            let mut state = core.pipeline.state.lock();
+            state.held = false;
+            core.wake(state);
+        });
+    }
+
+    /// Tries again a rollback that the disk would not allow.
+    pub fn tick_pipeline(self: &Arc<Self>) {
+        let mut state = self.pipeline.state.lock();
+        state.retry_rollback();
+        self.wake(state);
+    }
+}

@@ -1,0 +1,436 @@
+//! The order stage: turns waiting commits, or a leader's entry, into the next batch.
+//!
+//! Nothing is answered here. Even a conflict waits until the commits that it was judged against
+//! are saved, so that no answer reveals state that may yet be rolled back.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+
+use super::Flight;
+use super::admit::{OVERLOADED, Pending, Reply};
+use super::draft::Draft;
+use super::finish::{Replies, Verdict};
+use super::resolve::{Stop, keys_read, resolve};
+use super::state::{Role, Stage, Task};
+use crate::core::Core;
+use crate::env::Pool;
+use crate::format::batch::{Batch, Summary};
+use crate::format::record::Position;
+use crate::replica::{Event, LogEntry};
+use crate::tree::{Lookup, Reach};
+use crate::{
+    Cause, Commit, CommitError, Error, Identity, Op, Result, Seq, ShardId, Versioned, ledger,
+};
+
+const BATCH_COMMITS: usize = 4096;
+const BATCH_BYTES: usize = 4 << 20;
+/// Clients that the sequencer keeps in mind before it prunes them.
+const CLIENTS_KEPT: usize = 1 << 17;
+
+pub(super) struct Sequencer {
+    /// The last batch that was ordered.
+    index: u64,
+    seq: Seq,
+    time: u64,
+    draft: Draft,
+    /// Counts the drafts.
+    round: u64,
+    /// What `clients` is true for.
+    role: Option<Role>,
+    clients: HashMap<Bytes, Decided, foldhash::fast::RandomState>,
+    /// Commits that wait for a cold read, and those that must not pass them.
+    parked: BTreeMap<u64, Parking>,
+    parkings: u64,
+    /// The parking of each stream, and of each client that has no stream.
+    parked_by: HashMap<Line, u64>,
+}
+
+/// The highest number that a client has had judged. No number up to it runs again.
+struct Decided {
+    name: Bytes,
+    number: u64,
+    /// The batch that saves it, if it changed anything.
+    saved_by: Option<u64>,
+    /// The last draft that lists the client, and where.
+    slot: Option<(u64, usize)>,
+}
+
+/// What keeps commits in order.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Line {
+    Stream(usize),
+    Client(Bytes),
+}
+
+struct Parking {
+    line: Option<Line>,
+    /// Each with a flag that is set once its keys have been read.
+    commits: VecDeque<(Pending, Arc<AtomicBool>)>,
+}
+
+/// One run of the stage.
+struct Round<'a> {
+    core: &'a Arc<Core>,
+    sequencer: &'a mut Sequencer,
+    fence: u64,
+    disk_full: Option<bool>,
+    verdicts: Vec<(Reply, Verdict)>,
+}
+
+impl Sequencer {
+    pub fn new(last: Position) -> Self {
+        Self {
+            index: last.index,
+            seq: last.head.seq,
+            time: last.time,
+            draft: Draft::default(),
+            round: 0,
+            role: None,
+            clients: HashMap::default(),
+            parked: BTreeMap::new(),
+            parkings: 0,
+            parked_by: HashMap::new(),
+        }
+    }
+
+    /// Goes back to `last`. What was decided stays decided: the commits rolled back are refused.
+    pub fn rewind(&mut self, last: Position) {
+        (self.index, self.seq, self.time) = (last.index, last.head.seq, last.time);
+        for client in self.clients.values_mut() {
+            client.saved_by.take_if(|index| *index > last.index);
+        }
+    }
+
+    fn flight(&mut self, term: u64, note: Option<Bytes>, batch: Batch, own: bool) -> Flight {
+        (self.index, self.seq, self.time) =
+            (self.index + 1, batch.summary.head.seq, batch.summary.time);
+        Flight { index: self.index, term, note, batch: Arc::new(batch), own, ..Flight::default() }
+    }
+
+    /// The batch of an entry that has no commits.
+    fn empty_batch(&self) -> Batch {
+        let mut summary = Summary { time: self.time, ..Summary::default() };
+        summary.head.seq = self.seq;
+        Batch { summary, ..Batch::default() }
+    }
+
+    fn parked_count(&self) -> usize {
+        self.parked.values().map(|parking| parking.commits.len()).sum()
+    }
+
+    fn take_parked(&mut self) -> impl Iterator<Item = Pending> + use<> {
+        self.parked_by.clear();
+        std::mem::take(&mut self.parked)
+            .into_values()
+            .flat_map(|parking| parking.commits)
+            .map(|(pending, _)| pending)
+    }
+
+    /// Forgets clients, if there are too many. Says whether the fence must move, because a
+    /// decision that only this table knew of is gone.
+    fn prune(&mut self, saved_index: u64) -> bool {
+        if self.clients.len() < CLIENTS_KEPT {
+            return false;
+        }
+        self.clients.retain(|_, client| client.saved_by.is_none_or(|index| index > saved_index));
+        // An entry may hide an earlier commit that is still in flight, so wait until none is.
+        let crowded = self.clients.len() > CLIENTS_KEPT / 2 && self.index == saved_index;
+        if crowded {
+            self.clients.clear();
+        }
+        crowded
+    }
+}
+
+impl Core {
+    pub(super) fn order(self: &Arc<Self>) -> Option<Task> {
+        let mut sequencer = self.pipeline.sequencer.lock();
+        let mut state = self.pipeline.state.lock();
+        let role = state.role;
+        let term =
+            if let Role::Leading { term, .. } = role { term } else { state.recent.last_term() };
+        let mut flight = None;
+        let mut verdicts = Vec::new();
+        let mut failed = None;
+
+        if let Some((cause, message)) =
+            state.turns_away().filter(|_| state.queued() > 0 || state.warmed)
+        {
+            let queued = state.queue.take_all();
+            state.warmed = false;
+            drop(state);
+            sequencer
+                .take_parked()
+                .chain(queued)
+                .for_each(|pending| pending.reply.turn_away(cause, &message));
+        } else if state.truncate_to.is_some() || state.failure.is_some() {
+            drop(state);
+        } else if let Some(entry) = state.appends.pop_front() {
+            drop(state);
+            self.take_in(&mut sequencer, entry)
+                .map(|taken| flight = Some(taken))
+                .unwrap_or_else(|error| failed = Some(error));
+        } else if role == Role::Following || state.is_catching_up() {
+            drop(state);
+        } else if let Some(note) = state.notes.pop_front() {
+            drop(state);
+            let batch = sequencer.empty_batch();
+            flight = Some(sequencer.flight(term, Some(note), batch, true));
+        } else {
+            if sequencer.role.replace(role) != Some(role) {
+                sequencer.clients.clear();
+            } else if sequencer.prune(state.saved_index) {
+                state.fence = state.fence.wrapping_add(1);
+            }
+            let (queued, fence) = (state.queue.take(BATCH_COMMITS, BATCH_BYTES), state.fence);
+            state.warmed = false;
+            drop(state);
+            let round = Round {
+                core: self,
+                sequencer: &mut sequencer,
+                fence,
+                disk_full: None,
+                verdicts: Vec::new(),
+            };
+            verdicts = round.run(queued);
+            if !sequencer.draft.is_empty() {
+                let batch = sequencer.draft.finish(self, self.env.clock.wall_micros());
+                flight = Some(sequencer.flight(term, None, batch, true));
+            }
+        }
+
+        let mut state = self.pipeline.state.lock();
+        (state.ordered_index, state.parked) = (sequencer.index, sequencer.parked_count());
+        drop(sequencer);
+        if let Some(error) = failed {
+            state.fail(&error, false);
+        }
+        let mut orphans = Vec::new();
+        if state.role != role {
+            orphans = verdicts;
+        } else if !verdicts.is_empty() {
+            // With no batch of its own to be saved, a leader must ask whether it still leads.
+            let ticket = (flight.is_none() && role != Role::Alone).then(|| state.new_ticket());
+            ticket.into_iter().for_each(|ticket| self.emit(Event::Confirm(ticket)));
+            let index = state.ordered_index;
+            state.replies.push_back(Replies { index, ticket, verdicts });
+        }
+        state.leave(Stage::Order, flight, Stage::Write);
+        let next = self.proceed(state);
+        super::finish::leave_unknown(orphans, Cause::NotLeader, "this replica stopped leading");
+        next
+    }
+
+    /// Makes a batch of a leader's entry.
+    fn take_in(&self, sequencer: &mut Sequencer, entry: LogEntry) -> Result<Flight> {
+        let batch = match entry.batch.is_empty() {
+            true => Some(sequencer.empty_batch()),
+            false => Batch::decode(&entry.batch, self.info.shards),
+        };
+        let follows = |batch: &Batch| {
+            batch.summary.base_seq() == sequencer.seq && entry.index == sequencer.index + 1
+        };
+        let batch = batch.filter(follows).ok_or_else(|| {
+            Error::Invalid(format!(
+                "the leader's entry {} is malformed, or does not follow this log",
+                entry.index
+            ))
+        })?;
+        for part in &batch.parts {
+            self.tree(part.shard).append(&self.forest, batch.entries(part));
+        }
+        Ok(sequencer.flight(entry.term, entry.note, batch, false))
+    }
+
+    /// A key as every ordered commit leaves it.
+    fn latest(&self, shard: ShardId, key: &[u8], reach: Reach) -> Result<Option<Versioned>, Stop> {
+        let found = self.tree(shard).get(&self.forest, key, Seq::MAX, reach);
+        match found.inspect_err(|error| self.report(error))? {
+            Lookup::Found(found) => Ok(found),
+            Lookup::NeedsDisk | Lookup::Gone => Err(Stop::Cold),
+        }
+    }
+
+    /// Reads a commit's keys into memory on another thread, and gives a flag that says when.
+    fn warm(self: &Arc<Self>, commit: &Commit) -> Arc<AtomicBool> {
+        let keys: Vec<_> = keys_read(commit).map(|(shard, key)| (shard, key.clone())).collect();
+        let done = Arc::new(AtomicBool::new(keys.is_empty()));
+        if !keys.is_empty() {
+            let (core, done) = (self.clone(), done.clone());
+            self.env.spawn(Pool::Wait, move || {
+                // The order stage meets any error again, and answers with it.
+                let _ = keys
+                    .iter()
+                    .try_for_each(|(shard, key)| core.latest(*shard, key, Reach::Disk).map(drop));
+                done.store(true, Ordering::SeqCst);
+                let mut state = core.pipeline.state.lock();
+                state.warmed = true;
+                core.wake(state);
+            });
+        }
+        done
+    }
+}
+
+impl Round<'_> {
+    fn run(mut self, queued: Vec<Pending>) -> Vec<(Reply, Verdict)> {
+        self.sequencer.round += 1;
+        self.sequencer.draft.begin(self.sequencer.seq);
+        self.verdicts.reserve(queued.len());
+        self.unpark();
+        for pending in queued {
+            if !self.sequencer.parked_by.is_empty()
+                && let Some(&parking) =
+                    line_of(&pending.reply).and_then(|line| self.sequencer.parked_by.get(&line))
+            {
+                self.park(parking, pending);
+            } else if let Some(cold) = self.judge(pending, Reach::Memory) {
+                self.sequencer.parkings += 1;
+                self.park(self.sequencer.parkings, cold);
+            }
+        }
+        self.verdicts
+    }
+
+    fn park(&mut self, number: u64, pending: Pending) {
+        let parking = self.sequencer.parked.entry(number).or_insert_with(|| {
+            let line = line_of(&pending.reply);
+            self.sequencer.parked_by.extend(line.clone().map(|line| (line, number)));
+            Parking { line, commits: VecDeque::new() }
+        });
+        let warm = self.core.warm(&pending.commit);
+        parking.commits.push_back((pending, warm));
+    }
+
+    fn unpark(&mut self) {
+        let mut parked = std::mem::take(&mut self.sequencer.parked);
+        parked.retain(|_, parking| {
+            while let Some((pending, _)) =
+                parking.commits.pop_front_if(|(_, warm)| warm.load(Ordering::SeqCst))
+            {
+                // Its keys were just read, so this waits for the disk only if the cache is tiny.
+                let cold = self.judge(pending, Reach::Disk);
+                assert!(
+                    cold.is_none(),
+                    "a read of the latest state that may use the disk always ends"
+                );
+                if self.sequencer.draft.size() > BATCH_BYTES {
+                    self.core.pipeline.state.lock().warmed = true;
+                    break;
+                }
+            }
+            if let (true, Some(line)) = (parking.commits.is_empty(), &parking.line) {
+                self.sequencer.parked_by.remove(line);
+            }
+            !parking.commits.is_empty()
+        });
+        self.sequencer.parked = parked;
+    }
+
+    /// Decides a commit, or gives it back if that needs a read beyond `reach`.
+    fn judge(&mut self, pending: Pending, reach: Reach) -> Option<Pending> {
+        let id = pending.reply.id.as_ref();
+        if pending.reply.lane_is_broken()
+            || id.and_then(|id| id.fence).is_some_and(|fence| fence != self.fence)
+        {
+            pending.reply.turn_away(
+                Cause::Fenced,
+                "an earlier attempt must be settled first; retry on a new stream",
+            );
+            return None;
+        }
+        let verdict = match id.and_then(|id| self.recognize(id)) {
+            Some(verdict) => verdict,
+            None => {
+                let verdict = match self.apply(&pending, reach) {
+                    Ok(verdict) => verdict,
+                    Err(Stop::Failed(error)) => Verdict::Failed(error),
+                    Err(Stop::Cold) => return Some(pending),
+                };
+                id.into_iter().for_each(|id| self.decide(id, &verdict));
+                verdict
+            }
+        };
+        self.verdicts.push((pending.reply, verdict));
+        None
+    }
+
+    /// The verdict on an identity that must not run, if this is one.
+    fn recognize(&self, id: &Identity) -> Option<Verdict> {
+        let highest = self.sequencer.clients.get(&id.client).map(|client| client.number);
+        if let Some(highest) = highest {
+            return (id.number <= highest).then_some(Verdict::Retry);
+        }
+        let ledger = self.core.ledger.lock();
+        match ledger.highest(&id.client) {
+            Some(highest) => (id.number <= highest).then_some(Verdict::Retry),
+            None => ledger
+                .catalog
+                .overview
+                .forgotten
+                .covers(id)
+                .then(|| Verdict::Failed(ledger::forgotten(id))),
+        }
+    }
+
+    fn decide(&mut self, id: &Identity, verdict: &Verdict) {
+        let Sequencer { clients, draft, round, index, .. } = &mut *self.sequencer;
+        let client = match clients.get_mut(&id.client) {
+            Some(client) => client,
+            None => {
+                // The caller's name may be a slice of a large buffer.
+                let name = Bytes::copy_from_slice(&id.client);
+                clients.entry(name.clone()).or_insert(Decided {
+                    name,
+                    number: 0,
+                    saved_by: None,
+                    slot: None,
+                })
+            }
+        };
+        (client.number, client.saved_by) = (id.number, None);
+        if let Verdict::Applied(_) = verdict {
+            let slot = client.slot.filter(|(listed, _)| listed == round).map(|(_, slot)| slot);
+            client.slot = Some((*round, draft.identify(id, &client.name, slot)));
+            client.saved_by = Some(*index + 1);
+        }
+    }
+
+    fn apply(&mut self, pending: &Pending, reach: Reach) -> Result<Verdict, Stop> {
+        let refuse =
+            |cause, message: &str| Err(Stop::Failed(CommitError::Refused(cause, message.into())));
+        if pending.overflowed {
+            return refuse(Cause::Overloaded, OVERLOADED);
+        }
+        let (core, draft) = (self.core, &mut self.sequencer.draft);
+        let resolved;
+        let mut ops = &pending.commit.ops;
+        if keys_read(&pending.commit).next().is_some() {
+            draft.show(core);
+            resolved = resolve(&pending.commit, draft.seq() + 1, |shard, key| {
+                core.latest(shard, key, reach)
+            })?;
+            ops = &resolved;
+        }
+        if ops.is_empty() {
+            return Ok(Verdict::Unchanged);
+        }
+        let only_deletes =
+            || ops.iter().all(|op| matches!(op, Op::Delete { .. } | Op::DeleteRange { .. }));
+        if *self.disk_full.get_or_insert_with(|| core.space.is_full()) && !only_deletes() {
+            return refuse(
+                Cause::DiskFull,
+                "the disk is full; delete data or free space, and commits resume",
+            );
+        }
+        Ok(Verdict::Applied(draft.add(ops)))
+    }
+}
+
+fn line_of(reply: &Reply) -> Option<Line> {
+    let stream = reply.lane.as_ref().map(|lane| Line::Stream(Arc::as_ptr(lane).addr()));
+    stream.or_else(|| reply.id.as_ref().map(|id| Line::Client(id.client.clone())))
+}

@@ -1,0 +1,119 @@
+//! Takes batches back: after an error, or because a new leader has replaced them.
+//!
+//! The records are voided first, durably. Until then a crash could bring a batch back, so its
+//! commits cannot be called refused and its shard bytes must stay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::Flight;
+use super::finish::Verdict;
+use super::state::{Failure, Role, Stage, State, Task};
+use crate::core::Core;
+use crate::format::record::{Position, Record};
+use crate::replica::Event;
+use crate::{Cause, CommitError, ShardId};
+
+impl Core {
+    pub(super) fn rollback(self: &Arc<Self>) -> Option<Task> {
+        let mut state = self.pipeline.state.lock();
+        let (failure, truncate_to) = (state.failure.clone(), state.truncate_to);
+        let keep = state.durable_index.min(truncate_to.unwrap_or(u64::MAX));
+        let durable = state.waiting(Stage::Finish).iter().take_while(|flight| flight.index <= keep);
+        let unsaved: Vec<Record> = durable.filter_map(|flight| flight.record.clone()).collect();
+        let nothing_above = state.ordered_index <= keep;
+        drop(state);
+
+        if failure.as_ref().is_some_and(|failure| failure.cause == Cause::DiskFull) {
+            self.space.give_up_reserve();
+        }
+        let last = unsaved.last().map_or_else(|| self.ledger.lock().saved(), Record::position);
+        let voided =
+            if nothing_above { Ok(()) } else { self.pipeline.writer.lock().void_after(last) };
+        if voided.is_ok() {
+            let dropped = self.pipeline.state.lock().take_above(keep);
+            self.undo(&dropped, &unsaved, last);
+        }
+
+        let mut state = self.pipeline.state.lock();
+        match &voided {
+            Ok(()) => (state.ordered_index, state.durable_index) = (keep, keep),
+            Err(error) => state.fail(error, true),
+        }
+        if state.truncate_to == truncate_to {
+            state.truncate_to = None;
+        }
+        let mut unanswered = None;
+        match state.failure.take() {
+            Some(failure) if voided.is_ok() && state.role == Role::Alone => {
+                refuse(&mut state, keep, &failure)
+            }
+            // A peer may have the batch, or the disk may.
+            Some(failure) => {
+                if !failure.stuck {
+                    self.emit(Event::Failed(failure.message.clone()));
+                }
+                unanswered = Some(state.give_up_replies(failure.cause, failure.message.clone()));
+                state.failure =
+                    Some(Failure { stuck: true, retry: false, log_failed: true, ..failure });
+            }
+            None => {}
+        }
+        drop(state);
+        unanswered.into_iter().for_each(|answer| answer());
+
+        let mut state = self.pipeline.state.lock();
+        state.free(Stage::Rollback);
+        self.proceed(state)
+    }
+
+    /// Removes `dropped` from the trees, the shard logs and the roots. `unsaved` are the durable
+    /// records that stay, and `last` is the last record of all that does.
+    fn undo(&self, dropped: &[Flight], unsaved: &[Record], last: Position) {
+        let mut shards: BTreeSet<ShardId> = BTreeSet::new();
+        let mut first_parts = BTreeMap::new();
+        for flight in dropped {
+            shards.extend(flight.batch.parts.iter().map(|part| part.shard));
+            for part in &flight.placed {
+                shards.insert(part.shard);
+                first_parts.entry((part.shard, part.log)).or_insert(part);
+            }
+        }
+
+        let mut ledger = self.ledger.lock();
+        ledger.inherited = ledger.inherited.min(last.head.seq);
+        let root_of = |shard| {
+            let part = unsaved.iter().rev().find_map(|record| record.part(shard));
+            (shard, part.map_or_else(|| ledger.shard_root(shard), |part| part.root))
+        };
+        let roots: Vec<_> = shards.into_iter().map(root_of).collect();
+        drop(ledger);
+
+        for &(shard, root) in &roots {
+            self.tree(shard).truncate(&self.forest, last.head.seq);
+            // With no tail, the next part starts a new file, whatever becomes of the old one.
+            self.logs.reset(shard, root, None, last.head.seq, last.head.seq);
+        }
+        for part in first_parts.into_values() {
+            // No record names these bytes, so they do no harm until the next open removes them.
+            self.logs
+                .cut(part)
+                .unwrap_or_else(|error| tracing::warn!(%error, "could not cut a shard's log back"));
+        }
+        self.pipeline.hash_tree.lock().update(roots);
+        self.pipeline.sequencer.lock().rewind(last);
+    }
+}
+
+/// Turns every verdict that rested on a voided batch into a refusal. A retry is still looked up.
+fn refuse(state: &mut State, keep: u64, failure: &Failure) {
+    for replies in state.replies.iter_mut().filter(|replies| replies.index > keep) {
+        replies.index = keep;
+        for (_, verdict) in &mut replies.verdicts {
+            if !matches!(verdict, Verdict::Retry | Verdict::Failed(CommitError::Unknown(..))) {
+                *verdict =
+                    Verdict::Failed(CommitError::Refused(failure.cause, failure.message.clone()));
+            }
+        }
+    }
+}

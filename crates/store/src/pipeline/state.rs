@@ -1,0 +1,309 @@
+//! Where each batch is, and which stage runs next. It does no I/O.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::Flight;
+use super::admit::{Pending, Queue};
+use super::finish::Replies;
+use crate::replica::{LogEntry, Recent};
+use crate::{Cause, Error};
+
+/// The most batches between order and finish.
+const DEPTH: u64 = 16;
+/// So many waiting commits are worth a batch of their own, even while a sync is under way.
+const EAGER_COMMITS: usize = 256;
+/// While the disk is free and batches only wait for followers, this many may be on their way.
+const EAGER_DEPTH: u64 = 3;
+
+/// In the order that a batch passes them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Order,
+    Write,
+    Seal,
+    Settle,
+    Record,
+    Sync,
+    Finish,
+    Rollback,
+}
+
+pub(super) enum Task {
+    Order,
+    Write(Flight),
+    Seal(Flight),
+    Settle(Flight),
+    Record(Flight),
+    Sync(Vec<Flight>),
+    Finish,
+    Rollback,
+}
+
+/// Who makes the batches.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// This store, and a durable batch is saved.
+    Alone,
+    /// This store, once the entries up to `inherited` are saved.
+    Leading { term: u64, inherited: u64 },
+    /// Another replica.
+    Following,
+}
+
+/// What stopped the stages.
+#[derive(Clone)]
+pub(super) struct Failure {
+    pub cause: Cause,
+    pub message: String,
+    /// A sync of the commit log failed, so the records that wait for one cannot be trusted to it.
+    pub log_failed: bool,
+    /// The rollback failed too, or this is a replica, which must be opened again.
+    pub stuck: bool,
+    pub retry: bool,
+}
+
+pub(crate) struct State {
+    pub role: Role,
+    /// See [`Identity::fence`](crate::Identity::fence).
+    pub fence: u64,
+    pub(super) queue: Queue,
+    /// A leader's entries that a follower has yet to take in.
+    pub appends: VecDeque<LogEntry>,
+    /// Notes that a leader has yet to make entries of.
+    pub notes: VecDeque<Bytes>,
+    /// A cold read has finished, so a parked commit can go on.
+    pub(super) warmed: bool,
+    /// Commits that wait for cold reads, or behind one that does.
+    pub(super) parked: usize,
+    pub(super) held: bool,
+    pub(super) abandoned: bool,
+
+    busy: [bool; 8],
+    /// The batches in front of each stage.
+    waiting: [VecDeque<Flight>; 7],
+    /// The callers that wait, in order.
+    pub(super) replies: VecDeque<Replies>,
+    pub(super) failure: Option<Failure>,
+    /// Entries above this index are to be removed.
+    pub truncate_to: Option<u64>,
+
+    pub(super) ordered_index: u64,
+    pub durable_index: u64,
+    /// What the partition has committed. A lone store needs nobody's word.
+    pub commit_index: u64,
+    pub saved_index: u64,
+    tickets: u64,
+    pub confirmed: u64,
+    /// A leader has said that more was returned.
+    pub released: Option<u64>,
+    pub recent: Recent,
+}
+
+impl State {
+    /// `unsaved` are the durable batches that follow `saved_index`.
+    pub fn new(
+        role: Role,
+        fence: u64,
+        saved_index: u64,
+        unsaved: Vec<Flight>,
+        recent: Recent,
+    ) -> Self {
+        let durable_index = saved_index + unsaved.len() as u64;
+        let mut waiting: [VecDeque<Flight>; 7] = Default::default();
+        waiting[Stage::Finish as usize] = unsaved.into();
+        Self {
+            role,
+            fence,
+            queue: Queue::default(),
+            appends: VecDeque::new(),
+            notes: VecDeque::new(),
+            warmed: false,
+            parked: 0,
+            held: false,
+            abandoned: false,
+            busy: [false; 8],
+            waiting,
+            replies: VecDeque::new(),
+            failure: None,
+            truncate_to: None,
+            ordered_index: durable_index,
+            durable_index,
+            commit_index: if role == Role::Alone { u64::MAX } else { saved_index },
+            saved_index,
+            tickets: 0,
+            confirmed: 0,
+            released: None,
+            recent,
+        }
+    }
+
+    /// Claims a stage that can run, the latest first.
+    pub(super) fn next_task(&mut self) -> Option<Task> {
+        if self.abandoned || self.busy[Stage::Rollback as usize] {
+            return None;
+        }
+        if self.can_finish() && self.claim(Stage::Finish) {
+            return Some(Task::Finish);
+        }
+        let log_failed = self.failure.as_ref().is_some_and(|failure| failure.log_failed);
+        if !log_failed && !self.waiting(Stage::Sync).is_empty() && self.claim(Stage::Sync) {
+            return Some(Task::Sync(self.waiting(Stage::Sync).drain(..).collect()));
+        }
+        if self.failure.is_none() {
+            let stages = [
+                (Stage::Record, Task::Record as fn(Flight) -> Task),
+                (Stage::Settle, Task::Settle),
+                (Stage::Seal, Task::Seal),
+                (Stage::Write, Task::Write),
+            ];
+            for (stage, task) in stages {
+                if !self.waiting(stage).is_empty() && self.claim(stage) {
+                    return self.waiting(stage).pop_front().map(task);
+                }
+            }
+        }
+        let wants_rollback =
+            self.failure.as_ref().map_or(self.truncate_to.is_some(), |failure| failure.retry);
+        if wants_rollback {
+            return (!self.busy.contains(&true) && self.claim(Stage::Rollback))
+                .then_some(Task::Rollback);
+        }
+        (self.can_order() && self.claim(Stage::Order)).then_some(Task::Order)
+    }
+
+    /// Frees `stage`, and passes on the batches that it had.
+    pub(super) fn leave(
+        &mut self,
+        stage: Stage,
+        flights: impl IntoIterator<Item = Flight>,
+        next: Stage,
+    ) {
+        self.free(stage);
+        self.waiting(next).extend(flights);
+    }
+
+    pub(super) fn free(&mut self, stage: Stage) {
+        self.busy[stage as usize] = false;
+    }
+
+    /// Stops the stages. The first error is the one that callers hear of.
+    pub(super) fn fail(&mut self, error: &Error, log_failed: bool) {
+        tracing::warn!(%error, "a batch failed");
+        let (cause, message) = (Cause::of(error), error.to_string());
+        let first = Failure { cause, message, log_failed, stuck: false, retry: true };
+        self.failure.get_or_insert(first).log_failed |= log_failed;
+    }
+
+    pub(super) fn retry_rollback(&mut self) {
+        if self.role == Role::Alone
+            && let Some(failure) = &mut self.failure
+        {
+            failure.retry = true;
+        }
+    }
+
+    pub(super) fn waiting(&mut self, stage: Stage) -> &mut VecDeque<Flight> {
+        &mut self.waiting[stage as usize]
+    }
+
+    pub(super) fn is_settling(&self) -> bool {
+        self.busy[Stage::Settle as usize] || !self.waiting[Stage::Settle as usize].is_empty()
+    }
+
+    /// Takes every batch above `index` out of the pipeline, in order. No stage may be running.
+    pub(super) fn take_above(&mut self, index: u64) -> Vec<Flight> {
+        let mut taken = Vec::new();
+        for waiting in &mut self.waiting {
+            let (above, kept): (Vec<_>, Vec<_>) =
+                waiting.drain(..).partition(|flight| flight.index > index);
+            taken.extend(above);
+            waiting.extend(kept);
+        }
+        taken.sort_by_key(|flight| flight.index);
+        taken
+    }
+
+    /// The last index that may be saved now.
+    pub(super) fn savable(&self) -> u64 {
+        self.durable_index.min(self.commit_index).min(self.truncate_to.unwrap_or(u64::MAX))
+    }
+
+    /// Whether nothing runs, and nothing will unless it is asked to.
+    pub fn is_quiet(&self) -> bool {
+        !self.busy.contains(&true) && self.queue.is_empty() && self.parked == 0
+    }
+
+    /// Whether the commit log may hold a record that could not be voided.
+    pub fn is_stuck(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    /// Commits that wait to be ordered.
+    pub fn queued(&self) -> usize {
+        self.queue.len() + self.parked
+    }
+
+    /// Stops every stage for good, and gives the commits that were queued.
+    pub fn abandon(&mut self) -> Vec<Pending> {
+        self.abandoned = true;
+        self.replies.clear();
+        self.queue.take_all()
+    }
+
+    fn claim(&mut self, stage: Stage) -> bool {
+        !std::mem::replace(&mut self.busy[stage as usize], true)
+    }
+
+    fn can_finish(&self) -> bool {
+        self.savable() > self.saved_index
+            || self.released.is_some()
+            || self
+                .replies
+                .front()
+                .is_some_and(|replies| replies.is_due(self.saved_index, self.confirmed))
+    }
+
+    /// Whether the order stage would turn commits away rather than order them.
+    pub(super) fn turns_away(&self) -> Option<(Cause, String)> {
+        match &self.failure {
+            Some(failure) if failure.stuck => Some((failure.cause, failure.message.clone())),
+            _ if self.role == Role::Following => {
+                Some((Cause::NotLeader, "this replica does not lead".into()))
+            }
+            _ => None,
+        }
+    }
+
+    /// A new leader waits until what it inherited is saved, so that it knows every earlier attempt.
+    pub fn is_catching_up(&self) -> bool {
+        matches!(self.role, Role::Leading { inherited, .. } if self.saved_index < inherited)
+    }
+
+    pub(super) fn new_ticket(&mut self) -> u64 {
+        self.tickets += 1;
+        self.tickets
+    }
+
+    fn can_order(&self) -> bool {
+        let has_commits = !self.queue.is_empty() || self.warmed;
+        if has_commits && self.turns_away().is_some() {
+            return true;
+        }
+        if self.failure.is_some() || self.held || !self.waiting[Stage::Write as usize].is_empty() {
+            return false;
+        }
+        if !self.appends.is_empty() {
+            return true;
+        }
+        if self.is_catching_up() {
+            return false;
+        }
+        // A batch cut while the disk is busy would only wait for it, and cost a record of its own.
+        let depth = self.ordered_index - self.saved_index;
+        let disk_is_free = self.ordered_index == self.durable_index && depth < EAGER_DEPTH;
+        let worth_it = disk_is_free || (self.queue.len() >= EAGER_COMMITS && depth < DEPTH);
+        !self.notes.is_empty() || (has_commits && worth_it)
+    }
+}

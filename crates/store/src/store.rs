@@ -1,0 +1,245 @@
+//! The writer's handle on a store.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures_channel::oneshot;
+
+use crate::core::Core;
+use crate::env::Env;
+use crate::pipeline::{Lane, in_callback};
+use crate::tree::{Lookup, Reach};
+use crate::{
+    Answer, Bytes, Cause, Commit, CommitError, Error, Event, Head, Info, Options, Outcome, Page,
+    Read, Reads, Recovery, ReplicaLog, Result, Scan, Seq, ShardId, Stats, Versioned, open, read,
+};
+
+/// An open store, and its directory's one writer. Clones share it, and dropping the last closes it.
+///
+/// Reads show only saved state. Commits that are in flight together apply in the order that they
+/// were made, except that one which must read from disk lets others pass. It is never passed by a
+/// commit of its own client or [`Stream`].
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) core: Arc<Core>,
+    _owner: Arc<Owner>,
+}
+
+/// Commits that apply in the order that they are made, or not at all.
+///
+/// Once one ends *unknown*, no later one runs, so that it can be retried in its place. Retry on a
+/// new stream.
+#[derive(Clone)]
+pub struct Stream {
+    store: Store,
+    lane: Arc<Lane>,
+}
+
+/// Closes the store when the last handle goes. Jobs hold only the core.
+struct Owner(Arc<Core>);
+
+impl Store {
+    /// Opens the store in `dir`, and repairs what a crash left.
+    pub fn open(dir: impl Into<PathBuf>, options: Options) -> Result<Store> {
+        Self::open_in(Env::os(dir), options)
+    }
+
+    /// As [`open`](Self::open), on any disk, clock and scheduler.
+    pub fn open_in(env: Env, options: Options) -> Result<Store> {
+        open::open(env, options, None).map(Self::owning)
+    }
+
+    /// Opens one copy of a partition. It takes commits only while the log is told to lead.
+    pub fn open_replica(
+        env: Env,
+        options: Options,
+        events: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<(Store, ReplicaLog)> {
+        let core = open::open(env, options, Some(Box::new(events)))?;
+        Ok((Self::owning(core.clone()), ReplicaLog(core)))
+    }
+
+    fn owning(core: Arc<Core>) -> Store {
+        Store { _owner: Arc::new(Owner(core.clone())), core }
+    }
+
+    /// Commits, and waits for the outcome.
+    pub fn commit(&self, commit: Commit) -> Outcome {
+        self.core.env.wait(self.send(commit, None)).unwrap_or_else(abandoned)
+    }
+
+    /// Queues the commit now. The future gives its outcome, and needs no particular runtime.
+    pub fn commit_async(&self, commit: Commit) -> impl Future<Output = Outcome> + use<> {
+        outcome(self.send(commit, None))
+    }
+
+    /// Queues the commit, and calls `done` with its outcome. That call is what returns the root:
+    /// observers see it only afterward. `done` runs on the store's threads, so it must be quick,
+    /// must not panic, and must not wait for the store.
+    pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
+        self.core.admit(commit, None, Box::new(done));
+    }
+
+    /// A new [`Stream`].
+    pub fn stream(&self) -> Stream {
+        Stream { store: self.clone(), lane: Arc::default() }
+    }
+
+    fn send(&self, commit: Commit, lane: Option<Arc<Lane>>) -> oneshot::Receiver<Outcome> {
+        let (sender, receiver) = oneshot::channel();
+        self.core.admit(commit, lane, Box::new(|outcome| drop(sender.send(outcome))));
+        receiver
+    }
+
+    /// A key's value.
+    pub fn get(&self, shard: ShardId, key: impl AsRef<[u8]>) -> Result<Option<Versioned>> {
+        match self
+            .read(&[Read::Get { shard, key: Bytes::copy_from_slice(key.as_ref()) }])?
+            .answers
+            .pop()
+        {
+            Some(Answer::Value(value)) => Ok(value),
+            _ => unreachable!("a get is answered with a value"),
+        }
+    }
+
+    /// A page of a range of keys.
+    pub fn scan(&self, scan: Scan) -> Result<Page> {
+        match self.read(&[Read::Scan(scan)])?.answers.pop() {
+            Some(Answer::Page(page)) => Ok(page),
+            _ => unreachable!("a scan is answered with a page"),
+        }
+    }
+
+    /// Answers all of `reads` at one root.
+    pub fn read(&self, reads: &[Read]) -> Result<Reads> {
+        Ok(self
+            .read_within(reads, Reach::Disk)?
+            .expect("a read that may use the disk needs nothing else"))
+    }
+
+    /// As [`read`](Self::read), but gives `None` rather than wait for the disk.
+    pub fn read_cached(&self, reads: &[Read]) -> Result<Option<Reads>> {
+        self.read_within(reads, Reach::Memory)
+    }
+
+    fn read_within(&self, reads: &[Read], reach: Reach) -> Result<Option<Reads>> {
+        let core = &self.core;
+        reads.iter().try_for_each(|read| read.validate(core.info.shards))?;
+        // A flush that overtakes the root starts the read again. Flushes are rare, so give up only
+        // on a read that is too slow ever to finish between two.
+        for _ in 0..100 {
+            let _open = core.enter().ok_or_else(Error::closed)?;
+            let found =
+                read::answer(&core.forest, |shard| core.tree(shard), reads, self.head(), reach);
+            match found.inspect_err(|error| core.report(error))? {
+                Lookup::Found(answers) => return Ok(Some(answers)),
+                Lookup::NeedsDisk => return Ok(None),
+                Lookup::Gone => {}
+            }
+        }
+        Err(Error::Unavailable(
+            "the shards change faster than this can read them; read less, or use a snapshot".into(),
+        ))
+    }
+
+    /// The last saved root.
+    pub fn head(&self) -> Head {
+        *self.core.visible.read()
+    }
+
+    /// The shard count.
+    pub fn shards(&self) -> u32 {
+        self.core.info.shards
+    }
+
+    /// Which store this is.
+    pub fn info(&self) -> Info {
+        self.core.info
+    }
+
+    /// The world that it runs in.
+    pub fn env(&self) -> &Env {
+        &self.core.env
+    }
+
+    /// What opening it found.
+    pub fn recovery(&self) -> &Recovery {
+        &self.core.recovery
+    }
+
+    /// Its state and counters.
+    pub fn stats(&self) -> Stats {
+        self.core.stats()
+    }
+
+    /// The value for [`Identity::fence`](crate::Identity::fence). It changes whenever the store
+    /// may have lost its memory of conflicts and refusals: at each open, and in each term.
+    pub fn fence(&self) -> u64 {
+        self.core.pipeline.state.lock().fence
+    }
+
+    /// A `seq` whose commits were all made by `wall_micros`, in microseconds since 1970. It may be
+    /// early by a second, or by 2% of the date's age, and is never late.
+    pub fn seq_at(&self, wall_micros: u64) -> Seq {
+        self.core.ledger.lock().catalog.seq_at(wall_micros)
+    }
+
+    /// Checkpoints all that has been returned, and waits for it. The store does this by itself.
+    pub fn checkpoint(&self) -> Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.core.request_checkpoint(Box::new(|result| drop(sender.send(result))));
+        self.core.env.wait(receiver).unwrap_or_else(|| Err(Error::closed()))
+    }
+
+    /// Answers the commits in flight, checkpoints, and frees the directory, for every clone. An
+    /// error here loses nothing: the next open recovers as after a crash.
+    pub fn close(&self) -> Result<()> {
+        self.core.env.wait(self.core.begin_close()).unwrap_or_else(|| Err(Error::closed()))
+    }
+
+    /// Starts [`close`](Self::close) now. The future gives its result.
+    pub fn close_async(&self) -> impl Future<Output = Result<()>> + use<> {
+        let closed = self.core.begin_close();
+        async { closed.await.unwrap_or_else(|_| Err(Error::closed())) }
+    }
+
+    /// For simulations whose process has been killed: lets go of the store with no disk work.
+    #[doc(hidden)]
+    pub fn abandon(&self) {
+        self.core.abandon();
+    }
+}
+
+impl Stream {
+    /// As [`Store::submit`]. The callbacks of commits that do not run may come out of order.
+    pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
+        self.store.core.admit(commit, Some(self.lane.clone()), Box::new(done));
+    }
+
+    /// As [`Store::commit_async`].
+    pub fn commit_async(&self, commit: Commit) -> impl Future<Output = Outcome> + use<> {
+        outcome(self.store.send(commit, Some(self.lane.clone())))
+    }
+}
+
+async fn outcome(receiver: oneshot::Receiver<Outcome>) -> Outcome {
+    receiver.await.unwrap_or_else(|_| abandoned())
+}
+
+fn abandoned() -> Outcome {
+    Err(CommitError::Unknown(Cause::Closed, "the store stopped before it answered".into()))
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        let closed = self.0.begin_close();
+        // A simulation drops stores inside its jobs, where nothing may wait.
+        if !in_callback()
+            && !self.0.env.scheduler.is_simulated()
+            && let Some(Err(error)) = self.0.env.wait(closed)
+        {
+            tracing::warn!(%error, "the store did not close cleanly");
+        }
+    }
+}

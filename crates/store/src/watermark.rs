@@ -1,0 +1,86 @@
+//! The node's word to its observers, carried by locks so that it costs no write.
+//!
+//! The node holds exclusive byte-range locks on an empty file. Where the first starts is the
+//! `seq` of the last returned root. Where the second starts is a time on the machine's monotonic
+//! clock: everything returned before then is at or below that `seq`. The node raises either by
+//! unlocking a longer prefix, which nothing can block, and both vanish when it dies. A third lock
+//! starts at a random number, which tells one run of the node from the next.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::disk::{Files, Handle, Lock, Mode};
+use crate::format::Name;
+use crate::{Error, Result, Seq};
+
+/// The gaps between them keep the kernel from joining them.
+const SEQS: Range<u64> = 0..1 << 60;
+const RUNS: Range<u64> = 1 << 61..3 << 60;
+const MICROS: Range<u64> = 1 << 62..i64::MAX as u64;
+
+/// What a live node says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark {
+    /// The last root that was returned.
+    pub seq: Seq,
+    /// When that was last known to be so, if ever.
+    pub as_of: Option<Duration>,
+}
+
+/// Asks the node. `None` if no node is live.
+pub fn read(files: &Files) -> Result<Option<Mark>> {
+    // By path each time: a starting node replaces the file.
+    let Some(file) = files.try_open(Name::Watermark, Mode::Read)? else { return Ok(None) };
+    let Some(run) = file.exclusive_lock_start(RUNS)? else { return Ok(None) };
+    // The time first. Read second, it could vouch for a later `seq` than the one that was seen.
+    let micros =
+        file.exclusive_lock_start(MICROS)?.map_or(0, |start| start.saturating_sub(MICROS.start));
+    let as_of = (micros > 0).then(|| Duration::from_micros(micros));
+    let seq = file.exclusive_lock_start(SEQS)?;
+    // A restarted node may know of less that was returned than its last run's time vouches for.
+    let same_run = file.exclusive_lock_start(RUNS)? == Some(run);
+    Ok(seq.filter(|_| same_run).map(|seq| Mark { seq, as_of }))
+}
+
+/// The node's side.
+pub(crate) struct Watermark {
+    file: Handle,
+}
+
+impl Watermark {
+    /// Takes the locks, with `seq` returned and no time yet.
+    pub fn take(files: &Files, seq: Seq, random: u64) -> Result<Self> {
+        // A reader's lock on the old file is in the way, so start a new one. It is locked under a
+        // name that no observer looks at; only a reader that hunts for it can win the race.
+        let draft = Name::Draft(Name::Watermark.dir());
+        for name in std::iter::once(Name::Watermark).chain([draft; 100]) {
+            if name == draft {
+                files.remove(draft)?;
+            }
+            let file = files.open(name, Mode::Create)?;
+            let lock = |range| file.try_lock(Lock::Exclusive, range);
+            if lock(MICROS)? && lock(seq..SEQS.end)? && lock(RUNS.start + (random >> 4)..RUNS.end)?
+            {
+                if name == draft {
+                    files.rename(draft, Name::Watermark)?;
+                }
+                return Ok(Self { file });
+            }
+        }
+        Err(Error::Unavailable(
+            "another process locks each new watermark file at once; stop it".into(),
+        ))
+    }
+
+    pub fn raise(&self, seq: Seq) -> Result<()> {
+        self.unlock(SEQS.start..seq)
+    }
+
+    pub fn publish_time(&self, as_of: Duration) -> Result<()> {
+        self.unlock(MICROS.start..MICROS.start + as_of.as_micros() as u64)
+    }
+
+    fn unlock(&self, range: Range<u64>) -> Result<()> {
+        if range.is_empty() { Ok(()) } else { self.file.try_lock(Lock::None, range).map(drop) }
+    }
+}
