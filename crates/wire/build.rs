@@ -15,6 +15,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     compiler.include_source_info(true).include_imports(true).open_files(files)?;
     let descriptors = PathBuf::from(env::var("OUT_DIR")?).join("descriptors.bin");
     fs::write(descriptors, compiler.encode_file_descriptor_set())?;
-    let builder = tonic_prost_build::configure().bytes(".").build_transport(false);
+    let builder = tonic_prost_build::configure()
+        .bytes(".")
+        .build_transport(false)
+        .codec_path("crate::codec::Codec");
     Ok(builder.compile_fds(compiler.file_descriptor_set())?)
 }

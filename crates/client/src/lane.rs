@@ -244,7 +244,7 @@ impl<T: Traffic> Pump<T> {
     /// Why a stream ended. A node that turns one down has run none of its unanswered requests.
     fn ended(&mut self, status: Option<Status>) -> Error {
         let error = status.map_or(Error::Unavailable("the stream ended".into()), Error::from);
-        if !matches!(error, Error::Unavailable(_)) {
+        if matches!(error, Error::Denied(_) | Error::Failed(_)) {
             self.window.unsend();
         }
         error

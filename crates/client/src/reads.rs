@@ -40,6 +40,12 @@ impl Lane<Queries> {
                 limits::COMMIT_BYTES
             )));
         }
+        if reads.len() > limits::COMMIT_OPS {
+            let (count, limit) = (reads.len(), limits::COMMIT_OPS);
+            return Err(Error::Invalid(format!(
+                "too many reads: {count}, and the limit is {limit}"
+            )));
+        }
         if !self.has_room() {
             let why = "overloaded: the client's queue of reads is full; wait for some answers";
             return Err(Error::Unavailable(why.into()));

@@ -2,6 +2,7 @@
 //!
 //! The protocol is defined in `proto/`. This crate adds conversions to and from the store's types.
 
+mod codec;
 mod commit;
 mod dial;
 mod read;

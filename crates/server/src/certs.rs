@@ -1,0 +1,92 @@
+//! A small certificate authority, for trials and tests.
+
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
+
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use time::{Duration, OffsetDateTime};
+
+use crate::{Access, TlsFiles};
+
+const AUTHORITY_LIFE: Duration = Duration::days(3650);
+const LIFE: Duration = Duration::days(365);
+
+/// An authority whose certificate and key are `ca.pem` and `ca.key` in a directory.
+pub struct Authority {
+    dir: PathBuf,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// Opens the authority in `dir`, or makes one if it has none.
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let (cert, key) = (dir.join("ca.pem"), dir.join("ca.key"));
+        if !cert.exists() {
+            let mut params = params("Shardroot test authority", &[], AUTHORITY_LIFE)?;
+            params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+            params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+            let pair = KeyPair::generate().map_err(io::Error::other)?;
+            let signed = params.self_signed(&pair).map_err(io::Error::other)?;
+            fs::create_dir_all(dir).map_err(|error| blame(dir, error))?;
+            save(&key, &pair.serialize_pem(), 0o600)?;
+            save(&cert, &signed.pem(), 0o644)?;
+        }
+        let read = |path: &Path| fs::read_to_string(path).map_err(|error| blame(path, error));
+        let pair = KeyPair::from_pem(&read(&key)?).map_err(|error| blame(&key, error))?;
+        let issuer = Issuer::from_ca_cert_pem(&read(&cert)?, pair);
+        Ok(Self { dir: dir.into(), issuer: issuer.map_err(|error| blame(&cert, error))? })
+    }
+
+    /// Writes `ROLE.pem` and `ROLE.key`, replacing any. A node needs the peer role, and `hosts`:
+    /// every name and IP address that it is dialed by.
+    pub fn issue(&self, role: Access, hosts: &[String]) -> io::Result<TlsFiles> {
+        let mut params = params(&format!("Shardroot {role}"), hosts, LIFE)?;
+        params.distinguished_name.push(DnType::OrganizationalUnitName, role.to_string());
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        // Only a node's certificate can serve, so no client can pose as a node.
+        params.extended_key_usages =
+            if role == Access::Peer { vec![ClientAuth, ServerAuth] } else { vec![ClientAuth] };
+        let pair = KeyPair::generate().map_err(io::Error::other)?;
+        let signed = params.signed_by(&pair, &self.issuer).map_err(io::Error::other)?;
+
+        let path = |extension| self.dir.join(format!("{role}.{extension}"));
+        let files = TlsFiles { ca: self.dir.join("ca.pem"), cert: path("pem"), key: path("key") };
+        save(&files.key, &pair.serialize_pem(), 0o600)?;
+        save(&files.cert, &signed.pem(), 0o644)?;
+        Ok(files)
+    }
+}
+
+fn params(name: &str, hosts: &[String], life: Duration) -> io::Result<CertificateParams> {
+    if let Some(bad) = hosts.iter().find(|host| !is_host(host)) {
+        let message = format!("\"{bad}\" is not a host name or an IP address: leave out any port");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
+    let mut params = CertificateParams::new(hosts).map_err(io::Error::other)?;
+    params.distinguished_name.push(DnType::CommonName, name);
+    // Backdated, for machines whose clocks are behind.
+    params.not_before = OffsetDateTime::now_utc() - Duration::days(1);
+    params.not_after = OffsetDateTime::now_utc() + life;
+    Ok(params)
+}
+
+fn is_host(host: &str) -> bool {
+    rustls_pki_types::ServerName::try_from(host.strip_prefix("*.").unwrap_or(host)).is_ok()
+}
+
+/// Replaces a file in one step, since a running node may read it at any time.
+fn save(path: &Path, pem: &str, mode: u32) -> io::Result<()> {
+    let draft = path.with_added_extension("draft");
+    let mut options = fs::OpenOptions::new();
+    let file = options.write(true).create(true).truncate(true).mode(mode).open(&draft);
+    let written = file.and_then(|mut file| file.write_all(pem.as_bytes()));
+    written.and_then(|()| fs::rename(draft, path)).map_err(|error| blame(path, error))
+}
+
+fn blame(path: &Path, error: impl fmt::Display) -> io::Error {
+    io::Error::other(format!("{}: {error}", path.display()))
+}

@@ -1,0 +1,43 @@
+//! A Shardroot node: one store, served over gRPC.
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use shardroot_server::{Config, Listener, Lone};
+//! use shardroot_store::{Options, Store};
+//!
+//! # let dir = tempfile::tempdir()?;
+//! shardroot_server::runtime()?.block_on(async {
+//!     let config = Config { listen: "127.0.0.1:0".into(), ..Config::default() };
+//!     let listener = Listener::bind(config).await?;
+//!     let store = Store::open(dir.path(), Options::creating())?;
+//!     let node = listener.serve(Arc::new(Lone::new(store.clone())));
+//!     println!("serving on {}", node.addr());
+//!     node.shutdown().await;
+//!     Ok::<_, Box<dyn std::error::Error>>(store.close()?)
+//! })?;
+//! # Ok::<_, Box<dyn std::error::Error>>(())
+//! ```
+
+pub mod certs;
+mod monitor;
+mod net;
+mod node;
+mod replica;
+mod service;
+
+use std::{io, thread};
+
+pub use shardroot_wire::{Tls, TlsFiles};
+use tokio::runtime::{Builder, Runtime};
+
+pub use net::Access;
+pub use node::{Config, Listener, Node};
+pub use replica::{Lone, Replica, Standing};
+
+/// A runtime sized for a node. It takes half the cores and at most 16, because the store does its
+/// work on threads of its own, and each idle worker adds to the cost of a wake-up.
+pub fn runtime() -> io::Result<Runtime> {
+    let workers = (thread::available_parallelism()?.get() / 2).clamp(1, 16);
+    Builder::new_multi_thread().worker_threads(workers).thread_name("network").enable_all().build()
+}

@@ -1,0 +1,150 @@
+//! Prometheus metrics. None has a label per shard. `docs/monitoring.md` lists them.
+
+use std::sync::Arc;
+
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use shardroot_store::{CommitError, Outcome};
+use shardroot_wire::pb::{self, Role};
+
+use crate::service::Service;
+
+/// What the node counts as it works. The rest is read from the store at each scrape.
+pub(crate) struct Metrics {
+    pub connections: Gauge,
+    pub turned_away: Counter,
+    pub bad_handshakes: Counter,
+    pub denied: Counter,
+    pub reads: Counter,
+    pub cold_reads: Counter,
+    pub commit_seconds: Histogram,
+    pub read_seconds: Histogram,
+    commits: Family<[(&'static str, String); 2], Counter>,
+    /// The busiest of `commits`, kept at hand.
+    saved: Counter,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let commits = Family::default();
+        Self {
+            connections: Gauge::default(),
+            turned_away: Counter::default(),
+            bad_handshakes: Counter::default(),
+            denied: Counter::default(),
+            reads: Counter::default(),
+            cold_reads: Counter::default(),
+            commit_seconds: Histogram::new(exponential_buckets(0.000_625, 2.0, 15)),
+            read_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 15)),
+            saved: commits.get_or_create_owned(&labels("saved", String::new())),
+            commits,
+        }
+    }
+}
+
+impl Metrics {
+    pub fn count_commit(&self, outcome: &Outcome) {
+        let Err(error) = outcome else {
+            self.saved.inc();
+            return;
+        };
+        let cause = match error {
+            CommitError::Refused(cause, _) | CommitError::Unknown(cause, _) => cause.to_string(),
+            CommitError::Invalid(_) | CommitError::Conflict(_) => String::new(),
+        };
+        self.commits.get_or_create(&labels(error.kind(), cause)).inc();
+    }
+
+    fn register(&self, registry: &mut Registry) {
+        registry.register("commits", "Commit attempts answered", self.commits.clone());
+        registry.register("connections", "Open connections", self.connections.clone());
+        for (name, help, counter) in [
+            ("connections_turned_away", "Connections closed at the limit", &self.turned_away),
+            ("bad_handshakes", "TLS handshakes that failed", &self.bad_handshakes),
+            ("denied_calls", "Calls that lacked their role", &self.denied),
+            ("reads", "Read requests", &self.reads),
+            ("cold_reads", "Read requests that needed the disk", &self.cold_reads),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        for (name, help, histogram) in [
+            (
+                "commit_seconds",
+                "From a message of commits to its last answer",
+                &self.commit_seconds,
+            ),
+            ("read_seconds", "From a message of reads to its answers", &self.read_seconds),
+        ] {
+            registry.register(name, help, histogram.clone());
+        }
+    }
+}
+
+fn labels(outcome: &str, cause: String) -> [(&'static str, String); 2] {
+    [("outcome", outcome.into()), ("cause", cause)]
+}
+
+/// The text of a scrape.
+pub(super) async fn render(service: &Arc<Service>) -> String {
+    let info = service.info();
+    let mut registry = Registry::with_prefix("shardroot");
+    service.metrics.register(&mut registry);
+    let about = [("version", env!("CARGO_PKG_VERSION").into()), ("store", info.store_id.clone())];
+    registry.register("node", "The release, and the store's id", Info::new(about));
+
+    let flag = |flag: bool| f64::from(u8::from(flag));
+    let mut gauges = vec![
+        ("partition", "The node's partition", f64::from(info.partition)),
+        ("ready", "1 if it answers reads", flag(service.serving(&pb::Header::default()).is_ok())),
+        ("leader", "1 if it takes commits", flag(info.role() == Role::Leader)),
+        ("term", "Rises with each election", info.term as f64),
+        ("queue_ratio", "How full the queue of commits is", service.queue.fullness()),
+    ];
+    gauges.extend(info.head.map(|head| ("seq", "The last saved commit", head.seq as f64)));
+    if let Some(stats) = service.stats().await {
+        gauges.extend(store_gauges(&stats));
+        for (name, help, value) in store_counters(&stats) {
+            registry.register(name, help, ConstCounter::new(value));
+        }
+    }
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("a string takes any text");
+    text
+}
+
+type Reading = (&'static str, &'static str, f64);
+
+fn store_gauges(stats: &pb::Stats) -> Vec<Reading> {
+    let readings = [
+        ("resident_bytes", "The process's memory", stats.resident_bytes),
+        ("returned_seq", "The last commit that observers may show", stats.returned_seq),
+        ("queued_commits", "Commits that wait to be ordered", stats.queued),
+        ("replay_bytes", "What a restart would replay", stats.replay_bytes),
+        ("history_bytes", "Bytes kept only as history", stats.history_bytes),
+        ("pins", "Old states that readers have pinned", stats.pins),
+        ("pinned_bytes", "Bytes kept only for pins", stats.pinned_bytes),
+        ("disk_bytes", "The disk's size", stats.disk_bytes),
+        ("disk_free_bytes", "The disk's free space", stats.free_bytes),
+    ];
+    readings.map(|(name, help, value)| (name, help, value as f64)).into()
+}
+
+fn store_counters(stats: &pb::Stats) -> Vec<Reading> {
+    vec![
+        ("cpu_seconds", "The process's CPU time", stats.cpu_micros as f64 / 1e6),
+        ("written_bytes", "Bytes that the process has sent to disk", stats.written_bytes as f64),
+        ("records", "Commit records written", stats.records as f64),
+        ("record_bytes", "Bytes of commit records", stats.record_bytes as f64),
+        ("syncs", "Syncs of the commit log", stats.syncs as f64),
+        ("sync_seconds", "Time spent in syncs of the commit log", stats.sync_micros as f64 / 1e6),
+        ("checkpoints", "Checkpoints published", stats.checkpoints as f64),
+    ]
+}

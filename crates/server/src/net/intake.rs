@@ -1,0 +1,111 @@
+//! A bound on the memory of half-received messages.
+//!
+//! gRPC gathers a whole message before the service sees it, so a thousand callers could make a node
+//! hold a thousand 32 MiB commits that it has not yet agreed to take. Here a large message is read
+//! past its length prefix only once there is room for all of it. Until then, flow control keeps it
+//! with its sender.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Body, Bytes, Frame, Incoming};
+use shardroot_store::limits;
+use shardroot_wire::MAX_MESSAGE_BYTES;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+use tonic::Status;
+
+/// Room for the messages being received, over all connections.
+const ROOM: usize = 3 * MAX_MESSAGE_BYTES;
+/// A message up to this size needs no room, so it never waits behind a large one.
+const SMALL: usize = 16 << 10;
+/// How long a message may hold room before it is whole.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A message starts with a flag byte and its length.
+const PREFIX: usize = 5;
+
+pub(super) struct Intake(Arc<Semaphore>);
+
+struct Meter {
+    body: Incoming,
+    room: Arc<Semaphore>,
+    streaming: bool,
+    /// Received, and not yet passed on.
+    unread: Bytes,
+    /// What has arrived of the next prefix.
+    prefix: Vec<u8>,
+    /// What is left to pass on of the current message.
+    remaining: usize,
+    held: Option<(OwnedSemaphorePermit, Instant)>,
+}
+
+impl Intake {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(ROOM)))
+    }
+
+    /// A stream holds a message's room until the next is asked for, and any other call until its
+    /// request has ended.
+    pub fn meter(
+        &self,
+        body: Incoming,
+        streaming: bool,
+    ) -> impl Body<Data = Bytes, Error = Status> + use<> {
+        let (unread, prefix, remaining, held) = Default::default();
+        let meter =
+            Meter { body, room: self.0.clone(), streaming, unread, prefix, remaining, held };
+        StreamBody::new(stream::try_unfold(meter, async |mut meter| {
+            Ok(meter.next().await?.map(|data| (Frame::data(data), meter)))
+        }))
+    }
+}
+
+impl Meter {
+    /// The next bytes to pass on. They never reach past the end of a message.
+    async fn next(&mut self) -> Result<Option<Bytes>, Status> {
+        if self.remaining == 0 && self.streaming {
+            self.held = None;
+        }
+        while self.unread.is_empty() {
+            let frame = match self.held {
+                Some((_, deadline)) => timeout_at(deadline, self.body.frame()).await,
+                None => Ok(self.body.frame().await),
+            };
+            let late = |_| Status::unavailable("the request stopped arriving: send it again");
+            let Some(frame) = frame.map_err(late)? else { return Ok(None) };
+            let frame = frame.map_err(|error| Status::from_error(error.into()))?;
+            self.unread = frame.into_data().unwrap_or_default();
+        }
+        let mut passed = 0;
+        if self.remaining == 0 {
+            passed = self.unread.len().min(PREFIX - self.prefix.len());
+            self.prefix.extend(&self.unread[..passed]);
+            if let [_, a, b, c, d] = self.prefix[..] {
+                self.prefix.clear();
+                self.start(u32::from_be_bytes([a, b, c, d]) as usize).await?;
+            }
+        }
+        let payload = self.remaining.min(self.unread.len() - passed);
+        self.remaining -= payload;
+        Ok(Some(self.unread.split_to(passed + payload)))
+    }
+
+    async fn start(&mut self, length: usize) -> Result<(), Status> {
+        if length > MAX_MESSAGE_BYTES {
+            return Err(Status::invalid_argument(format!(
+                "message too large: {length} bytes, and a commit's limit is {}",
+                limits::COMMIT_BYTES
+            )));
+        }
+        self.remaining = length;
+        if length > SMALL {
+            // Waiting for room while holding some could leave every caller waiting.
+            self.held = None;
+            let permit = self.room.clone().acquire_many_owned(length as u32).await;
+            self.held = permit.ok().map(|permit| (permit, Instant::now() + ARRIVAL_TIMEOUT));
+        }
+        Ok(())
+    }
+}

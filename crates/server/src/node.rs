@@ -1,0 +1,149 @@
+//! Starting and stopping a node.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_wire::Tls;
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::time::timeout;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
+
+use crate::service::Service;
+use crate::{Replica, monitor, net};
+
+/// How long a stopping node waits for the commits that it has taken.
+const DRAIN: Duration = Duration::from_secs(5);
+/// How long it then gives callers to read their answers.
+const FLUSH: Duration = Duration::from_millis(500);
+/// Connections that may wait to be accepted. The kernel lowers it to `somaxconn`.
+const BACKLOG: u32 = 16_384;
+
+/// A node's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The `HOST:PORT` to serve on. Port 0 picks a port.
+    pub listen: String,
+    /// The node's certificate. With it, every caller needs one too.
+    pub tls: Option<Tls>,
+    /// Allows listening beyond loopback without TLS, where anyone can read and change everything.
+    pub insecure: bool,
+    /// Where to serve `/metrics`, `/livez` and `/readyz`, over plain HTTP.
+    pub metrics: Option<String>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { listen: "127.0.0.1:7400".into(), tls: None, insecure: false, metrics: None }
+    }
+}
+
+/// A node's ports. Callers wait until it serves.
+pub struct Listener {
+    tls: Option<Tls>,
+    port: Port,
+    metrics: Option<Port>,
+}
+
+struct Port {
+    socket: TcpListener,
+    addr: SocketAddr,
+}
+
+/// A running node. Dropping it cuts every connection.
+pub struct Node {
+    addr: SocketAddr,
+    metrics_addr: Option<SocketAddr>,
+    service: Arc<Service>,
+    connections: TaskTracker,
+    cut: DropGuard,
+}
+
+impl Listener {
+    /// Takes the node's ports.
+    pub async fn bind(config: Config) -> io::Result<Self> {
+        let addr = resolve(&config.listen).await?;
+        if !addr.ip().to_canonical().is_loopback() && config.tls.is_none() && !config.insecure {
+            return Err(io::Error::other(format!(
+                "will not listen on {addr} without TLS: give --tls-ca, --tls-cert and --tls-key \
+                 (`shardroot certs` makes them), or --insecure to let anyone read and write"
+            )));
+        }
+        let metrics = match &config.metrics {
+            Some(addr) => Some(Port::bind(resolve(addr).await?)?),
+            None => None,
+        };
+        Ok(Self { tls: config.tls, port: Port::bind(addr)?, metrics })
+    }
+
+    /// The address that it listens on.
+    pub fn addr(&self) -> SocketAddr {
+        self.port.addr
+    }
+
+    /// Starts serving `replica`, on the current runtime.
+    pub fn serve(self, replica: Arc<dyn Replica>) -> Node {
+        let service = Service::new(replica);
+        let (connections, cut) = (TaskTracker::new(), CancellationToken::new());
+        let front = net::Front::new(&service, self.tls, cut.clone());
+        connections.spawn(front.accept(self.port.socket, connections.clone()));
+        let metrics_addr = self.metrics.map(|Port { socket, addr }| {
+            let monitor = monitor::serve(socket, service.clone());
+            tokio::spawn(cut.clone().run_until_cancelled_owned(monitor));
+            addr
+        });
+        Node { addr: self.port.addr, metrics_addr, service, connections, cut: cut.drop_guard() }
+    }
+}
+
+impl Node {
+    /// The address that it serves on.
+    pub fn addr(&self) -> SocketAddr {
+        self.addr
+    }
+
+    /// The address of its metrics.
+    pub fn metrics_addr(&self) -> Option<SocketAddr> {
+        self.metrics_addr
+    }
+
+    /// Takes no more requests, answers those that it has taken, and closes its connections. The
+    /// store stays open.
+    pub async fn shutdown(self) {
+        self.service.stopping.cancel();
+        self.connections.close();
+        if timeout(DRAIN, self.service.queue.drained()).await.is_err() {
+            tracing::warn!("stopping with commits in flight: their callers will see unknown");
+        }
+        // Peers' streams and callers that have stopped reading never end by themselves.
+        timeout(FLUSH, self.connections.wait()).await.ok();
+        drop(self.cut);
+        self.connections.wait().await;
+    }
+}
+
+impl Port {
+    fn bind(addr: SocketAddr) -> io::Result<Self> {
+        let bind = || {
+            let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(addr)?;
+            io::Result::Ok(Self { addr: socket.local_addr()?, socket: socket.listen(BACKLOG)? })
+        };
+        bind().map_err(|error| cannot_listen(&addr.to_string(), &error))
+    }
+}
+
+async fn resolve(addr: &str) -> io::Result<SocketAddr> {
+    let found = lookup_host(addr).await;
+    let first = found.and_then(|mut all| all.next().ok_or(io::ErrorKind::NotFound.into()));
+    first.map_err(|error| cannot_listen(addr, &error))
+}
+
+fn cannot_listen(addr: &str, error: &io::Error) -> io::Error {
+    let message =
+        format!("cannot listen on {addr}: {error}; give a free HOST:PORT of this machine");
+    io::Error::new(error.kind(), message)
+}

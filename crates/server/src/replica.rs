@@ -1,0 +1,74 @@
+//! The seam between a node's service and its copy of the store.
+
+use std::sync::Arc;
+
+use shardroot_store::Store;
+use shardroot_wire::pb;
+use tonic::service::RoutesBuilder;
+
+/// A node's copy of the store, and its place in a partition.
+#[tonic::async_trait]
+pub trait Replica: Send + Sync + 'static {
+    /// The store, or `None` while it is closed or being replaced. Calls in progress hold clones, so
+    /// whoever replaces a store must call [`Store::close`].
+    fn store(&self) -> Option<Store>;
+
+    /// This replica's part in its partition. It is asked for each batch of requests.
+    fn standing(&self) -> Standing;
+
+    /// Returns once the store shows everything that was saved before this call, or soon says why
+    /// that cannot be known.
+    async fn read_barrier(&self) -> Result<(), String>;
+
+    /// Where each partition lives. A lone node has an empty map.
+    fn map(&self) -> pb::PartitionMap {
+        pb::PartitionMap::default()
+    }
+
+    /// Adds services to the node's port. One named `Peer` needs the peer role, and any other admin.
+    fn add_services(&self, _routes: &mut RoutesBuilder) {}
+}
+
+/// A replica's part in its partition.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// The partition's number.
+    pub partition: u32,
+    /// Leader only while the store takes commits, so that its fence is the leader's.
+    pub role: pb::Role,
+    /// Rises with each election.
+    pub term: u64,
+    /// This node's address in `members`.
+    pub addr: Arc<str>,
+    /// The leader's address.
+    pub leader: Option<Arc<str>>,
+    /// The addresses of all of the partition's nodes.
+    pub members: Arc<[String]>,
+    /// Why the replica is recovering or waiting.
+    pub detail: Option<Arc<str>>,
+}
+
+/// The only copy of a store: it always leads.
+pub struct Lone(Store);
+
+impl Lone {
+    /// Serves `store` as partition 0.
+    pub fn new(store: Store) -> Self {
+        Self(store)
+    }
+}
+
+#[tonic::async_trait]
+impl Replica for Lone {
+    fn store(&self) -> Option<Store> {
+        Some(self.0.clone())
+    }
+
+    fn standing(&self) -> Standing {
+        Standing { role: pb::Role::Leader, ..Standing::default() }
+    }
+
+    async fn read_barrier(&self) -> Result<(), String> {
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! The checks that come before a request reaches the store.
+
+use shardroot_store::Store;
+use shardroot_wire::pb::{self, Role};
+use shardroot_wire::{check_version, trailers};
+use tonic::Status;
+
+use super::Service;
+use crate::Standing;
+
+impl Service {
+    /// The replica's standing, which is down once the node is stopping.
+    pub fn standing(&self) -> Standing {
+        let mut standing = self.replica.standing();
+        if self.stopping.is_cancelled() {
+            (standing.role, standing.detail) = (Role::Down, Some("it is stopping".into()));
+        }
+        standing
+    }
+
+    /// The store, if this node can answer requests, and if it is the one that the caller means.
+    pub fn serving(&self, header: &pb::Header) -> Result<Store, Status> {
+        self.admit(header, &[Role::Leader, Role::Follower])
+    }
+
+    /// The store, once it shows everything that was saved before this call.
+    pub(super) async fn for_reads(&self, header: &pb::Header) -> Result<Store, Status> {
+        self.serving(header)?;
+        let barrier = self.replica.read_barrier().await;
+        barrier.map_err(|why| self.redirect(Status::unavailable(why)))?;
+        // The store may have been replaced meanwhile.
+        let store = self.serving(header)?;
+        let (seq, seen) = (store.head().seq, header.seen_seq);
+        if seq < seen {
+            return Err(Status::failed_precondition(format!(
+                "this store is at seq {seq}, but the caller has seen {seen}: it was rolled back \
+                 and has lost saved commits; bring back the newer disk, or restore a backup"
+            )));
+        }
+        Ok(store)
+    }
+
+    /// The store, if this node takes commits.
+    pub(super) async fn for_commits(&self, header: &pb::Header) -> Result<Store, Status> {
+        let store = self.admit(header, &[Role::Leader])?;
+        if store.head().seq < header.seen_seq {
+            // A new leader may be behind for a moment. After a barrier, it has no such excuse.
+            return self.for_reads(header).await;
+        }
+        Ok(store)
+    }
+
+    /// Adds the leader's address to a failure, if another node leads.
+    pub(super) fn redirect(&self, mut status: Status) -> Status {
+        let Standing { leader, addr, .. } = self.replica.standing();
+        if let Some(Ok(leader)) = leader.filter(|leader| *leader != addr).map(|to| to.parse()) {
+            status.metadata_mut().insert(trailers::LEADER, leader);
+        }
+        status
+    }
+
+    fn admit(&self, header: &pb::Header, roles: &[Role]) -> Result<Store, Status> {
+        check_version(header.version)?;
+        let standing = self.standing();
+        let Some(store) = self.replica.store().filter(|_| roles.contains(&standing.role)) else {
+            return Err(self.redirect(Status::unavailable(excuse(&standing))));
+        };
+        if let Some(meant) = header.partition.filter(|&meant| meant != standing.partition) {
+            return Err(Status::failed_precondition(format!(
+                "this node serves partition {}, not {meant}: look up its nodes in the map",
+                standing.partition
+            )));
+        }
+        let (info, pb::Header { store_id, epoch, .. }) = (store.info(), header);
+        if !store_id.is_empty() && (store_id, *epoch) != (&info.id.to_string(), info.epoch) {
+            return Err(Status::failed_precondition(format!(
+                "this node holds store {} at epoch {}, not {store_id} at epoch {epoch}: it was \
+                 restored or replaced; check the address, then make a new client",
+                info.id, info.epoch
+            )));
+        }
+        Ok(store)
+    }
+}
+
+fn excuse(standing: &Standing) -> String {
+    match (standing.role, &standing.leader, &standing.detail) {
+        (Role::Follower, Some(leader), _) => format!("this node is a follower: send to {leader}"),
+        (role, _, Some(detail)) => format!("this node is {}: {detail}", role.name()),
+        _ => "this node is not ready: try again, or try another".into(),
+    }
+}

@@ -1,0 +1,131 @@
+//! Commits, one at a time and on streams.
+//!
+//! The store releases a root to observers as soon as a commit's callback returns, so the callback
+//! itself puts the reply where the connection takes it from.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shardroot_store::{Cause, Commit, CommitError, Outcome, Receipt, Store, Stream};
+use shardroot_wire::{Malformed, commit_status, pb};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::time::timeout;
+use tonic::{Code, Status, Streaming};
+
+use super::outbox::{Outbox, Replies};
+use super::queue::Queue;
+use super::{Service, stopped};
+
+/// How long a lone commit waits for room before it is turned away.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// Commits that were taken together. It holds their room until the last is answered.
+struct Taken {
+    service: Arc<Service>,
+    at: Instant,
+    _room: OwnedSemaphorePermit,
+}
+
+impl Drop for Taken {
+    fn drop(&mut self) {
+        self.service.metrics.commit_seconds.observe(self.at.elapsed().as_secs_f64());
+    }
+}
+
+impl Service {
+    pub(super) async fn commit(
+        self: &Arc<Self>,
+        request: pb::CommitRequest,
+    ) -> Result<Receipt, Status> {
+        let outcome = self.decide(request).await;
+        self.metrics.count_commit(&outcome);
+        outcome.map_err(|error| self.redirect(commit_status(&error)))
+    }
+
+    async fn decide(self: &Arc<Self>, request: pb::CommitRequest) -> Outcome {
+        let commit = request.commit.ok_or(Malformed("a request needs a commit"));
+        let commit = commit.and_then(|commit| commit.attempt(request.fence)).map_err(invalid)?;
+        // Only the store can tell whether an earlier attempt under an identity was applied.
+        let not_run = if commit.id.is_some() { CommitError::Unknown } else { CommitError::Refused };
+        let store = match self.for_commits(&request.header.unwrap_or_default()).await {
+            Ok(store) => store,
+            Err(status) if status.code() == Code::Unavailable => {
+                return Err(not_run(Cause::NotLeader, status.message().into()));
+            }
+            Err(status) => return Err(CommitError::Invalid(status.message().into())),
+        };
+        let Ok(taken) = timeout(PATIENCE, self.take(Queue::cost(&commit))).await else {
+            return Err(not_run(Cause::Overloaded, "the node's queue is full: slow down".into()));
+        };
+        let (reply, outcome) = oneshot::channel();
+        store.submit(commit, move |outcome| {
+            reply.send(outcome).ok();
+            drop(taken);
+        });
+        let lost = |_| Err(CommitError::Unknown(Cause::Closed, "the store has closed".into()));
+        outcome.await.unwrap_or_else(lost)
+    }
+
+    pub(super) fn commit_stream(self: &Arc<Self>, batches: Streaming<pb::CommitBatch>) -> Replies {
+        let (outbox, replies) = Outbox::new(self.clone());
+        let service = self.clone();
+        tokio::spawn(async move {
+            let end = tokio::select! {
+                biased;
+                () = outbox.halted() => Err(Status::unavailable("a commit is undecided: resend")),
+                () = service.stopping.cancelled() => Err(stopped()),
+                end = service.pump(batches, &outbox) => end,
+            };
+            outbox.end(end.map_err(|status| service.redirect(status)));
+        });
+        replies
+    }
+
+    /// Submits a stream's commits in order. It pushes back by not reading.
+    async fn pump(
+        self: &Arc<Self>,
+        mut batches: Streaming<pb::CommitBatch>,
+        outbox: &Arc<Outbox>,
+    ) -> Result<(), Status> {
+        // A stream stays with the store and the fence that it began under.
+        let mut bound: Option<(Stream, u64)> = None;
+        while let Some(pb::CommitBatch { header, commits, fence }) = batches.message().await? {
+            let store = self.for_commits(&header.unwrap_or_default()).await?;
+            let (stream, first_fence) = bound.get_or_insert_with(|| bind(&store));
+            if store.fence() != *first_fence {
+                return Err(Status::unavailable("the leader has changed: resend"));
+            }
+            let fence = fence.or(Some(*first_fence));
+            let commits: Vec<Result<Commit, Malformed>> =
+                commits.into_iter().map(|commit| commit.attempt(fence)).collect();
+            let taken = self.take(commits.iter().flatten().map(Queue::cost).sum()).await;
+
+            let first = outbox.expect(commits.len());
+            let batch = Arc::new((outbox.clone(), taken));
+            for (position, commit) in (first..).zip(commits) {
+                let batch = batch.clone();
+                let reply = move |outcome| batch.0.push(position, outcome);
+                match commit {
+                    Ok(commit) => stream.submit(commit, reply),
+                    Err(malformed) => reply(Err(invalid(malformed))),
+                }
+            }
+            drop(batch);
+            outbox.wait_for_reader().await;
+        }
+        Ok(())
+    }
+
+    async fn take(self: &Arc<Self>, cost: usize) -> Taken {
+        let at = Instant::now();
+        Taken { _room: self.queue.reserve(cost).await, service: self.clone(), at }
+    }
+}
+
+fn bind(store: &Store) -> (Stream, u64) {
+    (store.stream(), store.fence())
+}
+
+fn invalid(malformed: Malformed) -> CommitError {
+    CommitError::Invalid(malformed.to_string())
+}

@@ -1,0 +1,104 @@
+//! The gRPC service that clients call.
+
+mod admit;
+mod commits;
+mod health;
+mod outbox;
+mod queue;
+mod reads;
+mod rpc;
+mod status;
+
+use std::sync::Arc;
+
+use shardroot_wire::pb::{self, store_server::StoreServer};
+use shardroot_wire::{MAX_MESSAGE_BYTES, status_of};
+use tokio::sync::{Semaphore, mpsc};
+use tokio_stream::wrappers::ReceiverStream;
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+use tonic::service::{Routes, RoutesBuilder};
+use tonic_health::pb::health_server::HealthServer;
+
+use crate::Replica;
+use crate::monitor::Metrics;
+use queue::Queue;
+
+type Sender<T> = mpsc::Sender<Result<T, Status>>;
+
+/// What all of a node's calls share.
+pub(crate) struct Service {
+    pub replica: Arc<dyn Replica>,
+    pub metrics: Metrics,
+    /// Cancelled when the node starts to shut down.
+    pub stopping: CancellationToken,
+    pub queue: Queue,
+    /// One permit for each thread that may be reading from disk.
+    cold_reads: Arc<Semaphore>,
+}
+
+impl Service {
+    pub fn new(replica: Arc<dyn Replica>) -> Arc<Self> {
+        Arc::new(Self {
+            replica,
+            metrics: Metrics::default(),
+            stopping: CancellationToken::new(),
+            queue: Queue::new(),
+            cold_reads: Arc::new(Semaphore::new(reads::COLD_THREADS)),
+        })
+    }
+
+    /// Every service on the node's port.
+    pub fn routes(self: &Arc<Self>) -> Routes {
+        let reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(pb::DESCRIPTORS)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+        };
+        let store = StoreServer::new(rpc::Rpc(self.clone()));
+        let mut routes = RoutesBuilder::default();
+        routes
+            .add_service(store.max_decoding_message_size(MAX_MESSAGE_BYTES))
+            .add_service(HealthServer::new(health::Health(self.clone())))
+            .add_service(reflection().build_v1().expect("the build wrote the descriptors"))
+            .add_service(reflection().build_v1alpha().expect("the build wrote the descriptors"));
+        self.replica.add_services(&mut routes);
+        routes.routes().prepare()
+    }
+
+    /// A response stream that `work` fills, until it ends, the caller leaves or the node stops.
+    fn spawn_stream<T, F>(
+        self: &Arc<Self>,
+        work: impl FnOnce(Arc<Self>, Sender<T>) -> F,
+    ) -> ReceiverStream<Result<T, Status>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<(), Status>> + Send + 'static,
+    {
+        let (sender, receiver) = mpsc::channel(2);
+        let (work, stopping) = (work(self.clone(), sender.clone()), self.stopping.clone());
+        tokio::spawn(async move {
+            let end = tokio::select! {
+                end = work => end,
+                () = sender.closed() => Ok(()),
+                () = stopping.cancelled() => Err(stopped()),
+            };
+            if let Err(status) = end {
+                sender.send(Err(status)).await.ok();
+            }
+        });
+        ReceiverStream::new(receiver)
+    }
+}
+
+fn stopped() -> Status {
+    Status::unavailable("the node is stopping: try another")
+}
+
+/// Runs store work that may wait for the disk, off the network's threads.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
+) -> Result<T, Status> {
+    let done = tokio::task::spawn_blocking(work).await;
+    done.map_err(|error| Status::internal(error.to_string()))?.map_err(status_of)
+}

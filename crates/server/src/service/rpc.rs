@@ -1,0 +1,122 @@
+//! The `Store` service's calls, each handed to the code that does its work.
+
+use std::sync::Arc;
+
+use shardroot_wire::pb::{self, answer, read, store_server};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Request, Response, Result, Status, Streaming};
+
+use super::Service;
+use super::outbox::Replies;
+
+pub(super) struct Rpc(pub Arc<Service>);
+
+#[tonic::async_trait]
+impl store_server::Store for Rpc {
+    type CommitStreamStream = Replies;
+    type ReadStreamStream = ReceiverStream<Result<pb::AnswerBatch>>;
+    type DumpStream = ReceiverStream<Result<pb::DumpChunk>>;
+    type WatchStream = ReceiverStream<Result<pb::ChangeBatch>>;
+
+    async fn commit(&self, request: Request<pb::CommitRequest>) -> Result<Response<pb::Receipt>> {
+        Ok(Response::new(self.0.commit(request.into_inner()).await?.into()))
+    }
+
+    async fn commit_stream(
+        &self,
+        request: Request<Streaming<pb::CommitBatch>>,
+    ) -> Result<Response<Replies>> {
+        Ok(Response::new(self.0.commit_stream(request.into_inner())))
+    }
+
+    async fn get(&self, request: Request<pb::GetRequest>) -> Result<Response<pb::GetResponse>> {
+        let pb::GetRequest { header, get } = request.into_inner();
+        match self.read_one(header, get.map(read::Kind::Get)).await? {
+            (head, Some(answer::Kind::Value(value))) => {
+                Ok(Response::new(pb::GetResponse { head, value: Some(value) }))
+            }
+            _ => Err(Status::internal("a get gave no value")),
+        }
+    }
+
+    async fn scan(&self, request: Request<pb::ScanRequest>) -> Result<Response<pb::ScanResponse>> {
+        let pb::ScanRequest { header, scan } = request.into_inner();
+        match self.read_one(header, scan.map(read::Kind::Scan)).await? {
+            (head, Some(answer::Kind::Page(page))) => {
+                Ok(Response::new(pb::ScanResponse { head, page: Some(page) }))
+            }
+            _ => Err(Status::internal("a scan gave no page")),
+        }
+    }
+
+    async fn read(&self, request: Request<pb::ReadRequest>) -> Result<Response<pb::ReadResponse>> {
+        let pb::ReadRequest { header, reads } = request.into_inner();
+        self.0.read(header, reads).await.map(Response::new)
+    }
+
+    async fn read_stream(
+        &self,
+        request: Request<Streaming<pb::ReadBatch>>,
+    ) -> Result<Response<Self::ReadStreamStream>> {
+        Ok(Response::new(self.0.read_stream(request.into_inner())))
+    }
+
+    async fn dump(&self, request: Request<pb::DumpRequest>) -> Result<Response<Self::DumpStream>> {
+        Err(not_yet(request))
+    }
+
+    async fn watch(
+        &self,
+        request: Request<pb::WatchRequest>,
+    ) -> Result<Response<Self::WatchStream>> {
+        Err(not_yet(request))
+    }
+
+    async fn prove(&self, request: Request<pb::ProveRequest>) -> Result<Response<pb::Proof>> {
+        Err(not_yet(request))
+    }
+
+    async fn seq_at(
+        &self,
+        request: Request<pb::SeqAtRequest>,
+    ) -> Result<Response<pb::SeqAtResponse>> {
+        let pb::SeqAtRequest { header, time_micros } = request.into_inner();
+        let store = self.0.for_reads(&header.unwrap_or_default()).await?;
+        Ok(Response::new(pb::SeqAtResponse { seq: store.seq_at(time_micros) }))
+    }
+
+    async fn locate(&self, _: Request<pb::LocateRequest>) -> Result<Response<pb::NodeInfo>> {
+        Ok(Response::new(self.0.info()))
+    }
+
+    async fn map(&self, _: Request<pb::MapRequest>) -> Result<Response<pb::PartitionMap>> {
+        Ok(Response::new(self.0.replica.map()))
+    }
+
+    async fn status(&self, _: Request<pb::StatusRequest>) -> Result<Response<pb::StatusResponse>> {
+        let stats = self.0.stats().await;
+        Ok(Response::new(pb::StatusResponse { info: Some(self.0.info()), stats }))
+    }
+
+    async fn compact(
+        &self,
+        request: Request<pb::CompactRequest>,
+    ) -> Result<Response<pb::CompactResponse>> {
+        Err(not_yet(request))
+    }
+}
+
+fn not_yet<T>(_: Request<T>) -> Status {
+    Status::unimplemented("the store cannot do this yet")
+}
+
+impl Rpc {
+    async fn read_one(
+        &self,
+        header: Option<pb::Header>,
+        kind: Option<read::Kind>,
+    ) -> Result<(Option<pb::Head>, Option<answer::Kind>)> {
+        let mut response = self.0.read(header, vec![pb::Read { kind }]).await?;
+        Ok((response.head, response.answers.pop().and_then(|answer| answer.kind)))
+    }
+}

@@ -1,0 +1,77 @@
+//! What a node says about itself.
+
+use procfs::WithCurrentSystemInfo;
+use procfs::process::Process;
+use shardroot_store::Stats;
+use shardroot_wire::{PROTOCOL_VERSION, pb};
+
+use super::{Service, blocking};
+
+impl Service {
+    pub fn info(&self) -> pb::NodeInfo {
+        let standing = self.standing();
+        let mut info = pb::NodeInfo {
+            version: PROTOCOL_VERSION,
+            partition: standing.partition,
+            role: standing.role.into(),
+            term: standing.term,
+            addr: standing.addr.to_string(),
+            leader: standing.leader.unwrap_or_default().to_string(),
+            members: standing.members.to_vec(),
+            detail: standing.detail.unwrap_or_default().to_string(),
+            ..Default::default()
+        };
+        if let Some(store) = self.replica.store() {
+            let about = store.info();
+            (info.store_id, info.epoch, info.shards) =
+                (about.id.to_string(), about.epoch, about.shards);
+            (info.head, info.fence) = (Some(store.head().into()), store.fence());
+        }
+        info
+    }
+
+    pub async fn stats(&self) -> Option<pb::Stats> {
+        let store = self.replica.store()?;
+        let connections = self.metrics.connections.get() as u64;
+        let gather = move || {
+            let mut stats = pb::Stats { connections, ..of_store(&store.stats()) };
+            if let Err(error) = add_process(&mut stats) {
+                tracing::debug!(%error, "cannot read the process's counters");
+            }
+            Ok(stats)
+        };
+        blocking(gather).await.ok()
+    }
+}
+
+fn of_store(stats: &Stats) -> pb::Stats {
+    pb::Stats {
+        returned_seq: stats.returned_seq,
+        queued: stats.queued,
+        records: stats.records,
+        record_bytes: stats.record_bytes,
+        syncs: stats.syncs,
+        sync_micros: stats.sync_time.as_micros() as u64,
+        sync_latency_micros: stats.sync_latency.as_micros() as u64,
+        checkpoints: stats.checkpoints,
+        replay_bytes: stats.replay_bytes,
+        history_bytes: stats.history_bytes,
+        pins: stats.pins,
+        pinned_bytes: stats.pinned_bytes,
+        disk_bytes: stats.space.total,
+        free_bytes: stats.space.free,
+        saved: stats.saved,
+        conflicts: stats.conflicts,
+        refused: stats.refused,
+        ..Default::default()
+    }
+}
+
+fn add_process(stats: &mut pb::Stats) -> procfs::ProcResult<()> {
+    let process = Process::myself()?;
+    let stat = process.stat()?;
+    stats.cpu_micros = (stat.utime + stat.stime) * 1_000_000 / procfs::ticks_per_second();
+    stats.resident_bytes = stat.rss_bytes().get();
+    stats.written_bytes = process.io()?.write_bytes;
+    Ok(())
+}

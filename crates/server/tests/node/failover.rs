@@ -1,0 +1,195 @@
+//! How a client follows leaders. Three nodes share one store here, and the test says who leads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use shardroot_client::{Client, Commit, Config};
+use shardroot_server::{Node, Replica, Standing};
+use shardroot_store::Store;
+use shardroot_wire::pb::{self, Role, store_client::StoreClient};
+use shardroot_wire::trailers;
+use tempfile::TempDir;
+
+use crate::proxy::{Flow, Proxy};
+use crate::support::{assert_numbered, eventually, loopback, numbered, open_store, request, serve};
+
+#[derive(Clone)]
+struct Puppet {
+    store: Store,
+    standing: Arc<Mutex<Standing>>,
+    map: Arc<Mutex<pb::PartitionMap>>,
+    barriers: Arc<AtomicUsize>,
+}
+
+#[tonic::async_trait]
+impl Replica for Puppet {
+    fn store(&self) -> Option<Store> {
+        Some(self.store.clone())
+    }
+
+    fn standing(&self) -> Standing {
+        self.standing.lock().clone()
+    }
+
+    async fn read_barrier(&self) -> Result<(), String> {
+        self.barriers.fetch_add(1, SeqCst);
+        Ok(())
+    }
+
+    fn map(&self) -> pb::PartitionMap {
+        self.map.lock().clone()
+    }
+}
+
+struct Trio {
+    members: Vec<(Puppet, Proxy, Node)>,
+    store: Store,
+    _dir: TempDir,
+}
+
+impl Trio {
+    /// Node 0 leads.
+    async fn start(partition: u32, map: &Arc<Mutex<pb::PartitionMap>>) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let store = open_store(&dir);
+        let proxies = [Proxy::start().await, Proxy::start().await, Proxy::start().await];
+        let addrs: Arc<[String]> = proxies.iter().map(|proxy| proxy.addr.clone()).collect();
+        let listed = addrs.iter().map(|addr| pb::Member { addr: addr.clone(), zone: "z".into() });
+        map.lock().partitions.push(pb::Partition { id: partition, members: listed.collect() });
+
+        let mut members = Vec::new();
+        for proxy in proxies {
+            let addr = proxy.addr.as_str().into();
+            let standing =
+                Standing { partition, addr, members: addrs.clone(), ..Default::default() };
+            let (standing, map) = (Arc::new(Mutex::new(standing)), map.clone());
+            let puppet = Puppet { store: store.clone(), standing, map, barriers: Arc::default() };
+            let node = serve(loopback(), puppet.clone()).await;
+            proxy.point_at(Some(node.addr()));
+            members.push((puppet, proxy, node));
+        }
+        let trio = Self { members, store, _dir: dir };
+        trio.elect(0, 1, &[0, 1, 2]);
+        trio
+    }
+
+    /// Tells some nodes that `leader` leads in `term`.
+    fn elect(&self, leader: usize, term: u64, told: &[usize]) {
+        for &member in told {
+            let mut standing = self.members[member].0.standing.lock();
+            standing.role = if member == leader { Role::Leader } else { Role::Follower };
+            (standing.term, standing.leader) =
+                (term, Some(self.proxy(leader).addr.as_str().into()));
+        }
+    }
+
+    fn proxy(&self, member: usize) -> &Proxy {
+        &self.members[member].1
+    }
+
+    fn client(&self, seed: usize, config: Config) -> Client {
+        Client::new([&self.proxy(seed).addr], config).unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_keep_their_order_through_handovers() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let client = trio.client(2, Config::default());
+    let mut outcomes = Vec::new();
+    for term in 0..30 {
+        outcomes.extend((0..100).map(|number| client.commit(numbered(term * 100 + number))));
+        eventually("commits flow", async || trio.store.head().seq > term * 100).await;
+        trio.elect((term as usize + 1) % 3, term + 2, &[0, 1, 2]);
+    }
+    try_join_all(outcomes).await.unwrap();
+    assert_numbered(&trio.store, 3000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_paused_leader_is_left_and_its_late_copies_do_nothing() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    // It gives up before the connection's own keepalive would, so only the search can save it.
+    let timeout = std::time::Duration::from_millis(3500);
+    let client = trio.client(0, Config { timeout, ..Config::default() });
+    client.commit(numbered(0)).await.unwrap();
+    client.get(1, "count").await.unwrap();
+
+    trio.proxy(0).set(Flow::Frozen);
+    let outcomes: Vec<_> = (1..100).map(|number| client.commit(numbered(number))).collect();
+    let read = client.read(Vec::new());
+    trio.elect(1, 2, &[1, 2]);
+    try_join_all(outcomes).await.unwrap();
+    read.await.unwrap();
+
+    // It wakes, still thinks that it leads, and finds the first attempts in its socket.
+    trio.proxy(0).set(Flow::Open);
+    trio.client(0, Config::default()).commit(numbered(100)).await.unwrap();
+    assert_numbered(&trio.store, 101);
+}
+
+#[tokio::test]
+async fn a_follower_names_its_leader_and_never_refuses_a_retry() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let mut rpc = StoreClient::new(shardroot_wire::dial(&trio.proxy(1).addr, None).unwrap());
+    for (commit, verdict) in [(numbered(0), "refused"), (numbered(0).id("me", 1), "unknown")] {
+        let status = rpc.commit(request(commit)).await.unwrap_err();
+        let trailer = |name| status.metadata().get(name).unwrap().to_str().unwrap();
+        assert_eq!(trailer(trailers::ERROR), verdict);
+        assert_eq!(trailer(trailers::CAUSE), "not_leader");
+        assert_eq!(trailer(trailers::LEADER), trio.proxy(0).addr);
+    }
+    assert_eq!(trio.store.head().seq, 0);
+}
+
+#[tokio::test]
+async fn any_node_leads_to_any_partition() {
+    let map = Arc::default();
+    let (first, second) = (Trio::start(0, &map).await, Trio::start(1, &map).await);
+    second.elect(2, 2, &[1, 2]);
+    second.proxy(0).set(Flow::Frozen);
+    let client = first.client(1, Config::default());
+    client.partition(1).commit(numbered(0)).await.unwrap();
+    assert_eq!((first.store.head().seq, second.store.head().seq), (0, 1));
+    assert_eq!(client.map().await.unwrap(), *map.lock());
+}
+
+#[tokio::test]
+async fn reads_spread_over_followers_only_on_request() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let barriers =
+        || trio.members.iter().map(|member| member.0.barriers.swap(0, SeqCst)).collect::<Vec<_>>();
+    let client = trio.client(1, Config::default());
+    for _ in 0..6 {
+        client.get(0, "k").await.unwrap();
+    }
+    assert_eq!(barriers(), [6, 0, 0]);
+
+    let client = trio.client(1, Config { follower_reads: true, ..Config::default() });
+    eventually("each replica takes a third", async || {
+        for _ in 0..6 {
+            client.get(0, "k").await.unwrap();
+        }
+        barriers() == [2, 2, 2]
+    })
+    .await;
+
+    trio.proxy(2).set(Flow::Frozen);
+    trio.members[1].0.standing.lock().role = Role::Recovering;
+    try_join_all((0..6).map(|_| client.get(0, "k"))).await.unwrap();
+    assert_eq!(barriers()[1..], [0, 0]);
+}
+
+#[tokio::test]
+async fn status_needs_no_leader() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    trio.store.commit(Commit::new().put(0, "k", "v")).unwrap();
+    trio.proxy(0).point_at(None);
+    trio.members[2].0.standing.lock().role = Role::Recovering;
+    let status = trio.client(2, Config::default()).status().await.unwrap();
+    let roles: Vec<_> = status.nodes.iter().map(|node| node.role).collect();
+    assert_eq!(roles, [Role::Down, Role::Follower, Role::Recovering]);
+    assert_eq!(status.head, trio.store.head());
+}

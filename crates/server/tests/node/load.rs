@@ -1,0 +1,120 @@
+//! Large requests, many callers, and more than the node can take.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
+use shardroot_client::{Bytes, Cause, Client, Commit, CommitError, Config};
+use shardroot_store::limits;
+use shardroot_wire::{pb, trailers};
+use tokio::time::sleep;
+
+use crate::proxy::Flow;
+use crate::support::{Rig, assert_numbered, eventually, numbered, request};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_largest_commits_travel_beside_small_ones() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    let value = Bytes::from(vec![7; limits::VALUE_BYTES]);
+    let largest = (2..6).fold(Commit::new(), |commit, shard| commit.put(shard, "", value.clone()));
+    let widest = (0..limits::COMMIT_OPS as u32).fold(Commit::new(), |commit, key| {
+        let key = Bytes::from(key.to_string());
+        commit.when(6, key.clone(), shardroot_client::Expect::Absent).put(6, key, "v")
+    });
+
+    let mut rpc = rig.rpc();
+    let unary = tokio::spawn({
+        let largest = request(largest.clone());
+        async move { rpc.commit(largest).await }
+    });
+    unary.await.unwrap().unwrap();
+    let mut outcomes = Vec::new();
+    for (turn, large) in [largest.clone(), widest, largest].into_iter().enumerate() {
+        for commit in [large, numbered(turn as u64)] {
+            client.ready().await;
+            outcomes.push(client.commit(commit));
+        }
+    }
+    try_join_all(outcomes).await.unwrap();
+    assert_numbered(&rig.store, 3);
+    assert!(client.get(5, "").await.unwrap().unwrap().value == value);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hundreds_of_clients_each_get_their_own_answers() {
+    let rig = Rig::start().await;
+    let addr = rig.node().addr().to_string();
+    let clients = (0..300).map(|_| Client::new([&addr], Config::default()).unwrap());
+    let clients: Vec<_> = clients.collect();
+    let talk = async |(number, client): (usize, &Client)| {
+        let key = number.to_string();
+        let seq = client.commit(Commit::new().put(2, key.clone(), "v")).await.unwrap().seq;
+        client.get(2, key).await.map(|found| assert_eq!(found.unwrap().version, seq))
+    };
+    try_join_all(clients.iter().enumerate().map(talk)).await.unwrap();
+    let stats = clients[0].status().await.unwrap().nodes.remove(0).stats.unwrap();
+    assert_eq!(stats.connections, 300);
+}
+
+#[tokio::test]
+async fn a_full_client_queue_refuses_at_once_and_recovers() {
+    let rig = Rig::start().await;
+    let client = rig.client_with(Config { queue_bytes: 1, ..Config::default() });
+    rig.proxy.set(Flow::Frozen);
+    let first = client.commit(numbered(0));
+    let second = client.commit(numbered(9)).await;
+    assert!(matches!(second, Err(CommitError::Refused(Cause::Overloaded, _))), "{second:?}");
+
+    rig.proxy.set(Flow::Open);
+    client.ready().await;
+    try_join_all([first, client.commit(numbered(1))]).await.unwrap();
+    assert_numbered(&rig.store, 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stalled_store_pushes_back_and_then_catches_up() {
+    let rig = Rig::start().await;
+    // A callback that does not return keeps every later commit from being answered.
+    let (release, held) = std::sync::mpsc::channel::<()>();
+    rig.store.submit(Commit::new().put(0, "k", "v"), move |_| _ = held.recv());
+
+    let (offered, value) = (Arc::new(AtomicUsize::new(0)), Bytes::from(vec![0; 1 << 20]));
+    let counter = offered.clone();
+    let commit = Commit::new().put(2, "k", value);
+    let batch = pb::CommitBatch { commits: vec![commit.clone().into()], ..Default::default() };
+    let batches =
+        stream::repeat(batch).take(120).inspect(move |_| _ = counter.fetch_add(1, SeqCst));
+    let replies = rig.rpc().commit_stream(batches).await.unwrap().into_inner();
+    eventually("the queue is full", async || offered.load(SeqCst) >= 64).await;
+    sleep(Duration::from_millis(300)).await;
+    assert!(offered.load(SeqCst) < 80, "the node took {offered:?} MiB");
+
+    let turned_away = rig.rpc().commit(request(commit)).await.unwrap_err();
+    assert_eq!(turned_away.metadata().get(trailers::ERROR).unwrap(), "refused");
+    assert_eq!(turned_away.metadata().get(trailers::CAUSE).unwrap(), "overloaded");
+    rig.client().get(0, "k").await.unwrap();
+
+    drop(release);
+    let batches: Vec<_> = replies.map(Result::unwrap).collect().await;
+    assert_eq!(batches.iter().flat_map(|batch| &batch.unsaved).next(), None);
+    assert_eq!(rig.store.head().seq, 121);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shutdown_answers_every_commit_that_it_applied() {
+    let mut rig = Rig::start().await;
+    let batch =
+        |number| pb::CommitBatch { commits: vec![numbered(number).into()], ..Default::default() };
+    let replies = rig.rpc().commit_stream(stream::iter(0..).map(batch)).await.unwrap().into_inner();
+    let answered = tokio::spawn(replies.collect::<Vec<_>>());
+    eventually("commits flow", async || rig.store.head().seq > 100).await;
+    rig.stop().await;
+
+    let batches = answered.await.unwrap().into_iter().flatten();
+    let saved = batches.flat_map(|batch| batch.saved).map(|saved| saved.seqs.len() as u64).sum();
+    rig.resume().await;
+    assert_numbered(&rig.store, saved);
+}

@@ -1,0 +1,11 @@
+//! Nodes and clients on real sockets and disks.
+
+mod api;
+mod bad_input;
+mod failover;
+mod load;
+mod monitor;
+mod proxy;
+mod retries;
+mod support;
+mod tls;

@@ -1,0 +1,82 @@
+//! Metrics, probes and the health service.
+
+use shardroot_client::{Commit, Expect};
+use shardroot_server::{Config, Node, Replica, Standing};
+use shardroot_store::Store;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
+
+use crate::support::{Rig, assert_says, loopback, numbered, serve};
+
+fn monitored() -> Config {
+    Config { metrics: Some("127.0.0.1:0".into()), ..loopback() }
+}
+
+async fn fetch(node: &Node, path: &str) -> String {
+    let mut socket = TcpStream::connect(node.metrics_addr().unwrap()).await.unwrap();
+    socket.write_all(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+async fn health(node: &Node) -> ServingStatus {
+    let mut client =
+        HealthClient::new(shardroot_wire::dial(&node.addr().to_string(), None).unwrap());
+    client.check(HealthCheckRequest::default()).await.unwrap().into_inner().status()
+}
+
+#[tokio::test]
+async fn metrics_count_what_happened() {
+    let rig = Rig::with(monitored()).await;
+    let client = rig.client();
+    client.commit(numbered(0)).await.unwrap();
+    client.commit(numbered(1)).await.unwrap();
+    client.commit(Commit::new().when(1, "count", Expect::Absent)).await.unwrap_err();
+    client.get(1, "count").await.unwrap();
+
+    let metrics = fetch(rig.node(), "/metrics").await;
+    for line in [
+        r#"shardroot_commits_total{outcome="saved",cause=""} 2"#,
+        r#"shardroot_commits_total{outcome="conflict",cause=""} 1"#,
+        "shardroot_reads_total 1",
+        "shardroot_seq 2.0",
+        "shardroot_leader 1.0",
+    ] {
+        assert!(metrics.lines().any(|found| found == line), "no {line} in {metrics}");
+    }
+    assert_says(fetch(rig.node(), "/readyz").await, "200 OK");
+    assert_eq!(health(rig.node()).await, ServingStatus::Serving);
+}
+
+struct Blank;
+
+#[tonic::async_trait]
+impl Replica for Blank {
+    fn store(&self) -> Option<Store> {
+        None
+    }
+
+    fn standing(&self) -> Standing {
+        Standing { detail: Some("waiting for its peers".into()), ..Standing::default() }
+    }
+
+    async fn read_barrier(&self) -> Result<(), String> {
+        Err("no leader".into())
+    }
+}
+
+#[tokio::test]
+async fn a_recovering_node_is_alive_but_not_ready() {
+    let node = serve(monitored(), Blank).await;
+    assert_says(fetch(&node, "/livez").await, "200 OK");
+    let readiness = fetch(&node, "/readyz").await;
+    assert!(
+        readiness.contains("503") && readiness.contains("waiting for its peers"),
+        "{readiness}"
+    );
+    assert_says(fetch(&node, "/metrics").await, "shardroot_ready 0.0");
+    assert_eq!(health(&node).await, ServingStatus::NotServing);
+}

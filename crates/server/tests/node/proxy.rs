@@ -1,0 +1,88 @@
+//! A proxy on loopback that loses traffic on request.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Flow {
+    Open,
+    /// Requests arrive, and replies are held back.
+    Deaf,
+    /// Nothing moves, and nothing is closed: a paused node.
+    Frozen,
+}
+
+/// It also gives a node one address across restarts.
+pub struct Proxy {
+    pub addr: String,
+    target: Arc<Mutex<Option<SocketAddr>>>,
+    flow: watch::Sender<Flow>,
+    cuts: watch::Sender<()>,
+}
+
+impl Proxy {
+    pub async fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addr = listener.local_addr().unwrap().to_string();
+        let (flow, cuts) = (watch::Sender::new(Flow::Open), watch::Sender::new(()));
+        let proxy = Self { addr, target: Arc::default(), flow: flow.clone(), cuts: cuts.clone() };
+        let target = proxy.target.clone();
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                let Some(target) = *target.lock() else { continue };
+                tokio::spawn(relay(client, target, flow.subscribe(), cuts.subscribe()));
+            }
+        });
+        proxy
+    }
+
+    pub fn point_at(&self, target: Option<SocketAddr>) {
+        *self.target.lock() = target;
+    }
+
+    pub fn set(&self, flow: Flow) {
+        self.flow.send_replace(flow);
+    }
+
+    /// Closes every connection, with whatever it held back.
+    pub fn cut(&self) {
+        self.cuts.send_replace(());
+    }
+}
+
+async fn relay(
+    mut client: TcpStream,
+    target: SocketAddr,
+    flow: watch::Receiver<Flow>,
+    mut cuts: watch::Receiver<()>,
+) {
+    let Ok(mut node) = TcpStream::connect(target).await else { return };
+    client.set_nodelay(true).and(node.set_nodelay(true)).unwrap();
+    let ((from_client, to_client), (from_node, to_node)) = (client.split(), node.split());
+    tokio::select! {
+        biased;
+        _ = cuts.changed() => {}
+        _ = copy(from_client, to_node, flow.clone(), |flow| *flow != Flow::Frozen) => {}
+        _ = copy(from_node, to_client, flow, |flow| *flow == Flow::Open) => {}
+    }
+}
+
+async fn copy(
+    mut from: ReadHalf<'_>,
+    mut to: WriteHalf<'_>,
+    mut flow: watch::Receiver<Flow>,
+    passes: fn(&Flow) -> bool,
+) -> Option<()> {
+    let mut buffer = vec![0; 64 << 10];
+    loop {
+        let count = from.read(&mut buffer).await.ok().filter(|&count| count > 0)?;
+        flow.wait_for(passes).await.ok()?;
+        to.write_all(&buffer[..count]).await.ok()?;
+    }
+}

@@ -1,0 +1,154 @@
+//! Commits apply once and in order when replies are lost and nodes restart.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use futures_util::future::{join_all, try_join_all};
+use shardroot_client::{Cause, Commit, CommitError, Error, Expect};
+use shardroot_wire::pb;
+
+use crate::proxy::Flow;
+use crate::support::{Rig, assert_numbered, assert_says, eventually, impatient, numbered, request};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_replies_give_the_original_receipts() {
+    for restart in [false, true] {
+        let mut rig = Rig::start().await;
+        let client = rig.client();
+        client.commit(numbered(0)).await.unwrap();
+
+        rig.proxy.set(Flow::Deaf);
+        let outcomes: Vec<_> = (1..200).map(|number| client.commit(numbered(number))).collect();
+        eventually("all are saved", async || rig.store.head().seq == 200).await;
+        let head = rig.store.head();
+        rig.proxy.cut();
+        if restart {
+            rig.abort();
+            rig.resume().await;
+        }
+        rig.proxy.set(Flow::Open);
+
+        let receipts = try_join_all(outcomes).await.unwrap();
+        assert!(receipts.iter().map(|receipt| receipt.seq).eq(2..=200));
+        assert_eq!(receipts[198].root, head.root);
+        assert_numbered(&rig.store, 200);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn order_holds_through_cuts_and_restarts_with_any_identities() {
+    let mut random = fastrand::Rng::with_seed(7);
+    let mut rig = Rig::start().await;
+    let client = rig.client();
+    let mut outcomes = Vec::new();
+    for number in 0..4000 {
+        outcomes.push(client.commit(match number / 100 % 3 {
+            0 => numbered(number),
+            1 => numbered(number).id("one", number),
+            _ if number % 25 == 0 => numbered(number).id(format!("many-{number}"), 1),
+            _ => numbered(number),
+        }));
+        if number % 100 == 99 {
+            // Faults come once the client has a stream again, with some commits still in flight.
+            eventually("commits flow", async || rig.store.head().seq + 90 > number).await;
+            match random.u8(..4) {
+                0 => rig.stop().await,
+                1 => rig.abort(),
+                _ => {
+                    rig.proxy.cut();
+                    continue;
+                }
+            }
+            rig.resume().await;
+        }
+    }
+    let receipts = try_join_all(outcomes).await.unwrap();
+    assert!(receipts.iter().map(|receipt| receipt.seq).eq(1..=4000));
+    assert_numbered(&rig.store, 4000);
+}
+
+/// A conflict leaves no trace. If the next commit made its condition true and the node then
+/// restarted, resending it would apply it out of order.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_conflict_does_not_apply_behind_a_later_commit() {
+    for clients in [["a", "a"], ["a", "b"]] {
+        let mut rig = Rig::start().await;
+        let client = rig.client();
+        client.commit(Commit::new()).await.unwrap();
+
+        rig.proxy.set(Flow::Deaf);
+        let first = Commit::new().when(0, "door", Expect::Present).put(0, "late", "!");
+        let second = Commit::new().put(0, "door", "open");
+        let outcomes =
+            [first.id(clients[0], 1), second.id(clients[1], 2)].map(|c| client.commit(c));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        rig.proxy.cut();
+        rig.abort();
+        rig.resume().await;
+        rig.proxy.set(Flow::Open);
+
+        let outcomes = join_all(outcomes).await;
+        assert!(outcomes[0].is_err() && outcomes[1].is_ok(), "{outcomes:?}");
+        assert_eq!(rig.store.get(0, b"late").unwrap(), None);
+    }
+}
+
+#[tokio::test]
+async fn only_a_commit_that_no_one_sent_is_refused_when_time_runs_out() {
+    let mut rig = Rig::start().await;
+    let client = rig.client_with(impatient());
+    eventually("it is connected", async || client.commit(Commit::new()).await.is_ok()).await;
+
+    rig.proxy.set(Flow::Deaf);
+    let sent = client.commit(numbered(0)).await;
+    assert!(matches!(sent, Err(CommitError::Unknown(Cause::Unreachable, _))), "{sent:?}");
+    rig.stop().await;
+    assert_numbered(&rig.store, 1);
+
+    let client = client.fork();
+    let unsent = client.commit(numbered(1)).await;
+    assert!(matches!(unsent, Err(CommitError::Refused(Cause::Unreachable, _))), "{unsent:?}");
+    let callers = client.commit(numbered(1).id("maybe-sent-before", 1)).await;
+    assert!(matches!(callers, Err(CommitError::Unknown(Cause::Unreachable, _))), "{callers:?}");
+    assert!(matches!(client.get(0, "k").await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn an_attempt_from_before_a_restart_does_not_run() {
+    let mut rig = Rig::start().await;
+    let fence = Some(rig.rpc().locate(pb::LocateRequest {}).await.unwrap().into_inner().fence);
+    rig.stop().await;
+    rig.resume().await;
+    let delayed = pb::CommitRequest { fence, ..request(numbered(0).id("slow", 1)) };
+    assert_says(rig.rpc().commit(delayed).await, "fenced");
+    assert_eq!(rig.store.head().seq, 0);
+}
+
+fn copy_tree(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy_tree(&from, &to) } else { _ = fs::copy(from, to).unwrap() }
+    }
+}
+
+#[tokio::test]
+async fn a_rolled_back_or_replaced_store_is_noticed() {
+    let mut rig = Rig::start().await;
+    let (old, empty) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    rig.stop().await;
+    copy_tree(rig.dir.path(), old.path());
+    rig.resume().await;
+    let client = rig.client();
+    client.commit(numbered(0)).await.unwrap();
+
+    for (dir, words) in [(old, "rolled back"), (empty, "restored or replaced")] {
+        rig.stop().await;
+        rig.dir = dir;
+        rig.resume().await;
+        assert_says(client.get(1, "count").await, words);
+        assert_says(client.commit(numbered(1)).await, words);
+        assert_eq!(rig.store.head().seq, 0);
+    }
+}

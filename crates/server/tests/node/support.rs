@@ -1,0 +1,129 @@
+//! Nodes to test against.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shardroot_client::{Bytes, Client, Commit, Scan};
+use shardroot_server::{Config, Listener, Lone, Node, Replica};
+use shardroot_store::{Options, Store};
+use shardroot_wire::pb::{self, store_client::StoreClient};
+use tempfile::TempDir;
+use tonic::transport::Channel;
+
+use crate::proxy::Proxy;
+
+pub const SHARDS: u32 = 16;
+
+pub fn open_store(dir: &TempDir) -> Store {
+    Store::open(dir.path(), Options { shards: Some(SHARDS), ..Options::creating() }).unwrap()
+}
+
+pub fn loopback() -> Config {
+    Config { listen: "127.0.0.1:0".into(), ..Config::default() }
+}
+
+pub async fn serve(config: Config, replica: impl Replica) -> Node {
+    Listener::bind(config).await.unwrap().serve(Arc::new(replica))
+}
+
+/// A lone node behind a proxy.
+pub struct Rig {
+    pub proxy: Proxy,
+    pub store: Store,
+    node: Option<Node>,
+    pub dir: TempDir,
+}
+
+impl Rig {
+    pub async fn start() -> Self {
+        Self::with(loopback()).await
+    }
+
+    pub async fn with(config: Config) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let store = open_store(&dir);
+        let mut rig = Self { proxy: Proxy::start().await, store, node: None, dir };
+        rig.serve(config).await;
+        rig
+    }
+
+    pub fn node(&self) -> &Node {
+        self.node.as_ref().unwrap()
+    }
+
+    pub async fn stop(&mut self) {
+        self.proxy.point_at(None);
+        self.node.take().unwrap().shutdown().await;
+        self.store.close().unwrap();
+    }
+
+    /// Stops without answering what is in flight.
+    pub fn abort(&mut self) {
+        self.proxy.point_at(None);
+        self.node = None;
+        self.store.close().unwrap();
+    }
+
+    pub async fn resume(&mut self) {
+        self.store = open_store(&self.dir);
+        self.serve(loopback()).await;
+    }
+
+    pub fn client(&self) -> Client {
+        self.client_with(Default::default())
+    }
+
+    pub fn client_with(&self, config: shardroot_client::Config) -> Client {
+        Client::new([&self.proxy.addr], config).unwrap()
+    }
+
+    pub fn channel(&self) -> Channel {
+        shardroot_wire::dial(&self.node().addr().to_string(), None).unwrap()
+    }
+
+    pub fn rpc(&self) -> StoreClient<Channel> {
+        StoreClient::new(self.channel())
+    }
+
+    async fn serve(&mut self, config: Config) {
+        let node = serve(config, Lone::new(self.store.clone())).await;
+        self.proxy.point_at(Some(node.addr()));
+        self.node = Some(node);
+    }
+}
+
+pub fn impatient() -> shardroot_client::Config {
+    shardroot_client::Config { timeout: Duration::from_millis(300), ..Default::default() }
+}
+
+pub fn request(commit: Commit) -> pb::CommitRequest {
+    pb::CommitRequest { commit: Some(commit.into()), ..Default::default() }
+}
+
+/// A commit that shows in [`assert_numbered`] if it applies twice, never, or out of order.
+pub fn numbered(number: u64) -> Commit {
+    Commit::new().append(0, "log/", number.to_string()).add(1, "count", 1)
+}
+
+#[track_caller]
+pub fn assert_numbered(store: &Store, count: u64) {
+    let log = store.scan(Scan::prefix(0, "log/")).unwrap().entries;
+    let found: Vec<Bytes> = log.into_iter().map(|item| item.value).collect();
+    assert_eq!(found, (0..count).map(|number| number.to_string()).collect::<Vec<_>>());
+    assert_eq!(store.get(1, b"count").unwrap().unwrap().value, count.to_string());
+}
+
+#[track_caller]
+pub fn assert_says(error: impl Debug, words: &str) {
+    let text = format!("{error:?}");
+    assert!(text.contains(words), "expected \"{words}\" in {text}");
+}
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let started = Instant::now();
+    while !holds().await {
+        assert!(started.elapsed() < Duration::from_secs(60), "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}

@@ -1,0 +1,103 @@
+//! Protobuf encoding, with a bound on what a request may decode to.
+
+use std::any::TypeId;
+use std::marker::PhantomData;
+
+use prost::Message;
+use prost::bytes::Buf;
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use shardroot_store::limits::COMMIT_OPS;
+use tonic::Status;
+use tonic::codec::{self, BufferSettings, DecodeBuf};
+use tonic_prost::ProstEncoder;
+
+use crate::pb;
+
+/// The most parts in a request: commits, conditions, operations, queries and reads. An empty part
+/// takes 2 bytes on the wire and over 100 in memory, so a limit on bytes alone would not do.
+const MAX_PARTS: usize = 2 * COMMIT_OPS + 1000;
+/// In every request that has parts, they are in this field or directly inside it.
+const PARTS_FIELD: u32 = 2;
+
+/// Encodes `T` and decodes `U`.
+pub(crate) struct Codec<T, U>(PhantomData<(T, U)>);
+
+pub(crate) struct Decoder<U>(PhantomData<U>);
+
+impl<T, U> Default for Codec<T, U> {
+    fn default() -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<T: Message + 'static, U: Message + Default + 'static> codec::Codec for Codec<T, U> {
+    type Encode = T;
+    type Decode = U;
+    type Encoder = ProstEncoder<T>;
+    type Decoder = Decoder<U>;
+
+    fn encoder(&mut self) -> Self::Encoder {
+        ProstEncoder::new(buffers())
+    }
+
+    fn decoder(&mut self) -> Self::Decoder {
+        Decoder(PhantomData)
+    }
+}
+
+impl<U: Message + Default + 'static> codec::Decoder for Decoder<U> {
+    type Item = U;
+    type Error = Status;
+
+    fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
+        let malformed = |error| Status::invalid_argument(format!("malformed message: {error}"));
+        if has_parts::<U>() && message.remaining() > 2 * MAX_PARTS {
+            let parts = count_parts(message.chunk(), true).map_err(malformed)?;
+            if parts > MAX_PARTS {
+                return Err(Status::invalid_argument(format!(
+                    "request too large: {parts} parts, and a commit's limit is {COMMIT_OPS} \
+                     operations; split it"
+                )));
+            }
+        }
+        U::decode(message).map(Some).map_err(malformed)
+    }
+
+    fn buffer_settings(&self) -> BufferSettings {
+        buffers()
+    }
+}
+
+/// Every call allocates both of its buffers, so they start small.
+fn buffers() -> BufferSettings {
+    BufferSettings::new(1 << 10, 32 << 10)
+}
+
+fn has_parts<U: 'static>() -> bool {
+    let requests = [
+        TypeId::of::<pb::CommitRequest>(),
+        TypeId::of::<pb::CommitBatch>(),
+        TypeId::of::<pb::ReadRequest>(),
+        TypeId::of::<pb::ReadBatch>(),
+    ];
+    requests.contains(&TypeId::of::<U>())
+}
+
+/// Counts the fields that are parts, without decoding them.
+fn count_parts(mut message: &[u8], outer: bool) -> Result<usize, prost::DecodeError> {
+    let mut parts = 0;
+    while !message.is_empty() {
+        let (field, kind) = decode_key(&mut message)?;
+        let before = message;
+        skip_field(kind, field, &mut message, DecodeContext::default())?;
+        if kind == WireType::LengthDelimited && field >= PARTS_FIELD {
+            parts += 1;
+            if outer && field == PARTS_FIELD {
+                let mut inner = &before[..before.len() - message.len()];
+                decode_varint(&mut inner)?;
+                parts += count_parts(inner, false)?;
+            }
+        }
+    }
+    Ok(parts)
+}
