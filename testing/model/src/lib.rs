@@ -1,0 +1,153 @@
+//! A model of the rules that replication adds to Raft, checked over every order of events.
+//!
+//! It has votes, delayed and repeated messages, restarts with the same, an old or an empty disk,
+//! and changes of voters. `docs/replication.md` states the rules. Each [`Weakening`] drops one, to
+//! show that the rule is needed and that the checks can fail.
+
+mod rules;
+mod state;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+pub use rules::Step;
+pub use state::{Set, State, only};
+
+/// How much may happen in one history.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Bounds {
+    /// Bids for leadership.
+    #[arg(long, default_value_t = 2)]
+    pub campaigns: u8,
+    /// Restarts, each with the same, an old or an empty disk.
+    #[arg(long, default_value_t = 2)]
+    pub restarts: u8,
+    /// Promotions and demotions.
+    #[arg(long, default_value_t = 1)]
+    pub changes: u8,
+    /// A leader takes commits while its log is shorter than this.
+    #[arg(long, default_value_t = 2)]
+    pub commit_below: u8,
+}
+
+/// A rule to drop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Weakening {
+    /// Plain Raft: a node that starts believes its disk.
+    TrustTheDisk,
+    /// A leader counts a node that nobody has vouched for.
+    CountUntrustedAcks,
+    /// Any majority elects, trusted or not.
+    CountUntrustedVotes,
+    /// A leader vouches for a node with that node as part of its majority.
+    VouchOnAMajority,
+    /// A node is trusted as soon as it is vouched for.
+    TrustBeforeCatchingUp,
+    /// As in Raft, a voter repeats its vote for the same node in the same term.
+    VoteAgainInATerm,
+    /// A node votes in an election that began before it started.
+    VoteInAnEarlierElection,
+    /// During a change, only the new voters are asked.
+    NewVotersOnly,
+    /// A learner may lead if every voter agrees.
+    LearnersCampaign,
+    /// A demoted node refuses its vote to any log less complete than its own.
+    LearnersAskTooMuch,
+    /// Not a rule but the assumption: a second disk is lost before the first has caught up.
+    TwoDisksLost,
+}
+
+/// One partition, to be explored from `start`.
+#[derive(Clone, Debug)]
+pub struct Partition {
+    /// The first state.
+    pub start: State,
+    /// Nodes that take no step.
+    pub down: Set,
+    /// How much may happen.
+    pub bounds: Bounds,
+    /// The rule to drop, if any.
+    pub weakening: Option<Weakening>,
+}
+
+/// What an exploration found.
+#[derive(Debug)]
+pub struct Report {
+    /// Distinct states visited.
+    pub states: usize,
+    /// A property that failed, and the steps that lead there.
+    pub failure: Option<(&'static str, Vec<Step>)>,
+    /// Whether any history saved a new entry.
+    pub saves: bool,
+}
+
+const SAVES: &str = "a new entry is saved";
+
+impl Partition {
+    /// A healthy partition of `nodes`, of which the first `voters` vote.
+    pub fn new(nodes: usize, voters: usize, bounds: Bounds) -> Self {
+        Self { start: State::healthy(nodes, only(voters) - 1), down: 0, bounds, weakening: None }
+    }
+
+    /// Visits every state within the bounds, or stops at the first failure.
+    pub fn explore(self, threads: usize) -> Report {
+        let checker = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+        let checker = checker.spawn_dfs().join();
+        let mut found = checker.discoveries();
+        let saves = found.remove(SAVES).is_some();
+        let failure = found.into_iter().next().map(|(name, path)| (name, path.into_actions()));
+        Report { states: checker.unique_state_count(), failure, saves }
+    }
+
+    fn one_leader_a_term(&self, state: &State) -> bool {
+        state.reigns.iter().filter(|reign| reign.won).is_sorted_by(|a, b| a.term < b.term)
+    }
+
+    /// Only a leader that holds everything saved can be confirmed, so reads are never stale.
+    fn confirmed_leaders_are_complete(&self, state: &State) -> bool {
+        state.reigns.iter().filter(|reign| reign.live && reign.won).all(|reign| {
+            reign.log.holds(&state.saved)
+                || !self.voters(&reign.log).is_quorum(self.confirmers(state, reign))
+        })
+    }
+
+    /// With every node running, some node would get the vote of all its voters.
+    fn someone_can_win(&self, state: &State) -> bool {
+        state.nodes.iter().enumerate().any(|(id, node)| {
+            let mut voters = state::each(self.voters(&node.log).all());
+            self.may_campaign(id, &node.log)
+                && voters.all(|voter| self.bar(voter, &state.nodes[voter].log) <= node.log.rank())
+        })
+    }
+}
+
+impl Model for Partition {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![self.start.clone()]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        self.steps(state, steps);
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        self.take(state, step)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("saved entries never change", |_, state: &State| !state.diverged),
+            Property::always("one leader a term", Self::one_leader_a_term),
+            Property::always(
+                "a confirmed leader is complete",
+                Self::confirmed_leaders_are_complete,
+            ),
+            Property::always("someone can win", Self::someone_can_win),
+            Property::sometimes(SAVES, |model: &Self, state: &State| {
+                state.saved != model.start.saved
+            }),
+        ]
+    }
+}

@@ -1,0 +1,298 @@
+//! The steps that the system can take.
+
+use crate::state::{Entry, Log, Reign, Set, State, Voters, each, only};
+use crate::{Partition, Weakening};
+
+/// One step. A `reign` is a place in [`State::reigns`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants' docs cover their fields")]
+pub enum Step {
+    /// A node bids for the next term.
+    Campaign { node: usize },
+    /// A request for a vote arrives.
+    Vote { reign: usize, node: usize },
+    /// A candidate counts its votes.
+    Win { reign: usize },
+    /// A leader adds an entry.
+    Propose { reign: usize, voters: Voters },
+    /// A leader's first `len` entries arrive.
+    Append { reign: usize, node: usize, len: u8 },
+    /// A leader counts acknowledgements.
+    Commit { reign: usize },
+    /// A leader that has met a node's present start is confirmed, and vouches for it.
+    Vouch { reign: usize, node: usize },
+    /// A node restarts with its disk as it was.
+    Restart { node: usize },
+    /// A node restarts with an older log, or none, and has forgotten its later terms.
+    Lose { node: usize, log: Log },
+}
+
+impl Partition {
+    fn weakened(&self, weakening: Weakening) -> bool {
+        self.weakening == Some(weakening)
+    }
+
+    /// The voters whose word a node with `log` needs.
+    pub(crate) fn voters(&self, log: &Log) -> Voters {
+        let voters = log.voters();
+        if self.weakened(Weakening::NewVotersOnly) {
+            Voters::settled(voters.incoming)
+        } else {
+            voters
+        }
+    }
+
+    pub(crate) fn may_campaign(&self, node: usize, log: &Log) -> bool {
+        let votes = log.voters().all() & only(node) != 0;
+        log.end() > 0 && (votes || self.weakened(Weakening::LearnersCampaign))
+    }
+
+    /// What a candidate's log must match for the vote of `node`. A learner is asked only by those
+    /// that have not heard of its demotion. It cannot lead itself, so it asks no more of them than
+    /// the entry that demoted it: what came later was saved without it.
+    pub(crate) fn bar(&self, node: usize, log: &Log) -> (u8, usize) {
+        if log.voters().all() & only(node) != 0 || self.weakened(Weakening::LearnersAskTooMuch) {
+            return log.rank();
+        }
+        let voted = log.0.iter().rposition(|entry| entry.voters.incoming & only(node) != 0);
+        voted.map_or((0, 0), |at| log.prefix(at as u8 + 2).rank())
+    }
+
+    /// Whether a leader listens to `node`.
+    fn counts(&self, state: &State, reign: &Reign, node: usize) -> bool {
+        state.nodes[node].trusted
+            || reign.vouched[node] > 0
+            || self.weakened(Weakening::CountUntrustedAcks)
+    }
+
+    /// The nodes that would confirm a leader now. Terms only rise within one start, so replies
+    /// that come one by one confirm no more than those at the time of the first.
+    pub(crate) fn confirmers(&self, state: &State, reign: &Reign) -> Set {
+        let confirms =
+            |&node: &usize| state.nodes[node].term <= reign.term && self.counts(state, reign, node);
+        each(self.up()).filter(confirms).map(only).sum()
+    }
+
+    fn up(&self) -> Set {
+        (only(self.start.nodes.len()) - 1) & !self.down
+    }
+
+    /// Every step worth trying. [`take`](Self::take) turns down those that the rules forbid.
+    pub(crate) fn steps(&self, state: &State, steps: &mut Vec<Step>) {
+        for node in each(self.up()) {
+            if state.reigns.len() <= self.bounds.campaigns as usize {
+                steps.push(Step::Campaign { node });
+            }
+            if state.restarts < self.bounds.restarts {
+                steps.push(Step::Restart { node });
+                if state.lost & !only(node) == 0 || self.weakened(Weakening::TwoDisksLost) {
+                    steps.extend(older_logs(state, node).map(|log| Step::Lose { node, log }));
+                }
+            }
+        }
+        for (at, reign) in state.reigns.iter().enumerate() {
+            let others = || each(self.up() & !only(reign.node as usize));
+            if reign.won {
+                for len in 1..=reign.log.end() {
+                    steps.extend(others().map(|node| Step::Append { reign: at, node, len }));
+                }
+            } else {
+                let late = self.weakened(Weakening::VoteInAnEarlierElection);
+                let asked = others().filter(|&node| late || reign.asked & only(node) != 0);
+                steps.extend(asked.map(|node| Step::Vote { reign: at, node }));
+            }
+            if reign.live && reign.won {
+                steps.push(Step::Commit { reign: at });
+                steps.extend(others().map(|node| Step::Vouch { reign: at, node }));
+                let proposals = self.proposals(state, reign);
+                steps.extend(
+                    proposals.into_iter().map(|voters| Step::Propose { reign: at, voters }),
+                );
+            } else if reign.live {
+                steps.push(Step::Win { reign: at });
+            }
+        }
+    }
+
+    /// The voters that a leader's next entry may name. They change by one node at a time, stay
+    /// two or three, and only once everything before is committed.
+    fn proposals(&self, state: &State, reign: &Reign) -> Vec<Voters> {
+        let now = reign.log.voters();
+        let mut proposals = Vec::new();
+        if reign.log.end() < self.bounds.commit_below {
+            proposals.push(now);
+        }
+        if reign.committed < reign.log.end() {
+            return proposals;
+        }
+        if now.incoming != now.outgoing {
+            proposals.push(Voters::settled(now.incoming));
+        } else if state.changes < self.bounds.changes {
+            let next = (0..state.nodes.len()).map(|node| now.incoming ^ only(node));
+            let next = next.filter(|set| (2..=3).contains(&set.count_ones()));
+            proposals.extend(next.map(|incoming| Voters { incoming, ..now }));
+        }
+        proposals
+    }
+
+    /// The state after `step`, or `None` if the rules forbid it.
+    pub(crate) fn take(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = before.clone();
+        match step {
+            Step::Campaign { node } => self.campaign(&mut state, node)?,
+            Step::Vote { reign, node } => self.vote(&mut state, reign, node)?,
+            Step::Win { reign } => self.win(&mut state, reign)?,
+            Step::Propose { reign, voters } => propose(&mut state, reign, voters),
+            Step::Append { reign, node, len } => self.append(&mut state, reign, node, len)?,
+            Step::Commit { reign } => self.commit(&mut state, reign)?,
+            Step::Vouch { reign, node } => self.vouch(&mut state, reign, node)?,
+            Step::Restart { node } => self.restart(&mut state, node),
+            Step::Lose { node, log } => {
+                state.nodes[node].term = log.rank().0;
+                state.nodes[node].log = log;
+                state.lost |= only(node);
+                self.restart(&mut state, node);
+            }
+        }
+        (state != *before).then_some(state)
+    }
+
+    fn restart(&self, state: &mut State, node: usize) {
+        state.restarts += 1;
+        state.restart(node);
+        state.nodes[node].trusted = self.weakened(Weakening::TrustTheDisk);
+    }
+
+    fn campaign(&self, state: &mut State, node: usize) -> Option<()> {
+        let (term, log) = (state.nodes[node].term + 1, state.nodes[node].log.clone());
+        self.may_campaign(node, &log).then_some(())?;
+        state.hear(node, term);
+        state.nodes[node].voted = true;
+        let asked = log.voters().all();
+        let mut reign =
+            Reign { term, node: node as u8, log, asked, live: true, ..Reign::default() };
+        record_vote(&mut reign, node, state.nodes[node].trusted);
+        state.reigns.push(reign);
+        state.reigns.sort_by_key(|reign| (reign.term, reign.node));
+        Some(())
+    }
+
+    fn vote(&self, state: &mut State, at: usize, node: usize) -> Option<()> {
+        let Reign { term, node: candidate, .. } = state.reigns[at];
+        (term >= state.nodes[node].term).then_some(())?;
+        state.hear(node, term);
+        let again = self.weakened(Weakening::VoteAgainInATerm)
+            && state.reigns.iter().any(|old| old.won && (old.term, old.node) == (term, candidate));
+        let (voter, reign) = (&mut state.nodes[node], &mut state.reigns[at]);
+        if (!voter.voted || again) && reign.log.rank() >= self.bar(node, &voter.log) {
+            voter.voted = true;
+            if reign.live {
+                record_vote(reign, node, voter.trusted);
+            }
+        }
+        Some(())
+    }
+
+    /// A candidate needs a quorum of trusted votes, or the vote of every voter.
+    fn win(&self, state: &mut State, at: usize) -> Option<()> {
+        let reign = &mut state.reigns[at];
+        let voters = self.voters(&reign.log);
+        let unanimous = voters.all() & !reign.votes == 0;
+        let counted = if self.weakened(Weakening::CountUntrustedVotes) {
+            reign.votes
+        } else {
+            reign.trusted_votes
+        };
+        (unanimous || voters.is_quorum(counted)).then_some(())?;
+        let vouched = if unanimous { reign.asked & !reign.trusted_votes } else { 0 };
+        for node in each(vouched) {
+            reign.vouched[node] = reign.log.end() + 1;
+        }
+        (reign.won, reign.votes, reign.trusted_votes, reign.asked) = (true, 0, 0, 0);
+        let (node, voters) = (reign.node as usize, reign.log.voters());
+        state.trust(node);
+        propose(state, at, voters);
+        Some(())
+    }
+
+    fn append(&self, state: &mut State, at: usize, node: usize, len: u8) -> Option<()> {
+        let reign = &state.reigns[at];
+        let (term, sent, target) = (reign.term, reign.log.prefix(len), reign.vouched[node]);
+        (term >= state.nodes[node].term && self.counts(state, reign, node)).then_some(())?;
+        state.hear(node, term);
+        if !state.nodes[node].log.holds(&sent) {
+            state.nodes[node].log = sent;
+        }
+        let reign = &mut state.reigns[at];
+        if reign.live && len > reign.committed {
+            reign.matched[node] = reign.matched[node].max(len);
+        }
+        if target > 0 && (len >= target || self.weakened(Weakening::TrustBeforeCatchingUp)) {
+            state.trust(node);
+        }
+        Some(())
+    }
+
+    fn commit(&self, state: &mut State, at: usize) -> Option<()> {
+        let reign = &mut state.reigns[at];
+        let holders = |len: u8| -> Set {
+            let others = each(Set::MAX).filter(|&node| reign.matched[node] >= len);
+            others.map(only).sum::<Set>() | only(reign.node as usize)
+        };
+        let len = (reign.committed + 1..=reign.log.end())
+            .rfind(|&len| self.voters(&reign.log).is_quorum(holders(len)))?;
+        let committed = reign.log.prefix(len);
+        (committed.rank().0 == reign.term).then_some(())?;
+        reign.committed = len;
+        reign
+            .matched
+            .iter_mut()
+            .filter(|matched| **matched <= len)
+            .for_each(|matched| *matched = 0);
+        if committed.holds(&state.saved) {
+            state.saved = committed;
+        } else if !state.saved.holds(&committed) {
+            state.diverged = true;
+        }
+        Some(())
+    }
+
+    /// A leader vouches for a node once every other voter has confirmed it.
+    fn vouch(&self, state: &mut State, at: usize, node: usize) -> Option<()> {
+        let reign = &state.reigns[at];
+        (!state.nodes[node].trusted && reign.vouched[node] == 0).then_some(())?;
+        let (voters, confirmers) = (self.voters(&reign.log), self.confirmers(state, reign));
+        let confirmed = if self.weakened(Weakening::VouchOnAMajority) {
+            voters.is_quorum(confirmers | only(node))
+        } else {
+            voters.all() & !only(node) & !confirmers == 0
+        };
+        confirmed.then_some(())?;
+        let term = reign.term;
+        state.reigns[at].vouched[node] = reign.log.end();
+        each(voters.all() & confirmers & !only(node)).for_each(|voter| state.hear(voter, term));
+        Some(())
+    }
+}
+
+fn record_vote(reign: &mut Reign, node: usize, trusted: bool) {
+    reign.votes |= only(node);
+    reign.trusted_votes |= if trusted { only(node) } else { 0 };
+}
+
+fn propose(state: &mut State, at: usize, voters: Voters) {
+    let reign = &mut state.reigns[at];
+    state.changes += u8::from(voters.incoming != reign.log.voters().incoming);
+    reign.log.0.push(Entry { term: reign.term, voters });
+    state.nodes[reign.node as usize].log = reign.log.clone();
+}
+
+/// Every log that `node` may once have had: the start of any leader's log, no later than its own.
+fn older_logs(state: &State, node: usize) -> impl Iterator<Item = Log> {
+    let leaders = state.reigns.iter().filter(|reign| reign.won);
+    let starts = leaders.flat_map(|reign| {
+        let own = (1..=reign.log.end()).map(|len| reign.log.prefix(len));
+        own.filter(|log| log.rank().0 == reign.term)
+    });
+    starts.filter(move |log| log.rank() <= state.nodes[node].log.rank()).chain([Log::default()])
+}

@@ -1,0 +1,204 @@
+//! What the model remembers.
+
+use arrayvec::ArrayVec;
+
+/// The most nodes in a model.
+pub const NODES: usize = 5;
+
+/// A set of nodes, one bit each.
+pub type Set = u8;
+
+/// The set that holds only `node`.
+pub fn only(node: usize) -> Set {
+    1 << node
+}
+
+/// The nodes in `set`.
+pub fn each(set: Set) -> impl Iterator<Item = usize> {
+    (0..NODES).filter(move |&node| set & only(node) != 0)
+}
+
+/// Who votes. A node obeys the last one in its log, committed or not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Voters {
+    /// The voters.
+    pub incoming: Set,
+    /// The voters before a change that is under way. Otherwise the same as `incoming`.
+    pub outgoing: Set,
+}
+
+impl Voters {
+    /// `set`, with no change under way.
+    pub fn settled(set: Set) -> Self {
+        Self { incoming: set, outgoing: set }
+    }
+
+    /// The voters of both halves.
+    pub fn all(self) -> Set {
+        self.incoming | self.outgoing
+    }
+
+    /// Whether `set` holds a majority of both halves.
+    pub fn is_quorum(self, set: Set) -> bool {
+        let majority = |half: Set| (half & set).count_ones() * 2 > half.count_ones();
+        majority(self.incoming) && majority(self.outgoing)
+    }
+}
+
+/// An entry of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Entry {
+    /// The term that it was made in.
+    pub term: u8,
+    /// Who votes from here on.
+    pub voters: Voters,
+}
+
+/// A log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Log(pub ArrayVec<Entry, 10>);
+
+impl Log {
+    /// The last entry's term and the length: a greater value is a more complete log.
+    pub fn rank(&self) -> (u8, usize) {
+        (self.0.last().map_or(0, |entry| entry.term), self.0.len())
+    }
+
+    /// Who votes. Nobody, on an empty disk.
+    pub fn voters(&self) -> Voters {
+        self.0.last().map(|entry| entry.voters).unwrap_or_default()
+    }
+
+    /// The first `len` entries.
+    pub fn prefix(&self, len: u8) -> Log {
+        Log(self.0[..len as usize].iter().copied().collect())
+    }
+
+    /// Whether it starts with all of `other`.
+    pub fn holds(&self, other: &Log) -> bool {
+        self.0.starts_with(&other.0)
+    }
+
+    /// How many entries it has.
+    pub fn end(&self) -> u8 {
+        self.0.len() as u8
+    }
+}
+
+/// One node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Node {
+    /// The highest term that it remembers.
+    pub term: u8,
+    /// Whether its vote in that term is spent.
+    pub voted: bool,
+    /// Whether it has caught up since it last started.
+    pub trusted: bool,
+    /// Its log.
+    pub log: Log,
+}
+
+/// One node's bid for a term, and its time as leader if it wins.
+///
+/// It also stands for the network. Whatever a candidate or leader ever sent can be read from here
+/// at any later time, any number of times or never. Replies land at once, and acting on them is a
+/// step of its own that can come any time later, which is the same as delaying them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Reign {
+    /// The term.
+    pub term: u8,
+    /// The candidate or leader.
+    pub node: u8,
+    /// Its log.
+    pub log: Log,
+    /// Whether it won.
+    pub won: bool,
+    /// False once the node has restarted or seen a higher term. Only its messages are left.
+    pub live: bool,
+    /// Who voted for it.
+    pub votes: Set,
+    /// Those of them that were trusted when they did.
+    pub trusted_votes: Set,
+    /// The nodes that have not restarted since the bid began. It asks only those starts.
+    pub asked: Set,
+    /// How many entries each node has acknowledged.
+    pub matched: [u8; NODES],
+    /// How many entries it knows to be committed.
+    pub committed: u8,
+    /// For each node's present start, how many entries it must hold to be trusted; 0 if not told.
+    pub vouched: [u8; NODES],
+}
+
+/// The whole system.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    /// The nodes.
+    pub nodes: ArrayVec<Node, NODES>,
+    /// Every bid so far, by term and node.
+    pub reigns: Vec<Reign>,
+    /// The longest log that any leader has committed.
+    pub saved: Log,
+    /// The nodes that came back with an old or empty disk, and are not trusted yet.
+    pub lost: Set,
+    /// Restarts so far.
+    pub restarts: u8,
+    /// Changes of voters begun so far.
+    pub changes: u8,
+    /// Whether two leaders have committed different entries at one index.
+    pub diverged: bool,
+}
+
+impl State {
+    /// `nodes` trusted nodes with one log, led by node 0, of which `voters` vote.
+    pub fn healthy(nodes: usize, voters: Set) -> Self {
+        let log = Log([Entry { term: 1, voters: Voters::settled(voters) }].into_iter().collect());
+        let node = Node { term: 1, voted: true, trusted: true, log: log.clone() };
+        let leader = Reign {
+            term: 1,
+            log: log.clone(),
+            won: true,
+            live: true,
+            committed: 1,
+            ..Reign::default()
+        };
+        let nodes = std::iter::repeat_n(node, nodes).collect();
+        Self { nodes, reigns: vec![leader], saved: log, ..Self::default() }
+    }
+
+    /// Ends what `node` was bidding for or leading. Its messages stay in the network.
+    pub fn depose(&mut self, node: usize) {
+        for reign in self.reigns.iter_mut().filter(|reign| reign.node as usize == node) {
+            let Reign { term, node, won, asked, vouched, .. } = *reign;
+            let log = reign.log.clone();
+            *reign = Reign { term, node, log, won, asked, vouched, ..Reign::default() };
+        }
+    }
+
+    /// Tells `node` of `term`.
+    pub fn hear(&mut self, node: usize, term: u8) {
+        if term > self.nodes[node].term {
+            self.nodes[node].term = term;
+            self.nodes[node].voted = false;
+            self.depose(node);
+        }
+    }
+
+    /// Makes `node` trusted. Its disk no longer counts as lost.
+    pub fn trust(&mut self, node: usize) {
+        self.nodes[node].trusted = true;
+        self.nodes[node].voted = true;
+        self.lost &= !only(node);
+        self.reigns.iter_mut().for_each(|reign| reign.vouched[node] = 0);
+    }
+
+    /// Starts `node` again, untrusted. Messages for its earlier start no longer reach it.
+    pub fn restart(&mut self, node: usize) {
+        self.depose(node);
+        self.nodes[node].trusted = false;
+        self.nodes[node].voted = true;
+        for reign in &mut self.reigns {
+            reign.vouched[node] = 0;
+            reign.asked &= !only(node);
+        }
+    }
+}

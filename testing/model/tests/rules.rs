@@ -1,0 +1,74 @@
+//! The rules hold within small bounds, each is needed, and demoting a dead voter pays.
+
+use shardroot_model::{Bounds, Partition, State, Step, Weakening, only};
+use stateright::Model;
+
+const THREADS: usize = 2;
+
+fn bounds(campaigns: u8, restarts: u8, changes: u8) -> Bounds {
+    Bounds { campaigns, restarts, changes, commit_below: 0 }
+}
+
+#[test]
+fn the_rules_hold() {
+    for (voters, bounds) in [
+        (3, bounds(2, 2, 0)),
+        (3, bounds(1, 2, 1)),
+        (2, bounds(1, 2, 1)),
+        (3, Bounds { commit_below: 2, ..bounds(1, 2, 0) }),
+    ] {
+        let report = Partition::new(3, voters, bounds).explore(THREADS);
+        assert_eq!(report.failure, None, "{voters} voters, {bounds:?}");
+        assert!(report.saves && report.states > 10_000, "{report:?}");
+    }
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for (weakening, voters, bounds) in [
+        (Weakening::TrustTheDisk, 3, bounds(1, 1, 0)),
+        (Weakening::CountUntrustedAcks, 3, bounds(1, 1, 0)),
+        (Weakening::CountUntrustedVotes, 3, bounds(2, 1, 0)),
+        (Weakening::VouchOnAMajority, 3, bounds(1, 1, 0)),
+        (Weakening::TrustBeforeCatchingUp, 3, bounds(2, 1, 0)),
+        (Weakening::VoteAgainInATerm, 3, bounds(2, 1, 0)),
+        (Weakening::VoteInAnEarlierElection, 3, bounds(2, 2, 0)),
+        (Weakening::NewVotersOnly, 3, bounds(1, 1, 1)),
+        (Weakening::LearnersCampaign, 2, bounds(2, 2, 0)),
+        (Weakening::LearnersAskTooMuch, 3, bounds(0, 0, 1)),
+        (Weakening::TwoDisksLost, 3, bounds(2, 2, 0)),
+    ] {
+        let weakened =
+            Partition { weakening: Some(weakening), ..Partition::new(3, voters, bounds) };
+        assert!(weakened.explore(THREADS).failure.is_some(), "{weakening:?} did no harm");
+    }
+}
+
+/// Node 0 leads, and node 2 has long been away. Says whether anything can be saved again, with
+/// that node demoted and with it kept, after `restarted` nodes restart and `gone` never returns.
+fn heals(restarted: &[usize], gone: usize) -> [bool; 2] {
+    [2, 3].map(|voters| {
+        let mut partition =
+            Partition::new(3, voters, Bounds { commit_below: 2, ..bounds(1, 0, 0) });
+        let restart =
+            |state: State, &node| partition.next_state(&state, Step::Restart { node }).unwrap();
+        partition.start = restarted.iter().fold(partition.start.clone(), restart);
+        partition.down = only(gone);
+        let report = partition.explore(THREADS);
+        assert_eq!(report.failure, None);
+        report.saves
+    })
+}
+
+#[test]
+fn demoting_a_dead_voter_lets_the_others_restart() {
+    assert_eq!(heals(&[1], 2), [true, false]);
+    assert_eq!(heals(&[0], 2), [true, false]);
+    assert_eq!(heals(&[0, 1], 2), [true, false]);
+}
+
+#[test]
+fn demoting_costs_only_when_the_absent_voter_never_restarted() {
+    assert_eq!(heals(&[], 1), [false, true]);
+    assert_eq!(heals(&[2], 1), [false, false]);
+}
