@@ -58,6 +58,8 @@ pub enum Event {
     /// The disk failed, or a leader's entry was wrong. The store takes nothing more until it is
     /// closed and opened again.
     Failed(String),
+    /// The disk is too full for commits that add data.
+    Full,
     /// A shard's saved bytes are wrong.
     Damaged(ShardId),
 }
@@ -303,7 +305,10 @@ impl ReplicaLog {
     /// Starts to take commits in `term`, once every entry now in the log is saved. Append the
     /// term's first entry before this.
     pub fn lead(&self, term: u64) {
-        self.0.ledger.lock().forget_verdicts();
+        let mut ledger = self.0.ledger.lock();
+        ledger.forget_verdicts();
+        ledger.inherited = ledger.saved().head.seq;
+        drop(ledger);
         let fence = (self.0.env.random)();
         self.change(|state| {
             if !self.0.is_closing() {
@@ -340,11 +345,15 @@ impl ReplicaLog {
         self.0.returned.load(Ordering::SeqCst)
     }
 
-    /// On a leader: whether [`returned`](Self::returned) is the last root that any leader has
-    /// returned. If not, no observer in the partition is fresh until a commit returns one.
-    pub fn knows_returned(&self) -> bool {
-        let catching_up = self.0.pipeline.state.lock().is_catching_up();
-        !catching_up && self.0.knows_returned()
+    /// On a leader: the last root that any leader has returned, if this one can tell. If not, no
+    /// observer in the partition is fresh until a commit returns one.
+    pub fn last_returned(&self) -> Option<Seq> {
+        let state = self.0.pipeline.state.lock();
+        let leading = state.role != Role::Following && !state.is_catching_up();
+        drop(state);
+        // Held while callers are answered, so no root is returned and not yet counted.
+        let _watermark = self.0.watermark.lock();
+        (leading && self.0.knows_returned()).then(|| self.returned())
     }
 
     /// Says that a leader returned the root at `seq`. Observers get it once it is saved here.

@@ -6,7 +6,8 @@ use shardroot_store::{Commit, Op, Options, Store};
 fn a_store_gives_the_documented_roots() {
     let manual = include_str!("../../../docs/format.md");
     let dir = tempfile::tempdir().unwrap();
-    let store = Store::open(dir.path(), Options { shards: Some(3), ..Options::creating() }).unwrap();
+    let store =
+        Store::open(dir.path(), Options { shards: Some(3), ..Options::creating() }).unwrap();
     let expire = Op::DeleteRange { shard: 0, start: "c".into(), end: None, before_seq: Some(2) };
     let commits = [
         Commit::new(),

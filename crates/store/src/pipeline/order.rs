@@ -420,7 +420,8 @@ impl Round<'_> {
         }
         let only_deletes =
             || ops.iter().all(|op| matches!(op, Op::Delete { .. } | Op::DeleteRange { .. }));
-        if *self.disk_full.get_or_insert_with(|| core.space.is_full()) && !only_deletes() {
+        let is_full = || core.space.is_full().then(|| core.emit(Event::Full)).is_some();
+        if *self.disk_full.get_or_insert_with(is_full) && !only_deletes() {
             return refuse(
                 Cause::DiskFull,
                 "the disk is full; delete data or free space, and commits resume",
