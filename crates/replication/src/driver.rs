@@ -1,0 +1,160 @@
+//! What passes between a replica and whatever drives it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use shardroot_store::{Event, LogEntry, ShardId};
+
+use crate::{Member, Message, NodeId, Status};
+
+/// Who a replica is. Its peers come from its log, or introduce themselves.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The partition's number.
+    pub partition: u32,
+    /// This node.
+    pub me: Member,
+    /// Its timers.
+    pub timing: Timing,
+}
+
+/// A replica's timers. They decide how soon a partition recovers, never whether it is right.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// How often a leader calls its followers.
+    pub heartbeat: Duration,
+    /// How long a leader must be silent before a follower may replace it.
+    pub election: Duration,
+    /// How long a voter must be away before it becomes a learner.
+    pub demotion: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(100),
+            election: Duration::from_millis(500),
+            demotion: Duration::from_secs(5),
+        }
+    }
+}
+
+/// Takes an answer. It is called once, on the driver's thread, and must not block.
+pub type Reply<T> = Box<dyn FnOnce(Result<T, Refusal>) + Send>;
+
+/// Something for a replica to [`handle`](crate::Replica::handle).
+pub enum Input {
+    /// A message from any peer.
+    Message(Message),
+    /// Asks for the moment from which a read of this replica's store is linearizable.
+    Read(Reply<()>),
+    /// An operator's request.
+    Request(Request, Reply<()>),
+    /// What the replica posted to itself.
+    Internal(Internal),
+}
+
+/// News from the store, or from a job that the replica started.
+pub struct Internal {
+    pub(crate) incarnation: u64,
+    pub(crate) news: News,
+}
+
+pub(crate) enum News {
+    /// The store has queued events.
+    Events,
+    /// A term was written, or failed to be.
+    Promised(shardroot_store::Result<u64>),
+    /// Old entries were read for a follower.
+    History {
+        follower: NodeId,
+        term: u64,
+        range: Range<u64>,
+        entries: shardroot_store::Result<Vec<LogEntry>>,
+    },
+}
+
+/// The store's events, in order. They wait here and not in the driver's queue, so that a leader
+/// that stops can collect every entry that its store has numbered.
+pub(crate) type Events = parking_lot::Mutex<Vec<Event>>;
+
+/// What an operator can ask for.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Starts the partition from this node's store. The other members must be running and empty.
+    /// Done when all hold it. It is safe to repeat.
+    Create(Vec<Member>),
+    /// Has the leader pass its place to this node, or to any. Done when another node leads.
+    HandOver(Option<NodeId>),
+    /// Asks the leader whether a node can be stopped, and moves leadership off it.
+    Drain(NodeId),
+    /// Has the leader swap a member for a new one. Done when that is recorded; the rest follows.
+    Replace {
+        /// The member that leaves.
+        old: NodeId,
+        /// The member that joins.
+        new: Member,
+    },
+    /// Has a waiting node go on with the members that it can reach. Commits that only the others
+    /// held are lost.
+    ForceRecover,
+    /// Reports a damaged shard of this node, to be fetched from a peer. Done at once.
+    Repair(ShardId),
+}
+
+/// Why a read or a request was not done.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// Ask the leader, which is named if it is known.
+    #[error("this node does not lead its partition{}", match .0 {
+        Some(leader) => format!("; ask {leader}"),
+        None => String::new(),
+    })]
+    NotLeader(Option<Member>),
+    /// Try again.
+    #[error("{0}")]
+    Unavailable(String),
+    /// It would stop the partition or put commits at risk.
+    #[error("{0}")]
+    Unsafe(String),
+    /// Correct the request.
+    #[error("{0}")]
+    Invalid(String),
+    /// The partition exists, and is created only once.
+    #[error("the partition has already been created")]
+    AlreadyCreated,
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Output {
+    /// Send this. It may be lost, repeated or reordered, at a cost in time only.
+    Send {
+        /// The peer.
+        to: NodeId,
+        /// Where it is.
+        address: String,
+        /// What to send.
+        message: Message,
+    },
+    /// The role, leader, term, membership or reason to wait has changed.
+    Changed(Status),
+    /// Close the replica, install a peer's image and open it again. Repeated while it is needed.
+    FetchImage {
+        /// The peer.
+        from: Member,
+        /// Why.
+        reason: String,
+        /// Shards to fetch whole.
+        damaged: Vec<ShardId>,
+    },
+    /// The replica has stopped. Close it, wait, and open it again.
+    Restart {
+        /// Why.
+        reason: String,
+        /// How long to wait.
+        after: Duration,
+    },
+}

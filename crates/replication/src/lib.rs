@@ -1,0 +1,24 @@
+//! Keeps three copies of a store in step.
+//!
+//! A [`Replica`] runs Raft with the store's commit log as the Raft log. It has no socket, thread or
+//! clock of its own: a driver hands it [`Input`]s and carries out its [`Output`]s, so a server and
+//! a simulation run the same code.
+//!
+//! Raft assumes that a disk never goes back in time. This crate does not, so every start is
+//! untrusted until the node has caught up with a leader that was confirmed after that start.
+//! `docs/replication.md` states the rules, and `testing/model` checks them.
+
+mod driver;
+mod log;
+mod membership;
+mod message;
+mod peers;
+mod promise;
+mod replica;
+mod status;
+
+pub use driver::{Config, Input, Internal, Output, Refusal, Reply, Request, Timing};
+pub use membership::{Member, NodeId};
+pub use message::Message;
+pub use replica::Replica;
+pub use status::{MemberStatus, Role, Status};

@@ -1,0 +1,225 @@
+//! Who belongs to a partition, and who votes.
+//!
+//! The whole membership travels as a note in the log, and a node obeys the last one that it holds,
+//! committed or not. Voters change by one node at a time, through a joint step in which both the
+//! old and the new voters must agree. So the log alone says whose word counts: nothing depends on
+//! remembering what was committed, which an old disk would not.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use raft::eraftpb::ConfState;
+use serde::{Deserialize, Serialize};
+use shardroot_store::Bytes;
+
+use crate::log::Position;
+
+/// Names a node. It is not 0, and is never given to another node.
+pub type NodeId = u64;
+
+/// Voters in a healthy partition. With more, a vote cast before a restart could lose a commit.
+pub(crate) const VOTERS: usize = 3;
+
+/// A node of a partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its name.
+    pub id: NodeId,
+    /// Where its peers reach it.
+    pub address: String,
+    /// Where it stands.
+    pub zone: String,
+}
+
+impl fmt::Display for Member {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "node {} ({})", self.id, self.address)
+    }
+}
+
+/// A member's place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    pub member: Member,
+    /// It votes once any change under way is over.
+    pub voter: bool,
+    /// It voted before that change.
+    pub was_voter: bool,
+    /// It is being replaced.
+    pub leaving: bool,
+    /// The entry that last demoted it.
+    pub demoted_at: Position,
+}
+
+/// A partition's members. Empty on a node that holds nothing of the partition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    pub seats: Vec<Seat>,
+    /// Former members, which may never return.
+    pub removed: BTreeSet<NodeId>,
+    /// The last index before the partition began. Earlier entries reach a peer only in an image.
+    pub seed_index: u64,
+    /// The partition has taken no commit yet, so an empty disk has lost nothing.
+    pub forming: bool,
+}
+
+impl Seat {
+    fn new(member: Member, voter: bool) -> Self {
+        Self { member, voter, was_voter: voter, leaving: false, demoted_at: Position::default() }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.member.id
+    }
+
+    /// Whether it is among the old or the new voters.
+    pub fn votes(&self) -> bool {
+        self.voter || self.was_voter
+    }
+}
+
+impl Membership {
+    /// A new partition, on a store whose log ends at `seed_index`.
+    pub fn founding(members: Vec<Member>, seed_index: u64) -> Self {
+        let seats = members.into_iter().map(|member| Seat::new(member, true)).collect();
+        Self { seats, removed: BTreeSet::new(), seed_index, forming: true }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a membership always serializes").into()
+    }
+
+    pub fn decode(note: &[u8]) -> Option<Self> {
+        let membership: Self = postcard::from_bytes(note).ok()?;
+        let sound = membership.seats.iter().any(|seat| seat.voter)
+            && are_distinct(membership.seats.iter().map(Seat::id));
+        sound.then_some(membership)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.seats.is_empty()
+    }
+
+    pub fn seat(&self, id: NodeId) -> Option<&Seat> {
+        self.seats.iter().find(|seat| seat.id() == id)
+    }
+
+    /// The old and the new voters.
+    pub fn voters(&self) -> impl Iterator<Item = NodeId> {
+        self.seats.iter().filter(|seat| seat.votes()).map(Seat::id)
+    }
+
+    pub fn votes(&self, id: NodeId) -> bool {
+        self.seat(id).is_some_and(Seat::votes)
+    }
+
+    pub fn is_joint(&self) -> bool {
+        self.seats.iter().any(|seat| seat.voter != seat.was_voter)
+    }
+
+    /// Whether those that `agree` are a majority of both the old and the new voters.
+    pub fn is_quorum(&self, agree: impl Fn(NodeId) -> bool) -> bool {
+        let majority = |votes: fn(&Seat) -> bool| {
+            let voters = self.seats.iter().filter(|seat| votes(seat));
+            voters.clone().filter(|seat| agree(seat.id())).count() * 2 > voters.count()
+        };
+        majority(|seat| seat.voter) && majority(|seat| seat.was_voter)
+    }
+
+    /// The same in Raft's terms.
+    pub fn conf_state(&self) -> ConfState {
+        let ids = |keep: &dyn Fn(&Seat) -> bool| {
+            self.seats.iter().filter(|seat| keep(seat)).map(Seat::id).collect()
+        };
+        ConfState {
+            voters: ids(&|seat| seat.voter),
+            voters_outgoing: ids(&|seat| seat.was_voter && self.is_joint()),
+            learners: ids(&|seat| !seat.votes()),
+            learners_next: ids(&|seat| seat.was_voter && !seat.voter),
+            ..ConfState::default()
+        }
+    }
+
+    /// A copy in which `edit` has changed every seat.
+    fn with(&self, edit: impl FnMut(&mut Seat)) -> Self {
+        let mut next = self.clone();
+        next.seats.iter_mut().for_each(edit);
+        next
+    }
+
+    /// With `new` as a learner, and `old` leaving once `new` can take its place.
+    pub fn replacing(&self, old: NodeId, new: Member) -> Self {
+        let mut next = self.with(|seat| seat.leaving |= seat.id() == old);
+        next.seats.push(Seat::new(new, false));
+        next
+    }
+
+    /// With only `survivors` voting, from `position` on and with no joint step.
+    pub fn forced(&self, survivors: &BTreeSet<NodeId>, position: Position) -> Self {
+        self.with(|seat| {
+            let stays = survivors.contains(&seat.id());
+            if seat.votes() && !stays {
+                seat.demoted_at = position;
+            }
+            (seat.voter, seat.was_voter) = (stays, stays);
+        })
+    }
+
+    /// The next step toward three healthy voters. This membership must be committed, at `position`.
+    pub fn next(&self, position: Position, health: impl Fn(NodeId) -> Health) -> Option<Self> {
+        if self.is_joint() {
+            return Some(self.with(|seat| {
+                if seat.was_voter && !seat.voter {
+                    seat.demoted_at = position;
+                }
+                seat.was_voter = seat.voter;
+            }));
+        }
+        if let Some(id) = self.to_demote(&health).or_else(|| self.to_promote(&health)) {
+            return Some(self.with(|seat| seat.voter ^= seat.id() == id));
+        }
+        let gone = self.seats.iter().find(|seat| seat.leaving && !seat.voter)?.id();
+        let mut next = self.clone();
+        next.seats.retain(|seat| seat.id() != gone);
+        next.removed.insert(gone);
+        Some(next)
+    }
+
+    /// A voter that has long been away, or whose replacement is ready, if two healthy ones remain.
+    fn to_demote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
+        let replaced =
+            self.seats.iter().all(|seat| seat.leaving || health(seat.id()) == Health::Good);
+        let due = |seat: &&Seat| health(seat.id()) == Health::Away || (seat.leaving && replaced);
+        let voters = self.seats.iter().filter(|seat| seat.voter);
+        voters.filter(due).map(Seat::id).find(|&id| self.can_spare(id, health))
+    }
+
+    fn to_promote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
+        let ready =
+            |seat: &&Seat| !seat.voter && !seat.leaving && health(seat.id()) == Health::Good;
+        self.seats.iter().find(ready).map(Seat::id).filter(|_| self.voters().count() < VOTERS)
+    }
+
+    /// Whether commits would go on, on two copies, without `id`.
+    pub fn can_spare(&self, id: NodeId, health: &impl Fn(NodeId) -> Health) -> bool {
+        let others = self.voters().filter(|&voter| voter != id && health(voter) == Health::Good);
+        !self.votes(id) || (!self.is_joint() && others.count() >= VOTERS - 1)
+    }
+}
+
+/// How a leader judges a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Health {
+    /// Trusted, answering and caught up.
+    Good,
+    /// Neither of the others.
+    Poor,
+    /// It has not answered as a trusted node for long.
+    Away,
+}
+
+/// Whether `ids` can name the nodes of a partition.
+pub(crate) fn are_distinct(mut ids: impl Iterator<Item = NodeId>) -> bool {
+    let mut seen = BTreeSet::from([0]);
+    ids.all(|id| seen.insert(id))
+}

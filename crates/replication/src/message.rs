@@ -1,0 +1,186 @@
+//! What replicas say to one another. No byte from the network reaches the Raft library's parser.
+
+use serde::{Deserialize, Serialize};
+use shardroot_store::{Bytes, Info, Seq};
+
+use crate::log::Position;
+use crate::{Member, NodeId};
+
+/// The first byte of every message.
+const VERSION: u8 = 1;
+
+/// A message between two replicas.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Message {
+    /// Everything but the batches.
+    pub head: Bytes,
+    /// The batches of the entries that it carries, shared with the store and never copied.
+    pub batches: Vec<Bytes>,
+}
+
+/// Who a message is from and for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub from: NodeId,
+    pub from_incarnation: u64,
+    pub to: NodeId,
+    pub to_incarnation: u64,
+    /// The sender's term; in a pre-vote and its grant, the term bid for.
+    pub term: u64,
+    /// Whether the sender was trusted when it sent this.
+    pub trusted: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Hello(Hello),
+    Beat(Beat),
+    Echo(Echo),
+    /// Entries that follow `previous`. With none, it asks whether the follower has `previous`.
+    Append {
+        previous: Position,
+        commit: u64,
+        entries: Vec<EntryHead>,
+    },
+    /// The follower durably holds the leader's log up to `index`.
+    Accepted {
+        index: u64,
+    },
+    /// The follower lacks the entry at `index`. The logs can match at `hint` at best.
+    Rejected {
+        index: u64,
+        hint: Position,
+    },
+    /// Asks the leader how far a read must see.
+    Ask {
+        ticket: u64,
+    },
+    Answer(Answer),
+    Vote {
+        round: Round,
+        last: Position,
+    },
+    Voted {
+        round: Round,
+        granted: bool,
+        blank: bool,
+    },
+    /// The leader asks this follower to take over at once.
+    TakeOver,
+}
+
+/// Introduces a node. It alone is accepted from an incarnation that is not yet known.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub cluster: String,
+    pub partition: u32,
+    pub member: Member,
+    /// To be repeated in the reply, which proves that its sender was running after this was sent.
+    pub challenge: u64,
+    pub response: Option<u64>,
+    pub wants_reply: bool,
+    pub report: Report,
+    /// The receiver is no longer a member.
+    pub removed: bool,
+}
+
+/// What a node holds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub last: Position,
+    /// It holds nothing of the partition.
+    pub blank: bool,
+}
+
+/// A leader's heartbeat.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    pub round: u64,
+    pub commit: u64,
+    /// The last `seq` that was returned to a caller.
+    pub returned: Seq,
+    /// The follower is trusted once it holds the leader's log up to this index.
+    pub vouch: Option<u64>,
+    pub verdict: Verdict,
+}
+
+/// What a leader makes of a follower's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    /// Nothing yet: the follower is not heard, or does not count.
+    #[default]
+    Pending,
+    /// It can follow the log.
+    Follow,
+    /// The entries that it needs are gone, so it must fetch an image.
+    Behind,
+    /// It is damaged, and the partition can spare it while it fetches an image.
+    Repair,
+    /// It has saved entries that the leader lacks.
+    Diverged,
+}
+
+/// A follower's reply to a [`Beat`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    pub round: u64,
+    pub store: Info,
+    pub committed: Position,
+    pub last: Position,
+    /// The last `seq` that it knows was returned, by any leader.
+    pub returned: Seq,
+    pub damaged: bool,
+}
+
+/// A confirmed leader's reply to the ask with `ticket`, and to all before it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub ticket: u64,
+    pub commit: u64,
+    /// Nothing later than this `seq` had been returned. `None` while the leader holds commits of an
+    /// earlier one and cannot tell whether those were.
+    pub returned: Option<Seq>,
+}
+
+/// An entry without its batch.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct EntryHead {
+    pub term: u64,
+    pub note: Bytes,
+}
+
+/// A round of an election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Round {
+    /// Asks whether a vote would be given, and changes nothing.
+    Poll,
+    /// Asks for the vote.
+    Vote,
+    /// Asks for the vote at the leader's own wish.
+    TakeOver,
+}
+
+impl Message {
+    /// Whether it belongs with the entries. Send the rest another way, so that they never queue
+    /// behind data.
+    pub fn is_bulk(&self) -> bool {
+        self.head.get(1) == Some(&1)
+    }
+
+    pub(crate) fn encode(envelope: Envelope, body: &Body, batches: Vec<Bytes>) -> Self {
+        let prefix = vec![VERSION, matches!(body, Body::Append { .. }).into()];
+        let head =
+            postcard::to_extend(&(envelope, body), prefix).expect("messages always serialize");
+        Self { head: head.into(), batches }
+    }
+
+    /// The error says what the sender is.
+    pub(crate) fn decode(&self) -> Result<(Envelope, Body), String> {
+        match &self.head[..] {
+            [VERSION, _, rest @ ..] => postcard::from_bytes(rest)
+                .map_err(|error| format!("a peer whose message cannot be read ({error})")),
+            [version, ..] => Err(format!("a peer of protocol version {version}, not {VERSION}")),
+            [] => Err("a peer whose message is empty".into()),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Which start of each peer is the present one.
+//!
+//! Each start of a node draws a random incarnation: a counter would repeat on an old disk. So
+//! incarnations have no order, and a delayed message could pass for a new start. A node therefore
+//! adopts an incarnation only when it answers a challenge drawn after the last one was adopted,
+//! which proves that it ran later. Every other message must name both present incarnations.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::message::{Envelope, Hello, Report};
+use crate::{Member, NodeId};
+
+pub(crate) struct Peer {
+    pub member: Member,
+    pub incarnation: Option<u64>,
+    pub challenge: u64,
+    /// When its present incarnation was last heard.
+    pub heard: Option<Duration>,
+    /// When it was last sent a hello that it had not asked for.
+    pub greeted: Option<Duration>,
+    pub trusted: bool,
+    pub report: Report,
+}
+
+#[derive(Default)]
+pub(crate) struct Peers(BTreeMap<NodeId, Peer>);
+
+/// What a hello showed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Met {
+    /// It comes from the incarnation that was known.
+    Again,
+    /// It comes from a later one.
+    New,
+    /// It may be old.
+    Unproven,
+}
+
+impl Peers {
+    pub fn get(&self, id: NodeId) -> Option<&Peer> {
+        self.0.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Peer> {
+        self.0.get_mut(&id)
+    }
+
+    /// Makes `member` known, if it is not.
+    pub fn add(&mut self, member: &Member, random: &dyn Fn() -> u64) -> &mut Peer {
+        self.0.entry(member.id).or_insert_with(|| Peer {
+            member: member.clone(),
+            incarnation: None,
+            challenge: random(),
+            heard: None,
+            greeted: None,
+            trusted: false,
+            report: Report::default(),
+        })
+    }
+
+    pub fn meet(&mut self, envelope: &Envelope, hello: &Hello, random: &dyn Fn() -> u64) -> Met {
+        let peer = self.add(&hello.member, random);
+        let met = if peer.incarnation == Some(envelope.from_incarnation) {
+            Met::Again
+        } else if hello.response == Some(peer.challenge) {
+            peer.incarnation = Some(envelope.from_incarnation);
+            peer.challenge = random();
+            peer.trusted = false;
+            Met::New
+        } else {
+            return Met::Unproven;
+        };
+        peer.report = hello.report;
+        met
+    }
+
+    /// Takes note of a message, and says whether it comes from the present incarnation.
+    pub fn hear(&mut self, envelope: &Envelope, now: Duration) -> bool {
+        let present = |peer: &&mut Peer| peer.incarnation == Some(envelope.from_incarnation);
+        let Some(peer) = self.0.get_mut(&envelope.from).filter(present) else { return false };
+        peer.heard = Some(now);
+        peer.trusted |= envelope.trusted;
+        true
+    }
+
+    /// The peer, if it was heard in the last `span`.
+    pub fn heard_within(&self, id: NodeId, span: Duration, now: Duration) -> Option<&Peer> {
+        self.get(id).filter(|peer| peer.heard.is_some_and(|heard| now < heard + span))
+    }
+}

@@ -1,0 +1,135 @@
+//! The `replica` file: whose directory this is, and the highest term that it has promised.
+//!
+//! Raft also keeps the vote. That is not needed here, since a node that starts treats its vote in
+//! the term that it remembers as spent. The file has two slots, written in turn and in place, so a
+//! new term costs one sync, needs no space, and a torn write leaves the term before.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shardroot_store::disk::{Files, Handle, Mode};
+use shardroot_store::env::{Env, Pool};
+use shardroot_store::format::{Name, checksum};
+use shardroot_store::{Error, Result};
+
+use crate::{Config, NodeId};
+
+const SLOT: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Owner {
+    cluster: String,
+    partition: u32,
+    node: NodeId,
+}
+
+pub(crate) struct Promise {
+    owner: Owner,
+    /// Taken away on close, so that a late job cannot write over a later start's term.
+    file: Arc<Mutex<Option<Handle>>>,
+    next_slot: usize,
+    durable: u64,
+    writing: bool,
+}
+
+/// A directory's `replica` file, checked but not yet written to.
+pub(crate) struct Claim {
+    owner: Owner,
+    files: Files,
+    /// The slot with the highest term, and that term.
+    latest: Option<(usize, u64)>,
+}
+
+impl Owner {
+    fn slot(&self, term: u64) -> Vec<u8> {
+        let mut slot = postcard::to_stdvec(&(self, term)).expect("an owner always serializes");
+        slot.resize(SLOT - 4, 0);
+        slot.extend(checksum(&slot).to_le_bytes());
+        slot
+    }
+
+    fn from_slot(slot: &[u8]) -> Option<(Self, u64)> {
+        let (body, sum) = slot.split_last_chunk()?;
+        (checksum(body) == u32::from_le_bytes(*sum)).then(|| postcard::from_bytes(body).ok())?
+    }
+
+    fn name(&self) -> String {
+        format!("node {} of partition {} in cluster {:?}", self.node, self.partition, self.cluster)
+    }
+}
+
+impl Claim {
+    /// Refuses another node's directory. A damaged file counts as missing: forgetting a term is no
+    /// worse than an old disk.
+    pub fn check(env: &Env, config: &Config) -> Result<Self> {
+        if config.me.id == 0 || config.cluster.len() > SLOT / 4 {
+            let limits = "a node's id cannot be 0, and a cluster's name is at most 1024 bytes";
+            return Err(Error::Invalid(limits.into()));
+        }
+        let owner = Owner {
+            cluster: config.cluster.clone(),
+            partition: config.partition,
+            node: config.me.id,
+        };
+        let files = Files::new(env.disk.clone(), 1);
+        let file = files.try_open(Name::Replica, Mode::Read)?;
+        let bytes = file.map(|file| file.read_all()).transpose()?.unwrap_or_default();
+        let slots = bytes.chunks(SLOT).enumerate();
+        let slots = slots.filter_map(|(slot, bytes)| Some((slot, Owner::from_slot(bytes)?)));
+        match slots.max_by_key(|(_, (_, term))| *term) {
+            Some((_, (found, _))) if found != owner => Err(Error::Invalid(format!(
+                "{} belongs to {}, and this is {}: start it on its own directory, or an empty one",
+                env.disk.location().display(),
+                found.name(),
+                owner.name(),
+            ))),
+            latest => {
+                Ok(Self { owner, files, latest: latest.map(|(slot, (_, term))| (slot, term)) })
+            }
+        }
+    }
+
+    /// Makes the file if it is missing. The caller must hold the store's lock.
+    pub fn take(self) -> Result<Promise> {
+        if self.latest.is_none() {
+            self.files.publish(Name::Replica, &self.owner.slot(0).repeat(2))?;
+        }
+        let (slot, durable) = self.latest.unwrap_or_default();
+        let file = Arc::new(Mutex::new(Some(self.files.open(Name::Replica, Mode::Write)?)));
+        Ok(Promise { owner: self.owner, file, next_slot: (slot + 1) % 2, durable, writing: false })
+    }
+}
+
+impl Promise {
+    /// The highest term on the disk.
+    pub fn durable(&self) -> u64 {
+        self.durable
+    }
+
+    /// Starts to write `term`, unless it is written or a write is under way. What `done` gets must
+    /// come back to [`written`](Self::written).
+    pub fn raise(&mut self, term: u64, env: &Env, done: impl FnOnce(Result<u64>) + Send + 'static) {
+        if self.writing || term <= self.durable {
+            return;
+        }
+        self.writing = true;
+        let (file, slot, offset) =
+            (self.file.clone(), self.owner.slot(term), self.next_slot * SLOT);
+        env.spawn(Pool::Wait, move || {
+            if let Some(file) = &*file.lock() {
+                done(file.write(&slot, offset as u64).and_then(|()| file.sync()).map(|()| term));
+            }
+        });
+    }
+
+    pub fn written(&mut self, term: u64) {
+        (self.durable, self.next_slot, self.writing) = (term, (self.next_slot + 1) % 2, false);
+    }
+}
+
+impl Drop for Promise {
+    fn drop(&mut self) {
+        self.file.lock().take();
+    }
+}

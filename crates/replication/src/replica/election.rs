@@ -1,0 +1,205 @@
+//! Choosing a leader among nodes that may have forgotten what they promised.
+//!
+//! A candidate needs a quorum of trusted votes, or the vote of every voter. In the second case
+//! each has promised a term higher than any that it remembers, and the candidate's log is the most
+//! complete of all, so one lost disk cannot hide a saved commit. Raft counts any vote that it is
+//! given, so votes wait here until one of the two rules is met.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raft::StateRole;
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+
+use super::Replica;
+use crate::NodeId;
+use crate::log::Position;
+use crate::membership::Membership;
+use crate::message::{Envelope, Round};
+
+#[derive(Default)]
+pub(super) struct Election {
+    /// When to bid, unless a leader is heard first.
+    pub due: Duration,
+    /// The term whose leader asked this node to take over.
+    pub take_over: Option<u64>,
+    /// The membership that an operator asked for, to be the first entry if this node wins.
+    pub charter: Option<Membership>,
+    /// Who has granted the present round.
+    grants: BTreeMap<NodeId, Grant>,
+    /// Rounds of real votes that have come to nothing. Each doubles the next one's time.
+    failed_rounds: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Grant {
+    trusted: bool,
+    blank: bool,
+}
+
+/// Whether a message's term is only one that someone would bid for.
+pub(super) fn is_poll(message: &RaftMessage) -> bool {
+    message.msg_type == MessageType::MsgRequestPreVote
+        || (message.msg_type == MessageType::MsgRequestPreVoteResponse && !message.reject)
+}
+
+impl Replica {
+    /// The membership that a bid is judged by.
+    pub(super) fn electorate(&self) -> &Membership {
+        self.election.charter.as_ref().unwrap_or(&self.membership)
+    }
+
+    /// Bids after `delay` and a little more. Voters take turns by their ids, so that they rarely
+    /// split the vote.
+    pub(super) fn campaign_after(&mut self, delay: Duration) {
+        let before_me = |&id: &NodeId| id < self.me() && id != self.raft.leader_id;
+        let turn = self.electorate().voters().filter(before_me).count() as u32;
+        let slot = self.heartbeat() / 2;
+        let jitter = slot * ((self.env.random)() % 512) as u32 / 1024;
+        self.election.due = self.now + delay + slot * turn + jitter;
+    }
+
+    pub(super) fn leader_heard(&mut self) {
+        self.election.failed_rounds = 0;
+        self.campaign_after(self.config.timing.election);
+    }
+
+    pub(super) fn campaign_if_due(&mut self) {
+        let asked = self.election.take_over == Some(self.raft.term);
+        // A leader must start with its whole log on its disk.
+        let durable = self.raft.raft_log.persisted == self.raft.raft_log.last_index();
+        if self.leader.is_some() || !durable || !(asked || self.now >= self.election.due) {
+            return;
+        }
+        self.election.take_over = None;
+        self.election.grants.clear();
+        self.campaign_after(self.heartbeat());
+        if self.electorate().votes(self.me()) && !self.removed {
+            self.raft.campaign(if asked {
+                raft::CAMPAIGN_TRANSFER
+            } else {
+                raft::CAMPAIGN_PRE_ELECTION
+            });
+            self.after_round();
+        }
+    }
+
+    fn after_round(&mut self) {
+        self.after_raft();
+        self.election.grants.clear();
+        if self.raft.state == StateRole::Candidate {
+            self.follower = Default::default();
+            self.campaign_after(self.config.timing.election * (1 << self.election.failed_rounds));
+            self.election.failed_rounds = (self.election.failed_rounds + 1).min(4);
+        }
+    }
+
+    /// A vote counts only in an election that began after its voter started. Otherwise a node could
+    /// help elect one leader, lose its disk, and then complete an older election.
+    pub(super) fn peer_restarted(&mut self, id: NodeId) {
+        let bidding = matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate);
+        if (bidding && self.electorate().votes(id)) || self.raft.leader_id == id {
+            self.stand_down(self.raft.term);
+            self.campaign_after(Duration::ZERO);
+        }
+    }
+
+    pub(super) fn receive_vote(&mut self, envelope: &Envelope, round: Round, last: Position) {
+        // A node that still hears its leader does not help to depose it.
+        let lease = self.config.timing.election - self.heartbeat();
+        let loyal = self.leader.is_some()
+            || (self.known_leader().is_some() && self.now < self.follower.heard + lease);
+        if loyal && round != Round::TakeOver {
+            return;
+        }
+        let (from, term) = (envelope.from, envelope.term);
+        if round != Round::Poll && term == self.raft.term && self.raft.vote == from {
+            // Raft would vote again. But the candidate may have led this term, and forgotten.
+            return;
+        }
+        // A learner is asked only by those that have not heard of its demotion. It cannot lead, so
+        // it asks no more of them than that entry: whatever came later was saved without it.
+        let learner = self.membership.seat(self.me()).filter(|seat| !seat.votes());
+        let enough = learner.is_some_and(|seat| last >= seat.demoted_at);
+        let last = if enough { last.max(self.last()) } else { last };
+
+        let kind = match round {
+            Round::Poll => MessageType::MsgRequestPreVote,
+            Round::Vote | Round::TakeOver => MessageType::MsgRequestVote,
+        };
+        let (index, log_term) = (last.index, last.term);
+        self.step(RaftMessage { term, index, log_term, ..self.raft_message(kind, from) });
+
+        if round != Round::Poll && self.raft.vote == from {
+            self.campaign_after(self.config.timing.election);
+        } else if self.raft.state == StateRole::PreCandidate
+            && (last, self.me()) > (self.last(), from)
+        {
+            // Both are polling, and the other has the better claim.
+            self.stand_down(self.raft.term);
+        }
+    }
+
+    pub(super) fn receive_voted(
+        &mut self,
+        envelope: &Envelope,
+        round: Round,
+        granted: bool,
+        blank: bool,
+    ) {
+        if !granted {
+            if envelope.term > self.raft.term {
+                self.stand_down(envelope.term);
+            }
+            return;
+        }
+        let (kind, term) = match (self.raft.state, round) {
+            (StateRole::PreCandidate, Round::Poll) => {
+                (MessageType::MsgRequestPreVoteResponse, self.raft.term + 1)
+            }
+            (StateRole::Candidate, Round::Vote) => {
+                (MessageType::MsgRequestVoteResponse, self.raft.term)
+            }
+            _ => return,
+        };
+        if envelope.term != term {
+            return;
+        }
+        self.election.grants.insert(envelope.from, Grant { trusted: envelope.trusted, blank });
+        if !self.has_won() {
+            return;
+        }
+        let state = self.raft.state;
+        for voter in self.election.grants.keys().copied().collect::<Vec<_>>() {
+            if self.raft.state == state {
+                self.step(RaftMessage { term, ..self.raft_message(kind, voter) });
+            }
+        }
+        self.after_round();
+    }
+
+    fn grant_of(&self, id: NodeId) -> Option<Grant> {
+        let own = Grant { trusted: self.trusted, blank: false };
+        if id == self.me() { Some(own) } else { self.election.grants.get(&id).copied() }
+    }
+
+    fn has_won(&self) -> bool {
+        let trusted = |id| self.grant_of(id).is_some_and(|grant| grant.trusted);
+        (self.election.charter.is_none() && self.membership.is_quorum(trusted))
+            || self.is_unanimous()
+    }
+
+    /// Whether every voter has granted this round, and not too many of their disks are empty.
+    pub(super) fn is_unanimous(&self) -> bool {
+        let grants: Option<Vec<Grant>> =
+            self.electorate().voters().map(|id| self.grant_of(id)).collect();
+        let Some(grants) = grants else { return false };
+        let blank = grants.iter().filter(|grant| grant.blank).count();
+        if self.membership.is_empty() {
+            // A new partition. A voter that holds anything shows that it is not new.
+            blank + 1 == grants.len()
+        } else {
+            blank <= 1 || self.membership.forming || self.election.charter.is_some()
+        }
+    }
+}

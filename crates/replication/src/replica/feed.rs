@@ -1,0 +1,230 @@
+//! Getting entries to each follower, and deciding when only an image will do.
+//!
+//! A leader keeps nothing for the sake of a slow follower. One that falls out of the entries in
+//! memory is fed from the store's history, by jobs, as fast as it acknowledges.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+use raft::{Progress, ProgressState};
+use shardroot_store::env::Pool;
+use shardroot_store::{Error, LogEntry, Result};
+
+use super::Replica;
+use crate::NodeId;
+use crate::driver::News;
+use crate::log::{self, Position};
+use crate::message::{Body, Echo, Verdict};
+
+/// The most bytes of entries in one message, unless a single entry is larger.
+pub(super) const MESSAGE_BYTES: u64 = 1 << 20;
+
+/// The most messages that a follower has not acknowledged.
+pub(super) const MESSAGES_IN_FLIGHT: usize = 64;
+
+/// The most bytes of history that a follower has not acknowledged.
+const HISTORY_IN_FLIGHT: usize = 8 << 20;
+
+#[derive(Default)]
+pub(super) struct Feed {
+    /// When the follower last acknowledged more, had nothing to acknowledge, or was asked again.
+    moved: Duration,
+    /// A job is reading history for it.
+    reading: bool,
+    /// No history is read before then, after a read has failed.
+    rest_until: Duration,
+    /// The last index and the size of each message of history that is in flight.
+    history: VecDeque<(u64, usize)>,
+}
+
+/// Stops Raft from sending to a follower, and from counting what it has acknowledged.
+pub(super) fn hold(progress: &mut Progress) {
+    *progress = Progress::new(1, MESSAGES_IN_FLIGHT);
+    progress.become_snapshot(u64::MAX);
+}
+
+impl Replica {
+    pub(super) fn hold_feed(&mut self, id: NodeId) {
+        self.raft.mut_prs().get_mut(id).map(hold);
+    }
+
+    /// How much of the log `id` is known to hold.
+    pub(super) fn matched(&self, id: NodeId) -> u64 {
+        self.raft.prs().get(id).map_or(0, |progress| progress.matched)
+    }
+
+    fn set_verdict(&mut self, id: NodeId, verdict: Verdict) {
+        if let Some(tracked) = self.tracked(id) {
+            tracked.verdict = verdict;
+        }
+        if verdict != Verdict::Follow {
+            tracing::warn!(follower = id, ?verdict, "a follower cannot go on from the log");
+            self.hold_feed(id);
+        }
+    }
+
+    /// Acts on a heartbeat's reply from a follower that counts.
+    pub(super) fn check_feed(&mut self, id: NodeId, echo: &Echo) {
+        match self.tracked(id).map(|tracked| tracked.verdict) {
+            Some(Verdict::Pending) => self.start_feed(id, echo),
+            Some(Verdict::Follow) if echo.damaged && self.can_spare(id) => {
+                // Installing an image drops the end of the log, so one node does it at a time.
+                self.set_verdict(id, Verdict::Repair);
+            }
+            Some(Verdict::Follow) => {
+                // It may know that an earlier leader returned more than this one was told.
+                self.log().release(echo.returned);
+                self.resend_if_stuck(id);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn can_spare(&self, id: NodeId) -> bool {
+        self.membership.can_spare(id, &|id| self.health(id))
+    }
+
+    /// Raft takes a follower's committed entries on faith. After a forced recovery they may not be
+    /// the leader's, so they are compared first.
+    fn start_feed(&mut self, id: NodeId, echo: &Echo) {
+        let holds = |position: Position| self.position(position.index) == Some(position);
+        let start = if holds(echo.last) { echo.last } else { echo.committed };
+        let oldest = self.membership.seed_index.max(self.raft.raft_log.first_index() - 1);
+        if start.index < oldest || echo.store != self.store.info() {
+            return self.set_verdict(id, Verdict::Behind);
+        } else if !holds(start) {
+            return self.set_verdict(id, Verdict::Diverged);
+        }
+        self.set_verdict(id, Verdict::Follow);
+        self.touch_feed(id);
+        if let Some(progress) = self.raft.mut_prs().get_mut(id) {
+            *progress = Progress::new(start.index + 1, MESSAGES_IN_FLIGHT);
+            self.raft.send_append(id);
+        }
+    }
+
+    fn touch_feed(&mut self, id: NodeId) {
+        let now = self.now;
+        if let Some(tracked) = self.tracked(id) {
+            tracked.feed.moved = now;
+        }
+    }
+
+    /// A message may have been lost. Asking whether the last one came costs a slow follower nothing,
+    /// where sending more, as Raft's own heartbeat would, lets its backlog grow without bound.
+    fn resend_if_stuck(&mut self, id: NodeId) {
+        let (now, patience) = (self.now, self.heartbeat() * 3 / 2);
+        let Some(moved) = self.tracked(id).map(|tracked| tracked.feed.moved) else { return };
+        let Some(progress) = self.raft.mut_prs().get_mut(id) else { return };
+        let (sent, probing) = (progress.next_idx - 1, progress.state == ProgressState::Probe);
+        if probing || progress.matched < sent {
+            if now < moved + patience {
+                return;
+            } else if probing {
+                progress.resume();
+                self.raft.send_append(id);
+            } else if let Some(previous) = self.position(sent) {
+                let commit = self.raft.raft_log.committed;
+                self.send(id, Body::Append { previous, commit, entries: Vec::new() });
+            } else {
+                self.set_verdict(id, Verdict::Behind);
+            }
+        }
+        self.touch_feed(id);
+    }
+
+    /// An acknowledgement of `index`, or with a hint, a rejection.
+    pub(super) fn receive_receipt(&mut self, from: NodeId, index: u64, hint: Option<Position>) {
+        let following =
+            self.tracked(from).is_some_and(|tracked| tracked.verdict == Verdict::Follow);
+        if !following || index > self.raft.raft_log.last_index() {
+            return;
+        }
+        if hint.is_none() && index > self.matched(from) {
+            self.touch_feed(from);
+        }
+        self.step(RaftMessage {
+            index,
+            reject: hint.is_some(),
+            reject_hint: hint.map_or(0, |hint| hint.index),
+            log_term: hint.map_or(0, |hint| hint.term),
+            ..self.raft_message(MessageType::MsgAppendResponse, from)
+        });
+    }
+
+    /// The next entry for `id`, if there is one and it may be sent now.
+    fn next_to_send(&self, id: NodeId) -> Option<u64> {
+        let progress = self.raft.prs().get(id).filter(|progress| !progress.is_paused())?;
+        Some(progress.next_idx).filter(|&next| next <= self.raft.raft_log.last_index())
+    }
+
+    pub(super) fn feed_followers(&mut self) {
+        let Some(leader) = &self.leader else { return };
+        for id in leader.followers.keys().copied().collect::<Vec<_>>() {
+            while let Some(next) = self.next_to_send(id) {
+                if self.raft.store().is_old(next) {
+                    self.read_history(id, next);
+                    break;
+                }
+                self.raft.send_append(id);
+            }
+        }
+    }
+
+    fn read_history(&mut self, follower: NodeId, next: u64) {
+        if next <= self.membership.seed_index || self.position(next - 1).is_none() {
+            return self.set_verdict(follower, Verdict::Behind);
+        }
+        let (now, matched) = (self.now, self.matched(follower));
+        let Some(feed) = self.tracked(follower).map(|tracked| &mut tracked.feed) else { return };
+        feed.history.retain(|&(last, _)| matched < last && last < next);
+        let in_flight: usize = feed.history.iter().map(|&(_, bytes)| bytes).sum();
+        if feed.reading || now < feed.rest_until || in_flight >= HISTORY_IN_FLIGHT {
+            return;
+        }
+        feed.reading = true;
+        let (log, post, term) = (self.log().clone(), self.post.clone(), self.raft.term);
+        let range = next..self.raft.raft_log.last_index() + 1;
+        self.env.spawn(Pool::Wait, move || {
+            let entries = log.entries(range.clone(), MESSAGE_BYTES as _);
+            post(News::History { follower, term, range, entries });
+        });
+    }
+
+    pub(super) fn send_history(
+        &mut self,
+        id: NodeId,
+        term: u64,
+        range: Range<u64>,
+        entries: Result<Vec<LogEntry>>,
+    ) {
+        // A leader's log only grows, so what was read in this term still stands.
+        if term != self.raft.term {
+            return;
+        }
+        let wanted = self.next_to_send(id) == Some(range.start);
+        let rest_until = self.now + self.config.timing.election;
+        let Some(feed) = self.tracked(id).map(|tracked| &mut tracked.feed) else { return };
+        feed.reading = false;
+        match entries {
+            _ if !wanted => {}
+            Ok(entries) => {
+                let entries: Vec<_> = entries.into_iter().map(log::to_raft).collect();
+                let last = entries.last().map_or(0, |entry| entry.index);
+                feed.history.push_back((last, entries.iter().map(log::weight).sum()));
+                self.raft.mut_store().lent = entries;
+                self.raft.send_append(id);
+                self.raft.mut_store().lent.clear();
+            }
+            Err(Error::TooOld { .. } | Error::Damaged { .. }) => {
+                self.set_verdict(id, Verdict::Behind)
+            }
+            Err(error) => {
+                tracing::warn!(follower = id, %error, "cannot read history");
+                feed.rest_until = rest_until;
+            }
+        }
+    }
+}

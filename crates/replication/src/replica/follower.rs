@@ -1,0 +1,150 @@
+//! Following a leader, and becoming trusted.
+
+use std::time::Duration;
+
+use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
+use shardroot_store::{Bytes, Seq};
+
+use super::Replica;
+use crate::log::Position;
+use crate::message::{Beat, Body, Echo, EntryHead, Verdict};
+use crate::{NodeId, Output};
+
+/// How often to repeat that an image is needed.
+const IMAGE_REMINDER: Duration = Duration::from_secs(2);
+
+/// What a follower knows of the present term's leader.
+#[derive(Default)]
+pub(super) struct Follower {
+    /// When the leader was last heard.
+    pub heard: Duration,
+    /// The latest heartbeat.
+    pub beat: Option<Beat>,
+    /// The log is known to match the leader's up to here.
+    pub matched: u64,
+    acknowledged: u64,
+    /// The leader has asked again for what was already acknowledged.
+    repeat: bool,
+    leader_commit: u64,
+    image_asked: Option<Duration>,
+}
+
+impl Follower {
+    pub fn accept(&mut self, index: u64) {
+        self.repeat |= index <= self.acknowledged;
+        self.matched = self.matched.max(index);
+    }
+}
+
+impl Replica {
+    /// The leader of the present term, unless it has fallen silent.
+    pub(super) fn known_leader(&self) -> Option<NodeId> {
+        let heard = self.now < self.follower.heard + 2 * self.config.timing.election;
+        let id = self.raft.leader_id;
+        (id != raft::INVALID_ID && (heard || self.leader.is_some())).then_some(id)
+    }
+
+    fn hear_leader(&mut self, from: NodeId) {
+        if self.raft.leader_id != from {
+            self.raft.become_follower(self.raft.term, from);
+            self.drop_charter();
+        }
+        self.follower.heard = self.now;
+        self.leader_heard();
+    }
+
+    pub(super) fn receive_beat(&mut self, from: NodeId, beat: &Beat) {
+        self.hear_leader(from);
+        if self.follower.beat.is_none_or(|last| last.round <= beat.round) {
+            self.follower.beat = Some(*beat);
+        }
+        self.learn_commit(beat.commit);
+        self.send_echo(from, beat.round);
+    }
+
+    pub(super) fn send_echo(&mut self, to: NodeId, round: u64) {
+        let (index, term) = self.raft.raft_log.commit_info();
+        let (committed, last) = (Position { term, index }, self.last());
+        let (returned, damaged) = (self.log().returned(), !self.damaged.is_empty());
+        self.send(
+            to,
+            Body::Echo(Echo {
+                round,
+                store: self.store.info(),
+                committed,
+                last,
+                returned,
+                damaged,
+            }),
+        );
+    }
+
+    pub(super) fn receive_append(
+        &mut self,
+        from: NodeId,
+        previous: Position,
+        commit: u64,
+        heads: Vec<EntryHead>,
+        batches: Vec<Bytes>,
+    ) {
+        if heads.len() != batches.len() {
+            return tracing::warn!(from, "dropped entries that came without their batches");
+        }
+        self.hear_leader(from);
+        let entries = heads.into_iter().zip(batches).zip(previous.index + 1..);
+        let entries = entries.map(|((EntryHead { term, note }, data), index)| Entry {
+            index,
+            term,
+            data,
+            context: note,
+            ..Entry::default()
+        });
+        self.step(RaftMessage {
+            index: previous.index,
+            log_term: previous.term,
+            entries: entries.collect(),
+            ..self.raft_message(MessageType::MsgAppend, from)
+        });
+        self.learn_commit(commit);
+    }
+
+    pub(super) fn learn_commit(&mut self, commit: u64) {
+        let follower = &mut self.follower;
+        follower.leader_commit = follower.leader_commit.max(commit);
+        let committed = follower.leader_commit.min(follower.matched);
+        self.raft.raft_log.commit_to(committed);
+    }
+
+    pub(super) fn follow(&mut self) {
+        let Some(leader) = self.known_leader() else { return };
+        let durable = self.follower.matched.min(self.raft.raft_log.persisted);
+        if let Some(beat) = self.follower.beat {
+            if !self.trusted && beat.vouch.is_some_and(|target| durable >= target) {
+                tracing::info!(index = durable, "caught up, and trusted");
+                self.trusted = true;
+                // An earlier start may have voted in this term.
+                self.raft.vote = leader;
+            }
+            self.obey(leader, beat.verdict, beat.returned);
+        }
+        if durable > self.follower.acknowledged || std::mem::take(&mut self.follower.repeat) {
+            self.follower.acknowledged = durable;
+            self.send(leader, Body::Accepted { index: durable });
+        }
+    }
+
+    fn obey(&mut self, leader: NodeId, verdict: Verdict, returned: Seq) {
+        let reason = match verdict {
+            Verdict::Pending | Verdict::Diverged => return,
+            Verdict::Follow => return self.log().release(returned),
+            Verdict::Behind => "the leader no longer has the entries that this node lacks".into(),
+            Verdict::Repair => format!("shards {:?} are damaged", self.damaged),
+        };
+        let due = self.follower.image_asked.is_none_or(|asked| self.now >= asked + IMAGE_REMINDER);
+        if let Some(peer) = self.peers.get(leader).filter(|_| due) {
+            self.follower.image_asked = Some(self.now);
+            let damaged = self.damaged.iter().copied().collect();
+            self.outputs.push(Output::FetchImage { from: peer.member.clone(), reason, damaged });
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Passing leadership on: on request, or because this node's disk is slow, damaged or broken.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::NodeId;
+use crate::membership::Health;
+use crate::message::{Body, Verdict};
+
+/// A commit waits for the leader's disk even when both followers have it. A wait this long is slow.
+const SLOW: Duration = Duration::from_millis(10);
+
+/// The leader gives way when every wait has been slow for this long, and this many in a row.
+const SLOW_FOR: (Duration, u32) = (Duration::from_secs(1), 5);
+
+/// Or when a single wait takes this long.
+const STALLED: Duration = Duration::from_millis(500);
+
+/// How long a node that gave way for being slow or full leads before it does so again. It doubles each
+/// time, so that a load which makes any leader slow does not pass leadership round and round.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(super) struct Handover {
+    to: NodeId,
+    /// The leader takes commits again if nobody has taken over by then.
+    until: Duration,
+    /// The heir has been told.
+    told: bool,
+}
+
+/// Compares a leader's disk with its followers'.
+#[derive(Default)]
+pub(super) struct DiskWatch {
+    /// A commit was just refused for lack of space.
+    pub full: bool,
+    /// The last commit index that was looked at.
+    seen: u64,
+    /// Since when that index has been committed without being durable here.
+    behind: Option<Duration>,
+    /// When the present run of slow waits began, and how many it has.
+    slow: Option<(Duration, u32)>,
+    /// When this node last gave way for being slow, and how often it has.
+    gave_way: Option<(Duration, u32)>,
+}
+
+impl DiskWatch {
+    pub fn reset(&mut self) {
+        (self.behind, self.slow) = (None, None);
+    }
+
+    /// Says whether the leader should give way.
+    fn observe(&mut self, now: Duration, committed: u64, durable: u64) -> bool {
+        if let Some(since) = self.behind.take_if(|_| durable >= self.seen) {
+            let (start, waits) = self.slow.unwrap_or((since, 0));
+            self.slow = (now - since >= SLOW).then_some((start, waits + 1));
+        }
+        if self.behind.is_none() && committed > self.seen {
+            self.seen = committed;
+            self.behind = (committed > durable).then_some(now);
+            self.slow = self.slow.filter(|_| committed > durable);
+        }
+        let patient =
+            self.gave_way.is_some_and(|(at, times)| now < at + PATIENCE * (1 << times.min(6)));
+        let slow = self
+            .slow
+            .is_some_and(|(start, waits)| now - start >= SLOW_FOR.0 && waits >= SLOW_FOR.1);
+        ((std::mem::take(&mut self.full) || slow) && !patient)
+            || self.behind.is_some_and(|since| now - since >= STALLED)
+    }
+
+    fn give_way(&mut self, now: Duration) {
+        self.gave_way = Some((now, self.gave_way.map_or(0, |(_, times)| times + 1)));
+        self.reset();
+    }
+}
+
+impl Replica {
+    /// Whether `id` could lead in this node's place.
+    pub(super) fn can_inherit(&self, id: NodeId) -> bool {
+        id != self.me()
+            && self.membership.seat(id).is_some_and(|seat| seat.voter)
+            && self.health(id) == Health::Good
+    }
+
+    /// The follower that is best placed to lead.
+    pub(super) fn heir(&self) -> Option<NodeId> {
+        let fitness = |&id: &NodeId| {
+            let staying = self.membership.seat(id).is_some_and(|seat| !seat.leaving);
+            (!self.is_damaged(id), staying, self.matched(id))
+        };
+        self.membership.voters().filter(|&id| self.can_inherit(id)).max_by_key(fitness)
+    }
+
+    fn is_damaged(&self, id: NodeId) -> bool {
+        let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));
+        tracked.is_some_and(|tracked| tracked.damaged)
+    }
+
+    pub(super) fn hand_over(&mut self, to: NodeId, reason: &str) {
+        if self.leader.as_ref().is_none_or(|leader| leader.handover.is_some()) {
+            return;
+        }
+        tracing::info!(to, reason, "handing over");
+        self.stop_serving();
+        let until = self.now + self.config.timing.election;
+        if let Some(leader) = &mut self.leader {
+            leader.handover = Some(Handover { to, until, told: false });
+        }
+    }
+
+    pub(super) fn consider_handover(&mut self) {
+        let log = &self.raft.raft_log;
+        let slow = self.disk_watch.observe(self.now, log.committed, log.persisted);
+        let serving = self.leader.as_ref().is_some_and(|leader| leader.serving);
+        if serving
+            && (slow || !self.damaged.is_empty())
+            && let Some(heir) = self.heir().filter(|&heir| !self.is_damaged(heir))
+        {
+            if slow {
+                self.disk_watch.give_way(self.now);
+            }
+            self.hand_over(
+                heir,
+                if slow { "the disk is slow or full" } else { "a shard is damaged" },
+            );
+        }
+        self.advance_handover();
+    }
+
+    fn advance_handover(&mut self) {
+        let Some(leader) = &mut self.leader else { return };
+        leader.handover.take_if(|handover| self.now >= handover.until);
+        let Some(handover) = leader.handover.as_mut().filter(|handover| !handover.told) else {
+            return;
+        };
+        let (to, last_index) = (handover.to, self.raft.raft_log.last_index());
+        if self.raft.prs().get(to).is_some_and(|progress| progress.matched == last_index) {
+            handover.told = true;
+            // The heir must know what was returned, or its observers would be stale until a commit.
+            self.send_beat(to);
+            self.send(to, Body::TakeOver);
+        }
+    }
+
+    /// A leader that is about to stop spares the partition the wait for an election.
+    pub(super) fn name_an_heir(&mut self) {
+        let Some(leader) = &self.leader else { return };
+        let following = leader.followers.iter().filter(|(_, it)| it.verdict == Verdict::Follow);
+        let voters = following.map(|(&id, _)| id).filter(|&id| self.membership.votes(id));
+        if let Some(heir) = voters.max_by_key(|&id| self.matched(id)) {
+            self.send(heir, Body::TakeOver);
+        }
+    }
+}

@@ -1,0 +1,376 @@
+//! Leading: heartbeats, confirming that the term still stands, vouching, and changing members.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use raft::eraftpb::Entry;
+use shardroot_store::Event;
+
+use super::Replica;
+use super::feed::{self, Feed};
+use super::handover::Handover;
+use crate::NodeId;
+use crate::membership::{Health, Membership};
+use crate::message::{Answer, Beat, Body, Echo, Verdict};
+
+pub(super) struct Leader {
+    /// The index of this term's first entry.
+    first_index: u64,
+    /// Whether the store takes commits.
+    pub serving: bool,
+    /// A membership was proposed, and has not yet come back as an entry.
+    pub proposing: bool,
+    pub followers: BTreeMap<NodeId, Tracked>,
+    /// The last round of heartbeats that was sent, and the last that a quorum answered.
+    round: u64,
+    confirmed: u64,
+    /// Who waits for which round.
+    waiting: VecDeque<(u64, Waiter)>,
+    /// Someone should not have to wait for the next regular round.
+    hurry: bool,
+    pub next_beat: Duration,
+    /// It stands down if no round is confirmed by then.
+    pub quorum_until: Duration,
+    /// The commit index at the last two regular rounds. A follower that has the older is caught up.
+    marks: [u64; 2],
+    pub handover: Option<Handover>,
+}
+
+/// What a leader knows of one start of a follower.
+#[derive(Default)]
+pub(super) struct Tracked {
+    /// The first round sent after this start was heard.
+    met: Option<u64>,
+    /// The last round that it answered.
+    round: u64,
+    /// How much of the log it must hold to be trusted.
+    vouch: Option<u64>,
+    /// When it last answered as a trusted node, or was first tracked.
+    useful: Duration,
+    pub damaged: bool,
+    pub verdict: Verdict,
+    pub feed: Feed,
+}
+
+enum Waiter {
+    Store { ticket: u64 },
+    Reader { node: NodeId, ticket: u64 },
+}
+
+impl Replica {
+    /// Raft has just won, and has made the term's first entry.
+    pub(super) fn take_office(&mut self) {
+        tracing::info!(term = self.raft.term, "elected");
+        let (unanimous, first_index) = (self.is_unanimous(), self.raft.raft_log.last_index());
+        if let Some(charter) = self.election.charter.take() {
+            self.raft.raft_log.unstable.entries[0].context = charter.encode();
+            (self.membership_index, self.membership) = (first_index, charter);
+        }
+        self.trusted = true;
+        self.disk_watch.reset();
+        self.leader = Some(Leader {
+            first_index,
+            serving: false,
+            proposing: false,
+            followers: BTreeMap::new(),
+            round: 0,
+            confirmed: 0,
+            waiting: VecDeque::new(),
+            hurry: false,
+            next_beat: self.now,
+            quorum_until: self.now + 2 * self.config.timing.election,
+            marks: [first_index; 2],
+            handover: None,
+        });
+        // Raft would send to everyone at once. No follower gets entries before it counts.
+        self.raft.msgs.clear();
+        let me = self.me();
+        let others = self.raft.mut_prs().iter_mut().filter(|(id, _)| **id != me);
+        others.for_each(|(_, progress)| feed::hold(progress));
+        self.track_members();
+        // Every voter has promised this term since it started, which is all that vouching asks.
+        for voter in self.membership.voters().filter(|_| unanimous).collect::<Vec<_>>() {
+            if let Some(tracked) = self.tracked(voter) {
+                tracked.vouch = Some(first_index);
+            }
+        }
+    }
+
+    pub(super) fn tracked(&mut self, id: NodeId) -> Option<&mut Tracked> {
+        self.leader.as_mut()?.followers.get_mut(&id)
+    }
+
+    pub(super) fn track_members(&mut self) {
+        let (me, useful) = (self.me(), self.now);
+        let Some(leader) = &mut self.leader else { return };
+        leader.followers.retain(|&id, _| self.membership.seat(id).is_some());
+        for seat in self.membership.seats.iter().filter(|seat| seat.id() != me) {
+            leader.followers.entry(seat.id()).or_insert(Tracked { useful, ..Tracked::default() });
+        }
+    }
+
+    /// Forgets all that an earlier start of `id` said.
+    pub(super) fn forget_progress(&mut self, id: NodeId) {
+        let Some(tracked) = self.tracked(id) else { return };
+        *tracked = Tracked { useful: tracked.useful, ..Tracked::default() };
+        self.hold_feed(id);
+        self.hurry();
+    }
+
+    fn hurry(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.hurry = true;
+        }
+    }
+
+    /// Whether the word of `id` counts. A node that is vouched for cannot have promised a later
+    /// term and forgotten it, though it may not vote until it has caught up.
+    fn counts(&self, id: NodeId) -> bool {
+        let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));
+        tracked.is_some_and(|tracked| {
+            tracked.vouch.is_some() || self.peers.get(id).is_some_and(|peer| peer.trusted)
+        })
+    }
+
+    fn has_confirmed(&self, id: NodeId, round: u64) -> bool {
+        let answered = |leader: &Leader| self.counts(id) && leader.followers[&id].round >= round;
+        id == self.me() || self.leader.as_ref().is_some_and(answered)
+    }
+
+    pub(super) fn health(&self, id: NodeId) -> Health {
+        let Some(leader) = &self.leader else { return Health::Poor };
+        let Some(tracked) = leader.followers.get(&id) else {
+            return if self.damaged.is_empty() { Health::Good } else { Health::Poor };
+        };
+        let timing = &self.config.timing;
+        let trusted = self.peers.get(id).is_some_and(|peer| peer.trusted);
+        let following = tracked.verdict == Verdict::Follow && self.matched(id) >= leader.marks[0];
+        if self.now >= tracked.useful + timing.demotion {
+            Health::Away
+        } else if trusted && following && self.now < tracked.useful + timing.election {
+            Health::Good
+        } else {
+            Health::Poor
+        }
+    }
+
+    pub(super) fn receive_echo(&mut self, from: NodeId, echo: &Echo) {
+        let (now, trusted) = (self.now, self.peers.get(from).is_some_and(|peer| peer.trusted));
+        let Some(leader) = &mut self.leader else { return };
+        let Some(tracked) = leader.followers.get_mut(&from) else { return };
+        tracked.round = tracked.round.max(echo.round);
+        tracked.damaged |= echo.damaged;
+        if trusted {
+            tracked.useful = now;
+        }
+        if tracked.met.is_none() {
+            tracked.met = Some(leader.round + 1);
+            leader.hurry |= !trusted;
+        }
+        if self.counts(from) {
+            self.check_feed(from, echo);
+        }
+    }
+
+    pub(super) fn receive_ask(&mut self, node: NodeId, ticket: u64) {
+        // Both were in this term after the read began, and they often make a quorum by themselves.
+        let present = |id| id == self.me() || (id == node && self.counts(id));
+        if self.is_established() && self.membership.is_quorum(present) {
+            return self.answer(node, ticket);
+        }
+        self.await_round(Waiter::Reader { node, ticket });
+    }
+
+    pub(super) fn confirm_for_store(&mut self, ticket: u64) {
+        self.await_round(Waiter::Store { ticket });
+    }
+
+    fn await_round(&mut self, waiter: Waiter) {
+        if let Some(leader) = &mut self.leader {
+            leader.waiting.push_back((leader.round + 1, waiter));
+            leader.hurry = true;
+        }
+    }
+
+    /// Whether the commit index covers everything that earlier leaders committed.
+    fn is_established(&self) -> bool {
+        self.leader
+            .as_ref()
+            .is_some_and(|leader| leader.first_index <= self.raft.raft_log.committed)
+    }
+
+    fn answer(&mut self, node: NodeId, ticket: u64) {
+        let returned = self.log().last_returned();
+        let answer = Answer { ticket, commit: self.raft.raft_log.committed, returned };
+        if node == self.me() {
+            self.reads.answered(answer)
+        } else {
+            self.send(node, Body::Answer(answer))
+        }
+    }
+
+    /// Takes in entries that the store has numbered and is already writing.
+    pub(super) fn take_proposed(&mut self, mut entries: Vec<Entry>) {
+        let Some(first) = entries.first() else { return };
+        let next = (self.raft.term, self.raft.raft_log.last_index() + 1);
+        assert_eq!((first.term, first.index), next, "the store and Raft number entries alike");
+        assert!(
+            self.leader.is_some() && self.raft.append_entry(&mut entries),
+            "only a leader proposes"
+        );
+        self.settle_entries();
+        if let Some(leader) = &mut self.leader {
+            leader.proposing &= entries.iter().all(|entry| entry.context.is_empty());
+        }
+        self.reread_membership(&entries);
+        self.feed_followers();
+        self.send_raft_messages();
+    }
+
+    pub(super) fn lead(&mut self) {
+        self.start_serving();
+        self.vouch();
+        self.count_rounds();
+        self.beat_if_due();
+        // With one voter, a round is confirmed by sending it.
+        self.count_rounds();
+        self.finish_reads();
+        self.feed_followers();
+        self.change_members();
+        self.consider_handover();
+        if self.leader.as_ref().is_some_and(|leader| self.now >= leader.quorum_until) {
+            tracing::warn!(term = self.raft.term, "no quorum answers; standing down");
+            self.stand_down(self.raft.term);
+        }
+    }
+
+    fn start_serving(&mut self) {
+        let idle = |leader: &Leader| !leader.serving && leader.handover.is_none();
+        let Some(first_index) = self.leader.as_ref().filter(|it| idle(it)).map(|it| it.first_index)
+        else {
+            return;
+        };
+        if self.log().bounds().saved_index < first_index {
+            return;
+        }
+        // An empty disk may vote in a partition that is forming, so that must end before any commit.
+        if self.membership.forming {
+            let formed = Membership { forming: false, ..self.membership.clone() };
+            let entry = Entry { context: formed.encode(), ..Entry::default() };
+            assert!(self.raft.append_entry(&mut [entry]), "Raft was given no limit");
+            self.after_raft();
+        }
+        self.log().lead(self.raft.term);
+        if let Some(leader) = &mut self.leader {
+            leader.serving = true;
+        }
+    }
+
+    /// Stops the store from taking commits, and collects those that it has numbered.
+    pub(super) fn stop_serving(&mut self) {
+        if self.leader.as_ref().is_some_and(|leader| leader.serving) {
+            self.log().follow();
+            let proposed = |event: &mut Event| matches!(event, Event::Proposed(_));
+            let events: Vec<Event> = self.events.lock().extract_if(.., proposed).collect();
+            self.act_on(events);
+        }
+        if let Some(leader) = &mut self.leader {
+            (leader.serving, leader.proposing) = (false, false);
+        }
+    }
+
+    /// Vouches for each starting node once every other voter has confirmed this term. A majority
+    /// is not enough: the node itself may have helped to elect a later leader, and forgotten.
+    fn vouch(&mut self) {
+        let Some(leader) = &self.leader else { return };
+        let confirmed = |(&id, tracked): (&NodeId, &Tracked)| {
+            let round = tracked.met.filter(|_| !self.counts(id))?;
+            let mut others = self.membership.voters().filter(|&voter| voter != id);
+            others.all(|voter| self.has_confirmed(voter, round)).then_some(id)
+        };
+        let last_index = self.raft.raft_log.last_index();
+        for id in leader.followers.iter().filter_map(confirmed).collect::<Vec<_>>() {
+            if let Some(tracked) = self.tracked(id) {
+                tracked.vouch = Some(last_index);
+            }
+            self.hurry();
+        }
+    }
+
+    fn count_rounds(&mut self) {
+        let Some(leader) = &self.leader else { return };
+        let rounds = leader.followers.values().map(|tracked| tracked.round).chain([leader.round]);
+        let confirmed = rounds
+            .filter(|&round| round > leader.confirmed)
+            .filter(|&round| self.membership.is_quorum(|id| self.has_confirmed(id, round)))
+            .max();
+        let (established, until) =
+            (self.is_established(), self.now + 2 * self.config.timing.election);
+        let Some(leader) = &mut self.leader else { return };
+        if let Some(round) = confirmed {
+            (leader.confirmed, leader.quorum_until) = (round, until);
+        }
+        let due =
+            leader.waiting.partition_point(|&(round, _)| established && round <= leader.confirmed);
+        for (_, waiter) in leader.waiting.drain(..due).collect::<Vec<_>>() {
+            match waiter {
+                Waiter::Store { ticket } => self.log().confirm(ticket),
+                Waiter::Reader { node, ticket } => self.answer(node, ticket),
+            }
+        }
+    }
+
+    /// Sends a round each heartbeat. In a hurry it sends one as soon as the last is confirmed, so
+    /// any number of reads share one round trip.
+    fn beat_if_due(&mut self) {
+        let Some(leader) = &mut self.leader else { return };
+        let regular = self.now >= leader.next_beat;
+        if regular {
+            leader.next_beat = self.now + self.config.timing.heartbeat;
+            leader.marks = [leader.marks[1], self.raft.raft_log.committed];
+        } else if !(leader.hurry && leader.confirmed == leader.round) {
+            return;
+        }
+        (leader.round, leader.hurry) = (leader.round + 1, false);
+        for id in leader.followers.keys().copied().collect::<Vec<_>>() {
+            // A silent node gets only the regular rounds, so that nothing piles up for it.
+            if regular || self.peers.heard_within(id, 2 * self.heartbeat(), self.now).is_some() {
+                self.send_beat(id);
+            }
+        }
+    }
+
+    pub(super) fn send_beat(&mut self, to: NodeId) {
+        let Some(leader) = &self.leader else { return };
+        let Some(&Tracked { vouch, verdict, .. }) = leader.followers.get(&to) else { return };
+        let (commit, returned) = (self.raft.raft_log.committed, self.log().returned());
+        self.send(to, Body::Beat(Beat { round: leader.round, commit, returned, vouch, verdict }));
+    }
+
+    /// Whether the membership is committed, and the next can be proposed.
+    pub(super) fn can_change_members(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.serving && !leader.proposing)
+            && self.membership_index <= self.raft.raft_log.committed
+    }
+
+    pub(super) fn propose_members(&mut self, membership: &Membership) {
+        tracing::info!(?membership, "changing members");
+        self.log().propose_note(membership.encode());
+        if let Some(leader) = &mut self.leader {
+            leader.proposing = true;
+        }
+    }
+
+    fn change_members(&mut self) {
+        if !self.can_change_members() {
+            return;
+        }
+        let position = self.position(self.membership_index).unwrap_or(self.last());
+        let Some(next) = self.membership.next(position, |id| self.health(id)) else { return };
+        if next.seat(self.me()).is_some_and(|seat| seat.voter) {
+            self.propose_members(&next);
+        } else if let Some(heir) = self.heir() {
+            self.hand_over(heir, "this node is being replaced");
+        }
+    }
+}

@@ -1,0 +1,399 @@
+//! One replica: its state, and the order in which it does things.
+//!
+//! The Raft library matches logs, paces entries, counts acknowledgements and judges votes. All
+//! timers are here, and so is everything that decides whom Raft gets to hear.
+
+mod election;
+mod feed;
+mod follower;
+mod handover;
+mod leader;
+mod mail;
+mod reads;
+mod report;
+mod requests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raft::storage::MemStorage;
+use raft::{Raft, StateRole};
+use shardroot_store::env::Env;
+use shardroot_store::{Error, Event, Options, ReplicaLog, Result, ShardId, Store};
+
+use self::election::Election;
+use self::follower::Follower;
+use self::handover::DiskWatch;
+use self::leader::Leader;
+use self::reads::Reads;
+use self::requests::Pending;
+use crate::driver::{Events, News};
+use crate::log::{self, Log, Position};
+use crate::membership::Membership;
+use crate::peers::Peers;
+use crate::promise::{Claim, Promise};
+use crate::{Config, Input, Internal, NodeId, Output, Refusal, Status};
+
+/// Stands for a vote that an earlier start may have cast.
+const FORGOTTEN_VOTE: NodeId = NodeId::MAX;
+
+/// How long a failed replica stays closed, so that a full or broken disk does not spin.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// One copy of a partition.
+///
+/// Give it every [`Input`] that is waiting, [`poll`](Self::poll) it, carry out what that returns,
+/// and sleep until the next input or for [`wait`](Self::wait). None of these touches the disk.
+pub struct Replica {
+    env: Env,
+    config: Config,
+    store: Store,
+    raft: Raft<Log>,
+    promise: Promise,
+    events: Arc<Events>,
+    post: Arc<dyn Fn(News) + Send + Sync>,
+    /// Names this start.
+    incarnation: u64,
+    /// Whether it has caught up since this start. It never goes back to false.
+    trusted: bool,
+    /// The last membership in the log, and its index.
+    membership: Membership,
+    membership_index: u64,
+    peers: Peers,
+    /// Set exactly while Raft leads.
+    leader: Option<Leader>,
+    follower: Follower,
+    election: Election,
+    reads: Reads,
+    requests: Vec<Pending>,
+    disk_watch: DiskWatch,
+    damaged: BTreeSet<ShardId>,
+    removed: bool,
+    /// Why it has stopped.
+    failure: Option<String>,
+    /// The last node that was refused, and when.
+    stranger: Option<(String, Duration)>,
+    /// Messages wait here until their term is on the disk.
+    unsent: Vec<(u64, Output)>,
+    outputs: Vec<Output>,
+    announced: Option<Status>,
+    started: Duration,
+    now: Duration,
+}
+
+fn new_raft<S: raft::Storage>(id: NodeId, storage: S) -> Raft<S> {
+    let config = raft::Config {
+        pre_vote: true,
+        // Commits ride on the next entry, heartbeat or answer, which halves the messages.
+        skip_bcast_commit: true,
+        max_size_per_msg: feed::MESSAGE_BYTES,
+        max_inflight_msgs: feed::MESSAGES_IN_FLIGHT,
+        ..raft::Config::new(id)
+    };
+    let quiet = slog::Logger::root(slog::Discard, slog::o!());
+    Raft::new(&config, storage, &quiet).expect("the settings and the membership are sound")
+}
+
+impl Replica {
+    /// Opens the store, and starts untrusted. An empty directory gets a blank store, which waits to
+    /// be filled and never starts a partition by itself.
+    ///
+    /// `post` is called from any thread, and must queue its input for [`handle`](Self::handle).
+    /// The copies of a partition share one [`Options::id`].
+    pub fn open(
+        env: Env,
+        options: Options,
+        config: Config,
+        post: impl Fn(Input) + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let claim = Claim::check(&env, &config)?;
+        let incarnation = (env.random)();
+        let post = Arc::new(move |news| post(Input::Internal(Internal { incarnation, news })));
+        let events = Arc::new(Events::default());
+        let (queue, wake) = (events.clone(), post.clone());
+        let options = Options { create: true, ..options };
+        let (store, log) = Store::open_replica(env.clone(), options, move |event| {
+            let mut queue = queue.lock();
+            queue.push(event);
+            if queue.len() == 1 {
+                wake(News::Events);
+            }
+        })?;
+        let saved_index = log.bounds().saved_index;
+        let log = Log::open(log)?;
+        let (membership_index, membership) = read_membership(&log)?;
+        let promise = claim.take()?;
+
+        let mut raft = new_raft(config.me.id, log);
+        raft.raft_log.commit_to(saved_index);
+        raft.become_follower(promise.durable().max(raft.raft_log.last_term()), raft::INVALID_ID);
+        raft.vote = FORGOTTEN_VOTE;
+
+        let now = env.clock.monotonic();
+        let mut replica = Self {
+            env,
+            config,
+            store,
+            raft,
+            promise,
+            events,
+            post,
+            incarnation,
+            trusted: false,
+            membership,
+            membership_index,
+            peers: Peers::default(),
+            leader: None,
+            follower: Follower::default(),
+            election: Election::default(),
+            reads: Reads::default(),
+            requests: Vec::new(),
+            disk_watch: DiskWatch::default(),
+            damaged: BTreeSet::new(),
+            removed: false,
+            failure: None,
+            stranger: None,
+            unsent: Vec::new(),
+            outputs: Vec::new(),
+            announced: None,
+            started: now,
+            now,
+        };
+        replica.seat_voters();
+        replica.campaign_after(Duration::ZERO);
+        Ok(replica)
+    }
+
+    /// The store. It takes commits only while this replica leads, and a read of it is linearizable
+    /// only after an [`Input::Read`].
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Takes one input.
+    pub fn handle(&mut self, input: Input) {
+        self.read_clock();
+        match input {
+            Input::Read(reply) => self.read(reply),
+            Input::Request(request, reply) => self.request(request, reply),
+            _ if self.failure.is_some() => {}
+            Input::Message(message) => self.receive(message),
+            Input::Internal(internal) if internal.incarnation != self.incarnation => {}
+            Input::Internal(Internal { news, .. }) => match news {
+                News::Events => {
+                    let events = std::mem::take(&mut *self.events.lock());
+                    self.act_on(events);
+                }
+                News::Promised(Ok(term)) => self.promise.written(term),
+                News::Promised(Err(error)) => self.fail(error.to_string()),
+                News::History { follower, term, range, entries } => {
+                    self.send_history(follower, term, range, entries);
+                }
+            },
+        }
+    }
+
+    /// Acts on the inputs so far and on the time, and says what to do.
+    pub fn poll(&mut self) -> Vec<Output> {
+        self.read_clock();
+        if self.failure.is_none() {
+            self.follow_the_disk();
+            self.advance_requests();
+            self.campaign_if_due();
+            self.advance_reads();
+            if self.leader.is_some() {
+                self.lead();
+            } else {
+                self.follow();
+            }
+            self.greet_the_silent();
+            self.log().commit(self.raft.raft_log.committed);
+            self.release_messages();
+        }
+        self.announce();
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// How long the driver may wait for an input before it polls again.
+    pub fn wait(&self) -> Duration {
+        let due = self.leader.as_ref().map_or(self.election.due, |leader| leader.next_beat);
+        let wait = due.saturating_sub(self.env.clock.monotonic());
+        // A timer that is due but cannot fire is waiting for an input.
+        if due <= self.now { self.heartbeat() } else { wait.min(self.heartbeat()) }
+    }
+
+    /// Fails what is waiting, and closes the store. It blocks.
+    pub fn close(mut self) -> Result<()> {
+        self.refuse_everything("the node is closing");
+        self.store.close()
+    }
+
+    fn me(&self) -> NodeId {
+        self.config.me.id
+    }
+
+    fn heartbeat(&self) -> Duration {
+        self.config.timing.heartbeat
+    }
+
+    fn log(&self) -> &ReplicaLog {
+        &self.raft.store().store
+    }
+
+    fn last(&self) -> Position {
+        Position { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+    }
+
+    /// The entry at `index`, if the log knows its term.
+    fn position(&self, index: u64) -> Option<Position> {
+        let term = raft::Storage::term(self.raft.store(), index).ok()?;
+        Some(Position { term, index })
+    }
+
+    fn read_clock(&mut self) {
+        let before = std::mem::replace(&mut self.now, self.env.clock.monotonic());
+        // This node was not running, so it is not its peers that were silent. Hear them first.
+        if self.now > before + 2 * self.heartbeat() {
+            let grace = self.now + 2 * self.heartbeat();
+            self.election.due = self.election.due.max(grace);
+            if let Some(leader) = &mut self.leader {
+                leader.quorum_until = leader.quorum_until.max(grace);
+            }
+            self.disk_watch.reset();
+        }
+    }
+
+    fn act_on(&mut self, events: Vec<Event>) {
+        let mut proposed = Vec::new();
+        let mut failure = None;
+        for event in events {
+            match event {
+                Event::Proposed(entry) => proposed.push(log::to_raft(entry)),
+                Event::Confirm(ticket) => self.confirm_for_store(ticket),
+                Event::Damaged(shard) => _ = self.damaged.insert(shard),
+                Event::Full => self.disk_watch.full = true,
+                Event::Failed(reason) => failure = Some(reason),
+                // The log's bounds say the same, and cannot be out of date.
+                Event::Durable { .. } | Event::Saved { .. } => {}
+            }
+        }
+        self.take_proposed(proposed);
+        if let Some(reason) = failure {
+            self.fail(reason);
+        }
+    }
+
+    fn follow_the_disk(&mut self) {
+        let bounds = self.log().bounds();
+        let durable = bounds.durable_index.min(self.raft.raft_log.last_index());
+        if let Some(Position { term, index }) = self.position(durable) {
+            self.raft.on_persist_entries(index, term);
+        }
+        self.raft.mut_store().trim(bounds.saved_index, bounds.first_index);
+    }
+
+    /// Lets Raft act on `message`, and carries out what it decides.
+    fn step(&mut self, message: raft::eraftpb::Message) {
+        if message.term > self.raft.term && !election::is_poll(&message) {
+            self.stand_down(message.term);
+        }
+        if let Err(error) = self.raft.step(message) {
+            tracing::debug!(%error, "Raft dropped a message");
+        }
+        self.after_raft();
+    }
+
+    fn after_raft(&mut self) {
+        if self.raft.state == StateRole::Leader && self.leader.is_none() {
+            self.take_office();
+        }
+        let entries = self.settle_entries();
+        if !entries.is_empty() {
+            self.log().append(entries.iter().map(log::to_store).collect());
+            self.reread_membership(&entries);
+        }
+        self.send_raft_messages();
+    }
+
+    /// Moves Raft's new entries to the log's memory, and gives them.
+    fn settle_entries(&mut self) -> Vec<raft::eraftpb::Entry> {
+        let entries = self.raft.raft_log.unstable_entries().to_vec();
+        if let Some(last) = entries.last() {
+            self.raft.mut_store().extend(&entries);
+            self.raft.raft_log.stable_entries(last.index, last.term);
+        }
+        entries
+    }
+
+    /// Obeys the last membership in the log, after `entries` were added or took others' place.
+    fn reread_membership(&mut self, entries: &[raft::eraftpb::Entry]) {
+        let replaced = entries[0].index <= self.membership_index;
+        if !replaced && entries.iter().all(|entry| entry.context.is_empty()) {
+            return;
+        }
+        match read_membership(self.raft.store()) {
+            Ok(found) => (self.membership_index, self.membership) = found,
+            Err(error) => return self.fail(error.to_string()),
+        }
+        self.seat_voters();
+    }
+
+    /// Tells Raft who votes. It can only step from one configuration to the next, and a log can
+    /// also lose one, so a new tracker is built and the known progress moved into it.
+    fn seat_voters(&mut self) {
+        let membership = self.electorate().clone();
+        let model = new_raft(self.me(), MemStorage::new_with_conf_state(membership.conf_state()));
+        let mut tracker = model.prs().clone();
+        for (&id, progress) in tracker.iter_mut() {
+            match self.raft.prs().get(id) {
+                Some(known) => progress.clone_from(known),
+                None => feed::hold(progress),
+            }
+        }
+        *self.raft.mut_prs() = tracker;
+        for seat in &membership.seats {
+            self.peers.add(&seat.member, &*self.env.random).member = seat.member.clone();
+        }
+        self.track_members();
+        self.raft.post_conf_change();
+    }
+
+    /// Stops leading or bidding, and follows whoever leads `term`.
+    fn stand_down(&mut self, term: u64) {
+        if self.leader.is_some() {
+            self.stop_serving();
+            self.leader = None;
+            self.campaign_after(self.config.timing.election);
+        }
+        if term > self.raft.term {
+            self.follower = Follower::default();
+        }
+        self.raft.become_follower(term, raft::INVALID_ID);
+    }
+
+    /// Stops for good. What the disk now holds is unknown, so only a new start can go on.
+    fn fail(&mut self, reason: String) {
+        if self.failure.replace(reason.clone()).is_some() {
+            return;
+        }
+        tracing::error!(%reason, "the replica has stopped");
+        self.name_an_heir();
+        self.release_messages();
+        self.stand_down(self.raft.term);
+        self.refuse_everything(&reason);
+        self.outputs.push(Output::Restart { reason, after: RESTART_DELAY });
+    }
+
+    fn refuse_everything(&mut self, reason: &str) {
+        let refusal = Refusal::Unavailable(reason.into());
+        self.reads.refuse_all(&refusal);
+        self.requests.drain(..).for_each(|pending| (pending.reply)(Err(refusal.clone())));
+    }
+}
+
+fn read_membership(log: &Log) -> Result<(u64, Membership)> {
+    let Some((index, note)) = log.note() else { return Ok(Default::default()) };
+    let unknown = "the log names its members in a form that this release cannot read: upgrade it";
+    Ok((index, Membership::decode(&note).ok_or_else(|| Error::Invalid(unknown.into()))?))
+}

@@ -1,0 +1,151 @@
+//! A replica's status, and its reason to wait.
+
+use super::Replica;
+use crate::membership::{Health, Seat};
+use crate::message::{Beat, Verdict};
+use crate::peers::Peer;
+use crate::{Member, MemberStatus, NodeId, Output, Refusal, Role, Status};
+
+impl Replica {
+    /// How it stands, as of the last input or poll.
+    pub fn status(&self) -> Status {
+        Status {
+            role: self.role(),
+            term: self.raft.term,
+            leader: self.leading_member(),
+            trusted: self.trusted,
+            waiting: self.waiting(),
+            members: self.membership.seats.iter().map(|seat| self.member_status(seat)).collect(),
+            membership_index: self.membership_index,
+            last_index: self.raft.raft_log.last_index(),
+            saved_index: self.log().bounds().saved_index,
+        }
+    }
+
+    fn member_status(&self, seat: &Seat) -> MemberStatus {
+        let (id, leading) = (seat.id(), self.leader.is_some());
+        MemberStatus {
+            member: seat.member.clone(),
+            voter: seat.voter,
+            leaving: seat.leaving,
+            healthy: leading.then(|| self.health(id) == Health::Good),
+            lag: leading.then(|| self.raft.raft_log.committed.saturating_sub(self.matched(id))),
+        }
+    }
+
+    pub(super) fn announce(&mut self) {
+        let same = self.announced.as_ref().is_some_and(|last| {
+            (last.role, last.term, last.trusted) == (self.role(), self.raft.term, self.trusted)
+                && last.leader.as_ref().map(|leader| leader.id) == self.known_leader()
+                && last.membership_index == self.membership_index
+                && last.waiting == self.waiting()
+        });
+        if !same {
+            let status = self.status();
+            self.outputs.push(Output::Changed(status.clone()));
+            self.announced = Some(status);
+        }
+    }
+
+    fn role(&self) -> Role {
+        let following = self
+            .follower
+            .beat
+            .is_none_or(|beat| matches!(beat.verdict, Verdict::Pending | Verdict::Follow));
+        match &self.leader {
+            _ if self.removed => Role::Removed,
+            Some(leader) if leader.serving => Role::Leader,
+            None if self.trusted && following && self.known_leader().is_some() => Role::Follower,
+            _ => Role::Recovering,
+        }
+    }
+
+    pub(super) fn leading_member(&self) -> Option<Member> {
+        self.peers.get(self.known_leader()?).map(|peer| peer.member.clone())
+    }
+
+    /// Another node, if it has been heard lately.
+    pub(super) fn reachable(&self, id: NodeId) -> Option<&Peer> {
+        self.peers.heard_within(id, self.config.timing.election, self.now)
+    }
+
+    pub(super) fn unavailable(&self) -> Refusal {
+        Refusal::Unavailable(self.waiting().unwrap_or_else(|| match self.leader {
+            Some(_) => format!("not done in time: {}", self.unhealthy(self.me())),
+            None => "this node is too far behind its leader to answer in time".into(),
+        }))
+    }
+
+    fn waiting(&self) -> Option<String> {
+        let reason = match (self.role(), &self.failure, self.leading_member()) {
+            (Role::Leader | Role::Follower, ..) => return None,
+            (Role::Removed, ..) => {
+                "this node has been replaced: stop it and delete its directory".into()
+            }
+            (_, Some(failure), _) => format!("restarting after a failure: {failure}"),
+            (_, _, Some(leader)) if leader.id == self.me() => "leadership is changing hands".into(),
+            (_, _, Some(leader)) => self.waiting_on(&leader),
+            (_, _, None) => self.waiting_for_a_leader(),
+        };
+        let recent = |(_, at): &&(String, _)| self.now < *at + 4 * self.config.timing.election;
+        Some(match self.stranger.as_ref().filter(recent) {
+            Some((stranger, _)) => format!("{reason}. It refuses {stranger}"),
+            None => reason,
+        })
+    }
+
+    fn waiting_on(&self, leader: &Member) -> String {
+        match self.follower.beat {
+            Some(Beat { verdict: Verdict::Diverged, .. }) => format!(
+                "this node holds saved commits that {leader} lacks, as after a forced recovery: \
+                 copy out what you need, then empty its directory"
+            ),
+            Some(Beat { verdict: Verdict::Behind | Verdict::Repair, .. }) => {
+                format!("fetching an image from {leader}")
+            }
+            Some(Beat { vouch: Some(_), .. }) => format!("catching up with {leader}"),
+            _ => format!("waiting for every other voter to confirm that {leader} still leads"),
+        }
+    }
+
+    fn waiting_for_a_leader(&self) -> String {
+        let others = || {
+            let seats = self.electorate().seats.iter();
+            seats.filter(|seat| seat.votes() && seat.id() != self.me()).map(|seat| &seat.member)
+        };
+        let named = |keep: &dyn Fn(Option<&Peer>) -> bool| -> Vec<String> {
+            others()
+                .filter(|member| keep(self.reachable(member.id)))
+                .map(Member::to_string)
+                .collect()
+        };
+        let missing = named(&|peer| peer.is_none()).join(" and ");
+        let blank = named(&|peer| peer.is_some_and(|peer| peer.report.blank));
+        let trusted = |id| match self.reachable(id) {
+            Some(peer) => peer.trusted,
+            None => id == self.me() && self.trusted,
+        };
+        let force = "`cluster force-recover` goes on without them, and may lose saved commits";
+        if self.electorate().is_empty() {
+            "this node is empty, and waits to be filled by its partition or for `cluster init`"
+                .into()
+        } else if self.membership.is_empty() && !missing.is_empty() {
+            format!("creating the partition needs every member: start {missing}")
+        } else if self.membership.is_empty() || self.membership.is_quorum(trusted) {
+            "electing a leader".into()
+        } else if !missing.is_empty() {
+            format!(
+                "waiting for {missing}: too few of the voters that answer have caught up since they \
+                 started, so commits may exist only there. Start them; if they are gone for good, {force}"
+            )
+        } else if blank.len() > 1 && !self.membership.forming {
+            format!(
+                "the disks of {} are empty, so commits may have been lost with them. Put their \
+                 directories back; if they are gone for good, {force}",
+                blank.join(" and ")
+            )
+        } else {
+            "electing a leader".into()
+        }
+    }
+}

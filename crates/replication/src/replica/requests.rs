@@ -1,0 +1,244 @@
+//! An operator's requests. Each is looked at again on every poll, until it is done or too late.
+
+use std::collections::BTreeSet;
+use std::task::Poll;
+use std::time::Duration;
+
+use super::Replica;
+use crate::log::Position;
+use crate::membership::{self, Health, Membership, VOTERS};
+use crate::{Member, NodeId, Refusal, Reply, Request};
+
+/// How long a request may take.
+const TIME_LIMIT: Duration = Duration::from_secs(10);
+
+/// A forced recovery skips this many terms, so as not to reuse one that only the lost nodes saw.
+const FORCED_TERMS: u64 = 1 << 20;
+
+pub(super) struct Pending {
+    request: Request,
+    pub reply: Reply<()>,
+    deadline: Duration,
+    /// It has been acted on, and waits for the effect.
+    begun: bool,
+}
+
+type Progress = Result<Poll<()>, Refusal>;
+
+fn done_if(done: bool) -> Progress {
+    Ok(if done { Poll::Ready(()) } else { Poll::Pending })
+}
+
+impl Replica {
+    pub(super) fn request(&mut self, request: Request, reply: Reply<()>) {
+        if self.failure.is_some() {
+            return reply(Err(self.unavailable()));
+        }
+        self.requests.push(Pending {
+            request,
+            reply,
+            deadline: self.now + TIME_LIMIT,
+            begun: false,
+        });
+    }
+
+    pub(super) fn advance_requests(&mut self) {
+        for mut pending in std::mem::take(&mut self.requests) {
+            let begun = &mut pending.begun;
+            let progress = match &pending.request {
+                Request::Create(members) => self.create(members, begun),
+                Request::HandOver(to) => self.pass_on(*to, begun),
+                Request::Drain(id) => self.drain(*id, begun),
+                Request::Replace { old, new } => self.replace(*old, new),
+                Request::ForceRecover => self.force(begun),
+                Request::Repair(shard) => {
+                    self.damaged.insert(*shard);
+                    done_if(true)
+                }
+            };
+            match progress {
+                Ok(Poll::Pending) if self.now < pending.deadline => self.requests.push(pending),
+                Ok(Poll::Pending) => (pending.reply)(Err(self.unavailable())),
+                result => (pending.reply)(result.map(drop)),
+            }
+        }
+        if self.requests.is_empty() {
+            self.drop_charter();
+        }
+    }
+
+    fn adopt_charter(&mut self, charter: Membership, term: u64) {
+        self.stand_down(term);
+        self.election.charter = Some(charter);
+        self.seat_voters();
+        self.election.due = self.now;
+    }
+
+    pub(super) fn drop_charter(&mut self) {
+        if self.election.charter.take().is_some() {
+            if self.raft.leader_id == raft::INVALID_ID {
+                self.stand_down(self.raft.term);
+            }
+            self.seat_voters();
+        }
+    }
+
+    fn create(&mut self, members: &[Member], begun: &mut bool) -> Progress {
+        let ids = || members.iter().map(|member| member.id);
+        let counted = members.len() == 1 || members.len() == VOTERS;
+        if !counted || !membership::are_distinct(ids()) || !ids().any(|id| id == self.me()) {
+            let rule = "a partition has 1 or 3 members with distinct ids, this node among them";
+            return Err(Refusal::Invalid(rule.into()));
+        }
+        if !self.membership.is_empty() {
+            *begun |= self.membership.forming;
+            let trusted = |id| self.peers.get(id).is_some_and(|peer| peer.trusted);
+            let joined = self.is_serving() && ids().all(|id| id == self.me() || trusted(id));
+            return if *begun { done_if(joined) } else { Err(Refusal::AlreadyCreated) };
+        }
+        for peer in ids().filter_map(|id| self.reachable(id)) {
+            if !peer.report.blank {
+                return Err(Refusal::AlreadyCreated);
+            } else if peer.report.last.index > 0 {
+                return Err(Refusal::Invalid(format!(
+                    "{} holds a store: create the partition there, or empty its directory",
+                    peer.member
+                )));
+            }
+        }
+        if self.known_leader().is_some() {
+            return Err(Refusal::AlreadyCreated);
+        } else if self.election.charter.is_none() {
+            let charter = Membership::founding(members.to_vec(), self.last().index);
+            self.adopt_charter(charter, self.raft.term);
+        }
+        *begun = true;
+        done_if(false)
+    }
+
+    fn is_serving(&self) -> bool {
+        self.leader.as_ref().map_or(self.trusted && self.known_leader().is_some(), |it| it.serving)
+    }
+
+    fn must_lead(&self) -> Result<(), Refusal> {
+        self.leader.as_ref().map(drop).ok_or_else(|| Refusal::NotLeader(self.leading_member()))
+    }
+
+    fn must_be_member(&self, id: NodeId) -> Result<(), Refusal> {
+        let stranger = || Refusal::Invalid(format!("node {id} is not a member of this partition"));
+        self.membership.seat(id).map(drop).ok_or_else(stranger)
+    }
+
+    fn pass_on(&mut self, to: Option<NodeId>, begun: &mut bool) -> Progress {
+        if *begun && self.leader.is_none() {
+            return done_if(self.known_leader().is_some());
+        }
+        self.must_lead()?;
+        to.map_or(Ok(()), |to| self.must_be_member(to))?;
+        if to == Some(self.me()) || !self.is_serving() {
+            return done_if(to == Some(self.me()));
+        }
+        let Some(heir) = to.or_else(|| self.heir()).filter(|&heir| self.can_inherit(heir)) else {
+            return Err(Refusal::Unsafe(format!("no node can take over: {}", self.unhealthy(0))));
+        };
+        *begun = true;
+        self.hand_over(heir, "an operator asked");
+        done_if(false)
+    }
+
+    fn drain(&mut self, id: NodeId, begun: &mut bool) -> Progress {
+        if !*begun {
+            self.must_lead()?;
+            self.must_be_member(id)?;
+            if !self.can_change_members() {
+                return done_if(false);
+            } else if !self.can_spare(id) {
+                let why = self.unhealthy(id);
+                return Err(Refusal::Unsafe(format!(
+                    "commits would stop without node {id}: {why}"
+                )));
+            }
+        }
+        if id == self.me() { self.pass_on(None, begun) } else { done_if(true) }
+    }
+
+    /// Names the members other than `except` that are not healthy voters.
+    pub(super) fn unhealthy(&self, except: NodeId) -> String {
+        let seats = self.membership.seats.iter().filter(|seat| seat.id() != except);
+        let faults: Vec<String> = seats
+            .filter(|seat| !seat.voter || self.health(seat.id()) != Health::Good)
+            .map(|seat| match seat.id() == self.me() || self.reachable(seat.id()).is_some() {
+                true => format!("{} is still catching up", seat.member),
+                false => format!("{} does not answer", seat.member),
+            })
+            .collect();
+        if faults.is_empty() { "it has no other copy".into() } else { faults.join(", and ") }
+    }
+
+    fn replace(&mut self, old: NodeId, new: &Member) -> Progress {
+        let membership = &self.membership;
+        let leaving =
+            membership.removed.contains(&old) || membership.seat(old).is_some_and(|it| it.leaving);
+        if leaving && membership.seat(new.id).is_some() {
+            return done_if(self.membership_index <= self.raft.raft_log.committed);
+        }
+        self.must_lead()?;
+        self.must_be_member(old)?;
+        if leaving {
+            let advice = "to swap its replacement, replace that node";
+            return Err(Refusal::Invalid(format!(
+                "node {old} is already being replaced; {advice}"
+            )));
+        } else if new.id == 0
+            || membership.seat(new.id).is_some()
+            || membership.removed.contains(&new.id)
+        {
+            return Err(Refusal::Invalid(format!(
+                "the id of {new} has been used; give it a new one"
+            )));
+        } else if membership.seats.len() < VOTERS {
+            return Err(Refusal::Invalid(
+                "a partition of one copy is replaced by a restore".into(),
+            ));
+        }
+        if self.can_change_members() && !membership.is_joint() {
+            self.propose_members(&membership.replacing(old, new.clone()));
+        }
+        done_if(false)
+    }
+
+    fn force(&mut self, begun: &mut bool) -> Progress {
+        if *begun {
+            return done_if(self.is_serving());
+        } else if let Some(leader) = self.leading_member() {
+            return Err(Refusal::Invalid(format!(
+                "nothing to force: {leader} leads the partition"
+            )));
+        } else if self.removed || self.membership.seat(self.me()).is_none() {
+            let advice = "run this on a member that holds it, or restore a backup";
+            return Err(Refusal::Invalid(format!(
+                "this node does not hold the partition: {advice}"
+            )));
+        } else if self.now < self.started + self.config.timing.election {
+            // Its peers have not had the time to answer.
+            return done_if(false);
+        }
+        let peers = || self.membership.seats.iter().filter_map(|seat| self.reachable(seat.id()));
+        let best = peers().max_by_key(|peer| peer.report.last);
+        if let Some(peer) = best.filter(|peer| peer.report.last > self.last()) {
+            let member = &peer.member;
+            return Err(Refusal::Invalid(format!(
+                "{member} holds more of the log: run this there"
+            )));
+        }
+        let others = peers().map(|peer| peer.member.id);
+        let survivors: BTreeSet<NodeId> =
+            [self.me()].into_iter().chain(others).take(VOTERS).collect();
+        tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");
+        let term = self.raft.term + FORCED_TERMS;
+        let first = Position { term: term + 1, index: self.last().index + 1 };
+        self.adopt_charter(self.membership.forced(&survivors, first), term);
+        *begun = true;
+        done_if(false)
+    }
+}

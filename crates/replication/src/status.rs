@@ -1,0 +1,67 @@
+//! What a replica says about itself.
+
+use std::fmt;
+
+use crate::Member;
+
+/// A replica's view of itself and its partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// What it does now.
+    pub role: Role,
+    /// The highest term that it has seen.
+    pub term: u64,
+    /// The leader, if it knows one.
+    pub leader: Option<Member>,
+    /// Whether it has caught up since it started.
+    pub trusted: bool,
+    /// Why it does not serve, and the way out.
+    pub waiting: Option<String>,
+    /// The members. Empty until it holds part of the partition.
+    pub members: Vec<MemberStatus>,
+    /// The index of the entry that names the members. It rises with each change.
+    pub membership_index: u64,
+    /// The last entry in its log.
+    pub last_index: u64,
+    /// The last entry that is committed, and durable here.
+    pub saved_index: u64,
+}
+
+/// What a replica does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It takes commits and serves reads.
+    Leader,
+    /// It serves reads.
+    Follower,
+    /// It serves nothing yet. [`Status::waiting`] says why.
+    Recovering,
+    /// It was replaced, and will never serve again.
+    Removed,
+}
+
+/// One member, as a replica sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberStatus {
+    /// Who it is.
+    pub member: Member,
+    /// Whether it counts toward quorums.
+    pub voter: bool,
+    /// Whether it is being replaced.
+    pub leaving: bool,
+    /// Whether it is trusted, answering and caught up. Only the leader knows.
+    pub healthy: Option<bool>,
+    /// How many committed entries it lacks. Only the leader knows.
+    pub lag: Option<u64>,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Role::Leader => "leader",
+            Role::Follower => "follower",
+            Role::Recovering => "recovering",
+            Role::Removed => "removed",
+        })
+    }
+}
