@@ -17,23 +17,15 @@ pub(crate) struct Writer {
     segments: Arc<Segments>,
     salt: u64,
     last: Position,
-    /// The highest segment that a write was tried on.
-    touched: u64,
+    /// The end of the last write that was tried, whether or not it worked.
+    touched: Place,
     open: Option<Arc<Handle>>,
     buffer: Vec<u8>,
 }
 
 impl Writer {
     pub fn new(files: Arc<Files>, segments: Arc<Segments>, salt: u64, last: Position) -> Self {
-        Self {
-            files,
-            segments,
-            salt,
-            last,
-            touched: last.end.segment,
-            open: None,
-            buffer: Vec::new(),
-        }
+        Self { files, segments, salt, last, touched: last.end, open: None, buffer: Vec::new() }
     }
 
     pub fn last(&self) -> Position {
@@ -76,7 +68,7 @@ impl Writer {
         let file = self.segment(place.segment)?;
         self.buffer[..Header::SIZE].copy_from_slice(&header.encode(self.salt, place));
         self.buffer.resize(len as usize, 0);
-        self.touched = self.touched.max(place.segment);
+        self.touched = Place { offset: place.offset + len, ..place };
         file.write(&self.buffer, place.offset)?;
 
         let extent = Extent { file: file.name(), offset: place.offset, len };
@@ -94,8 +86,10 @@ impl Writer {
     /// Durably blanks everything written after `last`. After an error, call it again: it repeats
     /// every step, since a second sync alone would prove nothing.
     pub fn void_after(&mut self, last: Position) -> Result<()> {
-        self.blank(last.end, self.touched)?;
-        (self.last, self.touched) = (last, last.end.segment);
+        if self.touched > last.end {
+            self.blank(last.end, self.touched.segment)?;
+        }
+        (self.last, self.touched) = (last, last.end);
         Ok(())
     }
 

@@ -68,7 +68,7 @@ impl Descriptors {
     }
 }
 
-pub(crate) fn open(env: Env, options: Options, events: Option<Events>) -> Result<Arc<Core>> {
+pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Result<Arc<Core>> {
     let started = env.clock.monotonic();
     let replicated = events.is_some();
     let descriptors = Descriptors::of(&options);
@@ -77,6 +77,10 @@ pub(crate) fn open(env: Env, options: Options, events: Option<Events>) -> Result
 
     let mut layout = Layout::open(&files)?;
     check(&files, &layout.catalog, &options, replicated)?;
+    // On a small disk, the commit log must leave room for the data.
+    let total = files.space()?.total;
+    options.segment_bytes = options.segment_bytes.min(total / 128);
+    options.checkpoint_bytes = options.checkpoint_bytes.min(total / 16);
     let space = SpaceGuard::new(files.clone())?;
     // If the disk is full, this gives up the reserve, so that the repairs have room.
     space.is_full();

@@ -21,15 +21,13 @@ impl Core {
         let keep = state.durable_index.min(truncate_to.unwrap_or(u64::MAX));
         let durable = state.waiting(Stage::Finish).iter().take_while(|flight| flight.index <= keep);
         let unsaved: Vec<Record> = durable.filter_map(|flight| flight.record.clone()).collect();
-        let nothing_above = state.ordered_index <= keep;
         drop(state);
 
         if failure.as_ref().is_some_and(|failure| failure.cause == Cause::DiskFull) {
             self.space.give_up_reserve();
         }
         let last = unsaved.last().map_or_else(|| self.ledger.lock().saved(), Record::position);
-        let voided =
-            if nothing_above { Ok(()) } else { self.pipeline.writer.lock().void_after(last) };
+        let voided = self.pipeline.writer.lock().void_after(last);
         if voided.is_ok() {
             let dropped = self.pipeline.state.lock().take_above(keep);
             self.undo(&dropped, &unsaved, last);
