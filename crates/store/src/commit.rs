@@ -139,7 +139,7 @@ impl Op {
     }
 
     /// The lengths of its key, of a range's end key, and of its value.
-    fn lengths(&self) -> [usize; 3] {
+    pub(crate) fn lengths(&self) -> [usize; 3] {
         match self {
             Op::Put { key, value, .. } => [key.len(), 0, value.len()],
             Op::Delete { key, .. } | Op::Add { key, .. } => [key.len(), 0, 0],

@@ -21,9 +21,10 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 //!
-//! The items at the top level are the stable interface. The public modules are for tools that copy,
-//! check or simulate a store, and may change between releases.
+//! The items at the top level, [`observer`] and [`audit`] are the stable interface. The other public
+//! modules are for tools that copy, check or simulate a store, and may change between releases.
 
+pub mod audit;
 pub mod catalog;
 mod checkpoint;
 mod close;
@@ -36,6 +37,7 @@ pub mod format;
 pub mod layout;
 mod ledger;
 pub mod log;
+pub mod observer;
 mod open;
 mod options;
 mod pipeline;

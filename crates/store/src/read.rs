@@ -165,7 +165,7 @@ impl Answer {
 /// Answers valid `reads` at `head`, from the trees that `tree_of` gives.
 pub(crate) fn answer<T: std::ops::Deref<Target = Tree>>(
     forest: &Forest,
-    mut tree_of: impl FnMut(ShardId) -> T,
+    mut tree_of: impl FnMut(ShardId) -> Result<T>,
     reads: &[Read],
     head: Head,
     reach: Reach,
@@ -173,7 +173,7 @@ pub(crate) fn answer<T: std::ops::Deref<Target = Tree>>(
     let mut answers = Vec::with_capacity(reads.len());
     let mut room = limits::READ_BYTES;
     for read in reads {
-        let tree = tree_of(read.shard());
+        let tree = tree_of(read.shard())?;
         let found = match read {
             Read::Get { key, .. } => tree.get(forest, key, head.seq, reach)?.map(Answer::Value),
             // One scan alone may be as large as its caller asks.

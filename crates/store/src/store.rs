@@ -131,7 +131,7 @@ impl Store {
         for _ in 0..100 {
             let _open = core.enter().ok_or_else(Error::closed)?;
             let found =
-                read::answer(&core.forest, |shard| core.tree(shard), reads, self.head(), reach);
+                read::answer(&core.forest, |shard| Ok(core.tree(shard)), reads, self.head(), reach);
             match found.inspect_err(|error| core.report(error))? {
                 Lookup::Found(answers) => return Ok(Some(answers)),
                 Lookup::NeedsDisk => return Ok(None),

@@ -25,6 +25,8 @@ pub struct Mark {
     pub seq: Seq,
     /// When that was last known to be so, if ever.
     pub as_of: Option<Duration>,
+    /// Names this run of the node. While it stays the same, so does the directory.
+    pub run: u64,
 }
 
 /// Asks the node. `None` if no node is live.
@@ -39,7 +41,7 @@ pub fn read(files: &Files) -> Result<Option<Mark>> {
     let seq = file.exclusive_lock_start(SEQS)?;
     // A restarted node may know of less that was returned than its last run's time vouches for.
     let same_run = file.exclusive_lock_start(RUNS)? == Some(run);
-    Ok(seq.filter(|_| same_run).map(|seq| Mark { seq, as_of }))
+    Ok(seq.filter(|_| same_run).map(|seq| Mark { seq, as_of, run }))
 }
 
 /// The node's side.

@@ -9,6 +9,7 @@ mod segments;
 mod shard;
 mod writer;
 
+pub(crate) use reader::history_segments;
 pub use reader::{Reader, Remains, batch_of};
 pub(crate) use segments::Segments;
 pub use segments::create_segments;

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::Result;
 use crate::catalog::Overview;
 use crate::disk::{Files, Handle, Mode};
 use crate::format::batch::{Batch, Part};
 use crate::format::record::{ALIGN, Header, Place, Position, Record};
 use crate::format::{Dir, Extent, Name, entry};
+use crate::{Result, Seq};
 
 /// Reads a store's records.
 pub struct Reader {
@@ -44,12 +44,21 @@ impl Reader {
 
     /// The record that follows `after`, with its carried copies, if a whole one does.
     pub fn next(&mut self, after: &Position) -> Result<Option<(Record, Bytes)>> {
-        for place in [after.end, Place { segment: after.end.segment + 1, offset: 0 }] {
-            if let Some(header) = self.header(place)?
-                && (header.index, header.previous) == (after.index + 1, after.checksum)
-            {
+        match self.successor(after.end, after.index, after.checksum)? {
+            Some((place, header)) => self.body(place, header),
+            None => Ok(None),
+        }
+    }
+
+    /// The first record past `after` that reaches `seq`. Of those before it, only headers are read.
+    pub fn skip_to(&mut self, after: &Position, seq: Seq) -> Result<Option<(Record, Bytes)>> {
+        let mut next = self.successor(after.end, after.index, after.checksum)?;
+        while let Some((place, header)) = next {
+            if header.seq >= seq {
                 return self.body(place, header);
             }
+            let end = Place { offset: place.offset + header.record_size(), ..place };
+            next = self.successor(end, header.index, header.body_checksum)?;
         }
         Ok(None)
     }
@@ -142,6 +151,28 @@ impl Reader {
         Ok(())
     }
 
+    /// Closes the segment that is open, so that the next read finds it by its path.
+    pub fn close(&mut self) {
+        self.open = None;
+    }
+
+    /// The header that follows record `index`, which ends at `end` and has this `checksum`.
+    fn successor(
+        &mut self,
+        end: Place,
+        index: u64,
+        checksum: u32,
+    ) -> Result<Option<(Place, Header)>> {
+        for place in [end, Place { segment: end.segment + 1, offset: 0 }] {
+            if let Some(header) = self.header(place)?
+                && (header.index, header.previous) == (index + 1, checksum)
+            {
+                return Ok(Some((place, header)));
+            }
+        }
+        Ok(None)
+    }
+
     fn unreadable(&self, segment: Name, after: &Position) -> crate::Error {
         let (index, offset, next) = (after.index + 1, after.end.offset, after.end.segment + 1);
         let or_next =
@@ -195,6 +226,11 @@ impl Reader {
 
 pub(super) fn list_segments(files: &Files) -> Result<Vec<Name>> {
     Ok(files.list(Dir::Commits)?.into_iter().filter(|name| name.segment_number() > 0).collect())
+}
+
+/// The segments that hold history, and the spares after them.
+pub(crate) fn history_segments(files: &Files) -> Result<Vec<Name>> {
+    Ok(unbroken_end(&list_segments(files)?).to_vec())
 }
 
 /// The segments after the last gap. A crash can bring back any of the older ones that were removed.

@@ -1,0 +1,8 @@
+//! Checking a store against its roots, and showing others that a shard is part of one.
+
+mod history;
+mod proof;
+mod verify;
+
+pub use proof::Proof;
+pub use verify::{Damage, Report, bytes_to_verify, verify, verify_shard};

@@ -1,0 +1,178 @@
+//! Reads every saved byte of a store, and names each file that is wrong.
+//!
+//! The global root attests the shards' roots, those attest their logs, and the manifest's hashes
+//! attest the tables. The manifest and the records after it were checked to make the snapshot.
+
+use std::cmp::Reverse;
+use std::path::PathBuf;
+
+use futures_channel::oneshot;
+
+use super::history::{self, Stretch};
+use crate::catalog::LogFile;
+use crate::disk::Files;
+use crate::env::Pool;
+use crate::format::Name;
+use crate::observer::{Snapshot, Status, look_again};
+use crate::tree::{TableMeta, verify_table};
+use crate::{Error, Result, ShardId};
+
+/// The fewest reads to keep in flight, however few cores there are.
+const DEPTH: usize = 8;
+
+/// What [`verify`] found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The root that was checked.
+    pub status: Status,
+    /// Files read.
+    pub files: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// One entry for each damaged file, by path. Empty if the store is sound.
+    pub damage: Vec<Damage>,
+}
+
+/// A file whose saved bytes are wrong, missing or unreadable.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Damage {
+    /// The file, relative to the store.
+    pub file: PathBuf,
+    /// The shard that it belongs to, if it belongs to one.
+    pub shard: Option<ShardId>,
+    /// What is wrong with it.
+    pub detail: String,
+}
+
+/// One file to check.
+enum Task {
+    Table(ShardId, TableMeta),
+    Log(ShardId, LogFile),
+    Segment(Name),
+}
+
+#[derive(Default)]
+pub(super) struct Finding {
+    pub damage: Vec<Damage>,
+    pub stretch: Option<Stretch>,
+}
+
+impl TryFrom<Error> for Damage {
+    type Error = Error;
+
+    /// Gives back an error that says nothing of the store's bytes, such as a lack of permission.
+    fn try_from(error: Error) -> Result<Self> {
+        match error {
+            Error::Damaged { file, shard, detail } => Ok(Self { file, shard, detail }),
+            other => Err(other),
+        }
+    }
+}
+
+/// Checks every table, shard log and retained commit record, several at once. `progress` hears of
+/// each file's size once it is done; they add up to about [`bytes_to_verify`].
+pub fn verify(
+    snapshot: &Snapshot,
+    progress: impl Fn(u64) + Send + Sync + 'static,
+) -> Result<Report> {
+    let mut tasks = all_tasks(snapshot)?;
+    // Largest first, so that no long file is left to run alone at the end.
+    tasks.sort_by_key(|task| Reverse(task.size()));
+    let (files, bytes) = (tasks.len(), tasks.iter().map(Task::size).sum());
+
+    let (sender, receiver) = oneshot::channel();
+    let (env, shared) = (snapshot.env(), snapshot.clone());
+    let work = move |at: usize| tasks[at].run(&shared).inspect(|_| progress(tasks[at].size()));
+    env.fan_out(Pool::Background, env.scheduler.cores().max(DEPTH), files, work, |found| {
+        drop(sender.send(found))
+    });
+    let found =
+        env.wait(receiver).ok_or_else(|| Error::Unavailable("the check was cut short".into()))?;
+
+    let (mut damage, mut stretches) = (Vec::new(), Vec::new());
+    for finding in found {
+        let finding = finding?;
+        damage.extend(finding.damage);
+        stretches.extend(finding.stretch);
+    }
+    damage.extend(damage_in(history::check_joins(snapshot, stretches))?);
+    damage.extend(damage_in(snapshot.hash_tree().map(drop))?);
+    damage.sort_by(|a, b| a.file.cmp(&b.file));
+    damage.dedup_by(|a, b| a.file == b.file);
+    snapshot.checked(Ok(Report { status: snapshot.status(), files: files as u64, bytes, damage }))
+}
+
+/// Checks one shard's tables and logs, on this thread. `progress` hears of each file's size.
+pub fn verify_shard(
+    snapshot: &Snapshot,
+    shard: ShardId,
+    progress: &mut dyn FnMut(u64),
+) -> Result<Vec<Damage>> {
+    let mut damage = Vec::new();
+    for task in shard_tasks(snapshot, shard) {
+        damage.extend(task.run(snapshot)?.damage);
+        progress(task.size());
+    }
+    Ok(damage)
+}
+
+/// How much [`verify`] would read now.
+pub fn bytes_to_verify(snapshot: &Snapshot) -> Result<u64> {
+    Ok(all_tasks(snapshot)?.iter().map(Task::size).sum())
+}
+
+fn all_tasks(snapshot: &Snapshot) -> Result<Vec<Task>> {
+    let shards = snapshot.catalog().written().flat_map(|(shard, _)| shard_tasks(snapshot, shard));
+    Ok(shards.chain(history::segments(snapshot)?.into_iter().map(Task::Segment)).collect())
+}
+
+fn shard_tasks(snapshot: &Snapshot, shard: ShardId) -> impl Iterator<Item = Task> {
+    let state = snapshot.catalog().shard(shard);
+    let tables = state.tables.tables().map(move |table| Task::Table(shard, table.clone()));
+    tables.chain(state.logs.iter().map(move |&log| Task::Log(shard, log)))
+}
+
+/// Sorts a check's failure into damage, or a reason why there can be no verdict.
+pub(super) fn damage_in(checked: Result<()>) -> Result<Option<Damage>> {
+    checked.err().map(Damage::try_from).transpose()
+}
+
+impl Task {
+    fn name(&self) -> Name {
+        match self {
+            Task::Table(shard, table) => table.name(*shard),
+            Task::Log(shard, log) => log.extent(*shard).file,
+            Task::Segment(name) => *name,
+        }
+    }
+
+    fn size(&self) -> u64 {
+        match self {
+            Task::Table(_, table) => table.size,
+            Task::Log(_, log) => log.len,
+            Task::Segment(name) => name.segment_size(),
+        }
+    }
+
+    fn run(&self, snapshot: &Snapshot) -> Result<Finding> {
+        let files = snapshot.files();
+        let found = look_again(files, || match self {
+            Task::Table(shard, table) => {
+                verify_table(&Files::new(files.disk().clone(), 2), *shard, table)
+                    .map(|()| Finding::default())
+            }
+            Task::Log(shard, log) => snapshot.read_log(*shard, log).map(|_| Finding::default()),
+            Task::Segment(name) => history::check_segment(snapshot, *name),
+        });
+        found.or_else(|error| {
+            let error = match snapshot.checked(Ok(error))? {
+                // A bad sector is damage too, and must not end the search for more.
+                Error::Io { source, .. } if source.raw_os_error() == Some(libc::EIO) => {
+                    self.name().damaged(format!("it cannot be read: {source}"))
+                }
+                error => error,
+            };
+            Ok(Finding { damage: vec![error.try_into()?], stretch: None })
+        })
+    }
+}

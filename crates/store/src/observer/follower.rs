@@ -1,0 +1,250 @@
+//! Decides which root to show, and until when it is known to be current.
+//!
+//! With a live node that is the root whose `seq` the watermark gives. A poll reads the headers of
+//! the records up to it and the body of the last, and never a record beyond: that one may yet be
+//! replaced. With no node, it is the last root that recovery's own reading proves was returned.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::pin::{Fingerprint, look_again, moved_on};
+use super::source::{Context, Source};
+use super::status::{Stale, Status, is_recent};
+use crate::catalog::{Info, Overview};
+use crate::format::manifest::Manifest;
+use crate::format::record::Position;
+use crate::layout::Layout;
+use crate::log::Reader;
+use crate::watermark::{self, Mark};
+use crate::{Error, Head, Result, Seq};
+
+/// From this many commits behind, a search of the commit log beats a walk along it.
+const FAR: Seq = 16_384;
+
+/// What one poll found.
+#[derive(Clone)]
+pub(super) struct Sight {
+    pub head: Head,
+    /// Everything returned before this time is in `head`.
+    pub as_of: Result<Duration, Stale>,
+    /// Where to read `head`, and its place in that log. `None` if the directory does not hold it.
+    pub source: Option<(Arc<Source>, Position)>,
+}
+
+pub(super) struct Follower {
+    context: Context,
+    /// The store, and the last root shown. `None` until the first poll.
+    shown: Option<(Info, Head)>,
+    trail: Option<Trail>,
+    /// The directory was seen to lack the shown root, and may have taken another course since. So
+    /// only finding that root in it will do, and not just a higher `seq`.
+    needs_proof: bool,
+}
+
+/// Who had the directory when a trail was started.
+#[derive(Clone, Copy, PartialEq)]
+enum Keeper {
+    Node { run: u64 },
+    Nobody { manifest: Fingerprint },
+}
+
+/// The way along one keeper's commit log.
+struct Trail {
+    keeper: Keeper,
+    source: Arc<Source>,
+    reader: Reader,
+    /// A root that is known to have been returned.
+    at: Position,
+    tie: Tie,
+    /// With no node: the last whole record, and whether nothing can have been returned after `at`.
+    end: Option<(Position, bool)>,
+}
+
+/// How a directory's history stands to the root that was last shown.
+#[derive(Clone, Copy, PartialEq)]
+enum Tie {
+    Holds,
+    /// It stops short. A replica may yet catch up.
+    Short,
+    /// It has another root there, or is another store.
+    Differs,
+}
+
+impl Sight {
+    pub fn status(&self, now: Duration) -> Status {
+        let stale =
+            self.as_of.map_or_else(Some, |as_of| (!is_recent(as_of, now)).then_some(Stale::Behind));
+        Status { head: self.head, stale }
+    }
+
+    pub fn source(&self) -> Result<&(Arc<Source>, Position)> {
+        let why = self.as_of.err().unwrap_or(Stale::Behind);
+        self.source.as_ref().ok_or_else(|| Error::Unavailable(why.to_string()))
+    }
+}
+
+impl Follower {
+    /// Finds the store in the directory, and shows its root.
+    pub fn open(context: Context) -> Result<(Self, Info)> {
+        let mut follower = Self { context, shown: None, trail: None, needs_proof: false };
+        let info = follower.poll()?.source()?.0.overview.info;
+        Ok((follower, info))
+    }
+
+    pub fn poll(&mut self) -> Result<Sight> {
+        let files = self.context.files.clone();
+        match (look_again(&files, || self.look()), self.shown) {
+            (Err(Error::NoStore(_)), Some(_)) => Ok(self.blind(Stale::Replaced)),
+            (Err(Error::Unavailable(_)), Some(_)) => Ok(self.blind(Stale::Behind)),
+            (found, _) => found,
+        }
+    }
+
+    /// Makes the next poll start over from the newest manifest.
+    pub fn forget_trail(&mut self) {
+        self.trail = None;
+    }
+
+    /// One attempt. If it fails, the next starts a new trail.
+    fn look(&mut self) -> Result<Sight> {
+        let old = self.trail.take();
+        let asked = self.context.env.clock.monotonic();
+        let (keeper, mark) = self.keeper()?;
+        let shown = self.shown.map(|(_, head)| head);
+        let kept = match old {
+            Some(mut trail) if trail.keeper == keeper => {
+                trail.serves(mark, shown)?.then_some(trail)
+            }
+            _ => None,
+        };
+        let is_new = kept.is_none();
+        let mut trail = kept.map_or_else(|| self.start_trail(keeper, mark), Ok)?;
+        if let (Tie::Holds, Some(mark)) = (trail.tie, mark) {
+            trail.advance(mark.seq)?;
+        }
+        // The word and the records must have come from the same directory.
+        if (is_new || (trail.tie == Tie::Holds && Some(trail.at.head) != shown))
+            && self.keeper()?.0 != keeper
+        {
+            return Err(moved_on());
+        }
+
+        let overview = &trail.source.overview;
+        let sight = if trail.tie == Tie::Holds {
+            (self.shown, self.needs_proof) = (Some((overview.info, trail.at.head)), false);
+            let as_of = trail.as_of(mark, asked, self.context.env.clock.monotonic());
+            Sight { head: trail.at.head, as_of, source: Some((trail.source.clone(), trail.at)) }
+        } else {
+            self.needs_proof |= trail.tie == Tie::Differs || !overview.replicated;
+            self.blind(Stale::Replaced)
+        };
+        self.trail = Some(trail);
+        Ok(sight)
+    }
+
+    fn blind(&self, why: Stale) -> Sight {
+        let (_, head) = self.shown.expect("with nothing shown yet, any directory will do");
+        Sight { head, as_of: Err(why), source: None }
+    }
+
+    fn keeper(&self) -> Result<(Keeper, Option<Mark>)> {
+        let files = &self.context.files;
+        Ok(match watermark::read(files)? {
+            Some(mark) => (Keeper::Node { run: mark.run }, Some(mark)),
+            None => (Keeper::Nobody { manifest: Fingerprint::newest(files)? }, None),
+        })
+    }
+
+    fn start_trail(&self, keeper: Keeper, mark: Option<Mark>) -> Result<Trail> {
+        let files = &self.context.files;
+        let (manifest, at, end) = if mark.is_some() {
+            let manifest = Manifest::read(files, Layout::newest_generation(files)?)?;
+            let at = manifest.overview.position;
+            (manifest, at, None)
+        } else {
+            let mut layout = Layout::open(files)?;
+            layout.read_to_end()?;
+            let is_final = layout.closed_cleanly() && !layout.manifest.overview.replicated;
+            let (at, end) = (*layout.catalog.position(), (layout.last(), is_final));
+            (layout.manifest, at, Some(end))
+        };
+        let source = Source::new(self.context.clone(), manifest.overview);
+        let mut trail = Trail { keeper, reader: source.reader(), source, at, tie: Tie::Holds, end };
+        if let Some((info, shown)) = self.shown {
+            let returned = at.head.seq.max(mark.map_or(0, |mark| mark.seq));
+            trail.tie =
+                match trail.source.overview.info == info && trail.reach(shown, self.needs_proof)? {
+                    true => Tie::Holds,
+                    false if returned < shown.seq => Tie::Short,
+                    false => Tie::Differs,
+                };
+            // A checkpoint meanwhile may have taken the records that were looked for.
+            if trail.tie != Tie::Holds && Layout::newest_generation(files)? != manifest.generation {
+                return Err(moved_on());
+            }
+        }
+        Ok(trail)
+    }
+}
+
+impl Trail {
+    /// Whether what was found at the start still stands, given that the keeper is the same.
+    fn serves(&mut self, mark: Option<Mark>, shown: Option<Head>) -> Result<bool> {
+        if let Some((last, _)) = self.end {
+            // A node may have come and gone. By path, since a copy can have the same manifest.
+            self.reader.close();
+            return Ok(self.reader.next(&last)?.is_none());
+        }
+        let caught_up = mark.zip(shown).is_some_and(|(mark, shown)| mark.seq >= shown.seq);
+        Ok(!(self.tie == Tie::Short && caught_up))
+    }
+
+    /// Looks for `shown` in this directory's history, and moves up to it. It was returned, even if
+    /// a crash has left the log with no proof of that.
+    fn reach(&mut self, shown: Head, needs_proof: bool) -> Result<bool> {
+        let Overview { position: checkpointed, .. } = self.source.overview;
+        if let Some(known) =
+            [self.at, checkpointed].iter().find(|known| known.head.seq == shown.seq)
+        {
+            return Ok(known.head == shown);
+        }
+        if shown.seq == 0 {
+            return Ok(true);
+        }
+        match self.reader.find(|header| header.seq >= shown.seq)? {
+            Some((record, _)) if record.summary.base_seq() < shown.seq => {
+                if record.summary.head == shown && shown.seq > self.at.head.seq {
+                    self.at = record.position();
+                }
+                Ok(record.summary.head == shown)
+            }
+            // History no longer reaches back to it, if it was ever there.
+            _ => Ok(checkpointed.head.seq > shown.seq && !needs_proof),
+        }
+    }
+
+    /// Moves to the root that ends at `seq`, which the node says was returned.
+    fn advance(&mut self, seq: Seq) -> Result<()> {
+        if seq <= self.at.head.seq {
+            return Ok(());
+        }
+        let found = if seq - self.at.head.seq < FAR {
+            self.reader.skip_to(&self.at, seq)?
+        } else {
+            self.reader.find(|header| header.seq >= seq)?
+        };
+        let record = found.map(|(record, _)| record).filter(|record| record.header.seq == seq);
+        self.at = record.ok_or_else(|| super::source::unreadable(seq))?.position();
+        Ok(())
+    }
+
+    /// Until when `at` is known to be current, by a word that was read between `asked` and `now`.
+    fn as_of(&self, mark: Option<Mark>, asked: Duration, now: Duration) -> Result<Duration, Stale> {
+        let Some(mark) = mark else {
+            return self.end.filter(|&(_, is_final)| is_final).map(|_| asked).ok_or(Stale::NoNode);
+        };
+        let as_of = mark.as_of.ok_or(Stale::Unreturned)?;
+        let was_recent = is_recent(as_of, asked) || (asked..=now).contains(&as_of);
+        if was_recent { Ok(as_of) } else { Err(Stale::Silent) }
+    }
+}

@@ -1,0 +1,238 @@
+//! Reading a store's directory from another process, while its node runs or after it has gone.
+//!
+//! An observer writes nothing, needs only read access, and has no connection to the node. It shows
+//! only roots that a commit returned, never goes backward, and says with each answer whether it is
+//! within a second of the node. It starts no thread: each call does its own looking.
+//!
+//! ```no_run
+//! use shardroot_store::observer::Observer;
+//!
+//! let observer = Observer::open("/var/lib/shardroot")?;
+//! let found = observer.get(17, b"c/9/m/1")?;
+//! if let Some(reason) = found.status.stale {
+//!     eprintln!("seq {} may be old: {reason}", found.status.head.seq);
+//! }
+//! # Ok::<(), shardroot_store::Error>(())
+//! ```
+
+mod cursor;
+mod feed;
+mod follower;
+mod pin;
+mod snapshot;
+mod source;
+mod status;
+mod trees;
+mod view;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+pub use cursor::{Cursor, Origin};
+pub use feed::{Change, Feed, changes_of};
+pub(crate) use pin::look_again;
+pub use snapshot::Snapshot;
+pub use status::{Observed, Stale, Status};
+
+use self::follower::{Follower, Sight};
+use self::pin::{Pin, moved_on};
+use self::source::Context;
+use self::view::View;
+use crate::catalog::Info;
+use crate::env::Env;
+use crate::{Answer, Page, Read, Result, Scan, Seq, ShardId, Versioned};
+
+/// A good pause between polls. It adds up to this much lag, and costs well under 1% of a core.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// How often an answer is made again because making it took so long that it was stale. The first
+/// try leaves the caches warm.
+const TRIES_FOR_FRESH: usize = 3;
+
+/// An observer's settings.
+#[derive(Clone, Debug)]
+pub struct ObserverOptions {
+    /// Bytes for shards' recent logs, cached blocks and the feeds' batches, 256 MiB by default.
+    /// Following roots takes none of it.
+    pub memory: u64,
+}
+
+impl Default for ObserverOptions {
+    fn default() -> Self {
+        Self { memory: 256 << 20 }
+    }
+}
+
+/// A store's directory, opened strictly read-only. Clones share their place and their caches.
+#[derive(Clone)]
+pub struct Observer(Arc<Shared>);
+
+struct Shared {
+    context: Context,
+    info: Info,
+    /// Made by the first read. Locked before `follower`.
+    view: Mutex<Option<Arc<View>>>,
+    follower: Mutex<Follower>,
+}
+
+impl Observer {
+    /// Opens the store in `dir`.
+    pub fn open(dir: impl Into<PathBuf>) -> Result<Self> {
+        Self::open_in(Env::os(dir), ObserverOptions::default())
+    }
+
+    /// Opens the store on `env`'s disk.
+    pub fn open_in(env: Env, options: ObserverOptions) -> Result<Self> {
+        let context = Context::new(env, &options);
+        let (follower, info) = Follower::open(context.clone())?;
+        Ok(Self(Arc::new(Shared {
+            context,
+            info,
+            view: Mutex::default(),
+            follower: Mutex::new(follower),
+        })))
+    }
+
+    /// Which store this is. An observer never moves to another store or epoch.
+    pub fn info(&self) -> Info {
+        self.0.info
+    }
+
+    /// The last root that was returned, and whether that is fresh.
+    pub fn poll(&self) -> Result<Status> {
+        Ok(self.fresh_if_possible(|| Ok(((), self.sight()?)))?.status)
+    }
+
+    /// One key's value at the latest root.
+    pub fn get(&self, shard: ShardId, key: &[u8]) -> Result<Observed<Option<Versioned>>> {
+        let Observed { value, status } = self.read(&[get(shard, key)])?;
+        Ok(Observed { value: only_value(value), status })
+    }
+
+    /// One page of a range at the latest root. For several pages at one root, take a
+    /// [`snapshot`](Self::snapshot).
+    pub fn scan(&self, scan: Scan) -> Result<Observed<Page>> {
+        let Observed { value, status } = self.read(&[Read::Scan(scan)])?;
+        Ok(Observed { value: only_page(value), status })
+    }
+
+    /// Any reads of any shards, all at the latest root.
+    pub fn read(&self, reads: &[Read]) -> Result<Observed<Vec<Answer>>> {
+        self.with_snapshot(|snapshot| Ok(snapshot.read(reads)?.answers))
+    }
+
+    /// Pins the latest root.
+    pub fn snapshot(&self) -> Result<Snapshot> {
+        let Observed { value: mut snapshot, status } = self.with_snapshot(Ok)?;
+        snapshot.status = status;
+        Ok(snapshot)
+    }
+
+    /// The commits after `from` that changed any of `shards`, or all of them if that is empty.
+    pub fn feed(&self, from: Cursor, shards: &[ShardId]) -> Result<Feed> {
+        Feed::of_observer(self.clone(), from, shards)
+    }
+
+    /// The lowest `seq` that a feed can start after.
+    pub fn history_start(&self) -> Result<Seq> {
+        self.with_source(|source, head| source.history_start(head))
+    }
+
+    /// The last commit that is dated at or before `wall_micros`, exactly. For dates before history,
+    /// a snapshot's [`Catalog::seq_at`](crate::catalog::Catalog::seq_at) has a close answer.
+    pub fn seq_at(&self, wall_micros: u64) -> Result<Seq> {
+        self.with_source(|source, head| source.seq_at(wall_micros, head))
+    }
+
+    fn sight(&self) -> Result<Sight> {
+        self.0.follower.lock().poll()
+    }
+
+    fn judge(&self, sight: &Sight) -> Status {
+        sight.status(self.0.context.env.clock.monotonic())
+    }
+
+    fn fresh_if_possible<T>(
+        &self,
+        mut answer: impl FnMut() -> Result<(T, Sight)>,
+    ) -> Result<Observed<T>> {
+        let mut tries = 0;
+        loop {
+            let (value, sight) = answer()?;
+            let mut status = self.judge(&sight);
+            if status.stale == Some(Stale::Behind) {
+                // The node may have returned nothing meanwhile.
+                let later = self.sight()?;
+                status = if later.head == sight.head { self.judge(&later) } else { status };
+            }
+            tries += 1;
+            if status.stale != Some(Stale::Behind) || tries == TRIES_FOR_FRESH {
+                return Ok(Observed { value, status });
+            }
+        }
+    }
+
+    fn with_source<T>(&self, read: impl Fn(&source::Source, Seq) -> Result<T>) -> Result<T> {
+        self.sight()?.source()?;
+        look_again(&self.0.context.files, || {
+            let sight = self.sight()?;
+            read(&sight.source()?.0, sight.head.seq)
+        })
+    }
+
+    fn with_snapshot<T>(&self, read: impl Fn(Snapshot) -> Result<T>) -> Result<Observed<T>> {
+        self.fresh_if_possible(|| {
+            let found = look_again(&self.0.context.files, || {
+                let (snapshot, sight) = self.pin_latest()?;
+                Ok((read(snapshot)?, sight))
+            });
+            // If the directory was replaced, say that and not what it led to.
+            found.or_else(|error| self.sight()?.source().and(Err(error)))
+        })
+    }
+
+    /// The pin comes first, so that the root is at or after the pinned manifest.
+    fn pin_latest(&self) -> Result<(Snapshot, Sight)> {
+        let mut kept = self.0.view.lock();
+        let pin = Pin::newest(&self.0.context.files)?;
+        let sight = self.sight()?;
+        let (source, _) = sight.source()?;
+        let old = kept.take().filter(|view| Arc::ptr_eq(&view.source, source));
+        let mut view = match old {
+            Some(view) if view.base.fingerprint == pin.fingerprint => view,
+            old => Arc::new(View::new(source.clone(), &pin, pin.manifest()?, old.as_deref())?),
+        };
+        if view.head().seq > sight.head.seq {
+            // The manifest is ahead of the node's word, and itself proves that its root was returned.
+            self.0.follower.lock().forget_trail();
+            return Err(moved_on());
+        }
+        if view.head() != sight.head {
+            Arc::make_mut(&mut view).advance(sight.head)?;
+        }
+        *kept = Some(view.clone());
+        Ok((Snapshot::new(pin, view, self.judge(&sight)), sight))
+    }
+}
+
+fn get(shard: ShardId, key: &[u8]) -> Read {
+    Read::Get { shard, key: Bytes::copy_from_slice(key) }
+}
+
+fn only_value(mut answers: Vec<Answer>) -> Option<Versioned> {
+    let Some(Answer::Value(value)) = answers.pop() else {
+        unreachable!("a get is answered by a value")
+    };
+    value
+}
+
+fn only_page(mut answers: Vec<Answer>) -> Page {
+    let Some(Answer::Page(page)) = answers.pop() else {
+        unreachable!("a scan is answered by a page")
+    };
+    page
+}

@@ -1,0 +1,242 @@
+//! One root, kept readable for as long as a reader needs it.
+
+use std::sync::{Arc, OnceLock};
+
+use super::pin::{Pin, look_again};
+use super::source::{Context, Source};
+use super::view::{LogPlace, View};
+use super::{Cursor, Feed, ObserverOptions, Stale, Status};
+use crate::audit::Proof;
+use crate::catalog::{Catalog, Info, LogFile};
+use crate::disk::Files;
+use crate::env::Env;
+use crate::format::{Extent, Name};
+use crate::layout::Layout;
+use crate::log::Reader;
+use crate::roots::HashTree;
+use crate::{Error, Head, Item, Page, Read, Reads, Result, Scan, ShardId, Versioned, watermark};
+
+/// Bytes that [`Snapshot::items`] reads at a time.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// Every shard at one root. The node keeps the files for it until the last clone is dropped.
+///
+/// The node never waits for a snapshot. If the dead files that one holds pass the node's
+/// [`pin_cap`](crate::Options::pin_cap), they are removed, and from then on every read fails with
+/// [`Error::Unavailable`].
+#[derive(Clone)]
+pub struct Snapshot {
+    pinned: Arc<Pinned>,
+    pub(super) status: Status,
+}
+
+struct Pinned {
+    pin: Pin,
+    view: Arc<View>,
+    hash_tree: OnceLock<HashTree>,
+}
+
+impl Snapshot {
+    pub(super) fn new(pin: Pin, view: Arc<View>, status: Status) -> Self {
+        Self { pinned: Arc::new(Pinned { pin, view, hash_tree: OnceLock::new() }), status }
+    }
+
+    /// The root that a node would report if it opened the directory now. After a crash that may be
+    /// one that no commit returned, which an [`Observer`](super::Observer) would not show.
+    ///
+    /// Fails with [`Error::Locked`] while a node has the directory open.
+    pub fn durable(env: Env, options: ObserverOptions) -> Result<Self> {
+        let context = Context::new(env, &options);
+        let files = &context.files;
+        let unattended = || match watermark::read(files)? {
+            Some(_) => Err(Error::Locked(files.disk().location().into())),
+            None => Ok(()),
+        };
+        look_again(files, || {
+            unattended()?;
+            let (pin, mut view) = Self::pin_checkpoint(&context)?;
+            let mut layout = Layout::at(files, view.base.manifest.clone(), view.catalog.clone());
+            layout.read_to_end()?;
+            let head = layout.last().head;
+            view.advance(head)?;
+            unattended()?;
+            let is_final = layout.closed_cleanly() && !view.catalog.overview.replicated;
+            Ok(Self::new(
+                pin,
+                Arc::new(view),
+                Status { head, stale: (!is_final).then_some(Stale::NoNode) },
+            ))
+        })
+    }
+
+    /// The root of the newest checkpoint. It reads none of the commit log, and so counts as stale.
+    pub fn checkpointed(env: Env, options: ObserverOptions) -> Result<Self> {
+        let context = Context::new(env, &options);
+        let (pin, view) = look_again(&context.files, || Self::pin_checkpoint(&context))?;
+        let status = Status { head: view.head(), stale: Some(Stale::Behind) };
+        Ok(Self::new(pin, Arc::new(view), status))
+    }
+
+    fn pin_checkpoint(context: &Context) -> Result<(Pin, View)> {
+        let pin = Pin::newest(&context.files)?;
+        let manifest = pin.manifest()?;
+        let source = Source::new(context.clone(), manifest.overview.clone());
+        let view = View::new(source, &pin, manifest, None)?;
+        Ok((pin, view))
+    }
+
+    /// Its root, and that root's freshness when the snapshot was taken.
+    pub fn status(&self) -> Status {
+        self.status
+    }
+
+    /// Its root.
+    pub fn head(&self) -> Head {
+        self.status.head
+    }
+
+    /// Which store it is of.
+    pub fn info(&self) -> Info {
+        self.catalog().overview.info
+    }
+
+    /// Every shard's root and files, and the clients' receipts, at exactly [`head`](Self::head).
+    pub fn catalog(&self) -> &Catalog {
+        &self.pinned.view.catalog
+    }
+
+    /// The shards that were ever written, in order.
+    pub fn written_shards(&self) -> Vec<ShardId> {
+        self.catalog().written().map(|(shard, _)| shard).collect()
+    }
+
+    /// One key's value.
+    pub fn get(&self, shard: ShardId, key: &[u8]) -> Result<Option<Versioned>> {
+        Ok(super::only_value(self.read(&[super::get(shard, key)])?.answers))
+    }
+
+    /// One page of a range.
+    pub fn scan(&self, scan: Scan) -> Result<Page> {
+        Ok(super::only_page(self.read(&[Read::Scan(scan)])?.answers))
+    }
+
+    /// Any reads of any shards.
+    pub fn read(&self, reads: &[Read]) -> Result<Reads> {
+        reads.iter().try_for_each(|read| read.validate(self.info().shards))?;
+        let view = &self.pinned.view;
+        self.checked(view.source.trees().read(view, reads))
+    }
+
+    /// All of a range, up to its `limit`, in bounded memory. It ends after an error.
+    pub fn items(&self, scan: Scan) -> impl Iterator<Item = Result<Item>> + Send + use<> {
+        let snapshot = self.clone();
+        let mut rest = Some(Scan { max_bytes: PAGE_BYTES, ..scan });
+        let mut page = Vec::new().into_iter();
+        std::iter::from_fn(move || {
+            while page.len() == 0 {
+                let scan = rest.take().filter(|scan| scan.limit > 0)?;
+                // Tiny entries cost more in memory than their bytes say.
+                let found =
+                    match snapshot.scan(scan.clone().limit(scan.limit.min(PAGE_BYTES / 128))) {
+                        Ok(found) => found,
+                        Err(error) => return Some(Err(error)),
+                    };
+                let limit = scan.limit - found.entries.len();
+                rest = found.cursor.map(|cursor| scan.resume(cursor).limit(limit));
+                page = found.entries.into_iter();
+            }
+            page.next().map(Ok)
+        })
+    }
+
+    /// The proof that `shard`'s root is part of this root.
+    pub fn prove(&self, shard: ShardId) -> Result<Proof> {
+        let shards = self.info().shards;
+        super::get(shard, b"").validate(shards)?;
+        let shard_root = self.catalog().shard(shard).root;
+        let proof = Proof {
+            head: self.head(),
+            shards,
+            shard,
+            shard_root,
+            path: self.hash_tree()?.path(shard),
+        };
+        Ok(proof)
+    }
+
+    /// The commits after `from` up to this root, as far as history still has them.
+    pub fn feed(&self, from: Cursor, shards: &[ShardId]) -> Result<Feed> {
+        Feed::of_snapshot(self.clone(), from, shards)
+    }
+
+    /// Bytes of a table or log file that the catalog names, as recovery would leave them.
+    pub fn read_file(&self, file: Name, offset: u64, len: u64) -> Result<Vec<u8>> {
+        let view = &self.pinned.view;
+        let range = offset..offset.saturating_add(len);
+        let state = self.catalog().shard(file.shard().unwrap_or(ShardId::MAX));
+        let (size, log) = match file {
+            Name::Table { id, .. } => {
+                (state.tables.tables().find(|table| table.id == id).map(|table| table.size), None)
+            }
+            Name::Log { shard, first_seq } => {
+                let log = state.log(first_seq);
+                (log.map(|log| log.len), log.map(|log| (shard, log)))
+            }
+            _ => (None, None),
+        };
+        if size.is_none_or(|size| range.end > size) {
+            return Err(Error::Invalid(format!(
+                "this snapshot has no bytes {range:?} of {}",
+                file.path().display()
+            )));
+        }
+        self.checked(match log {
+            Some((shard, log)) if view.needs_copies(shard, log, &range) => {
+                view.read_mended(shard, log, range)
+            }
+            _ => self.files().read(Extent { file, offset, len }),
+        })
+    }
+
+    /// All of one of `shard`'s log files in the catalog, checked against the shard's roots.
+    pub fn read_log(&self, shard: ShardId, log: &LogFile) -> Result<Vec<u8>> {
+        let state = self.catalog().shard(shard);
+        let before = state.logs.iter().rfind(|earlier| earlier.first_seq < log.first_seq);
+        let start =
+            LogPlace { offset: 0, root: before.map_or(state.flushed_root, |before| before.root) };
+        self.checked(self.pinned.view.read_log(shard, log, start))
+    }
+
+    /// Gives `read`, the outcome of reading the store's files, if the pin has held until now. Once
+    /// it has not, neither the bytes nor the error mean anything.
+    pub(crate) fn checked<T>(&self, read: Result<T>) -> Result<T> {
+        self.pinned.pin.check(self.files())?;
+        read
+    }
+
+    /// The tree over the shards' roots, checked against the global root.
+    pub(crate) fn hash_tree(&self) -> Result<&HashTree> {
+        let tree = self.pinned.hash_tree.get_or_init(|| self.catalog().hash_tree());
+        let manifest = Name::Manifest(self.pinned.pin.fingerprint.generation);
+        let sound = tree.root() == self.head().root;
+        sound
+            .then_some(tree)
+            .ok_or_else(|| manifest.damaged("the shards' roots do not lead to the global root"))
+    }
+
+    pub(crate) fn files(&self) -> &Arc<Files> {
+        self.source().files()
+    }
+
+    pub(crate) fn env(&self) -> &Env {
+        &self.source().context.env
+    }
+
+    pub(crate) fn reader(&self) -> Reader {
+        self.source().reader()
+    }
+
+    pub(super) fn source(&self) -> &Arc<Source> {
+        &self.pinned.view.source
+    }
+}

@@ -1,0 +1,107 @@
+//! What an observer knows of the directory for as long as the same writer has it.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+
+use super::ObserverOptions;
+use super::feed::Batches;
+use super::trees::Trees;
+use crate::catalog::Overview;
+use crate::disk::Files;
+use crate::env::Env;
+use crate::format::Dir;
+use crate::format::record::Record;
+use crate::log::Reader;
+use crate::{Error, Result, Seq};
+
+/// What every part of one observer shares.
+#[derive(Clone)]
+pub(super) struct Context {
+    pub env: Env,
+    pub files: Arc<Files>,
+    pub memory: u64,
+}
+
+/// The directory as one run of a node keeps it, or as the last one left it. After a restart it may
+/// be another copy with the same file names, so whatever was cached by name or place goes with this.
+pub(super) struct Source {
+    pub context: Context,
+    /// From some manifest of this run.
+    pub overview: Overview,
+    trees: OnceLock<Trees>,
+    batches: OnceLock<Batches>,
+}
+
+impl Context {
+    pub fn new(env: Env, options: &ObserverOptions) -> Self {
+        // No file stays open between reads. An open file keeps its space after the node has removed
+        // it, so a reader that hung with a cache of them could fill the node's disk.
+        let files = Arc::new(Files::new(env.disk.clone(), 0));
+        Self { env, files, memory: options.memory }
+    }
+}
+
+impl Source {
+    pub fn new(context: Context, overview: Overview) -> Arc<Self> {
+        Arc::new(Self { context, overview, trees: OnceLock::new(), batches: OnceLock::new() })
+    }
+
+    pub fn files(&self) -> &Arc<Files> {
+        &self.context.files
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader::new(self.files().clone(), &self.overview)
+    }
+
+    pub fn trees(&self) -> &Trees {
+        self.trees.get_or_init(|| Trees::new(self.files().clone(), self.context.memory / 8 * 7))
+    }
+
+    pub fn batches(&self) -> &Batches {
+        self.batches.get_or_init(|| Batches::new(self.context.memory / 8))
+    }
+
+    /// The lowest `seq` that history can be read after, when the store is at `head`.
+    pub fn history_start(&self, head: Seq) -> Result<Seq> {
+        let oldest = self.reader().find(|_| true)?;
+        Ok(oldest.map_or(head, |(record, _)| record.summary.base_seq().min(head)))
+    }
+
+    /// The record of commit `seq`, which is saved.
+    pub fn record_of(&self, seq: Seq, head: Seq) -> Result<(Record, Bytes)> {
+        match self.reader().find(|header| header.seq >= seq)? {
+            Some(found) if found.0.summary.base_seq() < seq => Ok(found),
+            _ => Err(match self.history_start(head)? {
+                oldest if oldest >= seq => Error::TooOld { oldest },
+                _ => unreadable(seq),
+            }),
+        }
+    }
+
+    /// The last commit up to `head` that is dated at or before `wall_micros`.
+    pub fn seq_at(&self, wall_micros: u64, head: Seq) -> Result<Seq> {
+        let oldest = self.history_start(head)?;
+        let (mut low, mut high) = (oldest, head);
+        while low < high {
+            let (record, _) = self.record_of(low + (high - low).div_ceil(2), head)?;
+            if record.summary.time <= wall_micros {
+                low = record.header.seq;
+            } else {
+                high = record.summary.base_seq();
+            }
+        }
+        // History has no date for the commit before its first, so that one may be too late.
+        let last = self.overview.position;
+        let dated =
+            low > oldest || oldest == 0 || (last.head.seq >= low && last.time <= wall_micros);
+        if dated { Ok(low) } else { Err(Error::TooOld { oldest }) }
+    }
+}
+
+/// The error for a saved commit whose record should be in the commit log, and is not.
+pub(super) fn unreadable(seq: Seq) -> Error {
+    let detail = format!("the record of commit {seq} cannot be read");
+    Error::Damaged { file: Dir::Commits.path().into(), shard: None, detail }
+}

@@ -1,0 +1,142 @@
+//! The catalog at the root being shown, and the shard logs that it names.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use super::pin::{Fingerprint, Pin, moved_on};
+use super::source::Source;
+use crate::catalog::{Catalog, LogFile};
+use crate::disk::{Files, Handle, Mode};
+use crate::format::manifest::Manifest;
+use crate::format::{Extent, entry};
+use crate::layout::Copies;
+use crate::{Error, Head, Result, Root, ShardId};
+
+/// A manifest, and the records from there to some root.
+#[derive(Clone)]
+pub(super) struct View {
+    pub source: Arc<Source>,
+    pub base: Arc<Base>,
+    pub catalog: Catalog,
+    /// Read only when a log file turns out to need them: there can be millions.
+    copies: OnceLock<Arc<Copies>>,
+}
+
+/// A manifest and its catalog.
+pub(super) struct Base {
+    pub fingerprint: Fingerprint,
+    pub manifest: Manifest,
+    pub catalog: Catalog,
+}
+
+/// A place in one of a shard's log files.
+#[derive(Clone, Copy)]
+pub(crate) struct LogPlace {
+    pub offset: u64,
+    /// The shard's root there.
+    pub root: Root,
+}
+
+impl View {
+    /// The state at the pinned manifest. Only the pages that `old` lacks are read.
+    pub fn new(
+        source: Arc<Source>,
+        pin: &Pin,
+        manifest: Manifest,
+        old: Option<&View>,
+    ) -> Result<Self> {
+        let old = old.map(|old| (&old.base.manifest, &old.base.catalog));
+        let catalog = manifest.catalog(source.files(), old)?;
+        let base = Base { fingerprint: pin.fingerprint, manifest, catalog: catalog.clone() };
+        Ok(Self { source, base: Arc::new(base), catalog, copies: OnceLock::new() })
+    }
+
+    pub fn head(&self) -> Head {
+        self.catalog.position().head
+    }
+
+    /// Takes in the records up to `head`.
+    pub fn advance(&mut self, head: Head) -> Result<()> {
+        let mut reader = self.source.reader();
+        self.copies.take();
+        while self.head().seq < head.seq {
+            let (record, _) = reader.next_saved(self.catalog.position())?;
+            self.catalog.apply(&record);
+        }
+        if self.head() == head { Ok(()) } else { Err(moved_on()) }
+    }
+
+    /// One of a shard's log files from `start` on, checked against the shard's root.
+    ///
+    /// The file itself nearly always has the bytes. It may lack carried ones after a power loss or
+    /// a failed sync, and then their copies stand in.
+    pub fn read_log(&self, shard: ShardId, log: &LogFile, start: LogPlace) -> Result<Vec<u8>> {
+        let range = start.offset..log.len;
+        let checked = |bytes: Vec<u8>| check_log(&bytes, shard, log, start).map(|()| bytes);
+        match read_extents(self.source.files(), &[log.extent(shard)], range.clone())
+            .and_then(checked)
+        {
+            Err(Error::Damaged { .. }) if self.needs_copies(shard, log, &range) => {
+                self.read_mended(shard, log, range).and_then(checked)
+            }
+            read => read,
+        }
+    }
+
+    /// Whether `range` of a log file has bytes that only the commit log is sure to have.
+    pub fn needs_copies(&self, shard: ShardId, log: &LogFile, range: &Range<u64>) -> bool {
+        let synced = self.base.catalog.shard(shard).log(log.first_seq).map_or(0, |log| log.len);
+        range.start.max(synced) < range.end.min(log.carried_end)
+    }
+
+    /// `range` of a log file, as recovery would leave it.
+    pub fn read_mended(&self, shard: ShardId, log: &LogFile, range: Range<u64>) -> Result<Vec<u8>> {
+        let only = crate::catalog::ShardState { logs: vec![*log], ..Default::default() };
+        read_extents(self.source.files(), &self.copies()?.extents(shard, &only), range)
+    }
+
+    pub fn copies(&self) -> Result<&Copies> {
+        if let Some(copies) = self.copies.get() {
+            return Ok(copies);
+        }
+        let (mut copies, mut reader) = (Copies::default(), self.source.reader());
+        let mut at = *self.base.catalog.position();
+        while at.index < self.catalog.position().index {
+            let (record, _) = reader.next_saved(&at)?;
+            copies.add(&record);
+            at = record.position();
+        }
+        Ok(self.copies.get_or_init(|| Arc::new(copies)))
+    }
+}
+
+fn check_log(bytes: &[u8], shard: ShardId, log: &LogFile, start: LogPlace) -> Result<()> {
+    let file = log.extent(shard).file;
+    entry::check(bytes, shard, log.first_seq.saturating_sub(1)).map_err(|at| {
+        file.damaged(format!("the entry at byte {} fails its checks", start.offset + at as u64))
+    })?;
+    let root =
+        entry::entries(bytes).fold(start.root, |root, entry| root.advance(entry.seq, entry.ops));
+    if root == log.root {
+        Ok(())
+    } else {
+        Err(file.damaged("its entries do not lead to the shard's root"))
+    }
+}
+
+/// Reads `range` of what `extents` hold, end to end.
+fn read_extents(files: &Files, extents: &[Extent], range: Range<u64>) -> Result<Vec<u8>> {
+    let (mut bytes, mut start, mut open) = (Vec::new(), 0, None::<Handle>);
+    for extent in extents {
+        let wanted = range.start.max(start)..range.end.min(start + extent.len);
+        if !wanted.is_empty() {
+            let same = open.take().filter(|open| open.name() == extent.file);
+            let file = open.insert(same.map_or_else(|| files.open(extent.file, Mode::Read), Ok)?);
+            let mut piece = file
+                .read(extent.offset + wanted.start - start, (wanted.end - wanted.start) as usize)?;
+            if bytes.is_empty() { bytes = piece } else { bytes.append(&mut piece) }
+        }
+        start += extent.len;
+    }
+    Ok(bytes)
+}
