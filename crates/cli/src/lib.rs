@@ -3,16 +3,21 @@
 
 pub mod args;
 mod commands;
+mod config;
 pub mod json;
+mod local_cluster;
 mod logging;
 pub mod output;
 pub mod progress;
 pub mod runtime;
+mod writer;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use anyhow::Result;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
+use crate::commands::Command;
 use crate::output::{Output, ReaderGone};
 
 /// A storage engine that commits thousands of shards as one state.
@@ -20,7 +25,7 @@ use crate::output::{Output, ReaderGone};
 #[command(name = "shardroot", version, max_term_width = 100)]
 struct Cli {
     #[command(subcommand)]
-    command: commands::Command,
+    command: Command,
     /// Print JSON Lines even on a terminal
     #[arg(long, global = true, help_heading = "Output")]
     json: bool,
@@ -30,10 +35,7 @@ struct Cli {
 
 /// Runs the command that the process's arguments name.
 pub fn main() -> ExitCode {
-    let cli = Cli::parse();
-    shardroot_store::env::raise_descriptor_limit();
-    let started = cli.logging.start(cli.command.is_service());
-    match started.and_then(|()| cli.command.run(Output::new(cli.json))) {
+    match run() {
         Ok(()) => ExitCode::SUCCESS,
         // What a shell reports for SIGPIPE: `shardroot dump | head` needs no message.
         Err(error) if error.is::<ReaderGone>() => ExitCode::from(141),
@@ -42,4 +44,16 @@ pub fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+fn run() -> Result<()> {
+    let mut cli = Cli::parse();
+    if let Command::Serve(serve) = &cli.command
+        && let Some(file) = &serve.config
+    {
+        cli = Cli::from_arg_matches(&config::apply(Cli::command(), file)?.get_matches())?;
+    }
+    shardroot_store::env::raise_descriptor_limit();
+    cli.logging.start(matches!(cli.command, Command::Serve(_)))?;
+    cli.command.run(Output::new(cli.json))
 }

@@ -9,7 +9,7 @@ use tokio::signal::unix::{SignalKind, signal};
 /// The process's one runtime.
 pub fn get() -> &'static Runtime {
     static RUNTIME: LazyLock<Runtime> =
-        LazyLock::new(|| Runtime::new().expect("the system refuses to start threads"));
+        LazyLock::new(|| shardroot_server::runtime().expect("the system refuses to start threads"));
     &RUNTIME
 }
 

@@ -16,7 +16,7 @@ use crate::{Reply, Request, Response, Session};
 
 /// A lane sleeps at least this long. Waking for each request would cost more than making it, and
 /// the delay counts against the target, never for it.
-const NAP: Duration = Duration::from_micros(100);
+const NAP: Duration = Duration::from_micros(250);
 const LONGEST_NAP: Duration = Duration::from_millis(5);
 /// Requests between two looks at the clock and the mailbox.
 const BURST: usize = 64;

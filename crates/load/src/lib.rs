@@ -9,6 +9,7 @@ mod arrivals;
 mod chat;
 mod generator;
 mod lane;
+mod library;
 mod readers;
 mod receipts;
 mod report;
@@ -20,6 +21,7 @@ mod workload;
 
 pub use args::LoadArgs;
 pub use generator::{Generator, Length, Pace, Phase, Plan};
+pub use library::Library;
 pub use readers::Readers;
 pub use report::{Report, Second, Waits};
 pub use run::Control;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shardroot_store::disk::OsDisk;
 use shardroot_store::env::Env;
-use shardroot_store::{Options, limits};
+use shardroot_store::{Options, Store, limits};
 
 use super::{Size, Span};
 
@@ -58,6 +58,11 @@ impl StoreArgs {
     pub fn env(&self, dir: &Path) -> Env {
         let delay = self.fsync_delay.map(|span| span.0).unwrap_or_default();
         Env::os_with(Arc::new(OsDisk::new(dir).with_sync_delay(delay)))
+    }
+
+    /// Opens the store in `dir` as its writer.
+    pub fn open(&self, dir: &Path, create: Create) -> shardroot_store::Result<Store> {
+        Store::open_in(self.env(dir), self.options(create.create))
     }
 
     /// The same settings as flags, for a child process.

@@ -1,6 +1,11 @@
 //! One file per command. Each has an `Args`, and a `run` that takes them.
 
+mod apply;
+mod bench;
+mod cluster;
 mod completions;
+mod put;
+mod serve;
 
 use anyhow::Result;
 
@@ -9,14 +14,27 @@ use crate::output::Output;
 #[derive(clap::Subcommand)]
 pub enum Command {
     // Running nodes.
+    /// Run one node
+    Serve(serve::Args),
+    /// Start and operate clusters
+    #[command(subcommand)]
+    Cluster(cluster::Command),
 
     // Writing and reading.
+    /// Read requests from standard input as JSON Lines, and print one result for each
+    Apply(apply::Args),
+    /// Set one key
+    Put(put::PutArgs),
+    /// Remove one key
+    Delete(put::Change),
 
     // Observing.
 
     // Keeping data safe.
 
     // Measuring, and the shell.
+    /// Measure a store under open-loop load, and check its answers
+    Bench(bench::Args),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -25,20 +43,21 @@ impl Command {
     pub fn run(self, out: Output) -> Result<()> {
         match self {
             // Running nodes.
+            Self::Serve(args) => serve::run(args, out),
+            Self::Cluster(command) => cluster::run(command, out),
 
             // Writing and reading.
+            Self::Apply(args) => apply::run(args, out),
+            Self::Put(args) => put::put(args, out),
+            Self::Delete(args) => put::delete(args, out),
 
             // Observing.
 
             // Keeping data safe.
 
             // Measuring, and the shell.
+            Self::Bench(args) => bench::run(args, out),
             Self::Completions(args) => completions::run(args, out),
         }
-    }
-
-    /// Whether the command runs a node, whose logs are wanted by default.
-    pub fn is_service(&self) -> bool {
-        false
     }
 }

@@ -1,0 +1,169 @@
+//! `shardroot apply`
+//!
+//! One thread parses lines and starts their requests, and the main thread prints their results in
+//! order. A run of commits overlaps, and so does a run of reads, but neither overtakes the other:
+//! a read sees every earlier line and no later one.
+
+use std::io::stdin;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread;
+
+use anyhow::{Context, Result, anyhow, bail};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, ready};
+use tokio::sync::Semaphore;
+
+use crate::json::{Asked, Failure, Input, ResultLine};
+use crate::output::Output;
+use crate::runtime;
+use crate::writer::{Writer, WriterArgs};
+
+/// Bytes of commits in flight, so that large ones do not fill the store's queue and get refused.
+const WINDOW_BYTES: usize = 8 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Requests to have under way at once
+    #[arg(long, value_name = "N", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
+    in_flight: u32,
+    #[command(flatten)]
+    writer: WriterArgs,
+}
+
+enum Event {
+    /// A request's result, and its share of the window.
+    Started(BoxFuture<'static, ResultLine>, u32),
+    Ended(Result<()>),
+}
+
+struct Starter {
+    writer: Writer,
+    /// Has `size` permits when nothing is in flight.
+    window: Arc<Semaphore>,
+    size: u32,
+    reading: bool,
+    events: Sender<Event>,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    args.writer.with(|writer| {
+        let (events, queue) = channel();
+        let window = Arc::new(Semaphore::new(args.in_flight as usize));
+        let (stop, stopped) = (runtime::stop_signal()?, events.clone());
+        let (writer, size) = (writer.clone(), args.in_flight);
+        let mut starter = Starter { writer, window: window.clone(), size, reading: false, events };
+
+        let stopping = window.clone();
+        runtime::get().spawn(async move {
+            stop.await;
+            // Once the window is empty and closed, every request that started has been printed.
+            let _all = stopping.acquire_many(size).await;
+            stopping.close();
+            stopped.send(Event::Ended(Err(anyhow!("interrupted: later lines were not applied"))))
+        });
+        // Not joined: it may be waiting for input that never comes.
+        thread::spawn(move || {
+            let _entered = runtime::get().enter();
+            let ended = starter.start_all();
+            starter.events.send(Event::Ended(ended)).ok();
+        });
+        let printed = print(queue, &window, out);
+        window.close();
+        printed
+    })
+}
+
+fn print(queue: Receiver<Event>, window: &Semaphore, out: Output) -> Result<()> {
+    let mut lines = out.lines();
+    let (mut total, mut failed, mut first) = (0u64, 0u64, None);
+    let ended = loop {
+        let event = match queue.try_recv() {
+            Ok(event) => event,
+            Err(_) => lines.flush().and_then(|()| Ok(queue.recv()?))?,
+        };
+        let (mut pending, share) = match event {
+            Event::Started(pending, share) => (pending, share),
+            Event::Ended(ended) => break ended,
+        };
+        let result = match (&mut pending).now_or_never() {
+            Some(result) => result,
+            None => lines.flush().map(|()| runtime::block_on(pending))?,
+        };
+        lines.push(&result)?;
+        window.add_permits(share as usize);
+        total += 1;
+        if let ResultLine::Failed(failure) = result {
+            failed += 1;
+            first.get_or_insert((total, failure));
+        }
+    };
+    lines.flush()?;
+    ended?;
+    if let Some((number, failure)) = first {
+        bail!("{failed} of {total} requests failed. The first is result {number}, {failure}");
+    }
+    Ok(())
+}
+
+impl Starter {
+    fn start_all(&mut self) -> Result<()> {
+        let mut input = Input::new(stdin());
+        while let Some(line) = input.read().context("cannot read standard input")? {
+            let shards = self.writer.shards();
+            let checked = line.and_then(|line| match line.asked.validate(shards) {
+                Ok(()) => Ok(line.asked),
+                Err(cause) => Err(input.mistake(cause)),
+            });
+            let share = self.admit(checked.as_ref().ok())?;
+            let result = match checked {
+                Ok(asked) => self.start(asked),
+                Err(mistake) => {
+                    let failure = Failure { error: "invalid", message: mistake.to_string() };
+                    ready(ResultLine::Failed(failure)).boxed()
+                }
+            };
+            self.events.send(Event::Started(result, share)).ok();
+        }
+        Ok(())
+    }
+
+    /// Waits until the request may start, and takes its share of the window.
+    fn admit(&mut self, asked: Option<&Asked>) -> Result<u32> {
+        let (reading, bytes) = match asked {
+            Some(Asked::Commit(commit)) => (false, commit.bytes() + 64 * commit.ops.len()),
+            Some(_) => (true, 0),
+            None => (self.reading, 0),
+        };
+        let size = self.size as usize;
+        let share = (bytes * size / WINDOW_BYTES).clamp(1, size) as u32;
+        let wanted = if reading == self.reading { share } else { self.size };
+        self.reading = reading;
+        let mut permits = match self.window.try_acquire_many(wanted) {
+            Ok(permits) => permits,
+            Err(_) => runtime::block_on(self.window.acquire_many(wanted))
+                .map_err(|_| anyhow!("interrupted: later lines were not applied"))?,
+        };
+        permits.split(share as usize).expect("no share exceeds the window").forget();
+        Ok(share)
+    }
+
+    fn start(&self, asked: Asked) -> BoxFuture<'static, ResultLine> {
+        let line = |result: Result<ResultLine, Failure>| result.unwrap_or_else(ResultLine::Failed);
+        match asked {
+            Asked::Commit(commit) => {
+                let outcome = self.writer.commit(commit);
+                async move { line(outcome.await.map(ResultLine::Saved).map_err(Into::into)) }
+                    .boxed()
+            }
+            Asked::Read(read) => {
+                let answer = self.writer.answer(read);
+                async move { line(answer.await.map(ResultLine::Answer)) }.boxed()
+            }
+            Asked::Reads(reads) => {
+                let reads = self.writer.read(reads);
+                async move { line(reads.await.map(ResultLine::Reads)) }.boxed()
+            }
+        }
+    }
+}

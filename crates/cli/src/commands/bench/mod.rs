@@ -1,0 +1,112 @@
+//! `shardroot bench`
+
+mod remote;
+mod trace;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, bail};
+use serde::Serialize;
+use shardroot_load::{Control, Library, LoadArgs, Report, Second, Target};
+
+use self::trace::Trace;
+use crate::output::Output;
+use crate::writer::{Writer, WriterArgs};
+use crate::{progress, runtime};
+
+/// Threads for reads of a store in this process.
+const READERS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Replay this file of requests, each at its `at_us`, instead of making up traffic
+    #[arg(long, value_name = "FILE", conflicts_with = "LoadArgs")]
+    trace: Option<PathBuf>,
+    /// Replay this many times as fast
+    #[arg(long, value_name = "X", default_value = "1", requires = "trace", value_parser = LoadArgs::positive)]
+    speed: f64,
+    /// Send for this long before measuring
+    #[arg(long, value_name = "DURATION", default_value = "0", value_parser = LoadArgs::duration)]
+    warmup: Duration,
+    /// Start at this many seconds since 1970, so that the output of many generators lines up
+    #[arg(long, value_name = "SECONDS", value_parser = LoadArgs::duration)]
+    start_at: Option<Duration>,
+    #[command(flatten)]
+    writer: WriterArgs,
+    #[command(flatten)]
+    load: LoadArgs,
+}
+
+#[derive(Serialize)]
+struct LastLine<'a> {
+    #[serde(flatten)]
+    report: &'a Report,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    seed: Option<u64>,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let trace = args.trace.as_deref().map(|file| Trace::open(file, args.speed)).transpose()?;
+    let start_at = args.start_at.map(|seconds| UNIX_EPOCH + seconds);
+    if start_at.is_some_and(|at| at < SystemTime::now()) {
+        bail!("--start-at has passed; give a later time, such as $(($(date +%s) + 5))");
+    }
+    let stop = Arc::new(AtomicBool::new(false));
+    let (signal, stopping) = (runtime::stop_signal()?, stop.clone());
+    runtime::get().spawn(async move {
+        signal.await;
+        stopping.store(true, Ordering::Relaxed);
+    });
+
+    let report = args.writer.with(|writer| {
+        let target: Box<dyn Target> = match writer {
+            Writer::Store(store, _) => {
+                let readers = if args.load.reads_inline() { 0 } else { READERS };
+                Box::new(Library::new(store.clone(), readers))
+            }
+            Writer::Client { client, .. } => Box::new(remote::Remote(client.clone())),
+        };
+        let spinner = progress::spinner("bench");
+        let mut each_second = |second: &Second| {
+            if spinner.suspend(|| out.line(second)).is_err() {
+                stop.store(true, Ordering::Relaxed);
+            }
+        };
+        let (warmup, stop) = (args.warmup, stop.clone());
+        let control = Control { start_at, warmup, stop, each_second: Some(&mut each_second) };
+        match trace {
+            Some(trace) => trace.replay(&*target, writer.shards(), control),
+            None => Ok(args.load.run(&*target, writer.shards(), control)),
+        }
+    })?;
+
+    let seed = args.trace.is_none().then_some(args.load.seed);
+    out.line_as(&LastLine { report: &report, seed }, || summary(&report))?;
+    if let Some(fault) = report.first_wrong {
+        bail!("{} answers were wrong. One of them: {fault}", report.wrong);
+    }
+    if let Some(error) = report.first_error {
+        tracing::warn!("{} requests failed. One of them: {error}", report.errors);
+    }
+    Ok(())
+}
+
+fn summary(report: &Report) -> String {
+    let Report { commits_per_s, p50_ms, p99_ms, p999_ms, reads_per_s, read_p99_ms, .. } = report;
+    let Report { errors, wrong, conflicts, .. } = report;
+    let costs = [
+        (report.cpu_us_per_commit, "µs of CPU here"),
+        (report.server_cpu_us_per_commit, "µs of CPU on the nodes"),
+        (report.disk_bytes_per_commit, "bytes written"),
+    ];
+    let costs = costs.map(|(cost, unit)| cost.map(|cost| format!("\nper commit  {cost} {unit}")));
+    format!(
+        "\ncommits     {commits_per_s}/s   p50 {p50_ms} ms   p99 {p99_ms} ms   p99.9 {p999_ms} ms\n\
+         reads       {reads_per_s}/s   p99 {read_p99_ms} ms\n\
+         checked     {wrong} wrong   {errors} errors   {conflicts} conflicts{}",
+        costs.into_iter().flatten().collect::<String>()
+    )
+}

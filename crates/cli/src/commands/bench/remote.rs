@@ -1,0 +1,43 @@
+//! A running cluster, as a target.
+
+use std::time::Duration;
+
+use shardroot_client::Client;
+use shardroot_load::{Reply, Session, Target, Usage};
+use shardroot_store::{Commit, Read};
+
+use crate::runtime;
+
+pub struct Remote(pub Client);
+
+impl Target for Remote {
+    fn session(&self) -> Box<dyn Session> {
+        let client = self.0.fork();
+        // Connecting is not part of the first commit's wait. If this fails, the run will say why.
+        runtime::block_on(client.commit(Commit::new())).ok();
+        Box::new(Remote(client))
+    }
+
+    fn server_usage(&self) -> Option<Usage> {
+        let status = runtime::block_on(self.0.status()).ok()?;
+        let usages = status.nodes.into_iter().map(|node| {
+            node.stats.map(|stats| Usage {
+                cpu: Duration::from_micros(stats.cpu_micros),
+                written_bytes: stats.written_bytes,
+                resident_bytes: stats.resident_bytes,
+            })
+        });
+        usages.sum()
+    }
+}
+
+impl Session for Remote {
+    fn commit(&mut self, commit: Commit, reply: Reply) {
+        self.0.submit(commit, move |outcome| reply.commit(outcome));
+    }
+
+    fn read(&mut self, reads: Vec<Read>, reply: Reply) {
+        let reads = self.0.read(reads);
+        runtime::get().spawn(async move { reply.reads(reads.await.map(|reads| reads.answers)) });
+    }
+}

@@ -1,0 +1,79 @@
+//! `shardroot put` and `shardroot delete`
+
+use std::ffi::OsString;
+use std::io::{Read, stdin};
+use std::os::unix::ffi::OsStringExt;
+
+use anyhow::{Context, Result};
+use shardroot_store::{Bytes, Commit, Expect, Seq, ShardId, limits};
+
+use crate::json::{Failure, ResultLine};
+use crate::output::Output;
+use crate::runtime;
+use crate::writer::WriterArgs;
+
+#[derive(clap::Args)]
+pub struct PutArgs {
+    #[command(flatten)]
+    change: Change,
+    /// The value; without it, all of standard input
+    #[arg(allow_negative_numbers = true)]
+    value: Option<OsString>,
+    /// Only if the key has no value
+    #[arg(long, conflicts_with = "if_version", help_heading = None)]
+    if_absent: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Change {
+    /// The key's shard
+    #[arg(long, value_name = "N")]
+    shard: ShardId,
+    /// The key
+    key: OsString,
+    /// Only if this `seq` last wrote the key
+    #[arg(long, value_name = "SEQ")]
+    if_version: Option<Seq>,
+    #[command(flatten)]
+    writer: WriterArgs,
+}
+
+pub fn put(args: PutArgs, out: Output) -> Result<()> {
+    let value = args.value.map_or_else(read_value, |value| Ok(value.into_vec()))?;
+    let (shard, key) = (args.change.shard, args.change.key());
+    let put = Commit::new().put(shard, key.clone(), value);
+    args.change.save(if args.if_absent { put.when(shard, key, Expect::Absent) } else { put }, out)
+}
+
+pub fn delete(change: Change, out: Output) -> Result<()> {
+    change.save(Commit::new().delete(change.shard, change.key()), out)
+}
+
+fn read_value() -> Result<Vec<u8>> {
+    let mut value = Vec::new();
+    let one_too_many = limits::VALUE_BYTES as u64 + 1;
+    stdin().take(one_too_many).read_to_end(&mut value).context("cannot read standard input")?;
+    Ok(value)
+}
+
+impl Change {
+    fn key(&self) -> Bytes {
+        self.key.clone().into_vec().into()
+    }
+
+    fn save(&self, mut commit: Commit, out: Output) -> Result<()> {
+        if let Some(version) = self.if_version {
+            commit = commit.when(self.shard, self.key(), Expect::Version(version));
+        }
+        self.writer.with(|writer| match runtime::block_on(writer.commit(commit)) {
+            Ok(receipt) => out.line(&ResultLine::Saved(receipt)),
+            Err(error) => {
+                let failure = Failure::from(error);
+                if out.is_json() {
+                    out.line(&failure)?;
+                }
+                Err(failure.into())
+            }
+        })
+    }
+}

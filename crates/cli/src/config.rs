@@ -1,0 +1,79 @@
+//! A node's config file. Its keys are the flags of `serve`, so the two cannot drift apart.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail};
+use clap::{Arg, ArgAction, Command, ValueHint};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use toml::{Spanned, Value};
+
+/// Makes the file's settings the defaults of `serve`, so that flags still win.
+pub fn apply(mut cli: Command, file: &Path) -> Result<Command> {
+    let mut text = String::new();
+    let decoded = |bytes| DecodeReaderBytesBuilder::new().utf8_passthru(true).build(bytes);
+    std::fs::File::open(file)
+        .and_then(|bytes| decoded(bytes).read_to_string(&mut text))
+        .with_context(|| format!("cannot read {} as UTF-8 text", file.display()))?;
+    let settings: BTreeMap<Spanned<String>, Value> =
+        toml::from_str(&text).with_context(|| format!("{} is not valid TOML", file.display()))?;
+
+    let mut seen = Vec::new();
+    for (key, value) in settings {
+        let line = text[..key.span().start].matches('\n').count() + 1;
+        let place = || format!("{} line {line}", file.display());
+        let flag = find(&cli, key.get_ref()).with_context(place)?;
+        let value = spell(&flag, value, file).with_context(place)?;
+        if seen.contains(&flag) {
+            bail!("{}: `{key}` is set twice", place());
+        }
+        let set = |flag: Arg| flag.default_value(value);
+        cli = match flag.is_global_set() {
+            true => cli.mut_arg(flag.get_id(), set),
+            false => cli.mut_subcommand("serve", |serve| serve.mut_arg(flag.get_id(), set)),
+        };
+        seen.push(flag);
+    }
+    Ok(cli)
+}
+
+fn find(cli: &Command, key: &str) -> Result<Arg> {
+    let serve = cli.find_subcommand("serve").expect("serve is a command");
+    let flags = || serve.get_arguments().chain(cli.get_arguments());
+    let name =
+        |flag: &Arg| Some(flag.get_long()?.replace('-', "_")).filter(|name| name != "config");
+    flags().find(|flag| name(flag) == Some(key.replace('-', "_"))).cloned().ok_or_else(|| {
+        let names: Vec<_> = flags().filter_map(name).collect();
+        anyhow!("unknown setting `{key}`; the settings are {}", names.join(", "))
+    })
+}
+
+/// The value as the flag would take it, checked by the flag's own parser.
+fn spell(flag: &Arg, value: Value, file: &Path) -> Result<String> {
+    let name = flag.get_id();
+    let is_switch = matches!(flag.get_action(), ArgAction::SetTrue);
+    let text = match value {
+        Value::Boolean(on) if is_switch => return Ok(on.to_string()),
+        _ if is_switch => bail!("`{name}` must be true or false, without quotes"),
+        Value::String(text) if text.is_empty() => bail!("`{name}` is empty; set it or remove it"),
+        Value::String(path) if flag.get_value_hint() == ValueHint::AnyPath => {
+            file.with_file_name("").join(path).to_string_lossy().into_owned()
+        }
+        Value::String(text) => text,
+        Value::Integer(number) => number.to_string(),
+        other => bail!("`{name}` must be text or a whole number, not {}", other.type_str()),
+    };
+    let alone = Arg::new(name.clone()).value_parser(flag.get_value_parser().clone());
+    match Command::new("").arg(alone).try_get_matches_from(["", "--", &text]) {
+        Ok(_) => Ok(text),
+        Err(error) => {
+            let error = error.to_string();
+            let cause = error.trim_start_matches("error: ").split("\n\n").next();
+            bail!(
+                "{}",
+                cause.unwrap_or_default().replace(&format!("'[{name}]'"), &format!("`{name}`"))
+            )
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! `cluster.json`: a local cluster's ports, so that a node's command line never changes.
+
+use std::io::{ErrorKind, Write};
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use shardroot_store::Options;
+
+const FILE: &str = "cluster.json";
+/// Below the ports that Linux gives to outgoing connections, which could take a stopped node's.
+const PORTS: Range<u16> = 10_000..32_768;
+const DEFAULT_REPLICAS: usize = 1;
+
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    pub name: String,
+    pub shards: u32,
+    /// Each partition's addresses.
+    pub partitions: Vec<Vec<String>>,
+    /// Whether the stores were made. From then on an empty directory is a lost disk.
+    pub created: bool,
+}
+
+/// How large a cluster is. What is not given is as before, or the default.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Shape {
+    /// Partitions, each with a store of its own [default: 1]
+    #[arg(long, value_name = "P", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    partitions: Option<u16>,
+    /// Copies of each partition: 1 or 3 [default: 3]
+    #[arg(long, value_name = "R", value_parser = replicas)]
+    replicas: Option<usize>,
+}
+
+fn replicas(text: &str) -> Result<usize, &'static str> {
+    text.parse().ok().filter(|count| matches!(count, 1 | 3)).ok_or("a partition has 1 or 3 copies")
+}
+
+impl Layout {
+    pub fn open(dir: &Path, shape: Shape, shards: Option<u32>) -> Result<Self> {
+        let file = dir.join(FILE);
+        let saved = match std::fs::read(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Self::create(dir, shape, shards);
+            }
+            read => {
+                read.map_err(anyhow::Error::from).and_then(|it| Ok(serde_json::from_slice(&it)?))
+            }
+        };
+        let layout: Self = saved.with_context(|| format!("cannot read {}", file.display()))?;
+        for (flag, wanted, has) in [
+            ("partitions", shape.partitions.map(usize::from), layout.partitions.len()),
+            ("replicas", shape.replicas, layout.partitions.first().map_or(0, Vec::len)),
+            ("shards", shards.map(|shards| shards as usize), layout.shards as usize),
+        ] {
+            ensure!(
+                wanted.is_none_or(|wanted| wanted == has),
+                "the cluster in {} was made with --{flag} {has}: give that, or use another --dir",
+                dir.display()
+            );
+        }
+        Ok(layout)
+    }
+
+    fn create(dir: &Path, shape: Shape, shards: Option<u32>) -> Result<Self> {
+        let replicas = shape.replicas.unwrap_or(DEFAULT_REPLICAS);
+        let count = usize::from(shape.partitions.unwrap_or(1)) * replicas;
+        let mut ports: Vec<_> = PORTS.collect();
+        ports.shuffle(&mut rand::rng());
+        let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?.local_addr().ok();
+        let addrs: Vec<_> =
+            ports.into_iter().filter_map(free).take(count).map(|it| it.to_string()).collect();
+        ensure!(addrs.len() == count, "cannot find {count} free ports on 127.0.0.1");
+        let layout = Self {
+            name: format!("local-{:016x}", rand::random::<u64>()),
+            shards: shards.unwrap_or(Options::DEFAULT_SHARDS),
+            partitions: addrs.chunks(replicas).map(<[_]>::to_vec).collect(),
+            created: false,
+        };
+        layout.save(dir).map(|()| layout)
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        let publish = || -> Result<()> {
+            let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+            draft.write_all(&serde_json::to_vec_pretty(self)?)?;
+            draft.as_file().sync_all()?;
+            draft.persist(dir.join(FILE))?;
+            Ok(std::fs::File::open(dir)?.sync_all()?)
+        };
+        publish().with_context(|| format!("cannot write {}", dir.join(FILE).display()))
+    }
+}

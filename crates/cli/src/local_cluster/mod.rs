@@ -1,0 +1,68 @@
+//! A cluster on this machine, each node a child process.
+
+mod layout;
+mod node;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use futures_util::future::{join_all, try_join_all};
+
+use self::layout::Layout;
+pub use self::layout::Shape;
+pub use self::node::{Node, end_with_parent};
+use crate::args::StoreArgs;
+use crate::progress;
+
+/// Running nodes. Call [`stop`](Self::stop) on every path.
+pub struct LocalCluster {
+    pub nodes: Vec<Node>,
+    dir: PathBuf,
+    layout: Layout,
+    store: StoreArgs,
+    /// Keeps a second cluster out of the directory.
+    _lock: File,
+}
+
+impl LocalCluster {
+    /// Takes `dir`, and lays out a new cluster in it unless it has one. Nothing runs yet.
+    pub fn open(dir: &Path, shape: Shape, store: &StoreArgs) -> Result<Self> {
+        let dir = std::path::absolute(dir)?;
+        let lock = std::fs::create_dir_all(&dir).and_then(|()| File::open(&dir));
+        let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
+        lock.try_lock().ok().with_context(|| {
+            format!("a cluster is running in {}: stop it, or use another --dir", dir.display())
+        })?;
+        let layout = Layout::open(&dir, shape, store.shards)?;
+        Ok(Self { nodes: Vec::new(), dir, layout, store: store.clone(), _lock: lock })
+    }
+
+    /// Starts every node, and waits until all can serve.
+    pub async fn start(&mut self) -> Result<()> {
+        let count: usize = self.layout.partitions.iter().map(Vec::len).sum();
+        for (partition, addrs) in self.layout.partitions.iter().enumerate() {
+            for (replica, addr) in addrs.iter().enumerate() {
+                let dir = self.dir.join(format!("p{partition}-r{replica}"));
+                let mut flags = self.store.argv();
+                flags.push("--create".into());
+                self.nodes.push(Node::start(partition, addr, dir, flags)?);
+            }
+        }
+        let bar = progress::items("nodes", count as u64);
+        let ready = self.nodes.iter_mut().map(async |node| node.ready().await.map(|()| bar.inc(1)));
+        try_join_all(ready).await?;
+        self.layout.created = true;
+        self.layout.save(&self.dir)
+    }
+
+    /// Every node's address.
+    pub fn addrs(&self) -> Vec<String> {
+        self.layout.partitions.concat()
+    }
+
+    /// Stops the nodes that this process started.
+    pub async fn stop(mut self) {
+        join_all(self.nodes.iter_mut().map(Node::stop)).await;
+    }
+}

@@ -1,0 +1,110 @@
+//! Commits and reads, to a directory or to a cluster alike.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures_util::future::{BoxFuture, ready};
+use futures_util::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
+use shardroot_client::{Client, Error};
+use shardroot_store::{Answer, Commit, CommitError, Outcome, Read, Reads, Store, Stream};
+
+use crate::args::{Create, Place, StoreArgs, Target};
+use crate::json::Failure;
+use crate::runtime;
+
+/// The arguments of a command that writes.
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("local").multiple(true).conflicts_with("addr")
+    .args(["create", "shards", "memory", "history", "carry_limit", "fsync_delay"])))]
+pub struct WriterArgs {
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    create: Create,
+    #[command(flatten)]
+    pub store: StoreArgs,
+}
+
+/// A store that this process writes, or a client. Commits apply in the order of the calls.
+#[derive(Clone)]
+pub enum Writer {
+    Store(Store, Arc<Mutex<Stream>>),
+    Client { client: Client, shards: u32 },
+}
+
+impl WriterArgs {
+    /// Runs `work` with the store open or the cluster reached. The store closes cleanly either way.
+    pub fn with<T>(&self, work: impl FnOnce(&Writer) -> Result<T>) -> Result<T> {
+        match self.target.place() {
+            Place::Dir(dir) => {
+                let store = self.store.open(dir, self.create)?;
+                let done = work(&Writer::Store(store.clone(), Arc::new(store.stream().into())));
+                let closed = store.close();
+                done.and_then(|value| Ok(closed.map(|()| value)?))
+            }
+            Place::Remote(remote) => {
+                let client = runtime::block_on(remote.connect())?;
+                let shards = runtime::block_on(client.status())?.shards;
+                let _entered = runtime::get().enter();
+                work(&Writer::Client { client, shards })
+            }
+        }
+    }
+}
+
+impl Writer {
+    pub fn shards(&self) -> u32 {
+        match self {
+            Self::Store(store, _) => store.shards(),
+            Self::Client { shards, .. } => *shards,
+        }
+    }
+
+    pub fn commit(&self, commit: Commit) -> BoxFuture<'static, Outcome> {
+        match self {
+            Self::Store(store, stream) => {
+                let (store, stream) = (store.clone(), stream.clone());
+                let outcome = stream.lock().commit_async(commit);
+                // An unknown outcome ends a stream, and nothing here will retry that commit.
+                let renew = move |error: &CommitError| {
+                    if let CommitError::Unknown(..) = error {
+                        *stream.lock() = store.stream();
+                    }
+                };
+                outcome.inspect_err(renew).boxed()
+            }
+            Self::Client { client, .. } => client.commit(commit).boxed(),
+        }
+    }
+
+    /// Reads at one root.
+    pub fn read(&self, reads: Vec<Read>) -> BoxFuture<'static, Result<Reads, Failure>> {
+        match self {
+            Self::Store(store, _) => ready(store.read(&reads).map_err(failure)).boxed(),
+            Self::Client { client, .. } => client.read(reads).map_err(failure).boxed(),
+        }
+    }
+
+    /// One read. A scan runs to its limit, even if that is more than fits in one reply.
+    pub fn answer(&self, read: Read) -> BoxFuture<'static, Result<Answer, Failure>> {
+        match (self.clone(), read) {
+            (Self::Client { client, .. }, Read::Scan(scan)) => {
+                let page = runtime::get().spawn(async move { client.scan(scan).await });
+                page.map(|page| {
+                    page.expect("scans do not panic").map(Answer::Page).map_err(failure)
+                })
+                .boxed()
+            }
+            (_, read) => self.read(vec![read]).map_ok(|mut reads| reads.answers.remove(0)).boxed(),
+        }
+    }
+}
+
+/// A read that fails for any reason but its own shape is `refused`: it changed nothing.
+fn failure(error: impl Into<Error>) -> Failure {
+    match error.into() {
+        Error::Invalid(message) => Failure { error: "invalid", message },
+        other => Failure { error: "refused", message: other.to_string() },
+    }
+}
