@@ -7,7 +7,7 @@ use foldhash::fast::FixedState;
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 
-use super::pin::{look_again, moved_on};
+use super::pin::look_again;
 use super::source::Source;
 use super::{Cursor, Observer, Snapshot, Status};
 use crate::disk::Files;
@@ -15,7 +15,7 @@ use crate::format::batch::Batch;
 use crate::format::entry::{self, LoggedOp};
 use crate::format::record::{Position, Record};
 use crate::log::{Reader, batch_of};
-use crate::{Error, Op, Result, Seq, ShardId};
+use crate::{Error, Info, Op, Result, Seq, ShardId};
 
 /// What a decoded operation takes beyond its keys and value.
 const OP_OVERHEAD: usize = 128;
@@ -34,7 +34,7 @@ pub struct Change {
 /// Reads the commits after a [`Cursor`]. It pins nothing: one that falls out of the node's history
 /// fails with [`Error::TooOld`].
 pub struct Feed {
-    origin: Upstream,
+    upstream: Upstream,
     /// Sorted. Empty for all.
     shards: Vec<ShardId>,
     cursor: Cursor,
@@ -103,8 +103,8 @@ impl Feed {
     }
 
     fn new(
-        origin: Upstream,
-        info: crate::catalog::Info,
+        upstream: Upstream,
+        info: Info,
         status: Status,
         from: Cursor,
         shards: &[ShardId],
@@ -112,14 +112,11 @@ impl Feed {
         shards.iter().try_for_each(|&shard| super::get(shard, b"").validate(info.shards))?;
         let mut shards = shards.to_vec();
         shards.sort_unstable();
-        let mut feed = Self { origin, shards, cursor: from.within(info)?, status, track: None };
+        let mut feed = Self { upstream, shards, cursor: from.within(info)?, status, track: None };
         // A cursor that is too old is refused now, and not at the first read.
         feed.step(|track, cursor, head, _| {
-            if cursor < head {
-                track.record_after(cursor, head).map(|_| ((), cursor))
-            } else {
-                Ok(((), cursor))
-            }
+            (cursor < head).then(|| track.record_after(cursor, head)).transpose()?;
+            Ok(((), cursor))
         })?;
         Ok(feed)
     }
@@ -184,10 +181,12 @@ impl Feed {
         &mut self,
         read: impl Fn(&mut Track, Seq, Seq, &[ShardId]) -> Result<(T, Seq)>,
     ) -> Result<T> {
-        let mut sight = Some(self.sight()?);
-        let files = sight.as_ref().map(|(source, _)| source.files().clone()).expect("just set");
+        let files = match &self.upstream {
+            Upstream::Observer(observer) => observer.files().clone(),
+            Upstream::Snapshot(snapshot) => snapshot.files().clone(),
+        };
         look_again(&files, || {
-            let (source, tip) = sight.take().map_or_else(|| self.sight(), Ok)?;
+            let (source, tip) = self.sight()?;
             let kept = self.track.take().filter(|track| Arc::ptr_eq(&track.source, &source));
             let mut track = kept.unwrap_or_else(|| Track {
                 reader: source.reader(),
@@ -199,9 +198,9 @@ impl Feed {
                 track.at = Some(tip);
             }
             let (found, cursor) = read(&mut track, self.cursor.seq, tip.head.seq, &self.shards)?;
-            // The records must have come from the directory that the head did.
-            if cursor != self.cursor.seq && !Arc::ptr_eq(&self.sight()?.0, &track.source) {
-                return Err(moved_on());
+            if cursor != self.cursor.seq {
+                // This fails if the records may have come from a directory that was swapped in.
+                self.sight()?;
             }
             (self.cursor.seq, self.track) = (cursor, Some(track));
             Ok(found)
@@ -209,7 +208,7 @@ impl Feed {
     }
 
     fn sight(&mut self) -> Result<(Arc<Source>, Position)> {
-        match &self.origin {
+        match &self.upstream {
             Upstream::Observer(observer) => {
                 let sight = observer.sight()?;
                 self.status = observer.judge(&sight);

@@ -43,6 +43,7 @@ use self::pin::{Pin, moved_on};
 use self::source::Context;
 use self::view::View;
 use crate::catalog::Info;
+use crate::disk::Files;
 use crate::env::Env;
 use crate::{Answer, Page, Read, Result, Scan, Seq, ShardId, Versioned};
 
@@ -148,6 +149,10 @@ impl Observer {
         self.with_source(|source, head| source.seq_at(wall_micros, head))
     }
 
+    fn files(&self) -> &Arc<Files> {
+        &self.0.context.files
+    }
+
     fn sight(&self) -> Result<Sight> {
         self.0.follower.lock().poll()
     }
@@ -177,8 +182,7 @@ impl Observer {
     }
 
     fn with_source<T>(&self, read: impl Fn(&source::Source, Seq) -> Result<T>) -> Result<T> {
-        self.sight()?.source()?;
-        look_again(&self.0.context.files, || {
+        look_again(self.files(), || {
             let sight = self.sight()?;
             read(&sight.source()?.0, sight.head.seq)
         })
@@ -186,19 +190,17 @@ impl Observer {
 
     fn with_snapshot<T>(&self, read: impl Fn(Snapshot) -> Result<T>) -> Result<Observed<T>> {
         self.fresh_if_possible(|| {
-            let found = look_again(&self.0.context.files, || {
+            look_again(self.files(), || {
                 let (snapshot, sight) = self.pin_latest()?;
                 Ok((read(snapshot)?, sight))
-            });
-            // If the directory was replaced, say that and not what it led to.
-            found.or_else(|error| self.sight()?.source().and(Err(error)))
+            })
         })
     }
 
     /// The pin comes first, so that the root is at or after the pinned manifest.
     fn pin_latest(&self) -> Result<(Snapshot, Sight)> {
         let mut kept = self.0.view.lock();
-        let pin = Pin::newest(&self.0.context.files)?;
+        let pin = Pin::newest(self.files())?;
         let sight = self.sight()?;
         let (source, _) = sight.source()?;
         let old = kept.take().filter(|view| Arc::ptr_eq(&view.source, source));

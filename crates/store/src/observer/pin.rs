@@ -80,10 +80,10 @@ pub(super) fn moved_on() -> Error {
 /// missing or half-written only means "look again". An error counts once it has come twice in a
 /// row, word for word and under the same manifest.
 pub(crate) fn look_again<T>(files: &Files, mut look: impl FnMut() -> Result<T>) -> Result<T> {
-    let mut last = None;
+    let (mut last, mut obstacle) = (None, moved_on());
     for _ in 0..LOOKS {
         match look() {
-            Err(Error::Unavailable(_)) => last = None,
+            Err(error @ Error::Unavailable(_)) => (last, obstacle) = (None, error),
             Err(error @ (Error::Damaged { .. } | Error::NoStore(_))) => {
                 let failure = Some((error.to_string(), Layout::newest_generation(files).ok()));
                 if failure == last {
@@ -94,5 +94,5 @@ pub(crate) fn look_again<T>(files: &Files, mut look: impl FnMut() -> Result<T>) 
             other => return other,
         }
     }
-    Err(moved_on())
+    Err(obstacle)
 }

@@ -91,6 +91,7 @@ impl Core {
         drop(state);
 
         let mut ledger = self.ledger.lock();
+        let was_silent = !ledger.knows_returned();
         for flight in flights {
             ledger.save(flight.record.expect("a durable batch has its record"));
         }
@@ -106,6 +107,10 @@ impl Core {
         }
         self.release(released.unwrap_or(0), watermark.as_ref());
         drop(watermark);
+        if was_silent && self.events.is_none() {
+            // The first commit after a crash makes observers fresh now, and not at the next tick.
+            self.publish_time(self.now());
+        }
 
         let mut state = self.pipeline.state.lock();
         state.saved_index = index;
