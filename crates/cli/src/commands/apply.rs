@@ -2,7 +2,7 @@
 //!
 //! One thread parses lines and starts their requests, and the main thread prints their results in
 //! order. A run of commits overlaps, and so does a run of reads, but neither overtakes the other:
-//! a read sees every earlier line and no later one.
+//! a read sees every earlier line and no later one. An empty commit counts as a read of the root.
 
 use std::io::stdin;
 use std::sync::Arc;
@@ -131,7 +131,9 @@ impl Starter {
     /// Waits until the request may start, and takes its share of the window.
     fn admit(&mut self, asked: Option<&Asked>) -> Result<u32> {
         let (reading, bytes) = match asked {
-            Some(Asked::Commit(commit)) => (false, commit.bytes() + 64 * commit.ops.len()),
+            Some(Asked::Commit(commit)) => {
+                (commit.ops.is_empty(), commit.bytes() + 64 * commit.ops.len())
+            }
             Some(_) => (true, 0),
             None => (self.reading, 0),
         };

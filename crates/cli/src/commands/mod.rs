@@ -4,8 +4,12 @@ mod apply;
 mod bench;
 mod cluster;
 mod completions;
+mod demo;
+mod dump;
+mod get;
 mod put;
 mod serve;
+mod status;
 
 use anyhow::Result;
 
@@ -14,6 +18,8 @@ use crate::output::Output;
 #[derive(clap::Subcommand)]
 pub enum Command {
     // Running nodes.
+    /// Watch a local cluster save chat traffic through a crash
+    Demo(demo::Args),
     /// Run one node
     Serve(serve::Args),
     /// Start and operate clusters
@@ -27,6 +33,14 @@ pub enum Command {
     Put(put::PutArgs),
     /// Remove one key
     Delete(put::Change),
+    /// Read one key
+    Get(get::GetArgs),
+    /// Read a range of one shard's keys
+    Scan(get::ScanArgs),
+    /// Print every key and value at one root
+    Dump(dump::Args),
+    /// Show the root, and how each node is doing
+    Status(status::Args),
 
     // Observing.
 
@@ -43,6 +57,7 @@ impl Command {
     pub fn run(self, out: Output) -> Result<()> {
         match self {
             // Running nodes.
+            Self::Demo(args) => demo::run(args, out),
             Self::Serve(args) => serve::run(args, out),
             Self::Cluster(command) => cluster::run(command, out),
 
@@ -50,6 +65,10 @@ impl Command {
             Self::Apply(args) => apply::run(args, out),
             Self::Put(args) => put::put(args, out),
             Self::Delete(args) => put::delete(args, out),
+            Self::Get(args) => get::get(args, out),
+            Self::Scan(args) => get::scan(args, out),
+            Self::Dump(args) => dump::run(args, out),
+            Self::Status(args) => status::run(args, out),
 
             // Observing.
 

@@ -4,6 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
+use shardroot_store::observer::Status;
 use shardroot_store::{Answer, CommitError, Head, Item, Reads, Receipt, Seq};
 
 /// Bytes under a name: `"key":"text"` when they are UTF-8, and otherwise `"key_base64":"…"`. Put it
@@ -143,5 +144,11 @@ impl HeadLine {
     /// A root that an observer saw, with the reason if it is stale.
     pub fn observed(head: Head, stale: Option<String>) -> Self {
         Self { stale: Some(stale.is_some()), reason: stale, ..Self::new(head) }
+    }
+}
+
+impl From<Status> for HeadLine {
+    fn from(status: Status) -> Self {
+        Self::observed(status.head, status.stale.map(|stale| stale.name().into()))
     }
 }

@@ -2,4 +2,8 @@
 
 pub mod support;
 
+mod apply;
+mod bench;
+mod requests;
+mod serve;
 mod usage;

@@ -12,3 +12,24 @@ fn completions_cover_the_flags() {
 fn a_misspelled_command_gets_a_suggestion() {
     shardroot(["completion"]).run().fails_with("completions");
 }
+
+#[test]
+fn bad_flags_are_named_and_create_nothing() {
+    let parent = tempfile::tempdir().unwrap();
+    for (command, cause) in [
+        ("apply --create --shards=65537", "--shards"),
+        ("apply --create --memory=big", "not a size"),
+        ("apply --create --fsync-delay=1", "not a duration"),
+        ("apply --create --in-flight=0", "--in-flight"),
+        ("apply --create --partition=1", "--partition"),
+        ("bench --create --rate=0", "above 0"),
+        ("bench --create --start-at=1", "has passed"),
+        ("bench --create --trace=absent.jsonl", "absent.jsonl"),
+        ("serve --create --listen=127.0.0.1:0 --tls-ca=ca.pem", "--tls-key"),
+        ("cluster up --replicas=2", "1 or 3"),
+    ] {
+        shardroot(command.split(' ')).dir(parent.path().join("store")).run().fails_with(cause);
+    }
+    shardroot(["status"]).run().fails_with("--dir");
+    assert_eq!(parent.path().read_dir().unwrap().count(), 0);
+}

@@ -1,0 +1,96 @@
+//! `shardroot get` and `shardroot scan`
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+
+use anyhow::Result;
+use serde::Serialize;
+use shardroot_store::observer::Observer;
+use shardroot_store::{Answer, Bytes, Read, Scan, ShardId};
+
+use crate::args::{Place, Target};
+use crate::json::{AnswerLine, HeadLine};
+use crate::output::Output;
+use crate::runtime;
+
+#[derive(clap::Args)]
+pub struct GetArgs {
+    /// The key's shard
+    #[arg(long, value_name = "N")]
+    shard: ShardId,
+    /// The key
+    key: OsString,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Args)]
+pub struct ScanArgs {
+    /// The shard to scan
+    #[arg(long, value_name = "N")]
+    shard: ShardId,
+    /// Only keys that begin with this
+    #[arg(long, conflicts_with_all = ["start", "end"])]
+    prefix: Option<OsString>,
+    /// The lowest key
+    #[arg(long, value_name = "KEY")]
+    start: Option<OsString>,
+    /// The key above the range
+    #[arg(long, value_name = "KEY")]
+    end: Option<OsString>,
+    /// Start from the highest key
+    #[arg(long)]
+    reverse: bool,
+    /// The most entries to print
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    limit: usize,
+    /// Go on from the cursor that the same scan printed
+    #[arg(long, value_name = "KEY")]
+    cursor: Option<OsString>,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    #[serde(flatten)]
+    head: HeadLine,
+    #[serde(flatten)]
+    answer: AnswerLine<'a>,
+}
+
+pub fn get(args: GetArgs, out: Output) -> Result<()> {
+    print(&args.target, Read::Get { shard: args.shard, key: bytes(args.key) }, out)
+}
+
+pub fn scan(args: ScanArgs, out: Output) -> Result<()> {
+    let range = match args.prefix {
+        Some(prefix) => Scan::prefix(args.shard, bytes(prefix)),
+        None => {
+            let (start, end) = (bytes(args.start.unwrap_or_default()), args.end.map(bytes));
+            Scan { start, end, ..Scan::all(args.shard) }
+        }
+    };
+    let scan = Scan { reverse: args.reverse, limit: args.limit, ..range };
+    let scan = args.cursor.map(bytes).into_iter().fold(scan, Scan::resume);
+    print(&args.target, Read::Scan(scan), out)
+}
+
+fn bytes(argument: OsString) -> Bytes {
+    argument.into_vec().into()
+}
+
+fn print(target: &Target, read: Read, out: Output) -> Result<()> {
+    let (head, answers): (_, Vec<Answer>) = match target.place() {
+        Place::Dir(dir) => {
+            let observed = Observer::open(dir)?.read(&[read])?;
+            (HeadLine::from(observed.status), observed.value)
+        }
+        Place::Remote(remote) => {
+            let client = runtime::block_on(remote.connect())?;
+            let reads = runtime::block_on(client.read(vec![read]))?;
+            (HeadLine::new(reads.head), reads.answers)
+        }
+    };
+    out.line(&Line { head, answer: AnswerLine(&answers[0]) })
+}

@@ -1,0 +1,125 @@
+//! `shardroot status`
+
+use std::path::Path;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use serde::Serialize;
+use shardroot_client::{NodeStatus, pb};
+use shardroot_store::observer::Observer;
+use shardroot_store::{Head, Seq};
+
+use crate::args::{Place, Remote, Target};
+use crate::json::HeadLine;
+use crate::output::Output;
+use crate::runtime;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Serialize)]
+struct Directory {
+    #[serde(flatten)]
+    head: HeadLine,
+    shards: u32,
+    epoch: u64,
+    free_bytes: u64,
+}
+
+#[derive(Serialize)]
+struct Partition {
+    #[serde(flatten)]
+    head: HeadLine,
+    shards: u32,
+    nodes: Vec<Node>,
+}
+
+/// A node with no store open has `null` for its `seq`, `root` and `lag`.
+#[derive(Serialize)]
+struct Node {
+    addr: String,
+    role: &'static str,
+    seq: Option<Seq>,
+    root: Option<String>,
+    /// Commits that it is behind the furthest node.
+    lag: Option<u64>,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    detail: String,
+    #[serde(flatten)]
+    stats: Option<pb::Stats>,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    match args.target.place() {
+        Place::Dir(dir) => of_directory(dir, out),
+        Place::Remote(remote) => of_partition(remote, out),
+    }
+}
+
+fn of_directory(dir: &Path, out: Output) -> Result<()> {
+    let observer = Observer::open(dir)?;
+    let (info, space) = (observer.info(), rustix::fs::statvfs(dir)?);
+    out.line(&Directory {
+        head: observer.poll()?.into(),
+        shards: info.shards,
+        epoch: info.epoch,
+        free_bytes: space.f_bavail * space.f_frsize,
+    })
+}
+
+fn of_partition(remote: &Remote, out: Output) -> Result<()> {
+    let status = runtime::block_on(async { anyhow::Ok(remote.connect().await?.status().await?) })?;
+    let (head @ Head { seq, root }, shards) = (status.head, status.shards);
+    let nodes = status.nodes.into_iter().map(|node| Node::new(node, seq)).collect();
+    let partition = Partition { head: HeadLine::new(head), shards, nodes };
+    out.line_as(&partition, || {
+        let nodes: String = partition.nodes.iter().map(Node::describe).collect();
+        format!("seq {seq}  root {root}  {shards} shards{nodes}")
+    })
+}
+
+impl Node {
+    fn new(NodeStatus { addr, role, head, detail, stats }: NodeStatus, furthest: Seq) -> Self {
+        let role = match role {
+            pb::Role::Leader => "leader",
+            pb::Role::Follower => "follower",
+            pb::Role::Recovering => "recovering",
+            _ => "down",
+        };
+        let (seq, root) = head.map(|head| (head.seq, head.root.to_string())).unzip();
+        Self { addr, role, seq, root, lag: seq.map(|seq| furthest - seq), detail, stats }
+    }
+
+    fn describe(&self) -> String {
+        let mut lines = vec![format!("\n\n{}  {}  {}", self.addr, self.role, self.detail)];
+        if let (Some(lag), Some(stats)) = (self.lag, &self.stats) {
+            lines.extend(describe_stats(lag, stats));
+        }
+        lines.join("\n  ")
+    }
+}
+
+fn describe_stats(lag: u64, stats: &pb::Stats) -> Vec<String> {
+    let pb::Stats { queued, saved, conflicts, refused, connections, pins, .. } = stats;
+    let [free, disk, memory, history, replay, pinned] = [
+        stats.free_bytes,
+        stats.disk_bytes,
+        stats.resident_bytes,
+        stats.history_bytes,
+        stats.replay_bytes,
+        stats.pinned_bytes,
+    ]
+    .map(ByteSize);
+    let fsync_ms = stats.sync_latency_micros as f64 / 1e3;
+    vec![
+        format!(
+            "commits  lag {lag}, {queued} queued; {saved} saved, {conflicts} conflicts, {refused} refused"
+        ),
+        format!("disk     {free} free of {disk}; fsync takes {fsync_ms:.2} ms"),
+        format!("kept     {history} of history, {replay} to replay, {pinned} for {pins} pins"),
+        format!("process  {memory} of memory, {connections} connections"),
+    ]
+}

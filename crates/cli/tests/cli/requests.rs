@@ -1,0 +1,94 @@
+//! put, get, scan, delete, dump, status and compact.
+
+use serde_json::{Value, json};
+use tempfile::tempdir;
+
+use crate::support::{Call, Node, Signal, shardroot};
+
+fn session(call: impl Fn(&str) -> Call) {
+    let run = |command: &str| call(command).run().success().last();
+    assert_eq!(run("put --shard 2 b -1")["seq"], 1);
+    call("put --shard 2 a").input(*b"\xff\n").run().success();
+    run("put --shard 1 z last --if-absent");
+    run("put --shard 2 c secret");
+    let refused = call("put --shard 1 z again --if-absent").run().fails_with("conflict");
+    assert_eq!(refused.last()["error"], "conflict");
+    call("delete --shard 2 c --if-version 3").run().fails_with("conflict");
+    let root = run("delete --shard 2 c --if-version 4")["root"].clone();
+    call("get --shard 4096 a").run().fails_with("out of range");
+
+    let found = run("get --shard 2 b");
+    assert_eq!(
+        [&found["value"], &found["version"], &found["root"]],
+        [&json!("-1"), &json!(1), &root]
+    );
+    assert_eq!(run("get --shard 2 c").get("value"), Some(&Value::Null));
+    let page = run("scan --shard 2 --reverse --limit 1");
+    assert_eq!([&page["entries"][0]["key"], &page["cursor"]], ["b", "a"]);
+    assert_eq!(run("scan --shard 2 --reverse --cursor a")["entries"][0]["value_base64"], "/wo=");
+
+    let status = run("status");
+    assert_eq!(
+        [&status["seq"], &status["root"], &status["shards"]],
+        [&json!(5), &root, &json!(4096)]
+    );
+    let dump = call("dump").run().success().lines();
+    assert_eq!(dump[0]["root"], root);
+    let entries = [
+        json!({"shard": 1, "key": "z", "value": "last"}),
+        json!({"shard": 2, "key": "a", "value_base64": "/wo="}),
+        json!({"shard": 2, "key": "b", "value": "-1"}),
+    ];
+    assert_eq!(dump[1..], entries);
+}
+
+#[test]
+fn on_a_directory() {
+    let dir = tempdir().unwrap();
+    shardroot(["apply", "--create"]).dir(&dir).run().success();
+    session(|command| shardroot(command.split(' ')).dir(&dir));
+}
+
+#[test]
+fn through_a_node() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(&dir, &[]);
+    session(|command| node.call(command.split(' ')));
+    let status = node.call(["status"]).run().success().last();
+    let only = &status["nodes"][0];
+    assert_eq!([&only["addr"], &only["role"]], [&node.addr, "leader"]);
+    assert!(only["root"] == status["root"] && only["free_bytes"].as_u64() > Some(0), "{only}");
+}
+
+#[test]
+fn a_crashed_nodes_directory_is_stale() {
+    let dir = tempdir().unwrap();
+    let mut node = Node::start(&dir, &[]);
+    node.call(["put", "--shard=0", "k", "v"]).run().success();
+    node.process.stop(Signal::KILL);
+    for command in [&["status"][..], &["get", "--shard=0", "k"], &["dump", "--allow-stale"]] {
+        assert_eq!(shardroot(command).dir(&dir).run().success().lines()[0]["stale"], true);
+    }
+    assert_eq!(shardroot(["dump"]).dir(&dir).run().fails_with("--allow-stale").stdout, "");
+}
+
+#[test]
+fn a_missing_store_is_an_error_and_stays_missing() {
+    let parent = tempdir().unwrap();
+    let commands =
+        "serve --listen=127.0.0.1:0,apply,bench,status,dump,get --shard=0 k,put --shard=0 k v";
+    for dir in [parent.path(), &parent.path().join("absent")] {
+        for command in commands.split(',') {
+            shardroot(command.split(' ')).dir(dir).run().fails_with("no store at");
+        }
+    }
+    assert_eq!(parent.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn a_stopped_node_is_named() {
+    let dir = tempdir().unwrap();
+    let mut node = Node::start(&dir, &[]);
+    node.process.stop(Signal::TERM);
+    node.call(["status"]).run().fails_with(&node.addr);
+}

@@ -1,0 +1,67 @@
+use serde_json::json;
+use tempfile::tempdir;
+
+use crate::support::{Node, Signal, shardroot};
+
+#[test]
+fn a_node_stops_cleanly_and_comes_back_at_its_root() {
+    let dir = tempdir().unwrap();
+    let mut node = Node::start(&dir, &["--shards=8", "--fsync-delay=1ms", "--carry-limit=0"]);
+    assert_eq!(node.ready["seq"], 0);
+    let saved = node.call(["put", "--shard=7", "k", "v"]).run().success().last();
+    assert!(node.process.stop(Signal::TERM).success());
+    assert_eq!(shardroot(["status"]).dir(&dir).run().success().last()["stale"], false);
+
+    let serve = || shardroot(["serve", "--listen=127.0.0.1:0"]).dir(&dir);
+    serve().args(["--shards=9"]).run().fails_with("8 shards");
+    let node = Node::from(serve());
+    assert_eq!([&node.ready["seq"], &node.ready["root"]], [&json!(1), &saved["root"]]);
+    serve().run().fails_with("another writer");
+}
+
+#[test]
+fn a_taken_port_leaves_no_store_behind() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(dir.path().join("first"), &[]);
+    let second = dir.path().join("second");
+    shardroot(["serve", "--create", "--listen", &node.addr])
+        .dir(&second)
+        .run()
+        .fails_with(&node.addr);
+    assert!(!second.exists());
+}
+
+#[test]
+fn a_config_file_gives_defaults_and_flags_win() {
+    let dir = tempdir().unwrap();
+    let file = dir.path().join("node.toml");
+    let text = "\u{feff}# A node.\r\ndir = 'data'\r\n\r\nlisten = \"127.0.0.1:0\"\r\ncreate = true\r\n\
+                shards = 8\r\ncarry-limit = 0\r\nlog_format = 'json'\r\nmemory = \"64 MiB\"";
+    std::fs::write(&file, text).unwrap();
+    let serve = || shardroot(["serve", "--config"]).args([&file]);
+    let _from_file = Node::from(serve());
+    let _from_flags = Node::from(serve().dir(dir.path().join("other")).args(["--shards=4"]));
+    for (name, shards) in [("data", 8), ("other", 4)] {
+        let status = shardroot(["status"]).dir(dir.path().join(name)).run().success().last();
+        assert_eq!(status["shards"], shards);
+    }
+}
+
+#[test]
+fn a_mistake_in_a_config_file_gets_its_line_and_cause() {
+    let dir = tempdir().unwrap();
+    let file = dir.path().join("node.toml");
+    for (mistake, cause) in [
+        ("memroy = '1GiB'", "unknown setting `memroy`"),
+        ("memory = 'lots'", "not a size"),
+        ("fsync_delay = 5", "not a duration"),
+        ("shards = 0", "`shards`"),
+        ("create = 'yes'", "true or false"),
+        ("memory = 1GiB", "not valid TOML"),
+        ("dir = 'again'", "duplicate"),
+    ] {
+        std::fs::write(&file, format!("dir = 'data'\n\n{mistake}\n")).unwrap();
+        let serve = shardroot(["serve", "--listen=127.0.0.1:0", "--config"]).args([&file]);
+        serve.run().fails_with("line 3").fails_with(cause);
+    }
+}
