@@ -99,7 +99,8 @@ impl Layout {
             return Ok(generation);
         }
         // A store that was only half made has no shard files, and holds nothing.
-        if files.list(Dir::Logs)?.is_empty() && files.list(Dir::Tables)?.is_empty() {
+        let is_bare = files.list(Dir::Logs)?.is_empty() && files.list(Dir::Tables)?.is_empty();
+        if is_bare || crate::image::is_installing(files)? {
             return Err(Error::NoStore(files.disk().location().into()));
         }
         Err(Error::Damaged {

@@ -34,6 +34,7 @@ pub mod disk;
 pub mod env;
 mod error;
 pub mod format;
+pub mod image;
 pub mod layout;
 mod ledger;
 pub mod log;

@@ -53,6 +53,11 @@ impl ShardState {
         self.logs.iter().rfind(|log| log.first_seq == first_seq)
     }
 
+    /// No batch after this `seq` changed the shard.
+    pub fn last_seq(&self) -> Seq {
+        self.logs.last().map_or(self.flushed_seq, |log| log.last_seq)
+    }
+
     /// Moves the log files up to `flushed_seq` into `tables`, and gives those files.
     pub fn set_tables(&mut self, tables: TableSet, flushed_seq: Seq) -> Vec<LogFile> {
         let count = self.logs.partition_point(|log| log.last_seq <= flushed_seq);

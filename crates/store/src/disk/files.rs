@@ -61,6 +61,13 @@ impl Files {
         Ok(file.map(|file| Handle { name, file }))
     }
 
+    /// Makes this process the directory's one writer, until the handle is dropped.
+    pub fn lock_writer(&self) -> Result<Handle> {
+        let lock = self.open(Name::Lock, Mode::CreatePrivate)?;
+        let is_ours = lock.try_lock(Lock::Exclusive, 0..1)?;
+        is_ours.then_some(lock).ok_or_else(|| Error::Locked(self.disk.location().into()))
+    }
+
     /// A shared read-only handle, from the cache if it is there.
     pub fn reader(&self, name: Name) -> Result<Arc<Handle>> {
         self.readers.get_or_insert_with(&name, || self.open(name, Mode::Read).map(Arc::new))

@@ -21,3 +21,17 @@ pub fn checksum(bytes: &[u8]) -> u32 {
 pub(crate) fn serialize(value: &impl serde::Serialize, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("these types always serialize, and a Vec takes any length");
 }
+
+/// `value` in postcard's wire format, then the BLAKE3 of that.
+pub fn seal(value: &impl serde::Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    serialize(value, &mut bytes);
+    bytes.extend(blake3::hash(&bytes).as_bytes());
+    bytes
+}
+
+/// Reads what [`seal`] wrote, if it is whole.
+pub fn unseal<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    let (content, sum) = bytes.split_last_chunk::<32>()?;
+    (blake3::hash(content) == *sum).then(|| postcard::from_bytes(content).ok())?
+}

@@ -18,6 +18,8 @@ pub enum Dir {
     Logs,
     /// Shard tables.
     Tables,
+    /// An image on its way in. Most stores do not have it.
+    Staging,
 }
 
 /// A file of the store.
@@ -58,6 +60,12 @@ pub enum Name {
         /// Unique in the store, and higher for a later table.
         id: u64,
     },
+    /// A table or log of an image, while it arrives. The number comes from its contents' hash.
+    Partial(ShardId, u64),
+    /// The same once it is whole, checked and synced.
+    Staged(ShardId, u64),
+    /// Says that the staged image is the store now, and must be put in place before any use.
+    Install,
 }
 
 /// A run of bytes in a file.
@@ -72,7 +80,7 @@ pub struct Extent {
 }
 
 impl Dir {
-    /// Every directory, parents first.
+    /// The directories that every store has, parents first.
     pub const ALL: [Dir; 5] = [Dir::Top, Dir::Commits, Dir::Manifests, Dir::Logs, Dir::Tables];
 
     /// The path, relative to the store.
@@ -83,6 +91,7 @@ impl Dir {
             Dir::Manifests => "manifests",
             Dir::Logs => "logs",
             Dir::Tables => "tables",
+            Dir::Staging => "staging",
         })
     }
 }
@@ -97,6 +106,7 @@ impl Name {
             Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
             Name::Log { .. } => Dir::Logs,
             Name::Table { .. } => Dir::Tables,
+            Name::Partial(..) | Name::Staged(..) | Name::Install => Dir::Staging,
         }
     }
 
@@ -135,6 +145,9 @@ impl Name {
             Name::Pages(generation) => format!("{generation:010}.pages"),
             Name::Log { shard, first_seq } => format!("{shard:05}-{first_seq}.log"),
             Name::Table { shard, id } => format!("{shard:05}-{id}.table"),
+            Name::Partial(shard, key) => format!("{shard:05}-{key}.partial"),
+            Name::Staged(shard, key) => format!("{shard:05}-{key}.staged"),
+            Name::Install => "install".into(),
         }
     }
 
@@ -143,6 +156,7 @@ impl Name {
         let name = match text.split_once('.') {
             None => [Name::Lock, Name::Watermark, Name::Reserve, Name::Replica, Name::Draft(dir)]
                 .into_iter()
+                .chain([Name::Install])
                 .find(|name| name.file_name() == text)?,
             Some((stem, "manifest")) => Name::Manifest(stem.parse().ok()?),
             Some((stem, "pages")) => Name::Pages(stem.parse().ok()?),
@@ -153,6 +167,8 @@ impl Name {
                     "commits" => Name::Segment { number: first.parse().ok()?, size: second },
                     "log" => Name::Log { shard: first.parse().ok()?, first_seq: second },
                     "table" => Name::Table { shard: first.parse().ok()?, id: second },
+                    "partial" => Name::Partial(first.parse().ok()?, second),
+                    "staged" => Name::Staged(first.parse().ok()?, second),
                     _ => return None,
                 }
             }

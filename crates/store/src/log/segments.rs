@@ -31,8 +31,11 @@ pub(crate) struct Segments {
 /// Makes the blank segments that a new log starts with, from `first` on, and makes them durable.
 pub fn create_segments(files: &Files, first: u64, largest: u64) -> Result<()> {
     let size = SMALL.min(largest).next_multiple_of(ALIGN).max(ALIGN);
-    (first..=first + SPARES)
-        .try_for_each(|number| create(files, Name::Segment { number, size }, false))?;
+    for number in first..=first + SPARES {
+        // They may follow an older log's segments, where a crash must not leave a gap.
+        files.sync_dir(Dir::Commits)?;
+        create(files, Name::Segment { number, size }, false)?;
+    }
     files.sync_dir(Dir::Commits)
 }
 

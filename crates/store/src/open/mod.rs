@@ -10,9 +10,9 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 
 use crate::catalog::Catalog;
-use crate::checkpoint::{Checkpointer, Reclaimer};
+use crate::checkpoint::{Checkpointer, Garbage, Reclaimer};
 use crate::core::{Core, Events};
-use crate::disk::{Files, Handle, Lock, Mode};
+use crate::disk::{Files, Handle};
 use crate::env::{Env, raise_descriptor_limit};
 use crate::format::record::{Place, Record};
 use crate::format::{Dir, Name};
@@ -25,7 +25,7 @@ use crate::space::SpaceGuard;
 use crate::stats::Counters;
 use crate::tree::{Forest, Tree};
 use crate::watermark::Watermark;
-use crate::{Error, Options, Result};
+use crate::{Error, Options, Result, image};
 
 /// What opening a store found and did.
 #[derive(Clone, Debug, Default)]
@@ -84,13 +84,14 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
     let space = SpaceGuard::new(files.clone())?;
     // If the disk is full, this gives up the reserve, so that the repairs have room.
     space.is_full();
-    let (mut recovery, orphans) = repair::repair(&files, &mut layout, replicated)?;
+    let (mut recovery, mut orphans) = repair::repair(&files, &mut layout, replicated)?;
     if replicated && !layout.catalog.overview.replicated {
         create::mark_replicated(&files, &mut layout)?;
     }
 
     let (segments, stale) = Segments::open(files.clone(), options.segment_bytes)?;
-    stale.into_iter().try_for_each(|name| files.remove(name))?;
+    // A reader that pinned a root before an image was installed may need copies in them.
+    orphans.extend(stale.into_iter().map(|name| Garbage::new(name, name.segment_size(), 0)));
     let segments = Arc::new(segments);
     let oldest = Place {
         segment: segments.all().first().map_or(0, |name| name.segment_number()),
@@ -213,14 +214,12 @@ fn lock(env: &Env, files: &Arc<Files>, options: &Options, replicated: bool) -> R
         Err(Error::NoStore(_)) if options.create => Ok(true),
         found => found.map(|_| false),
     };
-    if is_missing()? {
+    if !image::is_installing(files)? && is_missing()? {
         create::new_info(env, options)?;
         files.create_dir(Dir::Top)?;
     }
-    let lock = files.open(Name::Lock, Mode::CreatePrivate)?;
-    if !lock.try_lock(Lock::Exclusive, 0..1)? {
-        return Err(Error::Locked(files.disk().location().into()));
-    }
+    let lock = files.lock_writer()?;
+    image::finish_install(files)?;
     if is_missing()? {
         create::create(env, files, options, replicated)?;
     }

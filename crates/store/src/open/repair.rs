@@ -142,8 +142,9 @@ fn sweep(
     for name in unnamed {
         let size = files.size(name)?.unwrap_or(0);
         match name {
-            // Flushed, and kept for readers or for history. Which records name it is not known.
-            Name::Log { shard, first_seq } if first_seq <= durable.shard(shard).flushed_seq => {
+            // Flushed or replaced by an image, and kept for readers or for history. Which records
+            // name it is not known.
+            Name::Log { shard, first_seq } if first_seq <= durable.shard(shard).last_seq() => {
                 orphans.push(Garbage::new(name, size, layout.checkpointed.position().index));
             }
             Name::Table { id, .. } if id < layout.manifest.next_table => {

@@ -1,0 +1,189 @@
+//! What an image says: a catalog, and the blobs that hold its shards.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::catalog::{Catalog, Clients, Info, Overview, Pages, ShardState};
+use crate::format::{self, Name, VERSION, entry};
+use crate::roots::HashTree;
+use crate::{Error, Head, Result, Root, ShardId, limits};
+
+/// A store's state at one returned record, without the bytes of its tables and logs.
+#[derive(Clone)]
+pub struct Image {
+    pub(super) catalog: Catalog,
+}
+
+/// One of a shard's tables, or all of its log that no table holds yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Blob {
+    /// Its shard.
+    pub shard: ShardId,
+    /// Names its contents: within a shard, equal ids mean equal bytes on any replica.
+    pub id: Root,
+    /// Its length.
+    pub len: u64,
+    /// What it is.
+    pub kind: BlobKind,
+    /// Its file, or its first, in the store that the image was taken of.
+    pub file: Name,
+}
+
+/// What a [`Blob`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BlobKind {
+    /// A table. Its id is the BLAKE3 of its bytes.
+    Table,
+    /// Log entries. Its id is the BLAKE3 of the shard's roots before and after them.
+    Log,
+}
+
+impl Image {
+    pub(super) fn new(mut catalog: Catalog) -> Self {
+        // The salt is the directory's secret, and no other directory has a use for it.
+        catalog.overview.salt = 0;
+        Self { catalog }
+    }
+
+    /// The image of the store that `info` names, before its first commit.
+    pub fn empty(info: Info) -> Self {
+        let mut overview = Overview { info, ..Overview::default() };
+        overview.position.head.root = HashTree::new(info.shards).root();
+        Self::new(Catalog::new(overview))
+    }
+
+    /// Which store it is of.
+    pub fn info(&self) -> Info {
+        self.catalog.overview.info
+    }
+
+    /// Its root.
+    pub fn head(&self) -> Head {
+        self.catalog.position().head
+    }
+
+    /// The index of its last record.
+    pub fn index(&self) -> u64 {
+        self.catalog.position().index
+    }
+
+    /// The term of its last record.
+    pub fn term(&self) -> u64 {
+        self.catalog.position().term
+    }
+
+    /// The latest replication note, with the index of its record.
+    pub fn note(&self) -> Option<(u64, Bytes)> {
+        self.catalog.overview.note.clone()
+    }
+
+    /// Every blob, by shard.
+    pub fn blobs(&self) -> impl Iterator<Item = Blob> {
+        blobs_of(&self.catalog)
+    }
+
+    /// Checks that `bytes` are the log blob of `shard`: that they lead to the shard's root.
+    pub fn check_log(&self, shard: ShardId, bytes: &[u8]) -> Result<()> {
+        check_log(shard, self.catalog.shard(shard), bytes)
+    }
+
+    /// The description in pages. A page keeps its bytes for as long as its shards or clients do not
+    /// change, so a backup need only store those that differ.
+    pub fn pages(&self) -> Vec<Vec<u8>> {
+        let mut pages = vec![serialized(&self.catalog.overview)];
+        pages.extend(encode_pages(&self.catalog.shards));
+        pages.extend(encode_pages(self.catalog.clients.pages()));
+        pages
+    }
+
+    /// Reads what [`pages`](Self::pages) gave. `None` unless its shard roots make its global root.
+    pub fn from_pages(pages: &[impl AsRef<[u8]>]) -> Option<Self> {
+        let (overview, pages) = pages.split_first()?;
+        let overview: Overview = postcard::from_bytes(overview.as_ref()).ok()?;
+        let shards = Some(overview.info.shards).filter(|n| (1..=limits::SHARDS).contains(n))?;
+        let mut catalog = Catalog::new(overview);
+        let (shard_pages, client_pages) = pages.split_at_checked(catalog.shards.len())?;
+        if client_pages.len() != catalog.clients.pages().len() {
+            return None;
+        }
+        catalog.shards = decode_pages(shard_pages)?;
+        catalog.clients = Clients::from_pages(decode_pages(client_pages)?);
+        let sound = catalog.written().all(|(shard, state)| {
+            let has_root = !state.logs.is_empty() || state.flushed_root == state.root;
+            has_root && shard < shards && std::ptr::eq(catalog.shard(shard), state)
+        });
+        (sound && catalog.hash_tree().root() == catalog.position().head.root)
+            .then_some(Self { catalog })
+    }
+
+    /// The description as one message.
+    pub fn encode(&self) -> Vec<u8> {
+        format::seal(&(VERSION, self.pages()))
+    }
+
+    /// Reads and checks what [`encode`](Self::encode) wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let unsealed: Option<(u32, Vec<&[u8]>)> = format::unseal(bytes);
+        let pages = unsealed.filter(|&(version, _)| version == VERSION).map(|(_, pages)| pages);
+        pages.and_then(|pages| Self::from_pages(&pages)).ok_or_else(|| {
+            Error::Invalid("the image is damaged, or from a newer release: ask again".into())
+        })
+    }
+}
+
+pub(super) fn blobs_of(catalog: &Catalog) -> impl Iterator<Item = Blob> {
+    catalog.written().flat_map(|(shard, state)| shard_blobs(shard, state))
+}
+
+pub(super) fn shard_blobs(shard: ShardId, state: &ShardState) -> impl Iterator<Item = Blob> {
+    let tables = state.tables.tables().map(move |table| Blob {
+        shard,
+        id: table.hash,
+        len: table.size,
+        kind: BlobKind::Table,
+        file: Name::Table { shard, id: table.id },
+    });
+    tables.chain(log_blob(shard, state))
+}
+
+pub(super) fn log_blob(shard: ShardId, state: &ShardState) -> Option<Blob> {
+    Some(Blob {
+        shard,
+        id: Root(blake3::hash([state.flushed_root.0, state.root.0].as_flattened()).into()),
+        len: state.logs.iter().map(|log| log.len).sum(),
+        kind: BlobKind::Log,
+        file: state.logs.first()?.extent(shard).file,
+    })
+}
+
+/// Checks that `bytes` are the whole log of a shard in `state`.
+pub(super) fn check_log(shard: ShardId, state: &ShardState, bytes: &[u8]) -> Result<()> {
+    let entries = entry::entries(bytes);
+    let root = entries.fold(state.flushed_root, |root, entry| root.advance(entry.seq, entry.ops));
+    if root == state.root && entry::check(bytes, shard, state.flushed_seq).is_ok() {
+        return Ok(());
+    }
+    let first_seq = state.logs.first().map_or(0, |log| log.first_seq);
+    Err(Name::Log { shard, first_seq }.damaged("its entries do not lead to the shard's root"))
+}
+
+fn serialized(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    format::serialize(value, &mut bytes);
+    bytes
+}
+
+fn encode_pages<T: Serialize>(pages: &Pages<T>) -> impl Iterator<Item = Vec<u8>> {
+    pages.iter().map(|page| page.as_ref().map(serialized).unwrap_or_default())
+}
+
+fn decode_pages<T: DeserializeOwned>(pages: &[impl AsRef<[u8]>]) -> Option<Pages<T>> {
+    let decode = |bytes: &[u8]| match bytes {
+        [] => Some(None),
+        _ => postcard::from_bytes(bytes).ok().map(|page| Some(Arc::new(page))),
+    };
+    pages.iter().map(|page| decode(page.as_ref())).collect()
+}

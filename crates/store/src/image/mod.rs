@@ -1,0 +1,35 @@
+//! Copies a store's state into another directory. Restore and a replica's catch-up both do this.
+//!
+//! An [`Image`] describes the state at one root, and a [`Source`] serves its bytes from a pinned
+//! snapshot. At the destination, [`Staging`] works out what is lacking, takes those bytes in any
+//! order, checks every file, and then installs the image in one step. Nothing here knows how the
+//! bytes travel.
+
+mod describe;
+mod install;
+mod plan;
+mod request;
+mod source;
+mod staging;
+
+pub use describe::{Blob, BlobKind, Image};
+pub use install::start_epoch;
+pub(crate) use install::{finish_install, is_installing};
+pub use request::{Piece, Request};
+pub use source::Source;
+pub use staging::Staging;
+
+use crate::env::Env;
+use crate::{Result, ShardId};
+
+/// Brings the closed or missing store in `env` to the state of `source`, fetching the `damaged`
+/// shards whole. Gives the bytes fetched.
+pub fn copy(source: &Source, env: &Env, damaged: &[ShardId]) -> Result<u64> {
+    let staging = Staging::begin(env, source.image().clone(), damaged)?;
+    let requests = staging.requests(4 << 20);
+    for request in &requests {
+        staging.put(request, &source.read(request)?)?;
+    }
+    staging.install()?;
+    Ok(requests.iter().map(Request::bytes).sum())
+}

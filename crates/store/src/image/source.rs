@@ -1,0 +1,57 @@
+//! Serves an image's bytes from a pinned snapshot.
+
+use super::describe::blobs_of;
+use super::{Blob, BlobKind, Image, Piece, Request};
+use crate::observer::Snapshot;
+use crate::{Map, Result, Root, ShardId};
+
+/// The side that has the data. It holds its snapshot's pin until it is dropped.
+pub struct Source {
+    snapshot: Snapshot,
+    image: Image,
+    blobs: Map<(ShardId, Root), Blob>,
+}
+
+impl Source {
+    /// Serves the state at the root of `snapshot`.
+    pub fn new(snapshot: Snapshot) -> Self {
+        let image = Image::new(snapshot.catalog().clone());
+        let blobs = blobs_of(&image.catalog).map(|blob| ((blob.shard, blob.id), blob)).collect();
+        Self { snapshot, image, blobs }
+    }
+
+    /// What it serves.
+    pub fn image(&self) -> &Image {
+        &self.image
+    }
+
+    /// The bytes that `request` asks for. They are not checked here: whoever takes them does that.
+    pub fn read(&self, request: &Request) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        request.0.iter().try_for_each(|piece| self.read_piece(piece, &mut bytes))?;
+        Ok(bytes)
+    }
+
+    /// Appends the bytes of `piece` to `out`.
+    pub fn read_piece(&self, piece: &Piece, out: &mut Vec<u8>) -> Result<()> {
+        let blob = self.blobs.get(&(piece.shard, piece.blob));
+        let end = piece.offset.saturating_add(piece.len);
+        let blob = blob.filter(|blob| end <= blob.len).ok_or_else(|| piece.unknown())?;
+        let files = match blob.kind {
+            BlobKind::Table => vec![(blob.file, blob.len)],
+            BlobKind::Log => {
+                let logs = self.image.catalog.shard(blob.shard).logs.iter();
+                logs.map(|log| (log.extent(blob.shard).file, log.len)).collect()
+            }
+        };
+        let mut start = 0;
+        for (file, len) in files {
+            let (from, to) = (piece.offset.max(start), end.min(start + len));
+            if from < to {
+                out.extend_from_slice(&self.snapshot.read_file(file, from - start, to - from)?);
+            }
+            start += len;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,222 @@
+//! Gathers an image's files beside a closed store, without disturbing that store.
+//!
+//! A file is written under a `partial` name. Once it is whole, checked and synced, it takes a name
+//! made from its contents, so a later attempt finds it, also one for another image.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::describe::check_log;
+use super::install::{self, Destination, staged_name};
+use super::plan::{Plan, Want, read_extents};
+use super::{BlobKind, Image, Piece, Request};
+use crate::disk::{Files, Handle, Mode};
+use crate::env::Env;
+use crate::format::{Dir, Name, entry};
+use crate::layout::Layout;
+use crate::{Error, Result, Root, ShardId};
+
+/// An image on its way into a directory. It holds the writer's lock, and may be dropped at any time.
+pub struct Staging {
+    destination: Destination,
+    files: Arc<Files>,
+    plan: Plan,
+    salt: u64,
+    /// Has the keys of the plan's `wants`.
+    arrivals: BTreeMap<(ShardId, Root), Mutex<Arrival>>,
+}
+
+/// What has come of one file.
+#[derive(Default)]
+struct Arrival {
+    staged: bool,
+    /// The start and end of each run of bytes in the partial file.
+    runs: BTreeMap<u64, u64>,
+    /// A table's partial file. A sync vouches only for writes through a handle that stayed open.
+    table: Option<Handle>,
+}
+
+impl Staging {
+    /// Starts or resumes. The directory may be missing, behind, crashed or damaged, but must not
+    /// hold another store or a later root. The `damaged` shards are fetched whole.
+    pub fn begin(env: &Env, image: Image, damaged: &[ShardId]) -> Result<Self> {
+        let destination = Destination::lock(env)?;
+        let files = destination.files.clone();
+        let own = own_layout(&files)?;
+        if let Some(own) = &own {
+            check_may_replace(&files, own, &image)?;
+        }
+        let next_table = install::next_table(&files, own.as_ref())?;
+        let damaged = damaged.iter().copied().collect();
+        let plan = Plan::new(&files, own.as_ref(), &image, &damaged, next_table)?;
+
+        let mut stale: BTreeSet<Name> = files.list(Dir::Staging)?.into_iter().collect();
+        let arrivals = plan.wants.iter().map(|(&key, want)| {
+            let staged = stale.remove(&staged_name(&want.target));
+            (key, Mutex::new(Arrival { staged, ..Arrival::default() }))
+        });
+        let arrivals = arrivals.collect();
+        stale.into_iter().try_for_each(|name| files.remove(name))?;
+        let salt = own.map_or_else(|| (env.random)(), |own| own.manifest.overview.salt);
+        Ok(Self { destination, files, plan, salt, arrivals })
+    }
+
+    /// What is still lacking: at most one piece of each blob, which runs to the blob's end.
+    pub fn lacking(&self) -> impl Iterator<Item = Piece> {
+        let lacking = self.unstaged().filter(|want| want.offset < want.source.len);
+        lacking.map(|Want { source, offset, .. }| Piece {
+            shard: source.shard,
+            blob: source.id,
+            offset: *offset,
+            len: source.len - offset,
+        })
+    }
+
+    /// What is still lacking, in requests of `max_bytes`.
+    pub fn requests(&self, max_bytes: u64) -> Vec<Request> {
+        Request::gather(self.lacking(), max_bytes)
+    }
+
+    /// Takes the answer to one of [`requests`](Self::requests), as [`put_piece`](Self::put_piece).
+    pub fn put(&self, request: &Request, mut bytes: &[u8]) -> Result<()> {
+        if bytes.len() as u64 != request.bytes() {
+            let (got, asked) = (bytes.len(), request.bytes());
+            return Err(Error::Invalid(format!("{got} bytes came for a request of {asked}")));
+        }
+        request.0.iter().try_for_each(|piece| {
+            self.put_piece(piece, bytes.split_off(..piece.len as usize).unwrap_or_default())
+        })
+    }
+
+    /// Takes lacking bytes, in any order, from any thread, and any number of times. When they
+    /// complete a file, it is checked and synced. After an error, all of that file is lacking again.
+    pub fn put_piece(&self, piece: &Piece, bytes: &[u8]) -> Result<()> {
+        let key = (piece.shard, piece.blob);
+        let end = piece.offset.saturating_add(piece.len);
+        let want = self.plan.wants.get(&key).filter(|want| {
+            piece.offset >= want.offset && end <= want.source.len && piece.len == bytes.len() as u64
+        });
+        let want = want.ok_or_else(|| piece.unknown())?;
+        let mut arrival = self.arrivals[&key].lock();
+        if arrival.staged {
+            return Ok(());
+        }
+        let received = self.receive(want, &mut arrival, piece.offset - want.offset, bytes);
+        received.inspect_err(|_| *arrival = Arrival::default())
+    }
+
+    /// Makes the image the directory's store. After a crash or an error, the next open finds the
+    /// old store or the new one. Records that the old one held beyond the image are dropped.
+    pub fn install(self) -> Result<()> {
+        if let Some(piece) = self.lacking().next() {
+            let shard = piece.shard;
+            return Err(Error::Invalid(format!("shard {shard} of the image has not all come yet")));
+        }
+        self.unstaged().try_for_each(|want| self.stage_log(want, &[]))?;
+        let Plan { mut catalog, next_table, wants } = self.plan;
+        for log in wants.values().map(|want| want.target).filter(|it| it.kind == BlobKind::Log) {
+            let len = self.files.open(staged_name(&log), Mode::Read)?.size()?;
+            catalog.shard_mut(log.shard).logs[0].len = len;
+        }
+        catalog.overview.salt = self.salt;
+        self.destination.install(catalog, next_table, false)
+    }
+
+    fn unstaged(&self) -> impl Iterator<Item = &Want> {
+        let wants = self.plan.wants.values().zip(self.arrivals.values());
+        wants.filter(|(_, arrival)| !arrival.lock().staged).map(|(want, _)| want)
+    }
+
+    fn receive(&self, want: &Want, arrival: &mut Arrival, at: u64, bytes: &[u8]) -> Result<()> {
+        let len = want.source.len - want.offset;
+        let whole = Some(bytes).filter(|bytes| bytes.len() as u64 == len);
+        if let (BlobKind::Log, Some(bytes)) = (want.source.kind, whole) {
+            self.stage_log(want, bytes)?;
+        } else {
+            let file = match arrival.table.take() {
+                Some(file) => file,
+                None => self.files.open(partial_name(want), Mode::Create)?,
+            };
+            file.write(bytes, at)?;
+            let end = arrival.runs.entry(at).or_default();
+            *end = (*end).max(at + bytes.len() as u64);
+            if arrival.unbroken() < len {
+                // A log is written anew once it is whole, so it needs no descriptor until then.
+                arrival.table = Some(file).filter(|_| want.source.kind == BlobKind::Table);
+                return Ok(());
+            }
+            match want.source.kind {
+                BlobKind::Log => self.stage_log(want, &file.read(0, len as usize)?)?,
+                BlobKind::Table => self.stage_table(want, &file)?,
+            }
+        }
+        *arrival = Arrival { staged: true, ..Arrival::default() };
+        Ok(())
+    }
+
+    fn stage_table(&self, want: &Want, file: &Handle) -> Result<()> {
+        const STEP: u64 = 1 << 20;
+        let mut hasher = blake3::Hasher::new();
+        for offset in (0..want.source.len).step_by(STEP as usize) {
+            hasher.update(&file.read(offset, STEP.min(want.source.len - offset) as usize)?);
+        }
+        if hasher.finalize() != want.source.id.0 {
+            return Err(want.source.file.damaged("the copy that came has the wrong hash"));
+        }
+        file.sync()?;
+        file.uncache();
+        self.files.rename(file.name(), staged_name(&want.target))
+    }
+
+    fn stage_log(&self, want: &Want, fetched: &[u8]) -> Result<()> {
+        let held = entry::entries(fetched).take_while(|entry| entry.seq <= want.own_seq);
+        let mut log = read_extents(&self.files, &want.own_log)?;
+        log.extend_from_slice(&fetched[held.map(|entry| entry.size()).sum()..]);
+        check_log(want.target.shard, self.plan.catalog.shard(want.target.shard), &log)?;
+        self.files.write_whole(partial_name(want), &log)?;
+        self.files.rename(partial_name(want), staged_name(&want.target))
+    }
+}
+
+impl Arrival {
+    /// How many bytes have come from the start on, with no gap.
+    fn unbroken(&self) -> u64 {
+        let reach =
+            |reach: u64, (&start, &end)| if start <= reach { reach.max(end) } else { reach };
+        self.runs.iter().fold(0, reach)
+    }
+}
+
+fn partial_name(want: &Want) -> Name {
+    Name::Partial(want.target.shard, install::key_of(&want.target))
+}
+
+/// As much of the directory's store as can be read and was returned.
+fn own_layout(files: &Arc<Files>) -> Result<Option<Layout>> {
+    let mut layout = match Layout::open(files) {
+        Err(Error::NoStore(_) | Error::Damaged { .. }) => return Ok(None),
+        layout => layout?,
+    };
+    match layout.read_to_end() {
+        Ok(_) | Err(Error::Damaged { .. }) => Ok(Some(layout)),
+        Err(error) => Err(error),
+    }
+}
+
+fn check_may_replace(files: &Files, own: &Layout, image: &Image) -> Result<()> {
+    let dir = files.disk().location().display();
+    if own.catalog.overview.info != image.info() {
+        return Err(Error::Invalid(format!(
+            "{dir} holds another store, or another epoch of this one: use an empty directory"
+        )));
+    }
+    let (returned, offered) = (own.catalog.position().head.seq, image.head().seq);
+    if offered < returned {
+        return Err(Error::Unavailable(format!(
+            "{dir} is at seq {returned}, and the image only at {offered}: ask for a newer one"
+        )));
+    }
+    Ok(())
+}
