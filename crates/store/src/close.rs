@@ -77,6 +77,7 @@ impl Core {
     }
 
     fn closed(&self, result: Result<()>) {
+        self.abandon_compactions();
         self.logs.release_all();
         self.files.forget_all();
         self.watermark.lock().take();

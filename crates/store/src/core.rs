@@ -13,6 +13,7 @@ use crate::disk::{Files, Handle};
 use crate::env::{Env, Pool};
 use crate::ledger::Ledger;
 use crate::log::{Segments, ShardLogs};
+use crate::maintenance::Maintenance;
 use crate::pipeline::Pipeline;
 use crate::replica::Event;
 use crate::space::SpaceGuard;
@@ -51,6 +52,7 @@ pub(crate) struct Core {
     pub ledger: Mutex<Ledger>,
     pub pipeline: Pipeline,
     pub checkpointer: Checkpointer,
+    pub maintenance: Maintenance,
 
     /// Held while commits are returned, so that no time is published between a reply and the
     /// raising of the watermark. `None` once the store is closed.
@@ -144,12 +146,14 @@ impl Core {
         }
         self.tick_pipeline();
         self.tick_checkpoints();
+        self.tick_maintenance();
         self.spawn_after(TICK, Pool::Commit, |core| core.tick());
     }
 
     /// Runs after batches are saved. It must be quick.
     pub fn after_batches(self: &Arc<Self>) {
         self.note_commits();
+        self.maintain_after_batches();
     }
 
     /// Whether the watermark is at the last root that anyone has returned.
@@ -171,7 +175,6 @@ impl Core {
 }
 
 /// What flushes and compaction need of the store.
-#[expect(dead_code, reason = "maintenance is about to use these")]
 impl Core {
     pub fn new_table_id(&self) -> u64 {
         self.next_table.fetch_add(1, Ordering::SeqCst)
@@ -182,19 +185,14 @@ impl Core {
         self.logs.close_tail(shard);
     }
 
-    /// The `seq` up to which the shard's closed log files can become a table. `None` if it has no
-    /// such file, or if one still has a batch that is not returned.
+    /// The `seq` up to which the shard's closed log files can become a table, or 0 if it has
+    /// none. `None` if one still has a batch that is not returned.
     pub fn flushable(&self, shard: ShardId) -> Option<Seq> {
         let seq = self.ledger.lock().catalog.position().head.seq;
         let below = self.logs.closed_below(shard, seq)?;
         let ledger = self.ledger.lock();
-        ledger
-            .catalog
-            .shard(shard)
-            .logs
-            .iter()
-            .rfind(|log| log.first_seq < below)
-            .map(|log| log.last_seq)
+        let last = ledger.catalog.shard(shard).logs.iter().rfind(|log| log.first_seq < below);
+        Some(last.map_or(0, |log| log.last_seq))
     }
 
     /// Says that the synced `tables` hold the shard up to `flushed_seq`, which is its present one

@@ -133,7 +133,7 @@ impl Ledger {
         flushed_seq: Seq,
     ) -> Vec<LogFile> {
         let state = self.catalog.shard_mut(shard);
-        let kept: Vec<u64> = tables.tables().map(|table| table.id).collect();
+        let kept: std::collections::BTreeSet<u64> = tables.tables().map(|table| table.id).collect();
         let dropped = state.tables.tables().filter(|table| !kept.contains(&table.id));
         let mut garbage: Vec<_> = dropped
             .map(|table| Garbage::new(Name::Table { shard, id: table.id }, table.size, 0))

@@ -19,6 +19,7 @@ use crate::format::{Dir, Name};
 use crate::layout::{Copies, Layout};
 use crate::ledger::Ledger;
 use crate::log::{Segments, ShardLogs, ShardTail, Writer, batch_of};
+use crate::maintenance::Maintenance;
 use crate::pipeline::{Flight, Pipeline, Role, State};
 use crate::replica::Recent;
 use crate::space::SpaceGuard;
@@ -170,6 +171,12 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
         ledger: Mutex::new(ledger),
         pipeline: Pipeline::new(state, last, hash_tree, writer),
         checkpointer: Checkpointer::new(manifest, checkpointed, reclaimer, started),
+        maintenance: Maintenance::new(
+            options.memory,
+            env.scheduler.cores(),
+            descriptors.syncs,
+            started,
+        ),
         watermark: Mutex::new(Some(watermark)),
         writer_lock: Mutex::new(Some(writer_lock)),
         events,

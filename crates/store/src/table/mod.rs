@@ -9,8 +9,6 @@
 //! data block. All four kinds of block are paged through one cache, so an unread table costs no
 //! memory beyond its [`TableMeta`]. `docs/storage.md` has the bytes.
 
-#![allow(dead_code, reason = "maintenance is not wired in yet")]
-
 mod block;
 mod cache;
 mod cursor;

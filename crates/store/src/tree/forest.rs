@@ -71,11 +71,7 @@ impl Forest {
         std::mem::take(&mut self.notices.lock())
     }
 
-    pub(crate) fn has_notices(&self) -> bool {
-        !self.notices.lock().is_empty()
-    }
-
-    pub(crate) fn notice(&self, shard: ShardId) {
+    pub(super) fn notice(&self, shard: ShardId) {
         self.notices.lock().insert(shard);
     }
 

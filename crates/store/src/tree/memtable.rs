@@ -1,5 +1,6 @@
 //! A shard's unflushed log with its index, charged to the memory budget.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -18,15 +19,16 @@ const QUICK_SLICES: usize = 16;
 #[derive(Default)]
 pub(super) struct Memtable {
     pub log: Log,
-    /// Whether maintenance has been told of a change since it last reviewed the shard.
-    pub noticed: bool,
+    /// Whether anything was appended since the last survey. Maintenance is told when this is set.
+    pub is_changed: bool,
     index: Option<Box<Index>>,
     charge: Charge,
 }
 
 impl Memtable {
-    pub fn memory(&self) -> u64 {
-        self.charge.bytes()
+    /// Bytes that a flush would free.
+    pub fn weight(&self) -> u64 {
+        if self.log.last_seq() == 0 { 0 } else { self.charge.bytes() }
     }
 
     pub fn append(&mut self, forest: &Forest, shard: ShardId, entries: &[u8]) {
@@ -35,7 +37,7 @@ impl Memtable {
         if self.log.memory() != before {
             self.recharge(forest, shard);
         }
-        if !std::mem::replace(&mut self.noticed, true) {
+        if !std::mem::replace(&mut self.is_changed, true) {
             forest.notice(shard);
         }
     }
@@ -49,8 +51,7 @@ impl Memtable {
 
     /// The entries up to `last_seq`, or `None` if that is all of them.
     pub fn up_to(&self, last_seq: Seq) -> Option<Memtable> {
-        (self.log.last_seq() > last_seq)
-            .then(|| Memtable { log: self.log.slice(0..=last_seq), ..Memtable::default() })
+        (self.log.last_seq() > last_seq).then(|| self.slice(0..=last_seq))
     }
 
     /// The entries after `flushed`.
@@ -61,7 +62,11 @@ impl Memtable {
             index.gaps = gaps;
             index
         });
-        Memtable { log: self.log.slice(flushed + 1..=Seq::MAX), index, ..Memtable::default() }
+        Memtable { index, ..self.slice(flushed + 1..=Seq::MAX) }
+    }
+
+    fn slice(&self, seqs: RangeInclusive<Seq>) -> Memtable {
+        Memtable { log: self.log.slice(seqs), is_changed: self.is_changed, ..Memtable::default() }
     }
 
     pub fn share(mut self, forest: &Forest, shard: ShardId) -> Arc<RwLock<Memtable>> {

@@ -54,6 +54,11 @@ impl Merge {
         self.from == Edge::End
     }
 
+    /// Whether no run of `tables` is older than its own.
+    pub fn takes_oldest(&self, tables: &TableSet) -> bool {
+        tables.window(&self.runs).1
+    }
+
     /// Bytes of `tables` that it has yet to pass.
     pub fn bytes_left(&self, tables: &TableSet) -> u64 {
         self.remaining(tables.window(&self.runs).0).map(|table| table.size).sum()

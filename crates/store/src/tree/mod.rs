@@ -3,8 +3,6 @@
 //! Only the log has more than one version of a key, so a tree can be read as of any `seq` from its
 //! last flush on. Nothing here schedules anything: `maintenance` decides when to flush and merge.
 
-#![allow(dead_code, unused_imports, reason = "maintenance is not wired in yet")]
-
 mod cover;
 mod deletes;
 mod flush;
@@ -32,7 +30,7 @@ pub use forest::Forest;
 pub(crate) use merge::Merge;
 pub(crate) use output::Output;
 pub use set::TableSet;
-pub(crate) use survey::Unreviewed;
+pub(crate) use survey::{Survey, Unreviewed};
 
 pub use crate::table::{TableMeta, verify_table};
 
@@ -68,6 +66,15 @@ pub struct Tree {
     state: RwLock<State>,
     /// Held while the cold log is read.
     loading: Mutex<()>,
+}
+
+/// What maintenance asks of a shard that it has had notice of.
+#[derive(Clone, Copy)]
+pub(crate) struct Status {
+    /// Bytes of memory that a flush would free, counting a cold log as loaded.
+    pub weight: u64,
+    /// Whether anything was appended since the last survey.
+    pub is_changed: bool,
 }
 
 struct State {
@@ -140,10 +147,11 @@ impl Tree {
         (state.tables.clone(), state.flushed)
     }
 
-    /// Bytes of memory that the unflushed log takes, or would once it was loaded.
-    pub(crate) fn weight(&self) -> u64 {
+    pub(crate) fn status(&self) -> Status {
         let state = self.state.read();
-        state.cold.iter().map(|extent| extent.len).sum::<u64>() + state.memtable.read().memory()
+        let memtable = state.memtable.read();
+        let cold: u64 = state.cold.iter().map(|extent| extent.len).sum();
+        Status { weight: cold + memtable.weight(), is_changed: memtable.is_changed }
     }
 
     /// Replaces the tables, and forgets the log up to `flushed`, which they must hold.
@@ -176,7 +184,7 @@ impl Tree {
                 Ok(found) => return Ok(Lookup::Found(found)),
                 Err(Stop::NeedsDisk) => return Ok(Lookup::NeedsDisk),
                 // A merge may have replaced the table, and a checkpoint removed its file.
-                Err(Stop::Failed(_)) if self.state.read().tables != view.tables => {}
+                Err(Stop::Failed(_)) if view.tables.has_more_than(&self.tables().0) => {}
                 Err(Stop::Failed(error)) => return Err(*error),
             }
         }

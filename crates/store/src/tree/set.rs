@@ -1,5 +1,6 @@
 //! A shard's tables, as the manifest lists them.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -56,6 +57,12 @@ impl TableSet {
 
     pub(crate) fn runs(&self) -> &[Run] {
         &self.runs
+    }
+
+    /// Whether it has a table that the `later` set has not.
+    pub(crate) fn has_more_than(&self, later: &TableSet) -> bool {
+        let kept: BTreeSet<u64> = later.tables().map(|table| table.id).collect();
+        self.tables().any(|table| !kept.contains(&table.id))
     }
 
     /// The runs that `seqs` names, and whether there are none older.

@@ -33,23 +33,31 @@ pub(crate) struct Survey {
     pub bytes: u64,
     /// About how many of them a flush and a merge of everything would free.
     pub garbage: u64,
+    /// Whether there is any unflushed log.
+    pub has_log: bool,
 }
 
 impl Unreviewed {
+    /// History that could have ended any version.
+    pub const ANYTHING: Self = Self { ops: 0, largest: 0, has_ranges: true };
+
     /// Allows for the history that was flushed into `table`.
     pub fn add(&mut self, table: &TableMeta) {
-        self.ops += table.records;
-        self.largest = self.largest.max(table.largest.into());
-        self.has_ranges |= table.has_ranges;
+        self.join(Self {
+            ops: table.records,
+            largest: table.largest.into(),
+            has_ranges: table.has_ranges,
+        });
+    }
+
+    pub fn join(&mut self, other: Self) {
+        self.ops += other.ops;
+        self.largest = self.largest.max(other.largest);
+        self.has_ranges |= other.has_ranges;
     }
 }
 
 impl Tree {
-    /// Has the next append tell maintenance, whatever its size.
-    pub(crate) fn watch(&self) {
-        self.state.read().memtable.write().noticed = false;
-    }
-
     /// Surveys the shard, unless its log and the `flushed` history cannot have turned `enough`
     /// bytes of it into garbage. `enough` is given the shard's size.
     pub(crate) fn survey(
@@ -58,15 +66,15 @@ impl Tree {
         flushed: Unreviewed,
         enough: impl Fn(u64) -> u64,
     ) -> Result<Option<Survey>> {
+        self.state.read().memtable.write().is_changed = false;
         let view = self.bulk_view(forest)?;
         let log = view.memtable.read().log.slice(0..=Seq::MAX);
         let (mut changes, mut log_bytes) = (flushed, 0);
         for logged in log.ops(Place::default()) {
             let size = op_bytes(logged.op);
             log_bytes += size;
-            changes.ops += 1;
-            changes.largest = changes.largest.max(size);
-            changes.has_ranges |= matches!(logged.op, LoggedOp::DeleteRange { .. });
+            let has_ranges = matches!(logged.op, LoggedOp::DeleteRange { .. });
+            changes.join(Unreviewed { ops: 1, largest: size, has_ranges });
         }
         let bytes = view.tables.bytes() + log_bytes;
         let largest = view.tables.tables().map(|table| table.largest.into()).max().unwrap_or(0);
@@ -105,7 +113,7 @@ impl Tree {
             }
             taken += ROUND;
         }
-        Ok(Some(Survey { bytes, garbage: bytes * dead / taken }))
+        Ok(Some(Survey { bytes, garbage: bytes * dead / taken, has_log: log.last_seq() > 0 }))
     }
 }
 

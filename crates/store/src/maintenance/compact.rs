@@ -1,0 +1,169 @@
+//! Compaction on request: flush each shard, merge all its runs, and remove the old files.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_channel::oneshot;
+
+use super::planner::Planner;
+use crate::catalog::ShardState;
+use crate::core::Core;
+use crate::{Commit, Error, Result, Seq, ShardId, Store};
+
+/// What [`Store::compact`] did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Compacted {
+    /// How many shards with data it covered.
+    pub shards: u64,
+    /// Bytes in their tables and logs before.
+    pub bytes_before: u64,
+    /// The same after.
+    pub bytes_after: u64,
+    /// Whatever in the store's directory may still hold deleted values, a sentence for each.
+    pub held_by: Vec<String>,
+}
+
+/// A request that is not yet met.
+pub(super) struct Compaction {
+    /// The shards to go, and the `seq` of each one's last change.
+    shards: BTreeMap<ShardId, (Seq, Stage)>,
+    done: oneshot::Sender<Result<()>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Flushing,
+    Merging,
+}
+
+/// What has happened to a shard.
+pub(super) enum Progress {
+    Flushed,
+    Merged,
+    Failed(Error),
+}
+
+impl Store {
+    /// Removes what was deleted or overwritten before this call from the tables and logs of one
+    /// shard, or of all, and waits for that. Commits and reads go on meanwhile.
+    ///
+    /// The store gives space back by itself. This is for when a value must be gone by a known time.
+    pub fn compact(&self, shard: Option<ShardId>) -> Result<Compacted> {
+        let core = &self.core;
+        if let Some(shard) = shard {
+            crate::commit::check_key(shard, 0, core.info.shards).map_err(Error::Invalid)?;
+        }
+        if core.events.is_none() {
+            // Only returned commits are flushed, and a crash can leave the last ones unreturned.
+            self.commit(Commit::new()).map_err(|error| Error::Unavailable(error.to_string()))?;
+        }
+        let before = core.sizes(shard);
+        let (done, finished) = oneshot::channel();
+        core.start_compaction(before.iter().map(|&(shard, seq, _)| (shard, seq)), done)?;
+        core.env.wait(finished).unwrap_or_else(|| Err(Error::closed()))?;
+        self.checkpoint()?;
+        core.segments.drop_reusable()?;
+
+        let total = |sizes: &[(ShardId, Seq, u64)]| sizes.iter().map(|size| size.2).sum();
+        Ok(Compacted {
+            shards: before.len() as u64,
+            bytes_before: total(&before),
+            bytes_after: total(&core.sizes(shard)),
+            held_by: core.holders(),
+        })
+    }
+}
+
+impl Core {
+    /// Each written shard that `only` allows, with the `seq` of its last change and its size.
+    fn sizes(&self, only: Option<ShardId>) -> Vec<(ShardId, Seq, u64)> {
+        let catalog = {
+            let mut ledger = self.ledger.lock();
+            ledger.absorb();
+            ledger.catalog.clone()
+        };
+        let size = |(shard, state): (ShardId, &ShardState)| {
+            let last = state.logs.last().map_or(state.flushed_seq, |log| log.last_seq);
+            (shard, last, state.tables.bytes() + state.logs.iter().map(|log| log.len).sum::<u64>())
+        };
+        let chosen = catalog.written().filter(|&(shard, _)| only.is_none_or(|only| only == shard));
+        chosen.map(size).filter(|size| size.2 > 0).collect()
+    }
+
+    fn start_compaction(
+        self: &Arc<Self>,
+        shards: impl Iterator<Item = (ShardId, Seq)>,
+        done: oneshot::Sender<Result<()>>,
+    ) -> Result<()> {
+        let (mut planner, now) = (self.maintenance.planner.lock(), self.now());
+        let _open = self.enter().ok_or_else(Error::closed)?;
+        self.adopt_shards(&mut planner, now);
+        let shards: BTreeMap<_, _> =
+            shards.map(|(shard, seq)| (shard, (seq, Stage::Flushing))).collect();
+        let ids: Vec<ShardId> = shards.keys().copied().collect();
+        planner.compactions.push(Compaction { shards, done });
+        ids.into_iter()
+            .for_each(|shard| planner.advance_compactions(shard, Progress::Flushed, now));
+        planner.finish_compactions();
+        self.plan(planner);
+        Ok(())
+    }
+
+    /// Answers every waiting compaction: the store is closing.
+    pub(crate) fn abandon_compactions(&self) {
+        self.maintenance.planner.lock().compactions.clear();
+    }
+
+    fn holders(&self) -> Vec<String> {
+        let stats = self.stats();
+        let segments = self.segments.all();
+        let commit_log: u64 = segments.iter().map(|name| name.segment_size()).sum();
+        let history = (stats.history_bytes > 0).then(|| {
+            let bytes = stats.history_bytes;
+            format!("history: {bytes} bytes of past commits, until they pass its limit (--history)")
+        });
+        let pins = (stats.pins > 0).then(|| {
+            let (pins, bytes) = (stats.pins, stats.pinned_bytes);
+            format!(
+                "readers: {bytes} bytes for {pins} pinned snapshots, until those readers finish"
+            )
+        });
+        let copies = format!(
+            "commit log: {commit_log} bytes with copies of recent small commits, until later \
+             commits overwrite them"
+        );
+        history.into_iter().chain(pins).chain([copies]).collect()
+    }
+}
+
+impl Planner {
+    /// Takes each compaction that waits for `shard` on to its next step.
+    pub fn advance_compactions(&mut self, shard: ShardId, progress: Progress, now: Duration) {
+        if let Progress::Failed(error) = progress {
+            let waiting = self.compactions.extract_if(.., |it| it.shards.contains_key(&shard));
+            return waiting.for_each(|compaction| drop(compaction.done.send(Err(error.clone()))));
+        }
+        for compaction in &mut self.compactions {
+            let Some((seq, stage)) = compaction.shards.get_mut(&shard) else { continue };
+            if *stage == Stage::Flushing && self.merges.flushed(shard) >= *seq {
+                *stage = Stage::Merging;
+                self.merges.request(shard, *seq, now);
+            }
+            match (*stage, &progress) {
+                (Stage::Flushing, Progress::Flushed) => self.flushes.request(shard),
+                (Stage::Merging, _) if !self.merges.owes(shard, *seq) => {
+                    compaction.shards.remove(&shard);
+                }
+                _ => {}
+            }
+        }
+        self.finish_compactions();
+    }
+
+    fn finish_compactions(&mut self) {
+        let finished = self.compactions.extract_if(.., |compaction| compaction.shards.is_empty());
+        finished.for_each(|compaction| drop(compaction.done.send(Ok(()))));
+    }
+}

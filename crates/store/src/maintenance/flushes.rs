@@ -1,0 +1,160 @@
+//! Decides whose log to flush next, without looking at every shard.
+//!
+//! The log to go is the one with the highest size times age. Size alone would flush a hot shard
+//! all the time while cold logs filled the budget; age alone would write tiny tables. Logs of about
+//! the same size queue by age, so only the head of each queue needs a look.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::pace::Backoff;
+use super::policy::Budget;
+use crate::{Map, ShardId};
+
+#[derive(Default)]
+pub(super) struct Flushes {
+    logs: Map<ShardId, Log>,
+    /// Resting logs, by the logarithm of their weight, and then by age.
+    resting: BTreeMap<u32, BTreeSet<(u64, ShardId)>>,
+    /// Logs to flush whatever the budget says.
+    urgent: BTreeSet<ShardId>,
+    /// Logs whose last flush failed, by when to try again.
+    failed: BTreeSet<(Duration, ShardId)>,
+    /// Bytes that all logs have ever grown by. Age is measured in these.
+    clock: u64,
+    /// The weight of all logs.
+    total: u64,
+    /// The part of it that is chosen for a flush.
+    leaving: u64,
+    /// The part of it that cannot be flushed until its shard is repaired.
+    damaged: u64,
+    /// How many logs are chosen.
+    pub chosen: usize,
+}
+
+#[derive(Default)]
+struct Log {
+    weight: u64,
+    since: u64,
+    stage: Stage,
+    backoff: Backoff,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    #[default]
+    Resting,
+    Chosen,
+    Failed {
+        due: Duration,
+        is_damaged: bool,
+    },
+}
+
+impl Flushes {
+    /// The weight that flushing can free, now or once the disk works.
+    pub fn backlog(&self) -> u64 {
+        self.total - self.damaged
+    }
+
+    /// Notes what a shard's log weighs now, and gives how much it has grown.
+    pub fn weigh(&mut self, shard: ShardId, weight: u64, budget: Budget) -> u64 {
+        let grown = weight.saturating_sub(self.logs.get(&shard).map_or(0, |log| log.weight));
+        self.clock += grown;
+        self.change(shard, |log| log.weight = weight);
+        if weight > budget.one_log() && self.logs[&shard].stage == Stage::Resting {
+            self.urgent.insert(shard);
+        }
+        grown
+    }
+
+    /// Has the shard's log flushed soon, by a flush that starts after this call.
+    pub fn request(&mut self, shard: ShardId) {
+        if let Stage::Failed { due, .. } = self.stage(shard) {
+            self.failed.remove(&(due, shard));
+            self.change(shard, |log| log.stage = Stage::Resting);
+        }
+        self.urgent.insert(shard);
+    }
+
+    /// Chooses a log if one is urgent, or if those not yet chosen weigh more than `limit`.
+    pub fn choose(&mut self, limit: u64, now: Duration) -> Option<ShardId> {
+        while let Some(&(_, shard)) = self.failed.first().filter(|(due, _)| *due <= now) {
+            self.request(shard);
+        }
+        let is_resting = |shard: &&ShardId| self.stage(**shard) == Stage::Resting;
+        let shard = self.urgent.iter().find(is_resting).copied().or_else(|| {
+            let heads = self.resting.values().filter_map(|queue| queue.first());
+            let ripest = heads.max_by_key(|(since, shard)| {
+                u128::from(self.logs[shard].weight) * u128::from(self.clock - since + 1)
+            });
+            ripest.filter(|_| self.backlog() - self.leaving > limit).map(|&(_, shard)| shard)
+        })?;
+        self.urgent.remove(&shard);
+        self.change(shard, |log| log.stage = Stage::Chosen);
+        self.chosen += 1;
+        Some(shard)
+    }
+
+    /// A chosen log was flushed, or had nothing to flush. What is left weighs `weight`.
+    pub fn finish(&mut self, shard: ShardId, weight: u64) {
+        let since = self.clock;
+        self.change(shard, |log| *log = Log { weight, since, ..Log::default() });
+        self.chosen -= 1;
+    }
+
+    /// A chosen log could not be flushed.
+    pub fn fail(&mut self, shard: ShardId, is_damaged: bool, now: Duration) {
+        let mut due = now;
+        self.change(shard, |log| {
+            due += log.backoff.next();
+            log.stage = Stage::Failed { due, is_damaged };
+        });
+        self.failed.insert((due, shard));
+        self.chosen -= 1;
+    }
+
+    /// When the next failed flush is to be tried again.
+    pub fn next_retry(&self) -> Option<Duration> {
+        self.failed.first().map(|&(due, _)| due)
+    }
+
+    fn stage(&self, shard: ShardId) -> Stage {
+        self.logs.get(&shard).map(|log| log.stage).unwrap_or_default()
+    }
+
+    /// Changes one log, and keeps the queues and sums in step.
+    fn change(&mut self, shard: ShardId, change: impl FnOnce(&mut Log)) {
+        let mut log =
+            self.logs.remove(&shard).unwrap_or(Log { since: self.clock, ..Log::default() });
+        let place = |log: &Log| {
+            let class = log.weight.checked_ilog2().filter(|_| log.stage == Stage::Resting)?;
+            Some((class, (log.since, shard)))
+        };
+        let old = place(&log);
+        self.sums(log.stage).for_each(|sum| *sum -= log.weight);
+        change(&mut log);
+        self.sums(log.stage).for_each(|sum| *sum += log.weight);
+        if place(&log) != old {
+            if let Some((class, entry)) = old {
+                self.resting.entry(class).or_default().remove(&entry);
+            }
+            if let Some((class, entry)) = place(&log) {
+                self.resting.entry(class).or_default().insert(entry);
+            }
+        }
+        if log.weight > 0 || log.stage != Stage::Resting {
+            self.logs.insert(shard, log);
+        }
+    }
+
+    /// The sums that count a log at `stage`.
+    fn sums(&mut self, stage: Stage) -> impl Iterator<Item = &mut u64> {
+        let part = match stage {
+            Stage::Chosen => Some(&mut self.leaving),
+            Stage::Failed { is_damaged: true, .. } => Some(&mut self.damaged),
+            Stage::Resting | Stage::Failed { is_damaged: false, .. } => None,
+        };
+        part.into_iter().chain([&mut self.total])
+    }
+}

@@ -1,0 +1,163 @@
+//! Does the planner's jobs. Each works with no lock held, and takes the planner's to report.
+
+use std::sync::Arc;
+
+use parking_lot::MutexGuard;
+
+use super::compact::Progress;
+use super::planner::{Job, Planner};
+use super::policy::Budget;
+use super::reviews;
+use crate::core::Core;
+use crate::tree::{Merge, Output, TableSet, Unreviewed};
+use crate::{Error, Result, Seq, ShardId};
+
+type Locked<'a> = MutexGuard<'a, Planner>;
+
+impl Core {
+    pub(super) fn run_job(self: &Arc<Self>, job: Job) {
+        let mut planner = match &job {
+            Job::Flush(shard, seq) => self.flush(*shard, *seq),
+            Job::Merge(shard, merge) => self.merge(*shard, merge.clone()),
+            Job::Review(shard, flushed) => self.review(*shard, *flushed),
+        };
+        planner.job_ended(&job);
+        self.plan(planner);
+    }
+
+    fn flush(&self, shard: ShardId, seq: Seq) -> Locked<'_> {
+        let tree = self.tree(shard);
+        let flushed =
+            self.write_tables(shard, false, |output| tree.flush(&self.forest, seq, output));
+        let mut planner = self.maintenance.planner.lock();
+        match flushed {
+            Ok(run) => {
+                planner.tally.flushes += 1;
+                planner.tally.flushed_bytes +=
+                    run.tables.iter().map(|table| table.size).sum::<u64>();
+                planner.reviews.flushed(shard, run.tables.iter());
+                let has_ranges = run.tables.iter().any(|table| table.has_ranges);
+                self.install(&mut planner, shard, run.onto(&tree.tables().0), seq);
+                if has_ranges {
+                    self.drop_expired(&mut planner, shard);
+                }
+                planner.flush_ended(shard, tree.status().weight, self.now());
+            }
+            Err(error) => {
+                planner.tally.failures += 1;
+                planner.flush_failed(shard, error, self.now());
+            }
+        }
+        planner
+    }
+
+    /// Drops the tables that range deletes have emptied. If this fails, a merge will.
+    fn drop_expired(&self, planner: &mut Locked<'_>, shard: ShardId) {
+        let tree = self.tree(shard);
+        let expired =
+            MutexGuard::unlocked(planner, || self.attempt(shard, || tree.expired(&self.forest)));
+        if let Some(ids) = expired.ok().filter(|ids| !ids.is_empty()) {
+            let (old, flushed) = tree.tables();
+            let new = old.dropping(&ids);
+            planner.tally.expired_bytes += old.bytes() - new.bytes();
+            self.install(planner, shard, new, flushed);
+        }
+    }
+
+    fn merge(&self, shard: ShardId, mut merge: Merge) -> Locked<'_> {
+        let tree = self.tree(shard);
+        let holds_most = merge.takes_oldest(&tree.tables().0);
+        let step = self.write_tables(shard, holds_most, |output| {
+            tree.merge_step(&self.forest, &merge, output)
+        });
+        let mut planner = self.maintenance.planner.lock();
+        let progress = match step {
+            Ok(stretch) => {
+                planner.tally.merged_bytes += stretch.written;
+                let (tables, flushed) = tree.tables();
+                if merge.accepts(&stretch, &tables) {
+                    self.install(&mut planner, shard, merge.apply(stretch, &tables), flushed);
+                } else {
+                    MutexGuard::unlocked(&mut planner, || stretch.discard(&self.forest, shard));
+                }
+                if merge.is_done() {
+                    planner.tally.merges += 1;
+                    planner.reviews.resume(shard);
+                }
+                planner.merges.stepped(shard, merge, self.now());
+                Progress::Merged
+            }
+            Err(error) => {
+                planner.tally.failures += 1;
+                planner.merges.fail(shard, &merge, self.now());
+                Progress::Failed(error)
+            }
+        };
+        planner.advance_compactions(shard, progress, self.now());
+        planner
+    }
+
+    fn review(&self, shard: ShardId, flushed: Unreviewed) -> Locked<'_> {
+        let (started, least) = (self.now(), Budget(self.options.memory).least_garbage());
+        // Each survey may miss this much, which is small beside what the next one acts on.
+        let enough = |bytes: u64| least.max(bytes / 10);
+        let survey = self.attempt(shard, || self.tree(shard).survey(&self.forest, flushed, enough));
+        let (mut planner, now) = (self.maintenance.planner.lock(), self.now());
+        if !matches!(survey, Ok(Some(_))) {
+            planner.reviews.give_back(shard, flushed);
+        }
+        if matches!(survey, Err(Error::Io { .. })) {
+            planner.reviews.defer(shard, now + reviews::DELAY);
+        }
+        let is_idle = self.maintenance.is_idle(now);
+        planner.reviewed(shard, survey.unwrap_or(None), (started, now), is_idle);
+        planner
+    }
+
+    /// The tree goes first: once the catalog has the new set, the old files may be removed.
+    fn install(&self, planner: &mut Planner, shard: ShardId, tables: TableSet, flushed: Seq) {
+        let tree = self.tree(shard);
+        if tree.tables() != (tables.clone(), flushed) {
+            tree.install(&self.forest, tables.clone(), flushed);
+            self.set_tables(shard, tables.clone(), flushed);
+            planner.merges.set_tables(shard, tables, flushed, self.now());
+        }
+    }
+
+    fn write_tables<T>(
+        &self,
+        shard: ShardId,
+        holds_most: bool,
+        work: impl Fn(&Output<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let budget = Budget(self.options.memory);
+        let usual = budget.table(self.tree(shard).tables().0.bytes());
+        // On a disk that is nearly full, small steps free space where one large one would fail.
+        let room = self.files.space().map_or(usual, |space| space.free / 8);
+        let output = Output {
+            next_id: &|| self.new_table_id(),
+            table_bytes: usual.min(room.max(usual / 64)),
+            block_bytes: budget.block(holds_most),
+            cancelled: &self.closing,
+        };
+        self.attempt(shard, || work(&output))
+    }
+
+    /// Does `work` on a shard's tables, and reports its failure. If the tables changed meanwhile,
+    /// a file may only have been replaced, so it is done again.
+    fn attempt<T>(&self, shard: ShardId, work: impl Fn() -> Result<T>) -> Result<T> {
+        loop {
+            let before = self.tree(shard).tables().0;
+            match work() {
+                Err(Error::Damaged { .. })
+                    if before.has_more_than(&self.tree(shard).tables().0) => {}
+                Err(error) if !self.is_closing() => {
+                    tracing::warn!(shard, %error, "background work failed, and will be tried again");
+                    self.report(&error);
+                    return Err(error);
+                }
+                result => return result,
+            }
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Decides which merge takes the next step.
+//!
+//! Shards wait in one queue, by when they joined it and how deep they are. A merge goes back into
+//! the queue after each table, so a long one never keeps a short one waiting.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::pace::Backoff;
+use super::policy::{self, Budget};
+use crate::tree::{Merge, TableSet};
+use crate::{Map, Seq, ShardId};
+
+/// Each run moves a shard this far up the queue.
+const HEAD_START: Duration = Duration::from_millis(250);
+
+pub(super) struct Merges {
+    budget: Budget,
+    shards: Map<ShardId, Shard>,
+    /// By [`Shard::rank`].
+    queue: BTreeSet<(i128, ShardId)>,
+    /// Shards with a failed merge, by when to try it again.
+    failed: BTreeSet<(Duration, ShardId)>,
+    /// The shards in the queue, by the runs that they could merge.
+    depths: BTreeSet<(usize, ShardId)>,
+    /// Keys in all tables.
+    records: u64,
+    /// Bytes that the merges which are due or begun have yet to read.
+    pub debt: u64,
+}
+
+#[derive(Default)]
+struct Shard {
+    tables: TableSet,
+    flushed: Seq,
+    claims: Vec<Claim>,
+    /// A merge of all runs is wanted, one that began with the tables flushed up to at least this.
+    wanted: Option<Seq>,
+    queued_at: Option<Duration>,
+    /// Its part of the sums and sets in [`Merges`].
+    counted: Counted,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counted {
+    records: u64,
+    debt: u64,
+    /// Its rank and its depth, if it is in the queue.
+    queued: Option<(i128, usize)>,
+}
+
+/// A merge that has begun. No other may take its runs.
+struct Claim {
+    merge: Merge,
+    /// If it took all the runs: the `seq` that they were flushed up to.
+    whole: Option<Seq>,
+    is_running: bool,
+    /// After a failure: when to try again.
+    retry_at: Option<Duration>,
+    backoff: Backoff,
+}
+
+impl Claim {
+    fn new(merge: Merge, whole: Option<Seq>) -> Self {
+        Self { merge, whole, is_running: false, retry_at: None, backoff: Backoff::default() }
+    }
+
+    fn is_ready(&self) -> bool {
+        !self.is_running && self.retry_at.is_none()
+    }
+}
+
+impl Shard {
+    /// The sizes of the runs that are newer than every claim that `counts`.
+    fn sizes_above(&self, counts: impl Fn(&Claim) -> bool) -> Vec<u64> {
+        let claimed = self.claims.iter().filter(|claim| counts(claim));
+        let newest = claimed.map(|claim| *claim.merge.runs.end()).max();
+        let free = self.tables.runs().iter().take_while(|run| Some(run.seq) > newest);
+        free.map(|run| run.bytes()).collect()
+    }
+
+    /// Whether a merge of all runs is wanted, and has yet to begin.
+    fn awaits_whole(&self) -> bool {
+        self.wanted.is_some() && self.claims.iter().all(|claim| claim.whole < self.wanted)
+    }
+
+    /// The merge that could begin now.
+    fn proposal(&self) -> Option<Claim> {
+        let runs = self.tables.runs();
+        if self.awaits_whole() {
+            return self.claims.is_empty().then(|| Claim::new(Merge::of(runs), Some(self.flushed)));
+        }
+        let tier = policy::next_tier(&self.sizes_above(|_| true))?;
+        Some(Claim::new(Merge::of(&runs[tier]), None))
+    }
+
+    fn rank(queued_at: Duration, depth: usize) -> i128 {
+        queued_at.as_micros() as i128 - (HEAD_START.as_micros() * depth as u128) as i128
+    }
+
+    /// Settles what it wants, and counts it up.
+    fn count(&mut self, upper_share: f64, now: Duration) -> Counted {
+        // A merge empties its older runs first, so sizes mean nothing while it has the oldest.
+        let has_oldest = self.claims.iter().any(|claim| claim.merge.takes_oldest(&self.tables));
+        if !has_oldest && policy::is_top_heavy(&self.sizes_above(|_| false), upper_share) {
+            self.wanted.get_or_insert(0);
+        }
+        self.wanted.take_if(|_| self.tables.depth() == 0);
+        if self.awaits_whole() {
+            // The set is whole after every step, so a merge can stop at any of them.
+            self.claims.retain(|claim| claim.is_running);
+        }
+        let proposal = self.proposal();
+        let is_ready = proposal.is_some() || self.claims.iter().any(Claim::is_ready);
+        self.queued_at = is_ready.then(|| self.queued_at.unwrap_or(now));
+        let depth = self.sizes_above(|claim| claim.retry_at.is_some()).len();
+        let merges = self.claims.iter().chain(&proposal);
+        Counted {
+            records: self.tables.tables().map(|table| table.records).sum(),
+            debt: merges.map(|claim| claim.merge.bytes_left(&self.tables)).sum(),
+            queued: self.queued_at.map(|queued_at| (Self::rank(queued_at, depth), depth)),
+        }
+    }
+
+    fn claim(&mut self, merge: &Merge) -> usize {
+        let at = self.claims.iter().position(|claim| claim.merge.runs == merge.runs);
+        at.expect("a running merge keeps its claim")
+    }
+}
+
+impl Merges {
+    pub fn new(budget: Budget) -> Self {
+        let (queue, failed, depths) = Default::default();
+        Self { budget, shards: Map::default(), queue, failed, depths, records: 0, debt: 0 }
+    }
+
+    /// Notes a shard's new tables.
+    pub fn set_tables(&mut self, shard: ShardId, tables: TableSet, flushed: Seq, now: Duration) {
+        self.change(shard, now, |state| (state.tables, state.flushed) = (tables, flushed));
+    }
+
+    /// Asks for all of a shard's runs to be merged, by a merge that began with its tables flushed
+    /// up to at least `flushed`.
+    pub fn request(&mut self, shard: ShardId, flushed: Seq, now: Duration) {
+        self.change(shard, now, |state| {
+            state.wanted = state.wanted.max(Some(flushed));
+            state.claims.retain(|claim| claim.retry_at.is_none());
+        });
+    }
+
+    /// Whether a merge that took all of a shard's runs is under way.
+    pub fn is_merging_whole(&self, shard: ShardId) -> bool {
+        self.shards
+            .get(&shard)
+            .is_some_and(|it| it.claims.iter().any(|claim| claim.whole.is_some()))
+    }
+
+    /// The `seq` up to which a shard's tables hold everything.
+    pub fn flushed(&self, shard: ShardId) -> Seq {
+        self.shards.get(&shard).map_or(0, |state| state.flushed)
+    }
+
+    /// Whether what [`request`](Self::request) asked for with this `seq` is still to be done.
+    pub fn owes(&self, shard: ShardId, flushed: Seq) -> bool {
+        self.shards.get(&shard).is_some_and(|state| state.wanted >= Some(flushed))
+    }
+
+    /// Takes the merge that should take the next step.
+    pub fn next(&mut self, now: Duration) -> Option<(ShardId, Merge)> {
+        let &(_, shard) = self.queue.first()?;
+        self.change(shard, now, |state| {
+            state.claims.extend(state.proposal());
+            state.queued_at = None;
+            let claim = state.claims.iter_mut().rfind(|claim| claim.is_ready())?;
+            claim.is_running = true;
+            Some((shard, claim.merge.clone()))
+        })
+    }
+
+    /// A step has ended, and left the merge as `merge`.
+    pub fn stepped(&mut self, shard: ShardId, merge: Merge, now: Duration) {
+        self.change(shard, now, |state| {
+            let at = state.claim(&merge);
+            let whole = state.claims[at].whole;
+            if merge.is_done() {
+                state.wanted.take_if(|wanted| whole >= Some(*wanted));
+                state.claims.remove(at);
+            } else {
+                state.claims[at] = Claim::new(merge, whole);
+            }
+        });
+    }
+
+    /// A step has failed. Newer runs can still merge among themselves.
+    pub fn fail(&mut self, shard: ShardId, merge: &Merge, now: Duration) {
+        let due = self.change(shard, now, |state| {
+            let at = state.claim(merge);
+            let claim = &mut state.claims[at];
+            claim.is_running = false;
+            *claim.retry_at.insert(now + claim.backoff.next())
+        });
+        self.failed.insert((due, shard));
+    }
+
+    /// Puts failed merges back in the queue, once they have waited long enough.
+    pub fn retry(&mut self, now: Duration) {
+        while self.next_retry().is_some_and(|due| due <= now) {
+            let (_, shard) = self.failed.pop_first().expect("one is due");
+            self.change(shard, now, |state| {
+                for claim in &mut state.claims {
+                    claim.retry_at.take_if(|due| *due <= now);
+                }
+            });
+        }
+    }
+
+    pub fn next_retry(&self) -> Option<Duration> {
+        self.failed.first().map(|&(due, _)| due)
+    }
+
+    /// How long the head of the queue has waited, if there is one.
+    pub fn lateness(&self, now: Duration) -> Option<Duration> {
+        Some(now.saturating_sub(self.shards[&self.queue.first()?.1].queued_at?))
+    }
+
+    /// The most runs in any shard that is waiting for a merge.
+    pub fn deepest(&self) -> usize {
+        self.depths.last().map_or(0, |&(depth, _)| depth)
+    }
+
+    /// Changes one shard, and keeps the queue and the sums in step.
+    fn change<T>(
+        &mut self,
+        shard: ShardId,
+        now: Duration,
+        change: impl FnOnce(&mut Shard) -> T,
+    ) -> T {
+        let state = self.shards.entry(shard).or_default();
+        let result = change(state);
+        let new = state.count(self.budget.upper_share(self.records), now);
+        let old = std::mem::replace(&mut state.counted, new);
+        self.records = self.records - old.records + new.records;
+        self.debt = self.debt - old.debt + new.debt;
+        if let Some((rank, depth)) = old.queued {
+            self.queue.remove(&(rank, shard));
+            self.depths.remove(&(depth, shard));
+        }
+        if let Some((rank, depth)) = new.queued {
+            self.queue.insert((rank, shard));
+            self.depths.insert((depth, shard));
+        }
+        result
+    }
+}

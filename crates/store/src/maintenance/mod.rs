@@ -1,0 +1,132 @@
+//! Flushes and compaction: keeps the logs within the memory budget, reads shallow, and gives the
+//! space of deleted keys back.
+//!
+//! The [`Planner`] decides and does no I/O. Its three queues hear only of shards that change, so
+//! nothing visits every shard, and a store with nothing queued runs no job. `jobs` does the work,
+//! a bounded piece at a time. Work that fails has changed nothing, and is tried again later.
+
+mod compact;
+mod flushes;
+mod jobs;
+mod merges;
+mod pace;
+mod planner;
+mod policy;
+mod reviews;
+mod stats;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+
+pub use compact::Compacted;
+pub use stats::{ShardStats, StorageStats};
+
+use self::planner::Planner;
+use crate::core::Core;
+use crate::env::Pool;
+
+/// With no commit for this long, the store is idle, and background work need not hold back.
+const IDLE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Maintenance {
+    /// Also held while a shard's tables change, so that changes apply one at a time.
+    planner: Mutex<Planner>,
+    /// A job is on its way to the planner.
+    is_poked: AtomicBool,
+    /// When the last batch was saved, in microseconds.
+    last_batch: AtomicU64,
+}
+
+impl Maintenance {
+    /// `width` is the most files that it may write at once.
+    pub fn new(memory: u64, cores: usize, width: usize, now: Duration) -> Self {
+        let planner = Mutex::new(Planner::new(memory, cores, width, now));
+        Self { planner, is_poked: AtomicBool::new(false), last_batch: AtomicU64::new(0) }
+    }
+
+    fn is_idle(&self, now: Duration) -> bool {
+        now >= Duration::from_micros(self.last_batch.load(Ordering::Relaxed)) + IDLE
+    }
+}
+
+impl Core {
+    /// Runs after batches are saved. It only starts a job.
+    pub fn maintain_after_batches(self: &Arc<Self>) {
+        self.maintenance.last_batch.store(self.now().as_micros() as u64, Ordering::Relaxed);
+        self.poke_planner();
+    }
+
+    /// Starts whatever was waiting only for time to pass.
+    pub fn tick_maintenance(self: &Arc<Self>) {
+        let (now, planner) = (self.now(), self.maintenance.planner.try_lock());
+        if planner.is_some_and(|planner| planner.is_due(now, self.maintenance.is_idle(now))) {
+            self.poke_planner();
+        }
+    }
+
+    fn poke_planner(self: &Arc<Self>) {
+        if !self.maintenance.is_poked.swap(true, Ordering::SeqCst) {
+            self.spawn(Pool::Background, |core| {
+                let planner = core.maintenance.planner.lock();
+                core.maintenance.is_poked.store(false, Ordering::SeqCst);
+                core.plan(planner);
+            });
+        }
+    }
+
+    /// Tells the planner what has changed, and starts the jobs that it asks for.
+    fn plan(self: &Arc<Self>, mut planner: MutexGuard<'_, Planner>) {
+        let now = self.now();
+        let is_idle = self.maintenance.is_idle(now);
+        self.adopt_shards(&mut planner, now);
+
+        let mut grown = 0;
+        for shard in self.forest.take_notices() {
+            grown += planner.noticed(shard, self.tree(shard).status(), now);
+        }
+        let hold = if is_idle { Duration::ZERO } else { planner.push_back(grown, now) };
+
+        let limit = planner.budget.logs(self.forest.cache_memory());
+        planner.choose_logs(limit, now);
+        self.close_logs(&mut planner, now);
+        let jobs: Vec<_> = std::iter::from_fn(|| planner.next_job(limit, now, is_idle)).collect();
+        drop(planner);
+
+        self.hold_commits(hold);
+        for job in jobs {
+            self.spawn(Pool::Background, move |core| core.run_job(job));
+        }
+        self.forest.rebalance();
+    }
+
+    /// Tells the planner of the shards that the store was opened with. It waits for a first reason
+    /// to run, so that opening stays quick, and a store that is only opened and closed is unchanged.
+    fn adopt_shards(&self, planner: &mut Planner, now: Duration) {
+        if let Some(review_at) = planner.adopt_at.take() {
+            let catalog = self.ledger.lock().catalog.clone();
+            for (shard, _) in catalog.written() {
+                let tree = self.tree(shard);
+                planner.adopt(shard, tree.tables(), tree.status().weight, review_at, now);
+            }
+        }
+    }
+
+    /// Moves chosen logs on to their flush, once all their commits have been returned.
+    fn close_logs(&self, planner: &mut Planner, now: Duration) {
+        for mut log in std::mem::take(&mut planner.closing) {
+            if !std::mem::replace(&mut log.is_closed, true) {
+                self.close_log(log.shard);
+            }
+            let tree = self.tree(log.shard);
+            match self.flushable(log.shard) {
+                Some(seq) if seq > tree.tables().1 => planner.closed.push_back((log.shard, seq)),
+                _ if tree.status().weight == 0 => planner.flush_ended(log.shard, 0, now),
+                // Either its batches are still in the pipeline, or they had not reached the file.
+                waiting => planner.keep_closing(log, waiting.is_none(), now),
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Which runs to merge, and every size that follows from the memory budget.
+//!
+//! Runs merge in tiers, which writes each byte about once for every six-fold growth. Tiers alone
+//! would leave several runs of about the same size, and a read would need all their filters. So
+//! once those no longer fit in memory, the oldest run is kept at most of the shard: it needs no
+//! filter, because a read that gets that far nearly always finds its key there.
+
+use std::ops::Range;
+
+/// A merge of tiers must make a run at least this many times its largest input.
+const GROWTH: f64 = 5.5;
+
+/// Beyond this many runs, the cheapest few merge even if they would grow less.
+const DEEP: usize = 16;
+const FEW: usize = 4;
+
+/// The newer runs may always reach this share of a shard. Less would cost too many writes.
+const LEAST_UPPER_SHARE: f64 = 0.35;
+
+/// Bytes of filter for each key.
+const FILTER_BYTES: f64 = 1.23;
+
+/// Sizes that scale with the memory budget, down to the few kilobytes that tests use.
+#[derive(Clone, Copy)]
+pub(super) struct Budget(pub u64);
+
+impl Budget {
+    /// Flushing keeps all logs together under this. They borrow what the cache does not use.
+    pub fn logs(self, cached: u64) -> u64 {
+        (self.0 / 4 * 3).saturating_sub(cached).clamp(self.0 / 8 * 3, self.0 / 8 * 5)
+    }
+
+    /// Commits slow down from nothing to a crawl as the logs grow through this range.
+    pub fn push_back(self) -> Range<u64> {
+        self.0 / 4 * 3..self.0
+    }
+
+    /// One shard's log is flushed at this size, which bounds what a read must load and index.
+    pub fn one_log(self) -> u64 {
+        (self.0 / 8).min(32 << 20)
+    }
+
+    /// Less garbage than this is not worth a write.
+    pub fn least_garbage(self) -> u64 {
+        (self.0 / 16).min(4 << 10)
+    }
+
+    /// The size of the tables of a shard of `shard_bytes`.
+    pub fn table(self, shard_bytes: u64) -> u64 {
+        (shard_bytes / 16).clamp((self.0 / 2).clamp(512, 8 << 20), 64 << 20)
+    }
+
+    /// The size of data blocks. Where the keys are too many to cache, it is the index that should
+    /// fit, and larger blocks make it smaller.
+    pub fn block(self, holds_most: bool) -> usize {
+        (self.0 / 32).clamp(128, if holds_most { 16 << 10 } else { 4 << 10 }) as usize
+    }
+
+    /// The share of a shard that may lie above its oldest run, in a store of `records` keys. On
+    /// average half of that does, and those filters should take a third of the budget.
+    pub fn upper_share(self, records: u64) -> f64 {
+        (2.0 / 3.0 * self.0 as f64 / (FILTER_BYTES * records.max(1) as f64)).max(LEAST_UPPER_SHARE)
+    }
+}
+
+/// Whether all of a shard's runs, with these sizes from newest to oldest, should become one.
+pub(super) fn is_top_heavy(sizes: &[u64], upper_share: f64) -> bool {
+    let Some((oldest, upper)) = sizes.split_last() else { return false };
+    let upper: u64 = upper.iter().sum();
+    upper as f64 > upper_share * (upper + oldest) as f64
+}
+
+/// The neighbours to merge next, out of runs with these sizes.
+pub(super) fn next_tier(sizes: &[u64]) -> Option<Range<usize>> {
+    let windows = |len: usize| (len..=sizes.len()).map(move |end| end - len..end);
+    let total = |window: &Range<usize>| sizes[window.clone()].iter().sum::<u64>();
+    let grows = |window: &Range<usize>| {
+        sizes[window.clone()].iter().all(|&size| GROWTH * size as f64 <= total(window) as f64)
+    };
+    // The longest window skips a tier when the one above is about to fill as well.
+    let tier = (2..=sizes.len().min(4 * DEEP)).rev().flat_map(windows).find(grows);
+    tier.or_else(|| windows(FEW).min_by_key(total).filter(|_| sizes.len() > DEEP))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The times that a byte is written, and the most runs, as `flushes` fill a shard.
+    fn grow(flushes: impl Iterator<Item = u64>, upper_share: f64) -> (f64, usize) {
+        let (mut sizes, mut written, mut deepest) = (Vec::new(), 0, 0);
+        for flush in flushes {
+            sizes.insert(0, flush);
+            written += flush;
+            while let Some(window) = is_top_heavy(&sizes, upper_share)
+                .then_some(0..sizes.len())
+                .or_else(|| next_tier(&sizes))
+            {
+                let merged = sizes[window.clone()].iter().sum();
+                sizes.splice(window, [merged]);
+                written += merged;
+            }
+            deepest = deepest.max(sizes.len());
+        }
+        (written as f64 / sizes.iter().sum::<u64>() as f64, deepest)
+    }
+
+    #[test]
+    fn writes_and_depth_stay_low_as_a_shard_grows() {
+        let (writes, depth) = grow(std::iter::repeat_n(100, 200), 1.0);
+        assert!(writes < 3.0 && depth <= 15, "{writes} {depth}");
+        let (writes, depth) = grow(std::iter::repeat_n(100, 300), LEAST_UPPER_SHARE);
+        assert!(writes < 5.0 && depth <= 14, "{writes} {depth}");
+    }
+
+    #[test]
+    fn depth_is_bounded_when_flushes_keep_shrinking() {
+        let flushes = (0..60).map(|at| (1e12 * 0.7f64.powi(at)) as u64);
+        assert_eq!(grow(flushes, 1.0).1, DEEP);
+    }
+}

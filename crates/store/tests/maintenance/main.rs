@@ -1,0 +1,350 @@
+//! Flushes, merges and the return of space, in a whole store on a simulated disk.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use shardroot_sim::{CallKind, Fault, Machine, Model, Process, Rng, Survival, Workload, World};
+use shardroot_store::env::Pool;
+use shardroot_store::format::{Dir, Name};
+use shardroot_store::{Commit, Error, Op, Options, Scan, ShardId, Store};
+
+const SHARDS: u32 = 8;
+
+/// Time enough for an idle store to finish all that it has to do.
+const SETTLE: Duration = Duration::from_secs(10);
+
+struct Node {
+    store: Store,
+    model: Model,
+    options: Options,
+    process: Process,
+    machine: Machine,
+    rng: Rng,
+    world: World,
+}
+
+fn key(number: u64) -> String {
+    format!("message/{number:08}")
+}
+
+impl Node {
+    fn new(seed: u64, memory: u64) -> Self {
+        let options = Options {
+            shards: Some(SHARDS),
+            memory,
+            history: Some(0),
+            carry_limit: if seed.is_multiple_of(2) { 0 } else { 4096 },
+            segment_bytes: 64 << 10,
+            checkpoint_bytes: 256 << 10,
+            descriptors: Some(64),
+            ..Options::creating()
+        };
+        let world = World::new(seed);
+        let machine = world.machine();
+        let process = machine.process();
+        let store = Store::open_in(process.env(), options.clone()).unwrap();
+        Self {
+            store,
+            model: Model::new(SHARDS),
+            options,
+            process,
+            machine,
+            rng: world.rng(),
+            world,
+        }
+    }
+
+    fn reopen(&mut self) {
+        self.process = self.machine.process();
+        self.store = Store::open_in(self.process.env(), self.options.clone()).unwrap();
+    }
+
+    fn commit(&mut self, commit: Commit) {
+        self.store.commit(commit.clone()).unwrap();
+        self.model.apply(&commit);
+    }
+
+    /// Puts 200 bytes that do not compress under each of `keys`, ten to a commit.
+    fn fill(&mut self, shard: ShardId, keys: impl IntoIterator<Item = u64>) {
+        for numbers in Vec::from_iter(keys).chunks(10) {
+            let commit = numbers.iter().fold(Commit::new(), |commit, &number| {
+                commit.put(shard, key(number), Vec::from_iter((0..200).map(|_| self.rng.u8(..))))
+            });
+            self.commit(commit);
+        }
+    }
+
+    fn check(&self) {
+        assert_eq!(self.store.head(), self.model.head());
+        for shard in 0..SHARDS {
+            assert_eq!(
+                self.store.scan(Scan::all(shard)).unwrap(),
+                self.model.scan(&Scan::all(shard))
+            );
+        }
+    }
+
+    fn files(&self, dirs: &[Dir]) -> Vec<Name> {
+        let names = self.machine.disk().names();
+        names.into_iter().filter(|name| dirs.contains(&name.dir())).collect()
+    }
+
+    /// Bytes of tables and shard logs on the disk.
+    fn space(&self) -> u64 {
+        let files = self.files(&[Dir::Tables, Dir::Logs]);
+        files.iter().map(|name| self.machine.disk().read(&name.path()).len() as u64).sum()
+    }
+
+    fn holds(&self, dirs: &[Dir], text: &str) -> bool {
+        self.files(dirs).iter().any(|name| {
+            let bytes = self.machine.disk().read(&name.path());
+            bytes.windows(text.len()).any(|window| window == text.as_bytes())
+        })
+    }
+
+    fn assert_idle(&self) {
+        let ((), calls) = self.process.trace(|| self.world.run_for(Duration::from_secs(120)));
+        assert_eq!(calls.iter().find(|call| call.kind.changes_disk()), None);
+        let stats = self.store.storage_stats();
+        assert_eq!((stats.debt_bytes, stats.tables), (0, self.files(&[Dir::Tables]).len() as u64));
+    }
+
+    /// Makes every write to a table meet `fault`, and counts them.
+    fn fail_table_writes(&self, fault: Fault) -> Arc<AtomicU64> {
+        let tries = Arc::new(AtomicU64::new(0));
+        let counter = tries.clone();
+        self.process.set_hook(move |call| {
+            if call.kind != CallKind::Write || !matches!(call.name(), Some(Name::Table { .. })) {
+                return Fault::None;
+            }
+            counter.fetch_add(1, Relaxed);
+            fault
+        });
+        tries
+    }
+}
+
+#[test]
+fn answers_and_roots_match_the_model_through_flushes_merges_and_power_cuts() {
+    let (mut flushes, mut merges) = (0, 0);
+    for seed in 0..24 {
+        let mut node = Node::new(seed, [1 << 10, 4 << 10, 32 << 10][seed as usize % 3]);
+        let mut load = Workload::new(seed, SHARDS);
+        for step in 1..=600 {
+            let commit = load.commit(node.model.head().seq);
+            node.model.apply(&commit);
+            drop(node.store.commit(commit));
+            let read = load.read();
+            let reads = node.store.read(std::slice::from_ref(&read)).unwrap();
+            assert_eq!(reads.head, node.model.head(), "seed {seed}");
+            assert_eq!(reads.answers, [node.model.answer(&read)], "seed {seed}");
+            match step % 200 {
+                0 => {
+                    let stats = node.store.storage_stats();
+                    (flushes, merges) = (flushes + stats.flushes, merges + stats.merges);
+                    node.machine.power_loss(Survival::Random);
+                    node.reopen();
+                }
+                70 => node.world.run_for(Duration::from_secs(3)),
+                140 => drop(node.store.compact(Some(seed as u32 % SHARDS)).unwrap()),
+                _ => {}
+            }
+        }
+        node.store.compact(None).unwrap();
+        node.check();
+        node.world.run_for(SETTLE);
+        node.assert_idle();
+    }
+    assert!(flushes > 2000 && merges > 500, "{flushes} flushes, {merges} merges");
+}
+
+#[test]
+fn space_comes_back_on_a_shard_that_goes_quiet() {
+    let expire = |node: &mut Node| {
+        let before_seq = Some(node.model.head().seq * 9 / 10);
+        node.commit(Commit::new().op(Op::DeleteRange {
+            shard: 1,
+            start: "".into(),
+            end: None,
+            before_seq,
+        }));
+    };
+    let deletes: [fn(&mut Node); 4] = [
+        |node| node.commit(Commit::new().delete_range(1, key(0), key(1800))),
+        |node| node.commit((0..1800).fold(Commit::new(), |commit, at| commit.delete(1, key(at)))),
+        |node| node.commit((0..1900).fold(Commit::new(), |commit, at| commit.put(1, key(at), ""))),
+        expire,
+    ];
+    for (seed, delete) in deletes.into_iter().enumerate() {
+        for memory in [64 << 10, 64 << 20] {
+            let mut node = Node::new(seed as u64, memory);
+            node.fill(1, (0..2000).map(|at| at * 7 % 2000));
+            node.world.run_for(SETTLE);
+            let full = node.space();
+            delete(&mut node);
+            node.world.run_for(SETTLE);
+            assert!(node.space() < full / 6, "{} of {full}, delete {seed}", node.space());
+            node.check();
+            node.assert_idle();
+        }
+    }
+}
+
+#[test]
+fn space_comes_back_while_other_shards_stay_busy() {
+    let mut node = Node::new(1, 64 << 10);
+    node.fill(1, 0..2000);
+    node.commit(Commit::new().delete_range(1, key(0), key(2000)));
+    for _ in 0..500 {
+        node.commit(Commit::new().add(2, "counter", 1));
+        node.world.run_for(Duration::from_millis(200));
+    }
+    assert!(node.space() < 20_000, "{}", node.space());
+}
+
+#[test]
+fn a_delete_just_before_a_restart_still_frees_its_space() {
+    let mut node = Node::new(2, 1 << 20);
+    node.fill(1, 0..2000);
+    node.commit(Commit::new().delete_range(1, key(0), key(2000)));
+    node.store.close().unwrap();
+    assert!(node.space() > 400_000);
+    node.reopen();
+    node.world.run_for(Duration::from_secs(30) + SETTLE);
+    assert_eq!(node.space(), 0);
+}
+
+#[test]
+fn a_store_with_nothing_to_reclaim_writes_nothing_after_a_restart() {
+    let mut node = Node::new(3, 32 << 10);
+    (0..SHARDS).for_each(|shard| node.fill(shard, (0..500).map(|at| at * 7 % 500)));
+    node.world.run_for(SETTLE);
+    node.store.close().unwrap();
+    node.reopen();
+    node.assert_idle();
+}
+
+#[test]
+fn compact_removes_a_deleted_value_and_names_what_still_has_it() {
+    for seed in 0..2 {
+        let mut node = Node::new(seed, 32 << 10);
+        let secret = "zq8#Lw0!vT";
+        node.commit(Commit::new().put(1, "secret", secret));
+        node.fill(1, 0..1000);
+        node.commit(Commit::new().delete(1, "secret"));
+        node.world.run_for(SETTLE);
+        assert!(node.holds(&[Dir::Tables], secret));
+        node.fill(1, 1000..1300);
+
+        let compacted = node.store.compact(Some(1)).unwrap();
+        assert!(!node.holds(&Dir::ALL, secret));
+        assert_eq!((compacted.shards, compacted.bytes_after), (1, node.space()));
+        node.check();
+
+        let written = node.store.storage_stats().merged_bytes;
+        node.store.compact(None).unwrap();
+        assert_eq!(node.store.storage_stats().merged_bytes, written);
+        assert!(matches!(node.store.compact(Some(SHARDS)), Err(Error::Invalid(_))));
+
+        node.store.close().unwrap();
+        node.options.history = Some(1 << 30);
+        node.reopen();
+        node.commit(Commit::new().put(1, "secret", secret).delete(1, "secret"));
+        node.fill(1, 0..300);
+        let held_by = node.store.compact(None).unwrap().held_by;
+        assert!(node.holds(&Dir::ALL, secret));
+        assert!(held_by[0].starts_with("history: "), "{held_by:?}");
+    }
+}
+
+#[test]
+fn a_failed_flush_loses_nothing_leaves_no_file_and_does_not_spin() {
+    for fault in [Fault::Fail, Fault::Full, Fault::Torn(100)] {
+        let mut node = Node::new(5, 256 << 10);
+        let tries = node.fail_table_writes(fault);
+        node.fill(1, 0..400);
+        node.world.run_for(Duration::from_secs(120));
+        assert!((5..20).contains(&tries.load(Relaxed)), "{tries:?} tries");
+        assert!(matches!(node.store.compact(None), Err(Error::Io { .. })));
+        assert_eq!(node.files(&[Dir::Tables]), []);
+        node.check();
+
+        node.process.clear_hook();
+        node.world.run_for(Duration::from_secs(30) + SETTLE);
+        assert_eq!(node.files(&[Dir::Logs]), []);
+        node.check();
+        node.assert_idle();
+    }
+}
+
+#[test]
+fn a_damaged_table_stops_neither_its_shards_newer_runs_nor_other_shards() {
+    let mut node = Node::new(6, 32 << 10);
+    node.fill(1, (0..300).map(|at| at * 100));
+    node.store.compact(None).unwrap();
+    node.machine.disk().flip_bit(&node.files(&[Dir::Tables])[0].path(), 50, 1);
+    node.fill(1, (0..3000).map(|at| 1 + at * 700 % 30_000));
+    node.fill(2, 0..1000);
+    let stats = node.store.storage_stats();
+    assert!(stats.failures > 0 && stats.deepest < 20 && stats.pressure < 0.5, "{stats:?}");
+    assert!(matches!(node.store.compact(None), Err(Error::Damaged { shard: Some(1), .. })));
+    node.store.compact(Some(2)).unwrap();
+}
+
+#[test]
+fn slow_flushes_slow_commits_down_and_memory_stays_within_the_budget() {
+    let memory = 1 << 20;
+    let mut node = Node::new(7, memory);
+    node.process.set_cores(1);
+    node.process.set_job_delay(Pool::Background, Duration::from_millis(40));
+    let mut most = 0;
+    for round in 0..1500 {
+        node.fill(round % SHARDS, 0..20);
+        most = most.max(node.store.storage_stats().log_memory);
+    }
+    let stats = node.store.storage_stats();
+    assert!(stats.held > Duration::ZERO, "{stats:?}");
+    assert!(most < memory + memory / 4, "{most}");
+    node.world.run_for(SETTLE);
+    assert_eq!(node.store.storage_stats().pressure, 0.0);
+}
+
+#[test]
+fn cold_logs_are_flushed_when_the_budget_has_shrunk() {
+    let mut node = Node::new(8, 64 << 20);
+    (0..SHARDS).for_each(|shard| node.fill(shard, 0..200));
+    node.store.close().unwrap();
+    node.options.memory = 64 << 10;
+    node.reopen();
+    node.fill(0, 0..1);
+    node.world.run_for(SETTLE);
+    assert!(node.store.storage_stats().log_bytes < 64 << 10);
+    node.check();
+}
+
+#[test]
+fn stats_name_the_largest_and_the_busiest_shards() {
+    let mut node = Node::new(9, 64 << 10);
+    node.fill(3, 0..1000);
+    node.world.run_for(Duration::from_secs(300));
+    node.fill(5, 0..200);
+    node.world.run_for(SETTLE);
+    let stats = node.store.storage_stats();
+    assert_eq!(Vec::from_iter(stats.largest.iter().map(|it| it.shard)), [3, 5]);
+    assert_eq!(Vec::from_iter(stats.busiest.iter().map(|it| it.shard)), [5]);
+    assert_eq!(stats.table_bytes + stats.log_bytes, node.space());
+}
+
+#[test]
+fn closing_answers_a_compaction_with_an_error() {
+    let mut node = Node::new(10, 64 << 10);
+    node.fill(1, 0..2000);
+    node.process.set_job_delay(Pool::Background, Duration::from_secs(1));
+    let store = node.store.clone();
+    node.world.after(Duration::from_millis(20), move || drop(store.close_async()));
+    assert!(node.store.compact(None).is_err());
+    node.store.close().unwrap();
+    node.reopen();
+    node.check();
+}
