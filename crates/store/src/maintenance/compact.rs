@@ -149,6 +149,7 @@ impl Planner {
             let Some((seq, stage)) = compaction.shards.get_mut(&shard) else { continue };
             if *stage == Stage::Flushing && self.merges.flushed(shard) >= *seq {
                 *stage = Stage::Merging;
+                self.merges.forgive(shard, now);
                 self.merges.request(shard, *seq, now);
             }
             match (*stage, &progress) {

@@ -107,7 +107,7 @@ impl Flushes {
     pub fn fail(&mut self, shard: ShardId, is_damaged: bool, now: Duration) {
         let mut due = now;
         self.change(shard, |log| {
-            due += log.backoff.next();
+            due += log.backoff.next(is_damaged);
             log.stage = Stage::Failed { due, is_damaged };
         });
         self.failed.insert((due, shard));

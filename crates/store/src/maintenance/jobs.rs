@@ -9,7 +9,7 @@ use super::planner::{Job, Planner};
 use super::policy::Budget;
 use super::reviews;
 use crate::core::Core;
-use crate::tree::{Merge, Output, TableSet, Unreviewed};
+use crate::tree::{Merge, Output, TableMeta, TableSet, Unreviewed};
 use crate::{Error, Result, Seq, ShardId};
 
 type Locked<'a> = MutexGuard<'a, Planner>;
@@ -89,7 +89,9 @@ impl Core {
             }
             Err(error) => {
                 planner.tally.failures += 1;
-                planner.merges.fail(shard, &merge, self.now());
+                let is_named = |table: &&TableMeta| matches!(&error, Error::Damaged { file, .. } if *file == table.name(shard).path());
+                let damaged = tree.tables().0.tables().find(is_named).map(|table| table.id);
+                planner.merges.fail(shard, &merge, damaged, self.now());
                 Progress::Failed(error)
             }
         };

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::pace::Backoff;
 use super::policy::{self, Budget};
-use crate::tree::{Merge, TableSet};
+use crate::tree::{Merge, Run, TableSet};
 use crate::{Map, Seq, ShardId};
 
 /// Each run moves a shard this far up the queue.
@@ -36,6 +36,7 @@ struct Shard {
     claims: Vec<Claim>,
     /// A merge of all runs is wanted, one that began with the tables flushed up to at least this.
     wanted: Option<Seq>,
+    failure: Option<Failure>,
     queued_at: Option<Duration>,
     /// Its part of the sums and sets in [`Merges`].
     counted: Counted,
@@ -55,43 +56,61 @@ struct Claim {
     /// If it took all the runs: the `seq` that they were flushed up to.
     whole: Option<Seq>,
     is_running: bool,
-    /// After a failure: when to try again.
+}
+
+/// What the last failed step leaves behind.
+#[derive(Clone, Copy)]
+struct Failure {
+    /// The newest run that may be at fault. Newer ones can still merge among themselves.
+    run: Seq,
+    /// Until this passes: when to try that run again.
     retry_at: Option<Duration>,
     backoff: Backoff,
 }
 
 impl Claim {
-    fn new(merge: Merge, whole: Option<Seq>) -> Self {
-        Self { merge, whole, is_running: false, retry_at: None, backoff: Backoff::default() }
-    }
-
-    fn is_ready(&self) -> bool {
-        !self.is_running && self.retry_at.is_none()
+    fn new(runs: &[Run], whole: Option<Seq>) -> Self {
+        Self { merge: Merge::of(runs), whole, is_running: false }
     }
 }
 
 impl Shard {
-    /// The sizes of the runs that are newer than every claim that `counts`.
-    fn sizes_above(&self, counts: impl Fn(&Claim) -> bool) -> Vec<u64> {
-        let claimed = self.claims.iter().filter(|claim| counts(claim));
-        let newest = claimed.map(|claim| *claim.merge.runs.end()).max();
-        let free = self.tables.runs().iter().take_while(|run| Some(run.seq) > newest);
-        free.map(|run| run.bytes()).collect()
+    /// The newest run that must be left alone for now.
+    fn blocked(&self) -> Option<Seq> {
+        self.failure.filter(|failure| failure.retry_at.is_some()).map(|failure| failure.run)
     }
 
-    /// Whether a merge of all runs is wanted, and has yet to begin.
+    /// The sizes of the runs that are newer than `run`.
+    fn sizes_above(&self, run: Option<Seq>) -> Vec<u64> {
+        self.tables
+            .runs()
+            .iter()
+            .take_while(|newer| Some(newer.seq) > run)
+            .map(Run::bytes)
+            .collect()
+    }
+
+    /// Whether a merge of all runs is wanted, has yet to begin, and may.
     fn awaits_whole(&self) -> bool {
-        self.wanted.is_some() && self.claims.iter().all(|claim| claim.whole < self.wanted)
+        self.wanted.is_some()
+            && self.blocked().is_none()
+            && self.claims.iter().all(|claim| claim.whole < self.wanted)
     }
 
     /// The merge that could begin now.
     fn proposal(&self) -> Option<Claim> {
         let runs = self.tables.runs();
         if self.awaits_whole() {
-            return self.claims.is_empty().then(|| Claim::new(Merge::of(runs), Some(self.flushed)));
+            return self.claims.is_empty().then(|| Claim::new(runs, Some(self.flushed)));
         }
-        let tier = policy::next_tier(&self.sizes_above(|_| true))?;
-        Some(Claim::new(Merge::of(&runs[tier]), None))
+        let claimed = self.claims.iter().map(|claim| *claim.merge.runs.end()).max();
+        let tier = policy::next_tier(&self.sizes_above(claimed.max(self.blocked())))?;
+        Some(Claim::new(&runs[tier], None))
+    }
+
+    /// Whether deletes are all that is left, now that what they hid has expired.
+    fn holds_only_deletes(&self) -> bool {
+        self.tables.tables().all(|table| table.records == table.tombstones)
     }
 
     fn rank(queued_at: Duration, depth: usize) -> i128 {
@@ -102,7 +121,9 @@ impl Shard {
     fn count(&mut self, upper_share: f64, now: Duration) -> Counted {
         // A merge empties its older runs first, so sizes mean nothing while it has the oldest.
         let has_oldest = self.claims.iter().any(|claim| claim.merge.takes_oldest(&self.tables));
-        if !has_oldest && policy::is_top_heavy(&self.sizes_above(|_| false), upper_share) {
+        if !has_oldest && policy::is_top_heavy(&self.sizes_above(None), upper_share)
+            || self.holds_only_deletes()
+        {
             self.wanted.get_or_insert(0);
         }
         self.wanted.take_if(|_| self.tables.depth() == 0);
@@ -111,9 +132,9 @@ impl Shard {
             self.claims.retain(|claim| claim.is_running);
         }
         let proposal = self.proposal();
-        let is_ready = proposal.is_some() || self.claims.iter().any(Claim::is_ready);
+        let is_ready = proposal.is_some() || self.claims.iter().any(|claim| !claim.is_running);
         self.queued_at = is_ready.then(|| self.queued_at.unwrap_or(now));
-        let depth = self.sizes_above(|claim| claim.retry_at.is_some()).len();
+        let depth = self.sizes_above(self.blocked()).len();
         let merges = self.claims.iter().chain(&proposal);
         Counted {
             records: self.tables.tables().map(|table| table.records).sum(),
@@ -142,10 +163,7 @@ impl Merges {
     /// Asks for all of a shard's runs to be merged, by a merge that began with its tables flushed
     /// up to at least `flushed`.
     pub fn request(&mut self, shard: ShardId, flushed: Seq, now: Duration) {
-        self.change(shard, now, |state| {
-            state.wanted = state.wanted.max(Some(flushed));
-            state.claims.retain(|claim| claim.retry_at.is_none());
-        });
+        self.change(shard, now, |state| state.wanted = state.wanted.max(Some(flushed)));
     }
 
     /// Whether a merge that took all of a shard's runs is under way.
@@ -171,7 +189,7 @@ impl Merges {
         self.change(shard, now, |state| {
             state.claims.extend(state.proposal());
             state.queued_at = None;
-            let claim = state.claims.iter_mut().rfind(|claim| claim.is_ready())?;
+            let claim = state.claims.iter_mut().rfind(|claim| !claim.is_running)?;
             claim.is_running = true;
             Some((shard, claim.merge.clone()))
         })
@@ -184,34 +202,50 @@ impl Merges {
             let whole = state.claims[at].whole;
             if merge.is_done() {
                 state.wanted.take_if(|wanted| whole >= Some(*wanted));
+                state.failure.take_if(|failure| *merge.runs.start() <= failure.run);
                 state.claims.remove(at);
             } else {
-                state.claims[at] = Claim::new(merge, whole);
+                state.claims[at] = Claim { merge, whole, is_running: false };
             }
         });
     }
 
-    /// A step has failed. Newer runs can still merge among themselves.
-    pub fn fail(&mut self, shard: ShardId, merge: &Merge, now: Duration) {
+    /// A step has failed: on the table with id `damaged`, or for some other reason.
+    pub fn fail(&mut self, shard: ShardId, merge: &Merge, damaged: Option<u64>, now: Duration) {
         let due = self.change(shard, now, |state| {
             let at = state.claim(merge);
-            let claim = &mut state.claims[at];
-            claim.is_running = false;
-            *claim.retry_at.insert(now + claim.backoff.next())
+            state.claims.remove(at);
+            let is_damaged = |run: &&Run| run.tables.iter().any(|table| Some(table.id) == damaged);
+            let run = state
+                .tables
+                .runs()
+                .iter()
+                .find(is_damaged)
+                .map_or(*merge.runs.end(), |run| run.seq);
+            let mut backoff = state.failure.map(|failure| failure.backoff).unwrap_or_default();
+            let due = now + backoff.next(damaged.is_some());
+            state.failure = Some(Failure { run, retry_at: Some(due), backoff });
+            due
         });
         self.failed.insert((due, shard));
     }
 
-    /// Puts failed merges back in the queue, once they have waited long enough.
+    /// Lets failed merges start again, once they have waited long enough.
     pub fn retry(&mut self, now: Duration) {
         while self.next_retry().is_some_and(|due| due <= now) {
             let (_, shard) = self.failed.pop_first().expect("one is due");
             self.change(shard, now, |state| {
-                for claim in &mut state.claims {
-                    claim.retry_at.take_if(|due| *due <= now);
-                }
+                state
+                    .failure
+                    .as_mut()
+                    .and_then(|failure| failure.retry_at.take_if(|due| *due <= now));
             });
         }
+    }
+
+    /// Lets a shard's failed merge start again at once.
+    pub fn forgive(&mut self, shard: ShardId, now: Duration) {
+        self.change(shard, now, |state| state.failure = None);
     }
 
     pub fn next_retry(&self) -> Option<Duration> {

@@ -11,7 +11,8 @@ const MOST_PRESSURE: f64 = 0.999;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
-/// Waits that double, from a tenth of a second to half a minute.
+/// Waits that double, from a tenth of a second to half a minute. Damage does not pass by itself,
+/// so there they go on to an hour.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Backoff(Duration);
 
@@ -26,8 +27,9 @@ pub(super) struct Throttle {
 }
 
 impl Backoff {
-    pub fn next(&mut self) -> Duration {
-        self.0 = (2 * self.0).clamp(Duration::from_millis(100), Duration::from_secs(30));
+    pub fn next(&mut self, is_damaged: bool) -> Duration {
+        let longest = Duration::from_secs(if is_damaged { 3600 } else { 30 });
+        self.0 = (2 * self.0).clamp(Duration::from_millis(100), longest);
         self.0
     }
 }

@@ -29,6 +29,7 @@ use parking_lot::{Mutex, RwLock};
 pub use forest::Forest;
 pub(crate) use merge::Merge;
 pub(crate) use output::Output;
+pub(crate) use set::Run;
 pub use set::TableSet;
 pub(crate) use survey::{Survey, Unreviewed};
 

@@ -34,7 +34,7 @@ impl Node {
             shards: Some(SHARDS),
             memory,
             history: Some(0),
-            carry_limit: if seed.is_multiple_of(2) { 0 } else { 4096 },
+            carry_limit: 1 << 20,
             segment_bytes: 64 << 10,
             checkpoint_bytes: 256 << 10,
             descriptors: Some(64),
@@ -93,12 +93,12 @@ impl Node {
     /// Bytes of tables and shard logs on the disk.
     fn space(&self) -> u64 {
         let files = self.files(&[Dir::Tables, Dir::Logs]);
-        files.iter().map(|name| self.machine.disk().read(&name.path()).len() as u64).sum()
+        files.iter().map(|name| self.machine.disk().read(name.path()).unwrap().len() as u64).sum()
     }
 
     fn holds(&self, dirs: &[Dir], text: &str) -> bool {
         self.files(dirs).iter().any(|name| {
-            let bytes = self.machine.disk().read(&name.path());
+            let bytes = self.machine.disk().read(name.path()).unwrap();
             bytes.windows(text.len()).any(|window| window == text.as_bytes())
         })
     }
@@ -132,18 +132,19 @@ fn answers_and_roots_match_the_model_through_flushes_merges_and_power_cuts() {
         let mut node = Node::new(seed, [1 << 10, 4 << 10, 32 << 10][seed as usize % 3]);
         let mut load = Workload::new(seed, SHARDS);
         for step in 1..=600 {
-            let commit = load.commit(node.model.head().seq);
+            let commit = Commit { skip_unchanged: false, ..load.commit(node.model.head().seq) };
             node.model.apply(&commit);
-            drop(node.store.commit(commit));
+            let outcome = node.store.commit(commit.clone());
             let read = load.read();
             let reads = node.store.read(std::slice::from_ref(&read)).unwrap();
-            assert_eq!(reads.head, node.model.head(), "seed {seed}");
+            assert_eq!(reads.head, node.model.head(), "seed {seed}: {commit:?} gave {outcome:?}");
             assert_eq!(reads.answers, [node.model.answer(&read)], "seed {seed}");
             match step % 200 {
                 0 => {
                     let stats = node.store.storage_stats();
                     (flushes, merges) = (flushes + stats.flushes, merges + stats.merges);
                     node.machine.power_loss(Survival::Random);
+                    node.options.carry_limit = [0, 200, 1 << 20][node.rng.usize(..3)];
                     node.reopen();
                 }
                 70 => node.world.run_for(Duration::from_secs(3)),
@@ -283,7 +284,7 @@ fn a_damaged_table_stops_neither_its_shards_newer_runs_nor_other_shards() {
     let mut node = Node::new(6, 32 << 10);
     node.fill(1, (0..300).map(|at| at * 100));
     node.store.compact(None).unwrap();
-    node.machine.disk().flip_bit(&node.files(&[Dir::Tables])[0].path(), 50, 1);
+    node.machine.disk().flip_bit(node.files(&[Dir::Tables])[0].path(), 50, 1);
     node.fill(1, (0..3000).map(|at| 1 + at * 700 % 30_000));
     node.fill(2, 0..1000);
     let stats = node.store.storage_stats();
