@@ -1,0 +1,98 @@
+//! A node in a process of its own, and a meter for the load sent to it.
+
+use std::io::{BufRead, BufReader, Read};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use procfs::process::Process;
+use shardroot_server::{Config, Listener, Lone};
+use shardroot_store::disk::OsDisk;
+use shardroot_store::env::Env;
+use shardroot_store::{Options, Store};
+
+/// Runs a node with 1 ms added to each fsync, until standard input closes.
+pub fn serve() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = OsDisk::new(dir.path()).with_sync_delay(Duration::from_millis(1));
+    let options = Options { carry_limit: 64 << 10, ..Options::creating() };
+    let store = Store::open_in(Env::os_with(Arc::new(disk)), options).unwrap();
+    let runtime = shardroot_server::runtime().unwrap();
+    let node = runtime.block_on(async {
+        let config = Config { listen: "127.0.0.1:0".into(), ..Config::default() };
+        Listener::bind(config).await.unwrap().serve(Arc::new(Lone::new(store.clone())))
+    });
+    println!("{}", node.addr());
+    std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
+    runtime.block_on(node.shutdown());
+}
+
+pub struct Node {
+    pub addr: String,
+    child: Child,
+}
+
+/// The waits of the requests that succeeded, in microseconds, and how many failed.
+#[derive(Clone)]
+pub struct Tally(Arc<Mutex<(Histogram<u64>, u64)>>);
+
+impl Node {
+    pub fn start() -> Self {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.arg("--serve").stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        let addr = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        Self { addr, child }
+    }
+
+    /// Runs `load`, and prints its line of the table.
+    pub async fn measure(&self, name: &str, load: impl AsyncFnOnce(Tally)) {
+        let (node, own) =
+            (Process::new(self.child.id() as i32).unwrap(), Process::myself().unwrap());
+        let cpu = || [cpu_micros(&node, "network"), cpu_micros(&node, ""), cpu_micros(&own, "")];
+        let (tally, before, started) = (Tally::new(), cpu(), Instant::now());
+        load(tally.clone()).await;
+        let (seconds, after) = (started.elapsed().as_secs_f64(), cpu());
+
+        let (waits, failed) = &*tally.0.lock();
+        let [network, all, client] =
+            [0, 1, 2].map(|kind| (after[kind] - before[kind]) / waits.len().max(1) as f64);
+        let [p50, p99] = [0.5, 0.99].map(|share| waits.value_at_quantile(share) as f64 / 1e3);
+        let (rate, memory) = (waits.len() as f64 / seconds, node.status().unwrap().vmhwm.unwrap());
+        println!(
+            "{name:<18} {rate:>8.0}/s  p50 {p50:>7.2} p99 {p99:>7.2} ms  us each: network \
+             {network:>5.1} node {all:>6.1} client {client:>5.1}  peak {:>4} MiB  failed {failed}",
+            memory >> 10
+        );
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.child.wait().unwrap();
+    }
+}
+
+impl Tally {
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new((Histogram::new(3).unwrap(), 0))))
+    }
+
+    pub fn record(&self, due: Instant, succeeded: bool) {
+        let micros = due.elapsed().as_micros() as u64;
+        match &mut *self.0.lock() {
+            (waits, _) if succeeded => waits.record(micros).unwrap(),
+            (_, failed) => *failed += 1,
+        }
+    }
+}
+
+/// The CPU time of a process's live threads whose names start with `prefix`.
+fn cpu_micros(process: &Process, prefix: &str) -> f64 {
+    let tasks = process.tasks().unwrap().flatten();
+    let named = tasks.filter(|task| task.stat().is_ok_and(|stat| stat.comm.starts_with(prefix)));
+    let ticks = named.flat_map(|task| task.stat()).map(|stat| stat.utime + stat.stime).sum::<u64>();
+    ticks as f64 * 1e6 / procfs::ticks_per_second() as f64
+}
