@@ -17,6 +17,7 @@ mod client;
 mod commits;
 mod error;
 mod fleet;
+mod history;
 mod inspect;
 mod lane;
 mod reads;
@@ -26,6 +27,8 @@ mod window;
 
 use std::time::Duration;
 
+pub use shardroot_store::audit::Proof;
+pub use shardroot_store::observer::{Change, Cursor};
 pub use shardroot_store::{
     Answer, Bytes, Cause, Commit, CommitError, Condition, Expect, Head, Identity, Item, Op,
     Outcome, Page, Read, Reads, Receipt, Root, Scan, Seq, ShardId, Versioned,
@@ -34,6 +37,7 @@ pub use shardroot_wire::{Tls, TlsFiles, pb};
 
 pub use client::Client;
 pub use error::{Error, Result};
+pub use history::Watch;
 pub use inspect::{Dump, NodeStatus, PartitionStatus};
 
 /// A client's settings.

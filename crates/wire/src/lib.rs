@@ -5,6 +5,7 @@
 mod codec;
 mod commit;
 mod dial;
+mod history;
 mod read;
 mod status;
 mod tls;
@@ -14,6 +15,7 @@ use tonic::Status;
 
 pub use commit::is_undecided;
 pub use dial::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW, dial};
+pub use history::parse_cursor;
 pub use status::{commit_status, status_of, trailers};
 pub use tls::{Tls, TlsFiles};
 

@@ -2,6 +2,7 @@
 
 mod apply;
 mod bench;
+mod certs;
 mod cluster;
 mod completions;
 mod demo;
@@ -25,6 +26,8 @@ pub enum Command {
     /// Start and operate clusters
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Make a test authority, and a TLS certificate for each role
+    Certs(certs::Args),
 
     // Writing and reading.
     /// Read requests from standard input as JSON Lines, and print one result for each
@@ -60,6 +63,7 @@ impl Command {
             Self::Demo(args) => demo::run(args, out),
             Self::Serve(args) => serve::run(args, out),
             Self::Cluster(command) => cluster::run(command, out),
+            Self::Certs(args) => certs::run(args, out),
 
             // Writing and reading.
             Self::Apply(args) => apply::run(args, out),

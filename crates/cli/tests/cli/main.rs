@@ -4,6 +4,7 @@ pub mod support;
 
 mod apply;
 mod bench;
+mod certs;
 mod requests;
 mod serve;
 mod usage;

@@ -3,6 +3,7 @@
 mod admit;
 mod commits;
 mod health;
+mod history;
 mod outbox;
 mod queue;
 mod reads;
@@ -22,6 +23,7 @@ use tonic_health::pb::health_server::HealthServer;
 
 use crate::Replica;
 use crate::monitor::Metrics;
+use history::History;
 use queue::Queue;
 
 type Sender<T> = mpsc::Sender<Result<T, Status>>;
@@ -33,6 +35,7 @@ pub(crate) struct Service {
     /// Cancelled when the node starts to shut down.
     pub stopping: CancellationToken,
     pub queue: Queue,
+    history: History,
     /// One permit for each thread that may be reading from disk.
     cold_reads: Arc<Semaphore>,
 }
@@ -44,6 +47,7 @@ impl Service {
             metrics: Metrics::default(),
             stopping: CancellationToken::new(),
             queue: Queue::new(),
+            history: History::new(),
             cold_reads: Arc::new(Semaphore::new(reads::COLD_THREADS)),
         })
     }

@@ -62,18 +62,18 @@ impl store_server::Store for Rpc {
     }
 
     async fn dump(&self, request: Request<pb::DumpRequest>) -> Result<Response<Self::DumpStream>> {
-        Err(not_yet(request))
+        self.0.dump(request.into_inner()).await.map(Response::new)
     }
 
     async fn watch(
         &self,
         request: Request<pb::WatchRequest>,
     ) -> Result<Response<Self::WatchStream>> {
-        Err(not_yet(request))
+        self.0.watch(request.into_inner()).await.map(Response::new)
     }
 
     async fn prove(&self, request: Request<pb::ProveRequest>) -> Result<Response<pb::Proof>> {
-        Err(not_yet(request))
+        self.0.prove(request.into_inner()).await.map(Response::new)
     }
 
     async fn seq_at(
@@ -102,12 +102,9 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::CompactRequest>,
     ) -> Result<Response<pb::CompactResponse>> {
-        Err(not_yet(request))
+        drop(request);
+        Err(Status::unimplemented("the store cannot compact yet"))
     }
-}
-
-fn not_yet<T>(_: Request<T>) -> Status {
-    Status::unimplemented("the store cannot do this yet")
 }
 
 impl Rpc {

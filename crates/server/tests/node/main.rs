@@ -3,6 +3,7 @@
 mod api;
 mod bad_input;
 mod failover;
+mod history;
 mod load;
 mod monitor;
 mod proxy;

@@ -1,0 +1,35 @@
+//! `certs`, and a node that uses what it makes.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use serde_json::Value;
+
+use crate::support::{Node, shardroot};
+
+fn flags<'a>(made: &'a [Value], role: &str) -> Vec<&'a str> {
+    let line = made.iter().find(|line| line["role"] == role).unwrap();
+    let file = |name| line[name].as_str().unwrap();
+    vec!["--tls-ca", file("ca"), "--tls-cert", file("cert"), "--tls-key", file("key")]
+}
+
+#[test]
+fn certificates_carry_their_roles_and_can_be_renewed_under_a_running_node() {
+    let (certs, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let make = || shardroot(["certs"]).dir(&certs);
+    let made = make().run().success().lines();
+    let mode = fs::metadata(certs.path().join("ca.key")).unwrap().permissions().mode();
+    assert_eq!(mode & 0o077, 0);
+
+    let node = Node::start(&data, &flags(&made, "peer"));
+    let commit = || node.call(["apply"]).input(r#"{"ops":[{"op":"delete","shard":1,"key":"k"}]}"#);
+    commit().run().fails_with("--tls-ca");
+    let denied = commit().args(flags(&made, "read")).run().last();
+    assert!(denied["message"].as_str().unwrap().contains("needs the write role"), "{denied}");
+
+    let authority = fs::read(certs.path().join("ca.pem")).unwrap();
+    make().args(["--hosts", "db1:7400"]).run().fails_with("leave out any port");
+    make().run().success();
+    assert_eq!(fs::read(certs.path().join("ca.pem")).unwrap(), authority);
+    assert_eq!(commit().args(flags(&made, "write")).run().success().last()["seq"], 1);
+}

@@ -1,0 +1,88 @@
+//! The change feed, and proofs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_wire::{parse_all, parse_cursor, pb};
+use tokio::time::sleep;
+use tonic::Streaming;
+
+use crate::route::{Node, Route};
+use crate::{Change, Client, Cursor, Error, Proof, Result, ShardId};
+
+/// A feed that misses two heartbeats looks for another node.
+const SILENCE: Duration = Duration::from_millis(500);
+
+/// The change feed. It never ends, and resumes by itself after a failover.
+pub struct Watch {
+    route: Arc<Route>,
+    cursor: Cursor,
+    shards: Vec<ShardId>,
+    open: Option<(Node, Streaming<pb::ChangeBatch>)>,
+}
+
+impl Client {
+    /// Follows the commits after `from` that change any of `shards`, or all if none is given.
+    pub fn watch(&self, from: Cursor, shards: Vec<ShardId>) -> Watch {
+        Watch { route: self.route().clone(), cursor: from, shards, open: None }
+    }
+
+    /// Fetches and checks the proof that a shard's root is part of the latest global root.
+    pub async fn prove(&self, shard: ShardId) -> Result<Proof> {
+        let route = self.route();
+        let call = |mut node: Node| async move {
+            let request = pb::ProveRequest { header: route.header(), shard };
+            let proof = Proof::try_from(node.rpc.prove(request).await?.into_inner())?;
+            if proof.shard != shard || !proof.holds() {
+                let why =
+                    format!("{} gave a proof that does not hold: verify its store", node.addr);
+                return Err(Error::Failed(why));
+            }
+            Ok(proof)
+        };
+        route.retry(route.reader(0), call).await
+    }
+}
+
+impl Watch {
+    /// The next changes, and the cursor to resume from after them. While there are none, it gives
+    /// an empty list a few times a second. After an error, calling again goes on from the same place.
+    pub async fn next(&mut self) -> Result<(Vec<Change>, Cursor)> {
+        let batch = match self.receive().await {
+            Some(batch) => batch,
+            None => self.reopen().await?,
+        };
+        let next = (parse_all(batch.changes)?, parse_cursor(&batch.cursor)?);
+        self.cursor = next.1;
+        Ok(next)
+    }
+
+    /// The open stream's next batch. A lasting failure shows again when the stream is reopened.
+    async fn receive(&mut self) -> Option<pb::ChangeBatch> {
+        let (node, batches) = self.open.as_mut()?;
+        let rival = async {
+            sleep(SILENCE).await;
+            self.route.rival(node, self.route.reader(0)).await
+        };
+        let batch = tokio::select! {
+            batch = batches.message() => batch.ok().flatten(),
+            _ = rival => None,
+        };
+        self.open.take_if(|_| batch.is_none());
+        batch
+    }
+
+    async fn reopen(&mut self) -> Result<pb::ChangeBatch> {
+        let (route, cursor, shards) = (&self.route, self.cursor, &self.shards);
+        let call = |mut node: Node| async move {
+            let (cursor, shards) = (cursor.to_string(), shards.clone());
+            let request = pb::WatchRequest { header: route.header(), cursor, shards };
+            let mut batches = node.rpc.watch(request).await?.into_inner();
+            let first = batches.message().await?;
+            Ok((first.ok_or(Error::Unavailable("the feed ended".into()))?, (node, batches)))
+        };
+        let (first, open) = route.retry(route.reader(0), call).await?;
+        self.open = Some(open);
+        Ok(first)
+    }
+}

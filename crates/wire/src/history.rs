@@ -1,0 +1,46 @@
+//! Changes and proofs, to and from the wire.
+
+use shardroot_store::audit::Proof;
+use shardroot_store::observer::{Change, Cursor};
+
+use crate::{Malformed, parse_all, parse_head, parse_root, pb, repeated, root_bytes};
+
+/// The cursor in `text`.
+pub fn parse_cursor(text: &str) -> Result<Cursor, Malformed> {
+    text.parse().map_err(|_| Malformed("a cursor is a seq such as \"0\", or one that a feed gave"))
+}
+
+impl From<Change> for pb::Change {
+    fn from(Change { seq, wall_micros, ops }: Change) -> Self {
+        Self { seq, time_micros: wall_micros, ops: repeated(ops) }
+    }
+}
+
+impl TryFrom<pb::Change> for Change {
+    type Error = Malformed;
+
+    fn try_from(pb::Change { seq, time_micros, ops }: pb::Change) -> Result<Self, Malformed> {
+        Ok(Self { seq, wall_micros: time_micros, ops: parse_all(ops)? })
+    }
+}
+
+impl From<Proof> for pb::Proof {
+    fn from(Proof { head, shards, shard, shard_root, path }: Proof) -> Self {
+        let path = path.into_iter().map(root_bytes).collect();
+        Self { head: Some(head.into()), shard, shards, shard_root: root_bytes(shard_root), path }
+    }
+}
+
+impl TryFrom<pb::Proof> for Proof {
+    type Error = Malformed;
+
+    fn try_from(proof: pb::Proof) -> Result<Self, Malformed> {
+        Ok(Self {
+            head: parse_head(proof.head.as_ref())?,
+            shards: proof.shards,
+            shard: proof.shard,
+            shard_root: parse_root(&proof.shard_root)?,
+            path: proof.path.iter().map(|root| parse_root(root)).collect::<Result<_, _>>()?,
+        })
+    }
+}
