@@ -139,6 +139,11 @@ impl Reclaimer {
     }
 
     fn remove_garbage(&mut self, files: &Files, first_index: u64) -> Result<()> {
+        let was_history = |file: &Garbage| (1..first_index).contains(&file.history_index);
+        if self.garbage.iter().any(|file| was_history(file) && !self.is_pinned(file)) {
+            // A crash must not bring back a segment without the shard logs that it names.
+            files.sync_dir(Dir::Commits)?;
+        }
         let mut at = 0;
         while let Some(file) = self.garbage.get(at) {
             if self.is_pinned(file) || file.history_index >= first_index {
@@ -250,7 +255,9 @@ impl Core {
                 Error::Damaged { .. } => Ok(None),
                 error => Err(error),
             })?;
-            if held.history_bytes <= cap && next.is_none_or(|next| next.time >= oldest_time) {
+            // An expiry that failed half way is finished, since its shard logs are about to go.
+            let is_current = |next: Position| next.time >= oldest_time && next.index > first_index;
+            if held.history_bytes <= cap && next.is_none_or(is_current) {
                 break;
             }
             if number >= needed {

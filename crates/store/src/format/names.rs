@@ -37,7 +37,7 @@ pub enum Name {
     Draft(Dir),
     /// A file of the commit log.
     Segment {
-        /// Counts up from 1, with no gaps.
+        /// Counts up from 1, with no gaps. It is 0 in an expired one that waits to be reused.
         number: u64,
         /// The length that it was made with. A shorter file is damaged.
         size: u64,

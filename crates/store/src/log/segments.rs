@@ -61,10 +61,12 @@ fn create(files: &Files, name: Name, prewrite: bool) -> Result<()> {
 }
 
 impl Segments {
-    /// Also gives the segments before a gap, which nothing needs.
+    /// Also gives the expired segments and those before a gap, which nothing needs.
     pub fn open(files: Arc<Files>, largest: u64) -> Result<(Self, Vec<Name>)> {
-        let mut listed = list_segments(&files)?;
-        let live = listed.split_off(listed.len() - unbroken_end(&listed).len());
+        let mut listed = files.list(Dir::Commits)?;
+        listed.retain(|name| matches!(name, Name::Segment { .. }));
+        let numbered = &listed[listed.partition_point(|name| name.segment_number() == 0)..];
+        let live = listed.split_off(listed.len() - unbroken_end(numbered).len());
         Ok((
             Self { files, largest, live: Mutex::new(live.into()), making: Mutex::default() },
             listed,
@@ -120,10 +122,17 @@ impl Segments {
     pub fn expire_oldest(&self, reuse: bool) -> Result<()> {
         let mut reusable = self.making.lock();
         reusable.take().map_or(Ok(()), |old| self.files.remove(old))?;
-        let oldest = self.live.lock().pop_front();
-        *reusable = oldest;
-        drop(reusable);
-        if reuse { Ok(()) } else { self.drop_reusable() }
+        let Some(oldest) = self.live.lock().front().copied() else { return Ok(()) };
+        // Its number goes now, or readers would take it for history after its shard logs are gone.
+        if reuse && self.files.size(oldest)?.is_some() {
+            let unnumbered = Name::Segment { number: 0, size: oldest.segment_size() };
+            self.files.rename(oldest, unnumbered)?;
+            *reusable = Some(unnumbered);
+        } else {
+            self.files.remove(oldest)?;
+        }
+        self.live.lock().pop_front();
+        Ok(())
     }
 
     /// Removes the expired segment that was waiting to be reused.
