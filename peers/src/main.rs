@@ -1,0 +1,62 @@
+//! Shardroot beside RocksDB, Valkey and etcd, on the same requests. `peers/run` starts it.
+
+mod compare;
+mod peers;
+mod plot;
+mod reads;
+mod summary;
+mod system;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Parser;
+use shardroot_load::{Control, LoadArgs};
+
+use crate::peers::Peer;
+
+/// Also replaces `malloc`, so RocksDB has the same allocator as Shardroot.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SHARDS: u32 = 4096;
+/// The delay that `slow_sync.c` adds.
+const SYNC_DELAY: Duration = Duration::from_millis(1);
+
+#[derive(Parser)]
+enum Command {
+    /// Run the systems in turn, print a table, and draw latency against load
+    Compare(compare::Args),
+    /// Run one load on one peer, with the flags and the last line of `shardroot bench`
+    Bench(Bench),
+    /// Time one library's reads, cold and cached
+    Reads(reads::Args),
+}
+
+#[derive(clap::Args)]
+struct Bench {
+    peer: Peer,
+    /// An empty directory for its data
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long, default_value = "0", value_parser = LoadArgs::duration)]
+    warmup: Duration,
+    #[command(flatten)]
+    tuning: peers::Tuning,
+    #[command(flatten)]
+    load: LoadArgs,
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Compare(args) => compare::run(args),
+        Command::Reads(args) => reads::run(args),
+        Command::Bench(Bench { peer, dir, warmup, tuning, load }) => {
+            let target = peer.start(&dir, tuning)?;
+            let report = load.run(&*target, SHARDS, Control { warmup, ..Control::default() });
+            println!("{}", serde_json::to_string(&report)?);
+            Ok(())
+        }
+    }
+}

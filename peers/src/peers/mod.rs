@@ -1,0 +1,117 @@
+//! The peers, as targets of the load generator. Each keeps a key as its shard's number, then the
+//! key itself.
+
+mod etcd;
+mod grouped;
+pub mod rocks;
+mod servers;
+mod valkey;
+
+use std::path::Path;
+
+use anyhow::Result;
+use shardroot_load::{Reply, Session, Target};
+use shardroot_store::{Answer, Bytes, Commit, Op, Read, Receipt, Root, ShardId, Versioned};
+
+pub use self::servers::Process;
+
+/// The peers have neither `seq` nor root to put in a receipt.
+const SAVED: Receipt = Receipt { seq: 0, root: Root([0; 32]), root_seq: 0 };
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Peer {
+    Rocksdb,
+    Valkey,
+    Etcd,
+    /// Answers each commit at once and keeps nothing: what the generator itself costs
+    Nothing,
+}
+
+/// How the caller groups commits. Each peer's default is the best that `journal/peers.md` found.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Tuning {
+    /// Threads or connections that write
+    #[arg(long)]
+    writers: Option<usize>,
+    /// The most commits that one of them writes at once
+    #[arg(long)]
+    group: Option<usize>,
+    /// RocksDB's `unordered_write`, under which a reader can see part of a commit
+    #[arg(long)]
+    unordered: bool,
+}
+
+struct Nothing;
+
+impl Peer {
+    pub fn start(self, dir: &Path, tuning: Tuning) -> Result<Box<dyn Target>> {
+        Ok(match self {
+            Self::Rocksdb => Box::new(rocks::start(
+                rocks::open(dir, rocks::Use::Commits { unordered: tuning.unordered })?,
+                tuning,
+                8,
+            )),
+            Self::Valkey => Box::new(valkey::start(dir, tuning)?),
+            Self::Etcd => Box::new(etcd::start(dir, tuning)?),
+            Self::Nothing => Box::new(Nothing),
+        })
+    }
+}
+
+impl Tuning {
+    fn or(self, writers: usize, group: usize) -> (usize, usize) {
+        (self.writers.unwrap_or(writers), self.group.unwrap_or(group))
+    }
+}
+
+fn flat_key(shard: ShardId, key: &[u8]) -> Vec<u8> {
+    [&(shard as u16).to_be_bytes(), key].concat()
+}
+
+/// A commit's puts. The comparison uses only workloads that every peer can run.
+fn puts(commit: &Commit) -> impl Iterator<Item = (Vec<u8>, &Bytes)> {
+    assert!(commit.conditions.is_empty(), "the peers take only unconditional commits");
+    commit.ops.iter().map(|op| match op {
+        Op::Put { shard, key, value } => (flat_key(*shard, key), value),
+        other => panic!("the peers take only puts, not {other:?}"),
+    })
+}
+
+/// Answers gets through `get`, for a peer that has no scans here.
+fn gets(
+    reads: &[Read],
+    mut get: impl FnMut(Vec<u8>) -> Result<Option<Vec<u8>>>,
+) -> Result<Vec<Answer>, String> {
+    let answer = |read: &Read| match read {
+        Read::Get { shard, key } => {
+            get(flat_key(*shard, key)).map(found).map_err(|e| e.to_string())
+        }
+        Read::Scan(_) => Err("this peer runs no scans: give --scans 0".into()),
+    };
+    reads.iter().map(answer).collect()
+}
+
+fn found(value: Option<Vec<u8>>) -> Answer {
+    Answer::Value(value.map(|value| Versioned { value: value.into(), version: 0 }))
+}
+
+impl Target for Nothing {
+    fn session(&self) -> Box<dyn Session> {
+        Box::new(Nothing)
+    }
+
+    fn numbers_commits(&self) -> bool {
+        false
+    }
+}
+
+impl Session for Nothing {
+    fn commit(&mut self, commit: Commit, reply: Reply) {
+        std::hint::black_box(commit);
+        reply.commit(Ok(SAVED));
+    }
+
+    fn read(&mut self, _: Vec<Read>, reply: Reply) {
+        reply.reads(Err("nothing is kept, so nothing can be read"));
+    }
+}
