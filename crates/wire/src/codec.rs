@@ -50,22 +50,27 @@ impl<U: Message + Default + 'static> codec::Decoder for Decoder<U> {
     type Error = Status;
 
     fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
-        let malformed = |error| Status::invalid_argument(format!("malformed message: {error}"));
-        if has_parts::<U>() && message.remaining() > 2 * MAX_PARTS {
-            let parts = count_parts(message.chunk(), true).map_err(malformed)?;
-            if parts > MAX_PARTS {
-                return Err(Status::invalid_argument(format!(
-                    "request too large: {parts} parts, and a commit's limit is {COMMIT_OPS} \
-                     operations; split it"
-                )));
-            }
-        }
-        U::decode(message).map(Some).map_err(malformed)
+        decode(message).map(Some)
     }
 
     fn buffer_settings(&self) -> BufferSettings {
         buffers()
     }
+}
+
+/// Decodes a message that lies in one piece.
+pub fn decode<U: Message + Default + 'static>(message: impl Buf) -> Result<U, Status> {
+    let malformed = |error| Status::invalid_argument(format!("malformed message: {error}"));
+    if has_parts::<U>() && message.remaining() > 2 * MAX_PARTS {
+        let parts = count_parts(message.chunk(), true).map_err(malformed)?;
+        if parts > MAX_PARTS {
+            return Err(Status::invalid_argument(format!(
+                "request too large: {parts} parts, and a commit's limit is {COMMIT_OPS} \
+                     operations; split it"
+            )));
+        }
+    }
+    U::decode(message).map_err(malformed)
 }
 
 /// Every call allocates both of its buffers, so they start small.

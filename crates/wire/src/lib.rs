@@ -13,6 +13,7 @@ mod tls;
 use shardroot_store::{Bytes, Head, Root, limits};
 use tonic::Status;
 
+pub use codec::decode;
 pub use commit::is_undecided;
 pub use dial::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW, dial};
 pub use history::parse_cursor;

@@ -8,7 +8,7 @@ mod rig;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use shardroot_client::{Bytes, Client, Commit, Config, Read, Scan};
+use shardroot_client::{Bytes, Client, Commit, CommitError, Config, Expect, Read, Scan};
 use shardroot_store::limits;
 use shardroot_wire::pb::{self, store_client::StoreClient};
 use tonic::transport::Channel;
@@ -83,7 +83,8 @@ async fn run(case: &str, node: &Node) {
             node.measure("9,900 clients", |tally| paced(crowd.into_iter(), 25_000, tally)).await;
         }
         _ => {
-            node.measure("500 x 8 MiB", |tally| closed(clients(500), 1, tally, large_commit)).await
+            node.measure("500 x 8 MiB", |tally| closed(clients(500), 1, tally, large_conflict))
+                .await
         }
     }
 }
@@ -121,12 +122,19 @@ async fn scan(client: Client) -> bool {
     client.scan(latest).await.is_ok_and(|page| page.entries.len() == 50)
 }
 
-async fn large_commit(client: Client) -> bool {
+fn large() -> Commit {
     static VALUE: [u8; limits::VALUE_BYTES] = [0; limits::VALUE_BYTES];
-    client
-        .commit(Commit::new().put(fastrand::u32(..4096), "large", Bytes::from_static(&VALUE)))
-        .await
-        .is_ok()
+    Commit::new().put(fastrand::u32(..4096), "large", Bytes::from_static(&VALUE))
+}
+
+async fn large_commit(client: Client) -> bool {
+    client.commit(large()).await.is_ok()
+}
+
+/// The store keeps nothing of a conflict, so the node's memory is then the network path's alone.
+async fn large_conflict(client: Client) -> bool {
+    let outcome = client.commit(large().when(0, "k", Expect::Absent)).await;
+    matches!(outcome, Err(CommitError::Conflict(_)))
 }
 
 async fn unary_commit(mut rpc: StoreClient<Channel>) -> bool {

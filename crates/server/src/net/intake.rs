@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use futures_util::stream;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::body::{Body, Bytes, Frame, Incoming};
+use hyper::body::{Bytes, Frame, Incoming};
 use shardroot_store::limits;
-use shardroot_wire::MAX_MESSAGE_BYTES;
+use shardroot_wire::{MAX_MESSAGE_BYTES, Malformed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
-use tonic::Status;
+use tonic::{Status, body::Body};
 
 /// Room for the messages being received, over all connections.
 const ROOM: usize = 3 * MAX_MESSAGE_BYTES;
@@ -24,14 +24,14 @@ const SMALL: usize = 16 << 10;
 /// How long a message may hold room before it is whole.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A message starts with a flag byte and its length.
-const PREFIX: usize = 5;
+pub(super) const PREFIX: usize = 5;
 
 pub(super) struct Intake(Arc<Semaphore>);
 
-struct Meter {
+/// One call's request body.
+pub(super) struct Meter {
     body: Incoming,
     room: Arc<Semaphore>,
-    streaming: bool,
     /// Received, and not yet passed on.
     unread: Bytes,
     /// What has arrived of the next prefix.
@@ -46,28 +46,40 @@ impl Intake {
         Self(Arc::new(Semaphore::new(ROOM)))
     }
 
-    /// A stream holds a message's room until the next is asked for, and any other call until its
-    /// request has ended.
-    pub fn meter(
-        &self,
-        body: Incoming,
-        streaming: bool,
-    ) -> impl Body<Data = Bytes, Error = Status> + use<> {
+    pub fn meter(&self, body: Incoming) -> Meter {
         let (unread, prefix, remaining, held) = Default::default();
-        let meter =
-            Meter { body, room: self.0.clone(), streaming, unread, prefix, remaining, held };
-        StreamBody::new(stream::try_unfold(meter, async |mut meter| {
-            Ok(meter.next().await?.map(|data| (Frame::data(data), meter)))
-        }))
+        Meter { body, room: self.0.clone(), unread, prefix, remaining, held }
     }
 }
 
 impl Meter {
+    /// The body of a call with one request, which holds its room until the body has ended.
+    pub fn into_body(self) -> Body {
+        Body::new(StreamBody::new(stream::try_unfold(self, async |mut meter| {
+            Ok::<_, Status>(meter.next().await?.map(|data| (Frame::data(data), meter)))
+        })))
+    }
+
+    /// A stream's next message. It holds its room until the one after is asked for.
+    pub async fn message(&mut self) -> Result<Option<Bytes>, Status> {
+        self.held = None;
+        let mut gathered = Vec::new();
+        while let Some(piece) = self.next().await? {
+            let whole = self.remaining == 0 && self.prefix.is_empty();
+            if whole && gathered.is_empty() {
+                return Ok(Some(piece.slice(PREFIX..)));
+            }
+            gathered.reserve_exact(piece.len() + self.remaining);
+            gathered.extend_from_slice(&piece);
+            if whole {
+                return Ok(Some(Bytes::from(gathered).slice(PREFIX..)));
+            }
+        }
+        if gathered.is_empty() { Ok(None) } else { Err(Malformed("it was cut short").into()) }
+    }
+
     /// The next bytes to pass on. They never reach past the end of a message.
     async fn next(&mut self) -> Result<Option<Bytes>, Status> {
-        if self.remaining == 0 && self.streaming {
-            self.held = None;
-        }
         while self.unread.is_empty() {
             let frame = match self.held {
                 Some((_, deadline)) => timeout_at(deadline, self.body.frame()).await,
@@ -82,7 +94,10 @@ impl Meter {
         if self.remaining == 0 {
             passed = self.unread.len().min(PREFIX - self.prefix.len());
             self.prefix.extend(&self.unread[..passed]);
-            if let [_, a, b, c, d] = self.prefix[..] {
+            if let [flag, a, b, c, d] = self.prefix[..] {
+                if flag != 0 {
+                    return Err(Malformed("its compression flag is set: send it plain").into());
+                }
                 self.prefix.clear();
                 self.start(u32::from_be_bytes([a, b, c, d]) as usize).await?;
             }

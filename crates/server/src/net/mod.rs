@@ -2,6 +2,7 @@
 
 mod access;
 mod intake;
+mod streams;
 
 use std::convert::Infallible;
 use std::error::Error;
@@ -25,6 +26,7 @@ use tonic::{body::Body, service::Routes};
 use tower::Service as _;
 
 pub use access::Access;
+pub(crate) use streams::Requests;
 
 use crate::service::Service;
 use intake::Intake;
@@ -124,15 +126,24 @@ impl Front {
             self.service.metrics.denied.inc();
             return Either::Left(ready(Ok(denied.into_http())));
         }
-        let request = match Access::needed_for(path) {
+        let meter = |request: Request<Incoming>| self.intake.meter(request.into_body());
+        Either::Left(ready(Ok(match path {
+            "/shardroot.v1.Store/CommitStream" => {
+                streams::respond(self.service.commit_stream(streams::requests(meter(request))))
+            }
+            "/shardroot.v1.Store/ReadStream" => {
+                streams::respond(self.service.read_stream(streams::requests(meter(request))))
+            }
+            _ => return Either::Right(self.routes.clone().call(self.metered(request))),
+        })))
+    }
+
+    fn metered(&self, request: Request<Incoming>) -> Request<Body> {
+        match Access::needed_for(request.uri().path()) {
             // Replication must not wait behind clients: they are waiting for it.
             Access::Peer => request.map(Body::new),
-            _ => {
-                let streaming = path.ends_with("Stream");
-                request.map(|body| Body::new(self.intake.meter(body, streaming)))
-            }
-        };
-        Either::Right(self.routes.clone().call(request))
+            _ => request.map(|body| self.intake.meter(body).into_body()),
+        }
     }
 
     fn open_connections(&self) -> usize {

@@ -6,15 +6,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::TryStreamExt;
 use shardroot_store::{Cause, Commit, CommitError, Outcome, Receipt, Store, Stream};
 use shardroot_wire::{Malformed, commit_status, pb};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::timeout;
-use tonic::{Code, Status, Streaming};
+use tonic::{Code, Status};
 
 use super::outbox::{Outbox, Replies};
 use super::queue::Queue;
 use super::{Service, stopped};
+use crate::net::Requests;
 
 /// How long a lone commit waits for room before it is turned away.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -66,7 +68,7 @@ impl Service {
         outcome.await.unwrap_or_else(lost)
     }
 
-    pub(super) fn commit_stream(self: &Arc<Self>, batches: Streaming<pb::CommitBatch>) -> Replies {
+    pub fn commit_stream(self: &Arc<Self>, batches: Requests<pb::CommitBatch>) -> Replies {
         let (outbox, replies) = Outbox::new(self.clone());
         let service = self.clone();
         tokio::spawn(async move {
@@ -84,12 +86,12 @@ impl Service {
     /// Submits a stream's commits in order. It pushes back by not reading.
     async fn pump(
         self: &Arc<Self>,
-        mut batches: Streaming<pb::CommitBatch>,
+        mut batches: Requests<pb::CommitBatch>,
         outbox: &Arc<Outbox>,
     ) -> Result<(), Status> {
         // A stream stays with the store and the fence that it began under.
         let mut bound: Option<(Stream, u64)> = None;
-        while let Some(pb::CommitBatch { header, commits, fence }) = batches.message().await? {
+        while let Some(pb::CommitBatch { header, commits, fence }) = batches.try_next().await? {
             let store = self.for_commits(&header.unwrap_or_default()).await?;
             let (stream, first_fence) = bound.get_or_insert_with(|| bind(&store));
             if store.fence() != *first_fence {

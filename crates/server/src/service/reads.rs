@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryStreamExt};
 use prost::Message;
 use shardroot_store::{Read, Reads, Store, limits};
 use shardroot_wire::{parse_all, pb, status_of};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Status, Streaming};
+use tonic::Status;
 
 use super::{Service, blocking};
+use crate::net::Requests;
 
 /// The most reads that may wait for the disk at once.
 pub(super) const COLD_THREADS: usize = 128;
@@ -41,25 +42,25 @@ impl Service {
         Ok(answers.into())
     }
 
-    pub(super) fn read_stream(
+    pub fn read_stream(
         self: &Arc<Self>,
-        batches: Streaming<pb::ReadBatch>,
+        batches: Requests<pb::ReadBatch>,
     ) -> ReceiverStream<Result<pb::AnswerBatch, Status>> {
         self.spawn_stream(async |service, sender| service.answer_all(batches, &sender).await)
     }
 
     async fn answer_all(
         self: Arc<Self>,
-        mut batches: Streaming<pb::ReadBatch>,
+        mut batches: Requests<pb::ReadBatch>,
         sender: &Sender,
     ) -> Result<(), Status> {
         let cold = Arc::new(Semaphore::new(COLD_PER_STREAM));
-        while let Some(mut batch) = batches.message().await? {
+        while let Some(mut batch) = batches.try_next().await? {
             let started = Instant::now();
             // Whatever came during the last barrier shares the next one.
             let mut bytes = batch.encoded_len();
             while bytes < GATHER_BYTES
-                && let Some(Some(more)) = batches.message().now_or_never().transpose()?
+                && let Some(Some(more)) = batches.try_next().now_or_never().transpose()?
             {
                 bytes += more.encoded_len();
                 self.serving(&batch.header.unwrap_or_default())?;

@@ -2,19 +2,19 @@
 
 use std::sync::Arc;
 
+use futures_util::stream::Empty;
 use shardroot_wire::pb::{self, answer, read, store_server};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Result, Status, Streaming};
 
 use super::Service;
-use super::outbox::Replies;
 
 pub(super) struct Rpc(pub Arc<Service>);
 
 #[tonic::async_trait]
 impl store_server::Store for Rpc {
-    type CommitStreamStream = Replies;
-    type ReadStreamStream = ReceiverStream<Result<pb::AnswerBatch>>;
+    type CommitStreamStream = Empty<Result<pb::OutcomeBatch>>;
+    type ReadStreamStream = Empty<Result<pb::AnswerBatch>>;
     type DumpStream = ReceiverStream<Result<pb::DumpChunk>>;
     type WatchStream = ReceiverStream<Result<pb::ChangeBatch>>;
 
@@ -24,9 +24,9 @@ impl store_server::Store for Rpc {
 
     async fn commit_stream(
         &self,
-        request: Request<Streaming<pb::CommitBatch>>,
-    ) -> Result<Response<Replies>> {
-        Ok(Response::new(self.0.commit_stream(request.into_inner())))
+        _: Request<Streaming<pb::CommitBatch>>,
+    ) -> Result<Response<Self::CommitStreamStream>> {
+        Err(misrouted())
     }
 
     async fn get(&self, request: Request<pb::GetRequest>) -> Result<Response<pb::GetResponse>> {
@@ -56,9 +56,9 @@ impl store_server::Store for Rpc {
 
     async fn read_stream(
         &self,
-        request: Request<Streaming<pb::ReadBatch>>,
+        _: Request<Streaming<pb::ReadBatch>>,
     ) -> Result<Response<Self::ReadStreamStream>> {
-        Ok(Response::new(self.0.read_stream(request.into_inner())))
+        Err(misrouted())
     }
 
     async fn dump(&self, request: Request<pb::DumpRequest>) -> Result<Response<Self::DumpStream>> {
@@ -105,6 +105,11 @@ impl store_server::Store for Rpc {
         drop(request);
         Err(Status::unimplemented("the store cannot compact yet"))
     }
+}
+
+/// `net::streams` serves the commit and read streams, before a call gets here.
+fn misrouted() -> Status {
+    Status::internal("a stream was routed to the wrong handler")
 }
 
 impl Rpc {

@@ -1,6 +1,8 @@
 //! Bad requests get a clear error, change nothing, and leave the node serving.
 
-use http_body_util::Full;
+use futures_util::stream;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
 use prost::Message;
 use shardroot_client::{Bytes, Client, Commit, CommitError, Error};
 use shardroot_server::{Config, Listener};
@@ -21,13 +23,19 @@ fn framed(message: &[u8]) -> Vec<u8> {
     [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat()
 }
 
-/// Sends `body` as it is to the `Commit` call.
-async fn send_raw(rig: &Rig, body: Vec<u8>) -> Status {
-    let request = hyper::Request::post("/shardroot.v1.Store/Commit")
+/// Sends `body` as it is, a few bytes to a frame at first, and gives the call's status.
+async fn send_raw(rig: &Rig, call: &str, body: &[u8]) -> Status {
+    let (start, rest) = body.split_at(body.len().min(64));
+    let frames =
+        start.chunks(3).chain([rest]).map(|piece| Frame::data(Bytes::from(piece.to_vec())));
+    let frames = stream::iter(frames.map(Ok::<_, Status>).collect::<Vec<_>>());
+    let request = hyper::Request::post(format!("/shardroot.v1.Store/{call}"))
         .header("content-type", "application/grpc")
-        .body(tonic::body::Body::new(Full::new(Bytes::from(body))));
+        .body(tonic::body::Body::new(StreamBody::new(frames)));
     let response = rig.channel().oneshot(request.unwrap()).await.unwrap();
-    Status::from_header_map(response.headers()).expect("an error")
+    let (head, body) = response.into_parts();
+    let body = body.collect().await.unwrap();
+    Status::from_header_map(body.trailers().unwrap_or(&head.headers)).unwrap()
 }
 
 #[tokio::test]
@@ -66,16 +74,25 @@ async fn malformed_frames_are_refused() {
     prost::encode_length_delimiter(flood.len(), &mut flooded).unwrap();
     for (body, words) in [
         (framed(&[0xff; 20]), "malformed message"),
-        (framed(&[]), "needs a commit"),
         (framed(&[&flooded[..], &flood].concat()), "2000001 parts"),
         (vec![0, 0xff, 0xff, 0xff, 0xff], "message too large"),
-        (whole[..whole.len() - 1].to_vec(), "Unexpected EOF"),
         ([&[7], &whole[1..]].concat(), "compression flag"),
-        (Vec::new(), "Missing request"),
     ] {
-        assert_says(send_raw(&rig, body).await, words);
+        for call in ["Commit", "CommitStream", "ReadStream"] {
+            assert_says(send_raw(&rig, call, &body).await, words);
+        }
     }
+    for cut in 1..whole.len() {
+        assert_says(send_raw(&rig, "Commit", &whole[..cut]).await, "Unexpected EOF");
+        assert_says(send_raw(&rig, "CommitStream", &whole[..cut]).await, "cut short");
+    }
+    assert_says(send_raw(&rig, "Commit", &framed(&[])).await, "needs a commit");
     assert_unharmed(&rig).await;
+
+    // A request and a batch of one are the same bytes.
+    let several = [&whole[..], &framed(&[]), &whole.repeat(9)].concat();
+    assert_eq!(send_raw(&rig, "CommitStream", &several).await.code(), Code::Ok);
+    assert_eq!(rig.store.head().seq, 11);
 }
 
 #[tokio::test]
