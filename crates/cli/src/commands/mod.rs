@@ -1,6 +1,7 @@
 //! One file per command. Each has an `Args`, and a `run` that takes them.
 
 mod apply;
+mod backup;
 mod bench;
 mod certs;
 mod cluster;
@@ -9,6 +10,7 @@ mod demo;
 mod dump;
 mod get;
 mod put;
+mod restore;
 mod serve;
 mod status;
 
@@ -48,6 +50,10 @@ pub enum Command {
     // Observing.
 
     // Keeping data safe.
+    /// Back up a store to a folder or S3, or list, check and prune its backups
+    Backup(backup::Args),
+    /// Rebuild a store from its backups
+    Restore(restore::Args),
 
     // Measuring, and the shell.
     /// Measure a store under open-loop load, and check its answers
@@ -77,6 +83,8 @@ impl Command {
             // Observing.
 
             // Keeping data safe.
+            Self::Backup(args) => backup::run(args, out),
+            Self::Restore(args) => restore::run(args, out),
 
             // Measuring, and the shell.
             Self::Bench(args) => bench::run(args, out),

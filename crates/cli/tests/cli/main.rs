@@ -3,6 +3,7 @@
 pub mod support;
 
 mod apply;
+mod backup;
 mod bench;
 mod certs;
 mod requests;

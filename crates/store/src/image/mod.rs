@@ -22,6 +22,9 @@ pub use staging::Staging;
 use crate::env::Env;
 use crate::{Result, ShardId};
 
+/// The subdirectory in which a restore builds its store. No store is created beside it.
+pub const WORKSHOP: &str = "restoring";
+
 /// Brings the closed or missing store in `env` to the state of `source`, fetching the `damaged`
 /// shards whole. Gives the bytes fetched.
 pub fn copy(source: &Source, env: &Env, damaged: &[ShardId]) -> Result<u64> {

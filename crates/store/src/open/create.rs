@@ -8,6 +8,7 @@ use crate::env::Env;
 use crate::format::Dir;
 use crate::format::manifest::Manifest;
 use crate::format::record::{Place, Position};
+use crate::image::WORKSHOP;
 use crate::layout::Layout;
 use crate::log::create_segments;
 use crate::roots::HashTree;
@@ -37,6 +38,12 @@ pub(super) fn create(
     replicated: bool,
 ) -> Result<()> {
     let info = new_info(env, options)?;
+    if files.disk().list(WORKSHOP.as_ref()).is_ok() {
+        let dir = files.disk().location().display();
+        return Err(Error::Invalid(format!(
+            "{dir} has an unfinished restore: run that again, or remove {dir}/{WORKSHOP}"
+        )));
+    }
     Dir::ALL[1..].iter().try_for_each(|&dir| files.create_dir(dir))?;
     files.sync_dir(Dir::Top)?;
     // An earlier try may have got this far. With no shard file, no record in these is saved.

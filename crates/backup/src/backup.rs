@@ -1,0 +1,252 @@
+//! Makes a backup: copies what the place lacks, then writes the record.
+
+use std::collections::BTreeMap;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rayon::prelude::*;
+use shardroot_store::image::{Blob, BlobKind, Piece, Source};
+use shardroot_store::observer::Snapshot;
+use shardroot_store::{Head, Root, ShardId};
+
+use crate::pack::{self, Chunk, Class, Packer, Stock};
+use crate::record::{self, Numbers, Record, Stored};
+use crate::work::Meter;
+use crate::{Error, Place, Result, Work, history};
+
+/// The largest chunk of a table or a log.
+const CHUNK_BYTES: u64 = 16 << 20;
+/// Reads from the store are this small, so that a rate limit is smooth.
+const READ_BYTES: u64 = 1 << 20;
+
+/// What a backup copies.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Scope {
+    /// Copies everything anew, and relies on nothing that the place holds.
+    pub full: bool,
+    /// Leaves out the commits since the last backup, so only the backup's own root can be restored.
+    pub skip_history: bool,
+}
+
+/// A backup that is complete and durable.
+#[derive(Clone, Copy, Debug)]
+pub struct Made {
+    /// Its number in the place.
+    pub number: u64,
+    /// Its root.
+    pub head: Head,
+    /// Bytes written to the place. 0 if the newest backup was of this root already.
+    pub bytes_copied: u64,
+    /// Every root from here to `head` can be restored.
+    pub from_seq: u64,
+}
+
+/// What a backup may use without copying it.
+#[derive(Default)]
+struct Held {
+    blobs: BTreeMap<(ShardId, Root), Stored>,
+    chunks: Vec<Chunk>,
+}
+
+struct Copier<'a> {
+    source: &'a Source,
+    packer: &'a Packer<'a>,
+    meter: &'a Meter<'a>,
+    held: &'a BTreeMap<(ShardId, Root), Stored>,
+}
+
+/// Backs up the root of `snapshot`. If it is interrupted, the next one reuses what it copied.
+pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> Result<Made> {
+    let source = Source::new(snapshot.clone());
+    let (image, numbers) = (source.image(), Numbers::list(place)?);
+    let number = numbers.newest() + 1;
+    let parent = newest_readable(place, &numbers)?;
+    parent.as_ref().map_or(Ok(()), |parent| check_follows(place, parent, &source))?;
+    // A prune may take any backup but the newest, at any time.
+    let parent = parent.filter(|parent| parent.number == numbers.newest());
+    let stock = Stock::list(place)?;
+
+    work.run(|meter| {
+        let (mut held, mut whole) = (Held::default(), false);
+        if !scope.full {
+            whole = held.add_backup(place, &stock, parent.as_ref())?;
+            held.add_unfinished(place, &stock, number)?;
+        }
+        let parent = parent.as_ref().filter(|parent| parent.info == image.info());
+        if let Some(same) = parent.filter(|parent| whole && parent.head == image.head()) {
+            return Ok(Made::of(same, &numbers, 0));
+        }
+        let packer = Packer::new(place, number, held.chunks);
+        let copier = Copier { source: &source, packer: &packer, meter, held: &held.blobs };
+        let blobs: Vec<Blob> = image.blobs().collect();
+        meter.expect(
+            blobs.iter().filter(|blob| copier.holds(blob).is_none()).map(|it| it.len).sum(),
+        );
+
+        // History first, since the node drops it as it ages.
+        let history = match scope.skip_history {
+            true => None,
+            false => history::copy(&snapshot, parent, &packer, meter)?,
+        };
+        let stored: Vec<Stored> =
+            blobs.par_iter().map(|it| copier.blob(it)).collect::<Result<_>>()?;
+        let mut record = Record {
+            number,
+            info: image.info(),
+            head: image.head(),
+            time: SystemTime::now()
+                .duration_since(UNIX_EPOCH)
+                .map_or(0, |it| it.as_micros() as u64),
+            store_bytes: blobs.iter().map(|blob| blob.len).sum(),
+            image: record::store_image(&packer, image)?,
+            index: record::store_index(&packer, &stored)?,
+            needs: Default::default(),
+            history,
+        };
+        let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
+        record.needs = record.description().chain(blob_chunks).collect();
+        let copied = packer.finish()? + publish(place, &record)?;
+        Ok(Made::of(&record, &numbers, copied))
+    })
+}
+
+impl Made {
+    fn of(record: &Record, numbers: &Numbers, bytes_copied: u64) -> Self {
+        let history = record.usable_history(&numbers.kept);
+        let from_seq = history.map_or(record.head.seq, |history| history.base_seq);
+        Self { number: record.number, head: record.head, bytes_copied, from_seq }
+    }
+}
+
+fn newest_readable(place: &Place, numbers: &Numbers) -> Result<Option<Record>> {
+    let mut records = numbers.kept.iter().rev().map(|&number| Record::read(place, number));
+    records.find_map(|record| unless_damaged(record).transpose()).transpose()
+}
+
+/// Damage in the place only means that less can be reused.
+fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    if let Err(Error::Damaged { object, detail }) = &result {
+        tracing::warn!("{object} is damaged ({detail}), so this backup does not rely on it");
+        return Ok(None);
+    }
+    result.map(Some)
+}
+
+/// A restore takes the newest backup, so that must never be a step back or another store.
+fn check_follows(place: &Place, parent: &Record, source: &Source) -> Result<()> {
+    let (info, seq) = (source.image().info(), source.image().head().seq);
+    if parent.info.id != info.id {
+        return Err(Error::Invalid(format!(
+            "{place} holds the backups of another store: give each store a place of its own"
+        )));
+    }
+    if parent.info == info && parent.head.seq > seq {
+        return Err(Error::Invalid(format!(
+            "{place} has a backup at seq {}, and this directory is only at {seq}: \
+             back up a current replica, or use another place",
+            parent.head.seq
+        )));
+    }
+    Ok(())
+}
+
+/// Gives the record's length.
+fn publish(place: &Place, record: &Record) -> Result<u64> {
+    let bytes = record.encode();
+    // Asking first covers a number that was taken so long ago that a prune has freed it again.
+    if Numbers::list(place)?.newest() < record.number
+        && place.put_new(&record::name(record.number), bytes.clone())?
+    {
+        return Ok(bytes.len() as u64);
+    }
+    Err(Error::Invalid(format!("another backup to {place} finished first: run this one again")))
+}
+
+impl Held {
+    /// Adds what is left of a complete backup, and says whether that is all of it.
+    fn add_backup(
+        &mut self,
+        place: &Place,
+        stock: &Stock,
+        record: Option<&Record>,
+    ) -> Result<bool> {
+        let Some(record) = record else { return Ok(false) };
+        let Some(contents) = unless_damaged(record.contents(place, stock))? else {
+            return Ok(false);
+        };
+        let chunks = record.description().chain(contents.chunks());
+        self.chunks.extend(chunks.filter(|chunk| stock.holds(chunk)));
+        self.blobs = contents.blobs;
+        self.blobs.retain(|_, blob| blob.chunks.iter().all(|chunk| stock.holds(chunk)));
+        Ok(unless_damaged(stock.meets(&record.needs))?.is_some())
+    }
+
+    /// Adds what earlier tries at backup `number` copied.
+    fn add_unfinished(&mut self, place: &Place, stock: &Stock, number: u64) -> Result<()> {
+        let packs = stock.0.par_iter().filter(|(pack, _)| pack.backup == number);
+        let lists = packs.map(|(pack, &len)| unless_damaged(pack.read_list(place, len)));
+        self.chunks.extend(lists.collect::<Result<Vec<_>>>()?.into_iter().flatten().flatten());
+        Ok(())
+    }
+}
+
+impl Copier<'_> {
+    fn holds(&self, blob: &Blob) -> Option<&Stored> {
+        self.held.get(&(blob.shard, blob.id))
+    }
+
+    /// Each blob is checked as it is read, so damage in the store never enters a backup.
+    fn blob(&self, blob: &Blob) -> Result<Stored> {
+        let chunks = match (self.holds(blob), blob.kind) {
+            (Some(stored), _) => stored.chunks.clone(),
+            (None, BlobKind::Table) => self.table(blob)?,
+            (None, BlobKind::Log) => self.log(blob)?,
+        };
+        Ok(Stored::new(blob, chunks))
+    }
+
+    fn table(&self, blob: &Blob) -> Result<Vec<Chunk>> {
+        // Even chunks, so that a large table has no small tail in a shared pack.
+        let step = blob.len.div_ceil(blob.len.div_ceil(CHUNK_BYTES).max(1)).max(1);
+        let (mut chunks, mut hasher) = (Vec::new(), blake3::Hasher::new());
+        for offset in (0..blob.len).step_by(step as usize) {
+            let bytes = self.read(blob, offset, step.min(blob.len - offset))?;
+            hasher.update(&bytes);
+            chunks.push(self.packer.add(Class::Table, &bytes)?);
+        }
+        if hasher.finalize() != blob.id.0 {
+            return Err(blob.file.damaged("it has the wrong hash").into());
+        }
+        Ok(chunks)
+    }
+
+    /// A log grows, so the last backup often has its start.
+    fn log(&self, blob: &Blob) -> Result<Vec<Chunk>> {
+        let bytes = self.read(blob, 0, blob.len)?;
+        self.source.image().check_log(blob.shard, &bytes)?;
+        let of_shard = self.held.range((blob.shard, Root([0; 32]))..=(blob.shard, Root([255; 32])));
+        let earlier = of_shard.filter(|(_, held)| held.is_log).flat_map(|(_, held)| &held.chunks);
+        let (mut chunks, mut rest) = (Vec::new(), &bytes[..]);
+        for chunk in earlier {
+            match rest.split_at_checked(chunk.len as usize) {
+                Some((start, after)) if pack::hash(start) == chunk.hash => rest = after,
+                _ => break,
+            }
+            chunks.push(*chunk);
+        }
+        for new in rest.chunks(CHUNK_BYTES as usize) {
+            chunks.push(self.packer.add(Class::Recent, new)?);
+        }
+        Ok(chunks)
+    }
+
+    fn read(&self, blob: &Blob, start: u64, len: u64) -> Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(len as usize);
+        for offset in (start..start + len).step_by(READ_BYTES as usize) {
+            let len = READ_BYTES.min(start + len - offset);
+            let piece = Piece { shard: blob.shard, blob: blob.id, offset, len };
+            self.source.read_piece(&piece, &mut bytes)?;
+            self.meter.count(len);
+        }
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,191 @@
+//! Lists a place's backups, and checks every byte of them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use rayon::prelude::*;
+use shardroot_store::{Head, Seq};
+
+use crate::pack::{Chunk, PackId, Stock};
+use crate::record::{History, Numbers, Record, between_prunes};
+use crate::work::Meter;
+use crate::{Error, Place, Result, Work};
+
+/// One backup.
+#[derive(Clone, Debug)]
+pub struct Listed {
+    /// Its number.
+    pub number: u64,
+    /// What is there.
+    pub state: State,
+}
+
+/// What a listing shows of a backup, without reading its packs.
+#[derive(Clone, Debug)]
+pub enum State {
+    /// Its record is whole, and its packs are all there.
+    Complete {
+        /// Its root.
+        head: Head,
+        /// The store's epoch.
+        epoch: u64,
+        /// Every root from here to `head` can be restored.
+        from_seq: Seq,
+        /// When it was made, in microseconds since 1970.
+        time: u64,
+        /// The size of the store's tables and logs.
+        store_bytes: u64,
+    },
+    /// It is running, or was interrupted. It cannot be restored.
+    Incomplete {
+        /// What it has copied.
+        bytes: u64,
+    },
+    /// Something that it needs is missing or wrong.
+    Damaged(Damage),
+}
+
+/// An object that is missing or wrong.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    /// Its name in the place.
+    pub object: String,
+    /// What is wrong with it.
+    pub detail: String,
+    /// The backups that need what is wrong.
+    pub backups: BTreeSet<u64>,
+}
+
+/// What a check found.
+#[derive(Clone, Debug)]
+pub struct Checked {
+    /// The backups with no damage.
+    pub whole: Vec<u64>,
+    /// Bytes read.
+    pub bytes: u64,
+    /// Each damaged object.
+    pub damage: Vec<Damage>,
+}
+
+/// The backups in `place`, oldest first.
+pub fn list(place: &Place) -> Result<Vec<Listed>> {
+    between_prunes(place, |numbers| {
+        let listed = list_once(place, numbers)?;
+        let damaged = listed.iter().any(|backup| matches!(backup.state, State::Damaged(_)));
+        Ok((listed, damaged))
+    })
+}
+
+fn list_once(place: &Place, numbers: &Numbers) -> Result<Vec<Listed>> {
+    let stock = Stock::list(place)?;
+    let state = |number| {
+        let record = Record::read(place, number)?;
+        let history = record.usable_history(&numbers.kept);
+        stock.meets(&record.needs)?;
+        stock.meets(&history.into_iter().flat_map(History::chunks).collect())?;
+        let Record { head, time, store_bytes, info, .. } = record;
+        let from_seq = history.map_or(head.seq, |history| history.base_seq);
+        Ok(State::Complete { head, epoch: info.epoch, from_seq, time, store_bytes })
+    };
+    let mut listed = Vec::new();
+    for &number in &numbers.kept {
+        let state =
+            state(number).or_else(|error| Damage::of(error, [number]).map(State::Damaged))?;
+        listed.push(Listed { number, state });
+    }
+    let mut unfinished: BTreeMap<u64, u64> = BTreeMap::new();
+    for (pack, len) in stock.0.iter().filter(|(pack, _)| pack.backup > numbers.newest()) {
+        *unfinished.entry(pack.backup).or_default() += len;
+    }
+    let incomplete = |(number, bytes)| Listed { number, state: State::Incomplete { bytes } };
+    listed.extend(unfinished.into_iter().map(incomplete));
+    Ok(listed)
+}
+
+/// For each pack, the chunks in use and the backups that use each.
+type Uses = BTreeMap<PackId, HashMap<Chunk, Vec<u64>>>;
+
+/// Reads every pack that a backup needs, once, and checks all that is in it.
+pub fn check(place: &Place, work: &Work) -> Result<Checked> {
+    between_prunes(place, |numbers| {
+        let checked = check_once(place, numbers, work)?;
+        let damaged = !checked.damage.is_empty();
+        Ok((checked, damaged))
+    })
+}
+
+fn check_once(place: &Place, numbers: &Numbers, work: &Work) -> Result<Checked> {
+    numbers.expect_some(place)?;
+    let stock = Stock::list(place)?;
+    let (mut uses, mut found) = (Uses::new(), Vec::new());
+    for &number in &numbers.kept {
+        if let Err(error) = note_uses(place, &stock, numbers, number, &mut uses) {
+            found.push(Damage::of(error, [number])?);
+        }
+    }
+    let bytes = uses.keys().filter_map(|pack| stock.0.get(pack)).sum();
+    let in_packs: Vec<Vec<Damage>> = work.run(|meter| {
+        meter.expect(bytes);
+        uses.par_iter().map(|(&pack, uses)| check_pack(place, pack, uses, meter)).collect()
+    })?;
+
+    let mut damage: BTreeMap<String, Damage> = BTreeMap::new();
+    for one in found.into_iter().chain(in_packs.into_iter().flatten()) {
+        damage.entry(one.object.clone()).or_insert(one.clone()).backups.extend(one.backups);
+    }
+    let harmed = |number: &u64| damage.values().any(|damage| damage.backups.contains(number));
+    let whole = numbers.kept.iter().copied().filter(|number| !harmed(number)).collect();
+    Ok(Checked { whole, bytes, damage: damage.into_values().collect() })
+}
+
+fn note_uses(
+    place: &Place,
+    stock: &Stock,
+    numbers: &Numbers,
+    number: u64,
+    uses: &mut Uses,
+) -> Result<()> {
+    let record = Record::read(place, number)?;
+    let contents = record.contents(place, stock)?;
+    let history = record.usable_history(&numbers.kept).into_iter().flat_map(History::chunks);
+    for chunk in record.description().chain(contents.chunks()).chain(history) {
+        uses.entry(chunk.pack).or_default().entry(*chunk).or_default().push(number);
+    }
+    Ok(())
+}
+
+fn check_pack(
+    place: &Place,
+    pack: PackId,
+    uses: &HashMap<Chunk, Vec<u64>>,
+    meter: &Meter,
+) -> Result<Vec<Damage>> {
+    let bytes = match place.get(&pack.to_string()) {
+        Ok(bytes) => bytes,
+        Err(error) => return Ok(vec![Damage::of(error, uses.values().flatten().copied())?]),
+    };
+    meter.count(bytes.len() as u64);
+    let len = bytes.len() as u64;
+    let slice = |range: std::ops::Range<u64>| match range.end <= len {
+        true => Ok(bytes.slice(range.start as usize..range.end as usize)),
+        false => Err(Error::damaged(pack, format!("it ends at byte {len}"))),
+    };
+    // Damage that no backup needs is still a sign of a failing medium.
+    let (listed, bad_list) = match pack.list_in(len, slice) {
+        Ok(listed) => (listed, None),
+        Err(error) => (Vec::new(), Some(Damage::of(error, []))),
+    };
+    let chunks = uses.keys().chain(listed.iter().filter(|chunk| !uses.contains_key(chunk)));
+    let bad_chunks = chunks.filter_map(|chunk| {
+        let error = slice(chunk.range()).and_then(|stored| chunk.unpack(stored)).err()?;
+        Some(Damage::of(error, uses.get(chunk).into_iter().flatten().copied()))
+    });
+    bad_chunks.chain(bad_list).collect()
+}
+
+impl Damage {
+    /// Any other error is passed on.
+    fn of(error: Error, backups: impl IntoIterator<Item = u64>) -> Result<Self> {
+        let Error::Damaged { object, detail } = error else { return Err(error) };
+        Ok(Self { object, detail, backups: backups.into_iter().collect() })
+    }
+}

@@ -1,0 +1,35 @@
+//! Errors, sorted by what the operator should do next.
+
+/// The result of anything done with backups.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a backup could not be made, read or restored.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Correct the request.
+    #[error("{0}")]
+    Invalid(String),
+    /// An object of the backup is missing or wrong.
+    #[error(
+        "{object} is damaged: {detail}; see which backups are whole (backup check), \
+         and make a new one (--full)"
+    )]
+    Damaged {
+        /// The object, relative to the place.
+        object: String,
+        /// What is wrong with it.
+        detail: String,
+    },
+    /// The folder or bucket failed. Try again once it works: finished work is kept.
+    #[error("{0}; run the command again once that is mended")]
+    Place(String),
+    /// The store that was being read or built failed.
+    #[error(transparent)]
+    Store(#[from] shardroot_store::Error),
+}
+
+impl Error {
+    pub(crate) fn damaged(object: impl ToString, detail: impl ToString) -> Self {
+        Error::Damaged { object: object.to_string(), detail: detail.to_string() }
+    }
+}

@@ -1,0 +1,149 @@
+//! The batches between two backups: copied from the store's history, and replayed by a restore.
+//!
+//! They are the bytes that a leader sends to its followers, and a restore takes them as a follower
+//! does. So it checks each root, keeps times and receipts, and needs little memory for a long run.
+
+use std::sync::mpsc;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use shardroot_store::env::Env;
+use shardroot_store::format::batch::Batch;
+use shardroot_store::format::entry::{put_bytes, take_bytes};
+use shardroot_store::observer::{Cursor, Snapshot};
+use shardroot_store::{self as store, Event, Head, LogEntry, Options, Seq, Store};
+
+use crate::pack::{self, Chunk, Class, Packer};
+use crate::record::{History, Record};
+use crate::work::Meter;
+use crate::{Error, Place, Result};
+
+/// Batches are gathered into runs of about this size.
+const RUN_BYTES: usize = 8 << 20;
+
+/// Copies every batch since `base`, or since the store's start. `None` if the store cannot give them
+/// all, which must not keep its present state from being backed up.
+pub fn copy(
+    snapshot: &Snapshot,
+    base: Option<&Record>,
+    packer: &Packer,
+    meter: &Meter,
+) -> Result<Option<History>> {
+    let base_seq = base.map_or(0, |base| base.head.seq);
+    let why = match copy_runs(snapshot, base_seq, packer, meter) {
+        Ok(runs) => {
+            return Ok(Some(History { base: base.map(|base| base.number), base_seq, runs }));
+        }
+        Err(Error::Store(store::Error::TooOld { .. })) if base.is_none() => return Ok(None),
+        Err(Error::Store(store::Error::TooOld { oldest })) => {
+            format!(
+                "history starts after seq {oldest}; back up more often, or keep more (--history)"
+            )
+        }
+        Err(Error::Store(error @ store::Error::Damaged { .. })) => error.to_string(),
+        Err(error) => return Err(error),
+    };
+    tracing::warn!("no root between seq {base_seq} and this backup can be restored: {why}");
+    Ok(None)
+}
+
+fn copy_runs(
+    snapshot: &Snapshot,
+    after: Seq,
+    packer: &Packer,
+    meter: &Meter,
+) -> Result<Vec<(Seq, Chunk)>> {
+    let mut feed = snapshot.feed(Cursor::after(after), &[])?;
+    let mut next_run = || -> Result<Option<(Seq, Vec<u8>)>> {
+        let mut run = Vec::new();
+        while run.len() < RUN_BYTES
+            && let Some((_, batch)) = feed.next_batch()?
+        {
+            let bytes = batch.encode();
+            put_bytes(&mut run, &bytes);
+            meter.expect(bytes.len() as u64);
+            meter.count(bytes.len() as u64);
+        }
+        Ok((!run.is_empty()).then(|| (feed.cursor().seq, run)))
+    };
+    let runs = std::iter::from_fn(|| next_run().transpose()).par_bridge();
+    let store = |(seq, bytes): (Seq, Vec<u8>)| Ok((seq, packer.add(Class::History, &bytes)?));
+    let mut runs: Vec<_> = runs.map(|run| run.and_then(store)).collect::<Result<_>>()?;
+    runs.sort_unstable_by_key(|&(seq, _)| seq);
+    Ok(runs)
+}
+
+impl History {
+    /// The runs that lead to `seq`, which is after the base and not after the end.
+    pub fn runs_to(&self, seq: Seq) -> &[(Seq, Chunk)] {
+        &self.runs[..=self.runs.partition_point(|&(last_seq, _)| last_seq < seq)]
+    }
+
+    /// The root that the store had at `seq`. Inside a batch it had none.
+    pub fn root_at(&self, place: &Place, seq: Seq, shards: u32) -> Result<Head> {
+        let (_, chunk) = self.runs_to(seq).last().expect("it has at least the run with `seq`");
+        let mut before = None;
+        for (batch, _) in read_run(place, chunk, shards)? {
+            match batch.summary.head {
+                head if head.seq == seq => return Ok(head),
+                head if head.seq > seq => {
+                    before = before.or(Some((batch.summary.base_seq(), head)))
+                }
+                _ => {}
+            }
+        }
+        let (earlier, Head { seq: later, .. }) =
+            before.ok_or_else(|| Error::damaged(chunk.pack, "a run of history ends early"))?;
+        Err(Error::Invalid(format!(
+            "commit {seq} shared a batch, and so has no root of its own: \
+             restore seq {earlier}, which is before it, or {later}, which has it"
+        )))
+    }
+
+    /// Takes the closed store in `env` from the base to `head`.
+    pub fn replay(&self, place: &Place, env: &Env, head: Head, meter: &Meter) -> Result<()> {
+        let (sender, events) = mpsc::channel();
+        let options = Options { history: Some(0), ..Options::default() };
+        let (store, log) =
+            Store::open_replica(env.clone(), options, move |it| _ = sender.send(it))?;
+        let mut index = log.bounds().last_index;
+        let term = log.term(index).unwrap_or_default();
+        for (_, chunk) in self.runs_to(head.seq) {
+            let batches = read_run(place, chunk, store.shards())?.into_iter();
+            let batches = batches.take_while(|(batch, _)| batch.summary.head.seq <= head.seq);
+            let entries = batches.map(|(_, batch)| {
+                index += 1;
+                LogEntry { index, term, note: None, batch }
+            });
+            log.append(entries.collect());
+            log.commit(index);
+            wait_until_saved(&events, index)?;
+            log.release(store.head().seq);
+            meter.count(chunk.len);
+        }
+        Ok(store.close()?)
+    }
+}
+
+fn wait_until_saved(events: &mpsc::Receiver<Event>, last: u64) -> Result<()> {
+    let ended = events.iter().find_map(|event| match event {
+        Event::Saved { index } if index >= last => Some(Ok(())),
+        Event::Failed(reason) => Some(Err(reason)),
+        _ => None,
+    });
+    ended.unwrap_or_else(|| Err("the store closed".into())).map_err(|reason| {
+        store::Error::Unavailable(format!("replaying the backup's history failed: {reason}")).into()
+    })
+}
+
+/// Each batch of a run, also as it was encoded.
+fn read_run(place: &Place, chunk: &Chunk, shards: u32) -> Result<Vec<(Batch, Bytes)>> {
+    let run = pack::read(place, &[*chunk])?.remove(0);
+    let (mut rest, mut batches) = (&run[..], Vec::new());
+    while !rest.is_empty() {
+        let bytes = take_bytes(&mut rest).map(|bytes| run.slice_ref(bytes));
+        let batch = bytes.and_then(|bytes| Some((Batch::decode(&bytes, shards)?, bytes)));
+        batches.push(batch.ok_or_else(|| Error::damaged(chunk.pack, "a batch is not whole"))?);
+    }
+    Ok(batches)
+}

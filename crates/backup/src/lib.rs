@@ -1,0 +1,46 @@
+//! Incremental backups of a store to a folder or S3, and their restore.
+//!
+//! ```
+//! use shardroot_backup::{Place, Scope, Target, Work, backup, restore};
+//! use shardroot_store::observer::Observer;
+//! use shardroot_store::{Commit, Options, Store};
+//!
+//! # let temp = tempfile::tempdir()?;
+//! # let [dir, folder, copy] = ["dir", "folder", "copy"].map(|name| temp.path().join(name));
+//! let store = Store::open(&dir, Options::creating())?;
+//! store.commit(Commit::new().put(17, "greeting", "hi"))?;
+//! store.close()?;
+//!
+//! let place = Place::create(folder.to_str().unwrap())?;
+//! backup(Observer::open(&dir)?.snapshot()?, &place, Scope::default(), &Work::default())?;
+//! let restored = restore(&place, Target::default(), &copy, &Work::default())?;
+//! assert_eq!(restored.head, store.head());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! A place holds numbered *records*, one for each backup, and *packs* of chunks. A record is
+//! written last and only if its number is free, so a backup is either complete or absent.
+//!
+//! No locks are needed, because of two rules. Backup `n + 1` uses only the packs of backup `n`, and
+//! packs named for `n + 1`. A prune keeps the newest backup and any pack named for a later one, and
+//! does not free a number while a backup could still be trying for it.
+
+mod backup;
+mod check;
+mod error;
+mod history;
+mod pack;
+mod place;
+mod prune;
+mod record;
+mod restore;
+mod site;
+mod work;
+
+pub use backup::{Made, Scope, backup};
+pub use check::{Checked, Damage, Listed, State, check, list};
+pub use error::{Error, Result};
+pub use place::Place;
+pub use prune::{Keep, Pruned, prune};
+pub use restore::{Restored, Target, restore};
+pub use work::Work;

@@ -1,0 +1,248 @@
+//! Packs: the objects that hold every byte of a backup but its record.
+//!
+//! ```text
+//! pack = chunks  seal(list of its chunks)  length of that:u32
+//! ```
+//!
+//! A large chunk has a pack to itself, so its space comes back as soon as no backup needs it. Small
+//! ones share, so that thousands of changed shards cost a few requests.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shardroot_store::Root;
+use shardroot_store::format::{seal, unseal};
+
+use crate::{Error, Place, Result};
+
+pub const DIR: &str = "packs";
+/// A shared pack is closed at this size.
+const SHARED_BYTES: usize = 8 << 20;
+/// A chunk of this size gets its own pack.
+const ALONE_BYTES: usize = 2 << 20;
+
+/// A pack's name. It is never used twice, so no backup can write what a prune is removing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackId {
+    /// The backup that it was written for.
+    pub backup: u64,
+    random: u64,
+}
+
+/// Some bytes, and where they lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The BLAKE3 of the bytes.
+    pub hash: Root,
+    pub len: u64,
+    pub pack: PackId,
+    offset: u64,
+    /// Less than `len` if they are compressed.
+    stored: u64,
+}
+
+/// The packs that something needs, each with the length that it must have at least.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Needs(pub BTreeMap<PackId, u64>);
+
+/// The packs in a place, with their lengths.
+pub struct Stock(pub BTreeMap<PackId, u64>);
+
+/// Chunks that tend to die together, and so may share a pack.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Class {
+    Table,
+    /// Logs and descriptions.
+    Recent,
+    History,
+}
+
+/// Stores the chunks of one backup.
+pub struct Packer<'a> {
+    place: &'a Place,
+    backup: u64,
+    /// Chunks that are in the place already.
+    known: HashMap<Root, Chunk>,
+    shared: [Mutex<Option<Draft>>; 3],
+    written: AtomicU64,
+}
+
+struct Draft {
+    id: PackId,
+    bytes: Vec<u8>,
+    chunks: Vec<Chunk>,
+}
+
+pub fn hash(bytes: &[u8]) -> Root {
+    Root(blake3::hash(bytes).into())
+}
+
+impl PackId {
+    pub fn parse(object: &str) -> Option<Self> {
+        let name = object.strip_prefix(DIR)?.strip_prefix('/')?.strip_suffix(".pack")?;
+        let (backup, random) = name.split_once('-')?;
+        let id =
+            Self { backup: backup.parse().ok()?, random: u64::from_str_radix(random, 16).ok()? };
+        (id.to_string() == object).then_some(id)
+    }
+
+    /// Reads the pack's own list of its chunks, given its length.
+    pub fn read_list(self, place: &Place, len: u64) -> Result<Vec<Chunk>> {
+        self.list_in(len, |range| Ok(place.get_ranges(&self.to_string(), &[range])?.remove(0)))
+    }
+
+    /// The list at the end of a pack of `len` bytes, whose ranges `read` gives.
+    pub fn list_in(
+        self,
+        len: u64,
+        read: impl Fn(Range<u64>) -> Result<Bytes>,
+    ) -> Result<Vec<Chunk>> {
+        let damaged = || Error::damaged(self, "its list of chunks is not whole");
+        let end = len.checked_sub(4).ok_or_else(damaged)?;
+        let list_len = u32::from_le_bytes(*read(end..len)?.first_chunk().ok_or_else(damaged)?);
+        let start = end.checked_sub(list_len.into()).filter(|&start| start < end);
+        let list: Option<Vec<Chunk>> = unseal(&read(start.ok_or_else(damaged)?..end)?);
+        list.filter(|list| list.iter().all(|chunk| chunk.pack == self)).ok_or_else(damaged)
+    }
+}
+
+impl fmt::Display for PackId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{DIR}/{:010}-{:016x}.pack", self.backup, self.random)
+    }
+}
+
+impl Chunk {
+    /// Where it lies in its pack.
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset + self.stored
+    }
+
+    /// Turns what is stored in [`range`](Self::range) back into the bytes, and checks them.
+    pub fn unpack(&self, stored: Bytes) -> Result<Bytes> {
+        let bytes = match self.stored < self.len {
+            true => zstd::bulk::decompress(&stored, self.len as usize).ok().map(Bytes::from),
+            false => Some(stored),
+        };
+        bytes.filter(|bytes| hash(bytes) == self.hash).ok_or_else(|| {
+            Error::damaged(
+                self.pack,
+                format!("the chunk at byte {} has the wrong hash", self.offset),
+            )
+        })
+    }
+}
+
+/// Reads and checks chunks, with one call for each pack.
+pub fn read(place: &Place, chunks: &[Chunk]) -> Result<Vec<Bytes>> {
+    let mut by_pack: BTreeMap<PackId, Vec<usize>> = BTreeMap::new();
+    for (at, chunk) in chunks.iter().enumerate() {
+        by_pack.entry(chunk.pack).or_default().push(at);
+    }
+    let mut found = vec![Bytes::new(); chunks.len()];
+    for (pack, members) in by_pack {
+        let ranges: Vec<_> = members.iter().map(|&at| chunks[at].range()).collect();
+        for (at, stored) in members.into_iter().zip(place.get_ranges(&pack.to_string(), &ranges)?) {
+            found[at] = chunks[at].unpack(stored)?;
+        }
+    }
+    Ok(found)
+}
+
+impl<'a> FromIterator<&'a Chunk> for Needs {
+    fn from_iter<I: IntoIterator<Item = &'a Chunk>>(chunks: I) -> Self {
+        let mut needs = Needs::default();
+        for chunk in chunks {
+            let len = needs.0.entry(chunk.pack).or_default();
+            *len = chunk.range().end.max(*len);
+        }
+        needs
+    }
+}
+
+impl Stock {
+    pub fn list(place: &Place) -> Result<Self> {
+        let objects = place.list(DIR)?.into_iter();
+        Ok(Self(objects.filter_map(|(name, len)| Some((PackId::parse(&name)?, len))).collect()))
+    }
+
+    pub fn holds(&self, chunk: &Chunk) -> bool {
+        self.0.get(&chunk.pack).is_some_and(|&len| len >= chunk.range().end)
+    }
+
+    /// Names a pack that is missing or short, if there is one.
+    pub fn meets(&self, needs: &Needs) -> Result<()> {
+        needs.0.iter().try_for_each(|(pack, &need)| match self.0.get(pack) {
+            None => Err(Error::damaged(pack, "it is missing")),
+            Some(&len) if len < need => Err(Error::damaged(pack, format!("it ends at byte {len}"))),
+            Some(_) => Ok(()),
+        })
+    }
+}
+
+impl<'a> Packer<'a> {
+    pub fn new(place: &'a Place, backup: u64, known: impl IntoIterator<Item = Chunk>) -> Self {
+        let known = known.into_iter().map(|chunk| (chunk.hash, chunk)).collect();
+        Self { place, backup, known, shared: Default::default(), written: AtomicU64::new(0) }
+    }
+
+    /// Stores `bytes` unless they are there already. They are durable after [`finish`](Self::finish).
+    pub fn add(&self, class: Class, bytes: &[u8]) -> Result<Chunk> {
+        let hash = hash(bytes);
+        if let Some(&chunk) = self.known.get(&hash) {
+            return Ok(chunk);
+        }
+        // Tables are compressed already.
+        let squeezed =
+            (class != Class::Table).then(|| zstd::bulk::compress(bytes, 1).ok()).flatten();
+        let stored = squeezed.as_deref().filter(|less| less.len() < bytes.len()).unwrap_or(bytes);
+        let add_to = |draft: &mut Draft| draft.add(hash, bytes.len(), stored);
+        if stored.len() >= ALONE_BYTES {
+            let mut draft = Draft::new(self.backup);
+            let chunk = add_to(&mut draft);
+            return self.write(draft).map(|()| chunk);
+        }
+        let mut shared = self.shared[class as usize].lock();
+        let chunk = add_to(shared.get_or_insert_with(|| Draft::new(self.backup)));
+        let full = shared.take_if(|draft| draft.bytes.len() >= SHARED_BYTES);
+        drop(shared);
+        full.map_or(Ok(()), |draft| self.write(draft)).map(|()| chunk)
+    }
+
+    /// Writes the packs that are still open, and gives the bytes written in all.
+    pub fn finish(self) -> Result<u64> {
+        let mut open = self.shared.iter().filter_map(|shared| shared.lock().take());
+        open.try_for_each(|draft| self.write(draft))?;
+        Ok(self.written.load(Ordering::Relaxed))
+    }
+
+    fn write(&self, Draft { id, mut bytes, chunks }: Draft) -> Result<()> {
+        let list = seal(&chunks);
+        bytes.extend_from_slice(&list);
+        bytes.extend_from_slice(&(list.len() as u32).to_le_bytes());
+        self.written.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.place.put(&id.to_string(), bytes.into())
+    }
+}
+
+impl Draft {
+    fn new(backup: u64) -> Self {
+        let random = getrandom::u64().expect("Linux always has random bytes");
+        Self { id: PackId { backup, random }, bytes: Vec::new(), chunks: Vec::new() }
+    }
+
+    fn add(&mut self, hash: Root, len: usize, stored: &[u8]) -> Chunk {
+        let (len, offset) = (len as u64, self.bytes.len() as u64);
+        let chunk = Chunk { hash, len, pack: self.id, offset, stored: stored.len() as u64 };
+        // Room for the list too, so that a large pack is not copied again.
+        self.bytes.reserve(stored.len() + 256);
+        self.bytes.extend_from_slice(stored);
+        self.chunks.push(chunk);
+        chunk
+    }
+}

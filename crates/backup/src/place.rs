@@ -1,0 +1,167 @@
+//! Where backups are kept: a folder or an S3 bucket, behind blocking calls.
+
+use std::fmt;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
+use shardroot_store::disk::{Disk, OsDisk};
+use tokio::runtime::Runtime;
+
+use crate::{Error, Result};
+
+/// A folder or a prefix in a bucket. It holds the backups of one store.
+///
+/// Its calls block, so in async code make them on a blocking thread.
+pub struct Place {
+    name: String,
+    objects: Arc<dyn ObjectStore>,
+    folder: Option<PathBuf>,
+    runtime: Runtime,
+}
+
+impl Place {
+    /// Opens a folder that exists, or `s3://BUCKET/PREFIX`. The endpoint, region and credentials
+    /// come from the usual `AWS_*` variables.
+    pub fn open(text: &str) -> Result<Self> {
+        match text.split_once("://") {
+            None => Self::folder(text),
+            Some(("s3", path)) => Self::bucket(text, path),
+            Some(_) => Err(Error::Invalid(format!(
+                "cannot keep backups at {text}: give a folder's path or s3://BUCKET/PREFIX"
+            ))),
+        }
+    }
+
+    /// As [`open`](Self::open), but a missing folder is made.
+    pub fn create(text: &str) -> Result<Self> {
+        if !text.contains("://") {
+            OsDisk::new(text).create_dir(Path::new("")).map_err(failure(text))?;
+        }
+        Self::open(text)
+    }
+
+    /// Keeps backups in any object store that has atomic, durable puts and can refuse to overwrite.
+    pub fn with(name: impl Into<String>, objects: Arc<dyn ObjectStore>) -> Result<Self> {
+        let name = name.into();
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(2).enable_all().build().map_err(failure(&name))?;
+        Ok(Self { name, objects, folder: None, runtime })
+    }
+
+    fn folder(path: &str) -> Result<Self> {
+        if !Path::new(path).is_dir() {
+            return Err(Error::Invalid(format!(
+                "no folder at {path}: check the path and that its volume is mounted"
+            )));
+        }
+        let objects = LocalFileSystem::new_with_prefix(path).map_err(failure(path))?;
+        // By default object_store syncs nothing.
+        let place = Self::with(path, Arc::new(objects.with_fsync(true)))?;
+        Ok(Self { folder: Some(path.into()), ..place })
+    }
+
+    fn bucket(url: &str, path: &str) -> Result<Self> {
+        // An error means that the program has already chosen a provider, which will do.
+        #[allow(deprecated, reason = "it lacks post-quantum key exchange, but needs no CMake")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        let objects = AmazonS3Builder::from_env()
+            .with_bucket_name(bucket)
+            // Only an endpoint that is spelled http:// is reached without TLS.
+            .with_allow_http(true)
+            // The default, 30 s for a whole request, fails large packs on a slow link.
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "10 minutes")
+            .build()
+            .map_err(failure(url))?;
+        Self::with(url, Arc::new(PrefixStore::new(objects, prefix)))
+    }
+
+    /// The names and sizes of the objects in `dir`.
+    pub(crate) fn list(&self, dir: &str) -> Result<Vec<(String, u64)>> {
+        let found = self.objects.list(Some(&dir.into()));
+        let found = found.map_ok(|object| (object.location.to_string(), object.size));
+        self.runtime.block_on(found.try_collect()).map_err(self.failure(dir))
+    }
+
+    /// Reads a whole object.
+    pub(crate) fn get(&self, object: &str) -> Result<Bytes> {
+        let reading = async { self.objects.get(&object.into()).await?.bytes().await };
+        self.runtime.block_on(reading).map_err(self.failure(object))
+    }
+
+    /// Reads parts of an object. Parts that lie near one another share a request.
+    pub(crate) fn get_ranges(&self, object: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        let parts = self.runtime.block_on(self.objects.get_ranges(&object.into(), ranges));
+        parts.map_err(self.failure(object))
+    }
+
+    /// Writes an object durably and in one step.
+    pub(crate) fn put(&self, object: &str, bytes: Bytes) -> Result<()> {
+        let put = self.runtime.block_on(self.objects.put(&object.into(), bytes.into()));
+        put.map(drop).map_err(self.write_failure(object))
+    }
+
+    /// As [`put`](Self::put), but false if the name holds other bytes already.
+    pub(crate) fn put_new(&self, object: &str, bytes: Bytes) -> Result<bool> {
+        let (path, payload) = (object.into(), bytes.clone().into());
+        match self.runtime.block_on(self.objects.put_opts(&path, payload, PutMode::Create.into())) {
+            Ok(_) => Ok(true),
+            // A put whose reply was lost is retried, and then meets itself.
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(self.get(object)? == bytes),
+            Err(error) => Err(self.write_failure(object)(error)),
+        }
+    }
+
+    /// Removes objects, if they are there. After a power loss they may be back.
+    pub(crate) fn remove(&self, objects: Vec<String>) -> Result<()> {
+        let paths = stream::iter(objects).map(|object| Ok(object.into())).boxed();
+        let removing = self.objects.delete_stream(paths).map(|removed| match removed {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error),
+        });
+        self.runtime.block_on(removing.try_collect()).map_err(failure(&self.name))
+    }
+
+    /// Removes what killed puts left in a folder, for the objects in `dir` that are `abandoned`.
+    /// object_store names such a file `OBJECT#N`, and hides it from every call.
+    pub(crate) fn remove_drafts(&self, dir: &str, abandoned: impl Fn(&str) -> bool) -> Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        let disk = OsDisk::new(folder);
+        for file in disk.list(Path::new(dir)).map_err(failure(&self.name))? {
+            let draft = format!("{dir}/{file}");
+            if draft.split_once('#').is_some_and(|(object, _)| abandoned(object)) {
+                disk.remove(Path::new(&draft)).map_err(failure(&self.name))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For reads: a missing object is damage.
+    fn failure(&self, object: &str) -> impl FnOnce(object_store::Error) -> Error {
+        move |error| match error {
+            object_store::Error::NotFound { .. } => Error::damaged(object, "it is missing"),
+            error => self.write_failure(object)(error),
+        }
+    }
+
+    fn write_failure(&self, object: &str) -> impl FnOnce(object_store::Error) -> Error {
+        move |error| failure(&format!("{}/{object}", self.name))(error)
+    }
+}
+
+fn failure<E: fmt::Display>(what: &str) -> impl FnOnce(E) -> Error {
+    move |error| Error::Place(format!("{what}: {error}"))
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.name)
+    }
+}

@@ -1,0 +1,92 @@
+//! Removes old backups, and the packs that no other backup needs.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU64;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use crate::pack::{self, PackId, Stock};
+use crate::record::{self, Numbers, PRUNED, Record};
+use crate::{Place, Result};
+
+/// A pruned backup's number stays taken until this many later backups are complete.
+const NUMBERS_HELD: u64 = 100;
+
+/// Which backups a prune keeps: those that either rule names.
+#[derive(Clone, Copy, Debug)]
+pub struct Keep {
+    /// This many of the newest.
+    pub last: NonZeroU64,
+    /// Those made this recently, and the one before them, from which their history starts.
+    pub within: Option<Duration>,
+}
+
+/// What a prune removed, or would.
+#[derive(Clone, Debug)]
+pub struct Pruned {
+    /// The backups that are gone.
+    pub removed: Vec<u64>,
+    /// The backups that are left.
+    pub kept: Vec<u64>,
+    /// Bytes of packs removed.
+    pub bytes_freed: u64,
+}
+
+/// Removes every backup older than those to `keep`. It may run beside a backup or another prune,
+/// and may be interrupted. With `dry_run` it changes nothing.
+pub fn prune(place: &Place, keep: Keep, dry_run: bool) -> Result<Pruned> {
+    let numbers = Numbers::list(place)?;
+    numbers.expect_some(place)?;
+    let newest = numbers.newest();
+    let stock = Stock::list(place)?;
+    let records = records_to_keep(place, &numbers, keep)?;
+    let kept: BTreeSet<u64> = records.iter().map(|record| record.number).collect();
+    let removed: Vec<u64> = numbers.kept.difference(&kept).copied().collect();
+    if !removed.is_empty() {
+        // Never give up an older backup for one that is already seen to be broken.
+        stock.meets(&records[0].needs)?;
+    }
+
+    let mut needed = BTreeSet::new();
+    for record in &records {
+        let history = record.usable_history(&kept).into_iter().flat_map(|history| history.chunks());
+        needed.extend(record.needs.0.keys().copied().chain(history.map(|chunk| chunk.pack)));
+    }
+    let unneeded = |pack: &PackId| pack.backup <= newest && !needed.contains(pack);
+    let (packs, sizes): (Vec<String>, Vec<u64>) = stock
+        .0
+        .iter()
+        .filter(|(id, _)| unneeded(id))
+        .map(|(id, len)| (id.to_string(), len))
+        .unzip();
+
+    if !dry_run {
+        // Records first, and durably, so that no crash leaves one without its packs.
+        removed.iter().try_for_each(|&number| place.put(&record::name(number), PRUNED.into()))?;
+        place.remove(packs)?;
+        let long_gone = numbers.pruned.range(..newest.saturating_sub(NUMBERS_HELD));
+        place.remove(long_gone.copied().map(record::name).collect())?;
+        place
+            .remove_drafts(pack::DIR, |name| PackId::parse(name).is_some_and(|id| unneeded(&id)))?;
+        place.remove_drafts(record::DIR, |name| {
+            record::number_of(name).is_some_and(|n| n < newest)
+        })?;
+    }
+    Ok(Pruned { removed, kept: kept.into_iter().collect(), bytes_freed: sizes.iter().sum() })
+}
+
+/// Newest first. One that cannot be read is an error, since its packs are then unknown.
+fn records_to_keep(place: &Place, numbers: &Numbers, keep: Keep) -> Result<Vec<Record>> {
+    let is_recent = |record: &Record| {
+        let made = UNIX_EPOCH + Duration::from_micros(record.time);
+        let age = SystemTime::now().duration_since(made).unwrap_or_default();
+        keep.within.is_some_and(|within| age < within)
+    };
+    let mut records: Vec<Record> = Vec::new();
+    for &number in numbers.kept.iter().rev() {
+        if records.len() as u64 >= keep.last.get() && !records.last().is_some_and(is_recent) {
+            break;
+        }
+        records.push(Record::read(place, number)?);
+    }
+    Ok(records)
+}

@@ -1,0 +1,220 @@
+//! A backup's record, which names everything else, and the run of records in a place.
+//!
+//! ```text
+//! record = seal("shardroot backup", version, postcard(Record))  |  "pruned\n"
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shardroot_store::format::{VERSION, seal, unseal};
+use shardroot_store::image::{Blob, BlobKind, Image};
+use shardroot_store::{Head, Info, Root, Seq, ShardId};
+
+use crate::pack::{self, Chunk, Class, Needs, Packer, Stock};
+use crate::{Error, Place, Result};
+
+pub const DIR: &str = "backups";
+const MAGIC: &str = "shardroot backup";
+/// What is left of a pruned record. It keeps the number taken, and unlike a removal it is durable.
+pub const PRUNED: &[u8] = b"pruned\n";
+/// Shards in a page of the index.
+const PAGE_SHARDS: ShardId = 64;
+
+/// One complete backup.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Record {
+    pub number: u64,
+    pub info: Info,
+    pub head: Head,
+    /// When it was made, in microseconds since 1970.
+    pub time: u64,
+    /// The size of the store's tables and logs.
+    pub store_bytes: u64,
+    /// The image's pages. `None` is an empty one.
+    pub image: Vec<Option<Chunk>>,
+    /// Pages of [`Stored`] blobs.
+    pub index: Vec<Chunk>,
+    /// The packs of all the above, and of the blobs.
+    pub needs: Needs,
+    pub history: Option<History>,
+}
+
+/// Every batch from an earlier backup's root to this one's.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct History {
+    /// That backup, or `None` for the store before its first commit.
+    pub base: Option<u64>,
+    pub base_seq: Seq,
+    /// Runs of batches, each with its last `seq`.
+    pub runs: Vec<(Seq, Chunk)>,
+}
+
+/// Where one blob of the image lies.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stored {
+    pub shard: ShardId,
+    pub id: Root,
+    pub is_log: bool,
+    pub chunks: Vec<Chunk>,
+}
+
+/// What a record points to.
+pub struct Contents {
+    pub image: Image,
+    pub blobs: BTreeMap<(ShardId, Root), Stored>,
+}
+
+/// The numbers in use in a place.
+#[derive(Default)]
+pub struct Numbers {
+    pub kept: BTreeSet<u64>,
+    pub pruned: BTreeSet<u64>,
+}
+
+pub fn name(number: u64) -> String {
+    format!("{DIR}/{number:010}.backup")
+}
+
+pub fn number_of(object: &str) -> Option<u64> {
+    let number = object.strip_prefix(DIR)?.strip_prefix('/')?.strip_suffix(".backup")?;
+    number.parse().ok().filter(|&number| name(number) == object)
+}
+
+impl Numbers {
+    pub fn list(place: &Place) -> Result<Self> {
+        let listed = place.list(DIR)?.into_iter();
+        let sizes: BTreeMap<u64, u64> =
+            listed.filter_map(|(name, size)| Some((number_of(&name)?, size))).collect();
+        let mut numbers = Self::default();
+        // Backups are pruned oldest first, and never the newest. So a record that looks pruned
+        // anywhere else is damaged, and a gap after a kept one is a record that has gone missing.
+        for (&number, &size) in &sizes {
+            if numbers.kept.is_empty() && size == PRUNED.len() as u64 {
+                numbers.pruned.insert(number);
+            } else {
+                let next = numbers.kept.last().map_or(number, |last| last + 1);
+                numbers.kept.extend((next..number).take(1000).chain([number]));
+            }
+        }
+        if numbers.kept.is_empty() {
+            numbers.kept.extend(numbers.pruned.pop_last());
+        }
+        Ok(numbers)
+    }
+
+    /// The newest backup's number, or 0 if there is none.
+    pub fn newest(&self) -> u64 {
+        self.kept.last().copied().unwrap_or(0)
+    }
+
+    /// An error if `place`, which these are of, has no backup.
+    pub fn expect_some(&self, place: &Place) -> Result<()> {
+        self.kept.first().map(drop).ok_or_else(|| {
+            Error::Invalid(format!("no complete backup in {place}: check the place, or make one"))
+        })
+    }
+}
+
+/// Runs `look` again if it saw damage while a prune ran, since what that removes looks like damage.
+pub fn between_prunes<T>(place: &Place, look: impl Fn(&Numbers) -> Result<(T, bool)>) -> Result<T> {
+    loop {
+        let numbers = Numbers::list(place)?;
+        let (found, saw_damage) = look(&numbers)?;
+        if !saw_damage || Numbers::list(place)?.kept.first() == numbers.kept.first() {
+            return Ok(found);
+        }
+    }
+}
+
+impl Record {
+    pub fn read(place: &Place, number: u64) -> Result<Self> {
+        let bytes = place.get(&name(number))?;
+        let damaged = || Error::damaged(name(number), "it is not a whole record");
+        let unsealed: Option<(&str, u32, &[u8])> = unseal(&bytes);
+        let (_, version, body) =
+            unsealed.filter(|&(magic, ..)| magic == MAGIC).ok_or_else(damaged)?;
+        if version != VERSION {
+            let file = name(number).into();
+            return Err(shardroot_store::Error::Version { file, found: version }.into());
+        }
+        let record = postcard::from_bytes(body).ok();
+        record.filter(|record: &Self| record.number == number).ok_or_else(damaged)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        seal(&(MAGIC, VERSION, serialized(self))).into()
+    }
+
+    /// Its history, unless the backup that it starts from is pruned.
+    pub fn usable_history(&self, kept: &BTreeSet<u64>) -> Option<&History> {
+        let history = self.history.as_ref();
+        history.filter(|history| history.base.is_none_or(|base| kept.contains(&base)))
+    }
+
+    /// The chunks of its image and index.
+    pub fn description(&self) -> impl Iterator<Item = &Chunk> {
+        self.image.iter().flatten().chain(&self.index)
+    }
+
+    /// Reads its image and index, and checks that they fit it and each other.
+    pub fn contents(&self, place: &Place, stock: &Stock) -> Result<Contents> {
+        stock.meets(&self.description().collect())?;
+        let chunks: Vec<Chunk> = self.description().copied().collect();
+        let mut read = pack::read(place, &chunks)?.into_iter();
+        let pages =
+            self.image.iter().map(|page| page.and_then(|_| read.next()).unwrap_or_default());
+        let image = Image::from_pages(&pages.collect::<Vec<_>>());
+        let index: Option<Vec<Vec<Stored>>> =
+            read.map(|page| postcard::from_bytes(&page).ok()).collect();
+        let contents = image.zip(index).map(|(image, index)| {
+            let blobs = index.into_iter().flatten().map(|blob| ((blob.shard, blob.id), blob));
+            Contents { image, blobs: blobs.collect() }
+        });
+        let fitting = contents.filter(|Contents { image, blobs }| {
+            let stored = |blob: Blob| blobs.get(&(blob.shard, blob.id)).map(Stored::len);
+            image.head() == self.head && image.blobs().all(|blob| stored(blob) == Some(blob.len))
+        });
+        fitting.ok_or_else(|| Error::damaged(name(self.number), "it does not fit its packs"))
+    }
+}
+
+impl History {
+    pub fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.runs.iter().map(|(_, chunk)| chunk)
+    }
+}
+
+impl Stored {
+    pub fn new(blob: &Blob, chunks: Vec<Chunk>) -> Self {
+        Self { shard: blob.shard, id: blob.id, is_log: blob.kind == BlobKind::Log, chunks }
+    }
+
+    fn len(&self) -> u64 {
+        self.chunks.iter().map(|chunk| chunk.len).sum()
+    }
+}
+
+impl Contents {
+    /// The chunks of every blob.
+    pub fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.blobs.values().flat_map(|blob| &blob.chunks)
+    }
+}
+
+/// Stores an image's pages. Those that have not changed are found in the place already.
+pub fn store_image(packer: &Packer, image: &Image) -> Result<Vec<Option<Chunk>>> {
+    let store = |page: &Vec<u8>| (!page.is_empty()).then(|| packer.add(Class::Recent, page));
+    image.pages().iter().map(|page| store(page).transpose()).collect()
+}
+
+/// Stores the index of `blobs`, which are in shard order.
+pub fn store_index(packer: &Packer, blobs: &[Stored]) -> Result<Vec<Chunk>> {
+    let pages = blobs.chunk_by(|one, next| one.shard / PAGE_SHARDS == next.shard / PAGE_SHARDS);
+    pages.map(|page| packer.add(Class::Recent, &serialized(page))).collect()
+}
+
+fn serialized(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("these types always serialize")
+}

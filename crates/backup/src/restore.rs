@@ -1,0 +1,167 @@
+//! Rebuilds a store: installs a backup's image, then replays history up to the root that is wanted.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use rayon::prelude::*;
+use shardroot_store::env::Env;
+use shardroot_store::image::{self, Image, Piece, Staging};
+use shardroot_store::{Head, Info, Options, Seq, Store};
+
+use crate::pack::{self, Chunk, PackId, Stock};
+use crate::record::{self, Contents, History, Numbers, Record};
+use crate::site::Site;
+use crate::work::Meter;
+use crate::{Error, Place, Result, Work};
+
+/// Which root to restore. By default, the newest backup's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Target {
+    /// Looks only at this backup. It chooses between epochs that used the same `seq`.
+    pub backup: Option<u64>,
+    /// The root at this `seq`, from the newest backup that covers it.
+    pub seq: Option<Seq>,
+}
+
+/// A store that was restored, and is closed.
+#[derive(Clone, Copy, Debug)]
+pub struct Restored {
+    /// Its root.
+    pub head: Head,
+    /// Its identity, with the new epoch.
+    pub info: Info,
+    /// The backup that covered the root.
+    pub backup: u64,
+    /// A later backup that is running or was interrupted, and so could not be used.
+    pub incomplete: Option<u64>,
+}
+
+/// The way to a root: an image, and the history after it.
+struct Route {
+    head: Head,
+    /// The backup that covers the root.
+    covering: Record,
+    /// With none, the route starts from the empty store.
+    base: Option<Record>,
+    history: Option<History>,
+}
+
+/// Rebuilds a store in `dir`, which must be missing or empty, and checks every file and the root.
+/// If it is interrupted, `dir` holds no store, and running it again reuses the files that came.
+pub fn restore(place: &Place, target: Target, dir: &Path, work: &Work) -> Result<Restored> {
+    Site::inspect(dir)?;
+    let numbers = Numbers::list(place)?;
+    numbers.expect_some(place)?;
+    let stock = Stock::list(place)?;
+    let Route { head, covering, base, history } = Route::find(place, &numbers, &stock, target)?;
+    let contents = match &base {
+        Some(base) => stock.meets(&base.needs).and_then(|()| base.contents(place, &stock))?,
+        None => Contents { image: Image::empty(covering.info), blobs: BTreeMap::new() },
+    };
+
+    let site = Site::claim(dir)?;
+    let env = site.env();
+    work.run(|meter| {
+        let runs = history.iter().flat_map(|history| history.runs_to(head.seq));
+        meter.expect(runs.map(|(_, chunk)| chunk.len).sum());
+        install(place, &contents, &env, meter)?;
+        history.as_ref().map_or(Ok(()), |history| history.replay(place, &env, head, meter))
+    })?;
+    image::start_epoch(&env)?;
+
+    // This also clears away what the steps above left behind.
+    let store = Store::open_in(env, Options::default())?;
+    let (found, info) = (store.head(), store.info());
+    store.close()?;
+    if found != head {
+        let detail = format!("it leads to root {} and not to {}", found.root, head.root);
+        return Err(Error::damaged(record::name(covering.number), detail));
+    }
+    site.finish()?;
+    let incomplete = stock.0.keys().map(|pack| pack.backup).find(|&it| it > numbers.newest());
+    Ok(Restored { head, info, backup: covering.number, incomplete })
+}
+
+impl Route {
+    /// A record that cannot be read is an error: to pass over it could give another epoch's root.
+    fn find(place: &Place, numbers: &Numbers, stock: &Stock, target: Target) -> Result<Route> {
+        let candidates = numbers.kept.iter().rev();
+        let mut covered = Vec::new();
+        for &number in candidates.filter(|&&number| target.backup.is_none_or(|it| it == number)) {
+            let covering = Record::read(place, number)?;
+            let (end, seq) = (covering.head, target.seq.unwrap_or(covering.head.seq));
+            if seq == end.seq {
+                return Ok(Route {
+                    head: end,
+                    base: Some(covering.clone()),
+                    covering,
+                    history: None,
+                });
+            }
+            let history = covering.usable_history(&numbers.kept).cloned();
+            let start = history.as_ref().map_or(end.seq, |history| history.base_seq);
+            if let Some(history) = history.filter(|_| (start..end.seq).contains(&seq)) {
+                return Self::through(place, stock, covering, history, seq);
+            }
+            match covered.last_mut() {
+                Some((later_start, _)) if *later_start == end.seq => *later_start = start,
+                _ => covered.push((start, end.seq)),
+            }
+        }
+        let spans: Vec<String> = covered.iter().rev().map(|(a, b)| format!("{a} to {b}")).collect();
+        Err(Error::Invalid(match (target.seq, target.backup) {
+            (Some(seq), _) if !spans.is_empty() => {
+                format!("no backup covers seq {seq}: choose from {}", spans.join(", "))
+            }
+            (_, backup) => format!(
+                "{place} has no complete backup {}: see backup list",
+                backup.unwrap_or_default()
+            ),
+        }))
+    }
+
+    fn through(
+        place: &Place,
+        stock: &Stock,
+        covering: Record,
+        history: History,
+        seq: Seq,
+    ) -> Result<Route> {
+        let base = history.base.map(|number| Record::read(place, number)).transpose()?;
+        if seq == history.base_seq {
+            let head =
+                base.as_ref().map_or_else(|| Image::empty(covering.info).head(), |it| it.head);
+            return Ok(Route { head, covering, base, history: None });
+        }
+        stock.meets(&history.runs_to(seq).iter().map(|(_, chunk)| chunk).collect())?;
+        let head = history.root_at(place, seq, covering.info.shards)?;
+        Ok(Route { head, covering, base, history: Some(history) })
+    }
+}
+
+/// Reads each pack that has something lacking once, and installs the image.
+fn install(place: &Place, contents: &Contents, env: &Env, meter: &Meter) -> Result<()> {
+    let staging = Staging::begin(env, contents.image.clone(), &[])?;
+    let mut packs: Vec<Vec<(Chunk, Piece)>> = Vec::new();
+    // In the order of the blobs, so that few files are half-written at a time.
+    let mut places: BTreeMap<PackId, usize> = BTreeMap::new();
+    for lacking in staging.lacking() {
+        meter.expect(lacking.len);
+        let mut offset = 0;
+        for &chunk in &contents.blobs[&(lacking.shard, lacking.blob)].chunks {
+            let at = *places.entry(chunk.pack).or_insert(packs.len());
+            packs.resize_with(packs.len().max(at + 1), Vec::new);
+            packs[at].push((chunk, Piece { offset, len: chunk.len, ..lacking }));
+            offset += chunk.len;
+        }
+    }
+    packs.iter().par_bridge().try_for_each(|members| {
+        let chunks: Vec<Chunk> = members.iter().map(|&(chunk, _)| chunk).collect();
+        let read = pack::read(place, &chunks)?;
+        meter.count(chunks.iter().map(|chunk| chunk.len).sum());
+        // Each file that a piece completes is synced, so a pack of small ones needs every thread.
+        let pieces = members.par_iter().zip(read);
+        Ok::<_, Error>(pieces.try_for_each(|((_, piece), bytes)| staging.put_piece(piece, &bytes))?)
+    })?;
+    Ok(staging.install()?)
+}

@@ -1,0 +1,67 @@
+//! How hard a long job works, and how it shows its progress.
+
+use std::num::NonZeroU64;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::{Error, Result};
+
+/// How a backup, check or restore runs.
+pub struct Work {
+    /// The most bytes to read each second.
+    pub rate: Option<NonZeroU64>,
+    /// How many packs or files to work on at once. Each can take about 50 MiB of memory.
+    pub jobs: usize,
+    /// Called with the bytes done and the bytes in all, which may grow.
+    pub progress: Box<dyn Fn(u64, u64) + Send + Sync>,
+}
+
+impl Default for Work {
+    fn default() -> Self {
+        Self { rate: None, jobs: 8, progress: Box::new(|_, _| ()) }
+    }
+}
+
+/// Paces and reports one job.
+pub(crate) struct Meter<'a> {
+    work: &'a Work,
+    state: Mutex<Metered>,
+}
+
+struct Metered {
+    done: u64,
+    total: u64,
+    /// When the bytes counted so far are paid for.
+    due: Instant,
+}
+
+impl Work {
+    /// Runs `job`, whose parallel iterators share `jobs` threads.
+    pub(crate) fn run<T: Send>(&self, job: impl FnOnce(&Meter) -> Result<T> + Send) -> Result<T> {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(self.jobs.max(1)).build();
+        let pool = pool.map_err(|error| Error::Invalid(format!("{error}: ask for fewer jobs")))?;
+        let state = Mutex::new(Metered { done: 0, total: 0, due: Instant::now() });
+        pool.install(|| job(&Meter { work: self, state }))
+    }
+}
+
+impl Meter<'_> {
+    /// Adds to the bytes that the job has to read.
+    pub fn expect(&self, bytes: u64) {
+        self.state.lock().total += bytes;
+    }
+
+    /// Counts bytes that were read, and waits if that was too fast. An idle spell earns no credit.
+    pub fn count(&self, bytes: u64) {
+        let mut state = self.state.lock();
+        state.done += bytes;
+        (self.work.progress)(state.done, state.total.max(state.done));
+        let Some(rate) = self.work.rate else { return };
+        let now = Instant::now();
+        state.due = state.due.max(now) + Duration::from_secs_f64(bytes as f64 / rate.get() as f64);
+        let wait = state.due - now;
+        drop(state);
+        std::thread::sleep(wait);
+    }
+}

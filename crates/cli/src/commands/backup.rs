@@ -1,0 +1,214 @@
+//! `backup`: makes, lists, checks and prunes backups.
+
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
+use serde_json::{Value, json};
+use shardroot_backup::{Damage, Keep, Listed, Place, Scope, State, Work};
+use shardroot_store::Error;
+use shardroot_store::env::Env;
+use shardroot_store::observer::{Observer, ObserverOptions, Snapshot};
+
+use crate::args::{Size, Span};
+use crate::json::HeadLine;
+use crate::output::Output;
+use crate::progress;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    /// The store's directory. It is only read
+    #[arg(long, required = true)]
+    dir: Option<PathBuf>,
+    /// A folder, or s3://BUCKET/PREFIX with the usual AWS_* variables
+    #[arg(long, required = true, value_name = "PLACE")]
+    to: Option<String>,
+    /// Take a crashed node's directory, at the root that a reopen would report
+    #[arg(long)]
+    durable: bool,
+    /// Go on even if the directory may be behind its partition
+    #[arg(long)]
+    allow_stale: bool,
+    /// Copy everything anew, and rely on nothing that the place holds
+    #[arg(long)]
+    full: bool,
+    /// Leave out the commits since the last backup, so only this root can be restored
+    #[arg(long)]
+    skip_history: bool,
+    #[command(flatten)]
+    pace: Pace,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the backups, and the roots that each covers
+    List(Where),
+    /// Read every byte of the backups, and name what is damaged
+    Check {
+        #[command(flatten)]
+        place: Where,
+        #[command(flatten)]
+        pace: Pace,
+    },
+    /// Remove old backups. It is safe beside a running one
+    #[command(group = clap::ArgGroup::new("rule").required(true).multiple(true))]
+    Prune {
+        #[command(flatten)]
+        place: Where,
+        /// Keep this many of the newest backups
+        #[arg(long, group = "rule", value_name = "COUNT")]
+        keep: Option<NonZeroU64>,
+        /// Keep what is needed to restore any root this recent, such as 7d
+        #[arg(long, group = "rule", value_name = "DURATION")]
+        keep_within: Option<Span>,
+        /// Only say what would be removed
+        #[arg(long)]
+        dry_run: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct Where {
+    /// A folder, or s3://BUCKET/PREFIX
+    #[arg(long, visible_alias = "to", value_name = "PLACE")]
+    from: String,
+}
+
+/// How hard a backup, check or restore works.
+#[derive(clap::Args)]
+pub struct Pace {
+    /// The most bytes to read each second, such as 100MiB [default: no limit]
+    #[arg(long, value_name = "SIZE")]
+    rate: Option<Size>,
+    /// How many packs or files to work on at once
+    #[arg(long, default_value_t = Work::default().jobs)]
+    jobs: usize,
+}
+
+impl Pace {
+    /// With a progress bar, which goes when the result is dropped.
+    pub fn work(&self, label: &str) -> Work {
+        let bar = progress::bytes(label, 0);
+        let progress = Box::new(move |done, total| {
+            bar.set_length(total);
+            bar.set_position(done);
+        });
+        Work { rate: self.rate.and_then(|rate| NonZeroU64::new(rate.0)), jobs: self.jobs, progress }
+    }
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    match &args.action {
+        None => make(&args, out),
+        Some(Action::List(place)) => list(&Place::open(&place.from)?, out),
+        Some(Action::Check { place, pace }) => check(&Place::open(&place.from)?, pace, out),
+        Some(Action::Prune { place, keep, keep_within, dry_run }) => {
+            let (last, within) = (keep.unwrap_or(NonZeroU64::MIN), keep_within.map(|span| span.0));
+            let place = Place::open(&place.from)?;
+            let pruned = shardroot_backup::prune(&place, Keep { last, within }, *dry_run)?;
+            out.line(&json!({
+                "removed": pruned.removed,
+                "kept": pruned.kept,
+                "bytes_freed": pruned.bytes_freed,
+                "dry_run": dry_run,
+            }))
+        }
+    }
+}
+
+fn make(args: &Args, out: Output) -> Result<()> {
+    let (dir, to) = args.dir.as_ref().zip(args.to.as_ref()).expect("both are required");
+    let snapshot = match args.durable {
+        true => match Snapshot::durable(Env::os(dir), ObserverOptions::default()) {
+            Err(Error::Locked(_)) => {
+                bail!("a node has {} open: leave out --durable", dir.display())
+            }
+            snapshot => snapshot?,
+        },
+        false => Observer::open(dir)?.snapshot()?,
+    };
+    let status = snapshot.status();
+    if let Some(stale) = status.stale.filter(|_| !args.allow_stale && !args.durable) {
+        bail!(
+            "{} is stale: {stale}. To back it up anyway, pass --allow-stale, \
+             or --durable if its node crashed",
+            dir.display()
+        );
+    }
+    let scope = Scope { full: args.full, skip_history: args.skip_history };
+    let place = Place::create(to)?;
+    let made = shardroot_backup::backup(snapshot, &place, scope, &args.pace.work("backup"))?;
+    let head = HeadLine::from(status);
+    let rest = json!({
+        "bytes_copied": made.bytes_copied,
+        "backup": made.number,
+        "from_seq": made.from_seq,
+    });
+    out.line(&Joined { head, rest })
+}
+
+#[derive(serde::Serialize)]
+struct Joined {
+    #[serde(flatten)]
+    head: HeadLine,
+    #[serde(flatten)]
+    rest: Value,
+}
+
+fn list(place: &Place, out: Output) -> Result<()> {
+    for Listed { number, state } in shardroot_backup::list(place)? {
+        match state {
+            State::Complete { head, epoch, from_seq, time, store_bytes } => {
+                let time = UNIX_EPOCH + Duration::from_micros(time);
+                let time = humantime::format_rfc3339_seconds(time).to_string();
+                let line = json!({
+                    "backup": number,
+                    "state": "complete",
+                    "seq": head.seq,
+                    "root": head.root.to_string(),
+                    "from_seq": from_seq,
+                    "epoch": epoch,
+                    "time": time,
+                    "store_bytes": store_bytes,
+                });
+                let (seq, size) = (head.seq, ByteSize(store_bytes));
+                out.line_as(&line, || {
+                    format!("{number:>4}  {time}  seq {from_seq} to {seq}  {size}")
+                })
+            }
+            State::Incomplete { bytes } => {
+                let line = json!({ "backup": number, "state": "incomplete", "bytes": bytes });
+                out.line_as(&line, || format!("{number:>4}  running or interrupted"))
+            }
+            State::Damaged(Damage { object, detail, .. }) => {
+                let line = json!({ "backup": number, "state": "damaged", "object": object, "detail": detail });
+                out.line_as(&line, || format!("{number:>4}  damaged: {object}: {detail}"))
+            }
+        }?;
+    }
+    Ok(())
+}
+
+fn check(place: &Place, pace: &Pace, out: Output) -> Result<()> {
+    let checked = shardroot_backup::check(place, &pace.work("check"))?;
+    for Damage { object, detail, backups } in &checked.damage {
+        out.line(&json!({ "damaged": object, "detail": detail, "backups": backups }))?;
+    }
+    out.line(&json!({
+        "ok": checked.damage.is_empty(),
+        "whole": checked.whole,
+        "bytes_checked": checked.bytes,
+    }))?;
+    let names: Vec<&str> = checked.damage.iter().take(10).map(|it| it.object.as_str()).collect();
+    ensure!(
+        names.is_empty(),
+        "damage in {place}, at {}: make a new backup with --full",
+        names.join(", ")
+    );
+    Ok(())
+}
