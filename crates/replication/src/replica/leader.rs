@@ -139,9 +139,7 @@ impl Replica {
 
     pub(super) fn health(&self, id: NodeId) -> Health {
         let Some(leader) = &self.leader else { return Health::Poor };
-        let Some(tracked) = leader.followers.get(&id) else {
-            return if self.damaged.is_empty() { Health::Good } else { Health::Poor };
-        };
+        let Some(tracked) = leader.followers.get(&id) else { return Health::Good };
         let timing = &self.config.timing;
         let trusted = self.peers.get(id).is_some_and(|peer| peer.trusted);
         let following = tracked.verdict == Verdict::Follow && self.matched(id) >= leader.marks[0];

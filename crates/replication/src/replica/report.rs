@@ -133,6 +133,8 @@ impl Replica {
             format!("creating the partition needs every member: start {missing}")
         } else if self.membership.is_empty() || self.membership.is_quorum(trusted) {
             "electing a leader".into()
+        } else if self.now < self.started + self.config.timing.election {
+            "looking for its peers".into()
         } else if !missing.is_empty() {
             format!(
                 "waiting for {missing}: too few of the voters that answer have caught up since they \
