@@ -9,10 +9,14 @@ mod completions;
 mod demo;
 mod dump;
 mod get;
+mod observe;
+mod prove;
 mod put;
 mod restore;
 mod serve;
 mod status;
+mod verify;
+mod watch;
 
 use anyhow::Result;
 
@@ -48,12 +52,20 @@ pub enum Command {
     Status(status::Args),
 
     // Observing.
+    /// Show the last root that a directory's node returned, and whether that is current
+    Observe(observe::Args),
+    /// Print each commit after a seq, in order, and keep following
+    Watch(watch::Args),
 
     // Keeping data safe.
     /// Back up a store to a folder or S3, or list, check and prune its backups
     Backup(backup::Args),
     /// Rebuild a store from its backups
     Restore(restore::Args),
+    /// Check every saved byte of a directory, and name what is damaged
+    Verify(verify::Args),
+    /// Prove that a shard's root is part of the global root, or check such a proof
+    Prove(prove::Args),
 
     // Measuring, and the shell.
     /// Measure a store under open-loop load, and check its answers
@@ -81,10 +93,14 @@ impl Command {
             Self::Status(args) => status::run(args, out),
 
             // Observing.
+            Self::Observe(args) => observe::run(args, out),
+            Self::Watch(args) => watch::run(args, out),
 
             // Keeping data safe.
             Self::Backup(args) => backup::run(args, out),
             Self::Restore(args) => restore::run(args, out),
+            Self::Verify(args) => verify::run(args, out),
+            Self::Prove(args) => prove::run(args, out),
 
             // Measuring, and the shell.
             Self::Bench(args) => bench::run(args, out),

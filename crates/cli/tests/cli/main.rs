@@ -6,6 +6,7 @@ mod apply;
 mod backup;
 mod bench;
 mod certs;
+mod observe;
 mod requests;
 mod serve;
 mod usage;

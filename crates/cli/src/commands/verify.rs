@@ -1,0 +1,71 @@
+//! `verify`: reads every saved byte of a directory, and names what is damaged.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use serde::Serialize;
+use serde_json::json;
+use shardroot_store::audit::{self, Damage};
+use shardroot_store::env::Env;
+use shardroot_store::observer::{Observer, ObserverOptions, Snapshot};
+
+use crate::json::HeadLine;
+use crate::output::Output;
+use crate::progress;
+
+/// How many damaged files the closing error names. The results name all of them.
+const NAMED: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A store's directory. It is only read, and its node may be running
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(Serialize)]
+struct Summary {
+    #[serde(flatten)]
+    head: HeadLine,
+    files: u64,
+    bytes: u64,
+    damaged: usize,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let mut damage = Vec::new();
+    // If the commit log is damaged, the last checkpoint can still be checked.
+    let snapshot =
+        Observer::open(&args.dir).and_then(|observer| observer.snapshot()).or_else(|error| {
+            damage.push(Damage::try_from(error)?);
+            Snapshot::checkpointed(Env::os(&args.dir), ObserverOptions::default())
+        });
+    let report = snapshot.and_then(|snapshot| {
+        let bar = progress::bytes("verifying", audit::bytes_to_verify(&snapshot)?);
+        audit::verify(&snapshot, move |bytes| bar.inc(bytes))
+    });
+    let report = report
+        .map(Some)
+        .or_else(|error| Damage::try_from(error).map(|more| damage.push(more)).map(|()| None))?;
+    damage.extend(report.iter().flat_map(|report| report.damage.clone()));
+    damage.sort_by(|a, b| a.file.cmp(&b.file));
+    damage.dedup_by(|a, b| a.file == b.file);
+
+    for Damage { file, shard, detail } in &damage {
+        out.line(&json!({ "error": "damaged", "shard": shard, "file": file, "message": detail }))?;
+    }
+    if let Some(report) = report {
+        let (files, bytes) = (report.files, report.bytes);
+        out.line(&Summary { head: report.status.into(), files, bytes, damaged: damage.len() })?;
+    }
+    if damage.is_empty() {
+        return Ok(());
+    }
+    let name = |Damage { file, shard, .. }: &Damage| match shard {
+        Some(shard) => format!("{} (shard {shard})", file.display()),
+        None => file.display().to_string(),
+    };
+    let mut names: Vec<String> = damage.iter().take(NAMED).map(name).collect();
+    names.extend((damage.len() > NAMED).then(|| format!("and {} more", damage.len() - NAMED)));
+    bail!("damaged: {}; repair the store from a peer or restore a backup", names.join(", "))
+}

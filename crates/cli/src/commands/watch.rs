@@ -1,0 +1,182 @@
+//! `watch`: the change feed, from a directory or from a cluster.
+
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use serde::Serialize;
+use shardroot_store::observer::{Change, Cursor, Observer, POLL_INTERVAL, Stale};
+use shardroot_store::{Op, Seq, ShardId};
+
+use crate::args::{Place, Remote, Target};
+use crate::json::Field;
+use crate::output::{Lines, Output};
+use crate::runtime::block_on;
+
+/// Bytes of commits to print between flushes.
+const CHUNK_BYTES: usize = 1 << 20;
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("start").required(true)))]
+pub struct Args {
+    /// Start after this seq, or after a line's `cursor`. A cursor also notices a restore
+    #[arg(long, value_name = "SEQ", group = "start")]
+    from: Option<Cursor>,
+    /// Start after this time, such as 2027-01-04T09:30:00Z
+    #[arg(long, value_name = "TIME", group = "start", value_parser = humantime::parse_rfc3339_weak)]
+    since: Option<SystemTime>,
+    /// Stop once this seq is reached [default: never]
+    #[arg(long, value_name = "SEQ")]
+    until: Option<Seq>,
+    /// Stop at the root that is current at the start
+    #[arg(long, conflicts_with = "until")]
+    no_follow: bool,
+    /// Show only these shards' operations, and only commits that have some
+    #[arg(long, value_name = "N", value_delimiter = ',')]
+    shard: Vec<ShardId>,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Serialize)]
+struct ChangeLine<'a> {
+    seq: Seq,
+    time: String,
+    ops: Vec<OpLine<'a>>,
+    cursor: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stale: Option<bool>,
+}
+
+/// An operation as `apply` takes it.
+#[derive(Serialize)]
+struct OpLine<'a> {
+    op: &'static str,
+    shard: ShardId,
+    #[serde(flatten)]
+    first: Field<'a>,
+    #[serde(flatten)]
+    second: Option<Field<'a>>,
+    /// `"end":null`, for a range that runs to the shard's end.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    end: Option<()>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    before_seq: Option<Seq>,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    match args.target.place() {
+        Place::Dir(dir) => watch_dir(&args, dir, out.lines()),
+        Place::Remote(remote) => block_on(watch_cluster(&args, remote, out.lines())),
+    }
+}
+
+fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
+    let observer = Observer::open(dir)?;
+    let from = match args.from {
+        Some(from) => from,
+        None => Cursor::after(observer.seq_at(args.since_micros())?),
+    };
+    let mut feed = observer.feed(from, &args.shard)?;
+    let until = args.last_seq(feed.status().head.seq);
+    let mut warned = None;
+    while feed.cursor().seq < until {
+        let changes = feed.next(CHUNK_BYTES)?;
+        let stale = feed.status().stale;
+        // A stale feed is silent, just like a quiet store's.
+        if let Some(why) = stale.filter(|&why| stale != warned && why != Stale::Behind) {
+            tracing::warn!("stale at seq {}: {why}", feed.status().head.seq);
+        }
+        warned = stale;
+        print(&mut lines, &changes, feed.cursor(), until, Some(stale.is_some()))?;
+        if changes.is_empty() {
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+    Ok(())
+}
+
+async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result<()> {
+    let client = remote.connect().await?;
+    let mut cursor = match args.from {
+        Some(from) => from,
+        None => Cursor::after(client.seq_at(args.since_micros()).await?),
+    };
+    let until = args.last_seq(client.read(Vec::new()).await?.head.seq);
+    let mut watch = client.watch(cursor, args.shard.clone());
+    // A node's answer for a date may be a little early.
+    let mut early = args.since.map(|_| args.since_micros());
+    while cursor.seq < until {
+        let mut changes;
+        (changes, cursor) = watch.next().await?;
+        if let Some(since) = early {
+            changes
+                .drain(..changes.iter().take_while(|change| change.wall_micros <= since).count());
+            early = early.filter(|_| changes.is_empty());
+        }
+        print(&mut lines, &changes, cursor, until, None)?;
+    }
+    Ok(())
+}
+
+fn print(
+    lines: &mut Lines,
+    changes: &[Change],
+    cursor: Cursor,
+    until: Seq,
+    stale: Option<bool>,
+) -> Result<()> {
+    for &Change { seq, wall_micros, ref ops } in
+        changes.iter().take_while(|change| change.seq <= until)
+    {
+        let time =
+            humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(wall_micros))
+                .to_string();
+        let cursor = Cursor { seq, ..cursor }.to_string();
+        lines.push(&ChangeLine {
+            seq,
+            time,
+            ops: ops.iter().map(OpLine::from).collect(),
+            cursor,
+            stale,
+        })?;
+    }
+    lines.flush()
+}
+
+impl Args {
+    fn since_micros(&self) -> u64 {
+        let since = self.since.and_then(|since| since.duration_since(UNIX_EPOCH).ok());
+        since.unwrap_or_default().as_micros() as u64
+    }
+
+    fn last_seq(&self, head: Seq) -> Seq {
+        if self.no_follow { head } else { self.until.unwrap_or(Seq::MAX) }
+    }
+}
+
+impl<'a> From<&'a Op> for OpLine<'a> {
+    fn from(op: &'a Op) -> Self {
+        let line = |name, first, second| OpLine {
+            op: name,
+            shard: op.shard(),
+            first,
+            second,
+            end: None,
+            before_seq: None,
+        };
+        match op {
+            Op::Put { key, value, .. } => {
+                line("put", Field("key", key), Some(Field("value", value)))
+            }
+            Op::Delete { key, .. } => line("delete", Field("key", key), None),
+            Op::DeleteRange { start, end, before_seq, .. } => {
+                let bound = end.as_deref().map(|end| Field("end", end));
+                let range = line("delete_range", Field("start", start), bound);
+                OpLine { end: end.is_none().then_some(()), before_seq: *before_seq, ..range }
+            }
+            Op::Add { .. } | Op::Append { .. } => unreachable!("these are logged as puts"),
+        }
+    }
+}
