@@ -1,0 +1,112 @@
+//! An object store in memory, with a hook before each request.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures_util::StreamExt;
+use futures_util::stream::{self, BoxStream};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use shardroot_backup::Place;
+
+/// Gets each request's number, from 0, and says whether it may go ahead.
+type Hook = Arc<dyn Fn(usize) -> bool + Send + Sync>;
+
+#[derive(Clone)]
+struct Hooked {
+    objects: Arc<InMemory>,
+    hook: Hook,
+    requests: Arc<AtomicUsize>,
+}
+
+/// A way to `objects` that calls `hook` first.
+pub fn hooked(
+    objects: &Arc<InMemory>,
+    hook: impl Fn(usize) -> bool + Send + Sync + 'static,
+) -> Place {
+    let hooked =
+        Hooked { objects: objects.clone(), hook: Arc::new(hook), requests: Arc::default() };
+    Place::with("memory", Arc::new(hooked)).unwrap()
+}
+
+pub fn plain(objects: &Arc<InMemory>) -> Place {
+    hooked(objects, |_| true)
+}
+
+impl Hooked {
+    fn admit(&self) -> Result<()> {
+        let number = self.requests.fetch_add(1, Ordering::SeqCst);
+        // On a thread of its own, so that the hook may use another place.
+        let admitted =
+            std::thread::scope(|scope| scope.spawn(|| (self.hook)(number)).join().unwrap());
+        let cut =
+            || object_store::Error::Generic { store: "memory", source: "the line is cut".into() };
+        admitted.then_some(()).ok_or_else(cut)
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Hooked {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        how: PutOptions,
+    ) -> Result<PutResult> {
+        self.admit()?;
+        self.objects.put_opts(path, payload, how).await
+    }
+
+    async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
+        self.admit()?;
+        self.objects.get_opts(path, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let this = self.clone();
+        self.objects.delete_stream(paths.map(move |path| this.admit().and(path)).boxed())
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        match self.admit() {
+            Ok(()) => self.objects.list(prefix),
+            Err(error) => stream::iter([Err(error)]).boxed(),
+        }
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("backups make no multipart uploads")
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unreachable!("backups list without a delimiter")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("backups copy no objects")
+    }
+}
+
+impl fmt::Debug for Hooked {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl fmt::Display for Hooked {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("memory")
+    }
+}
