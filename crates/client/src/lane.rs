@@ -24,6 +24,9 @@ use crate::{Error, Result};
 
 /// A batch holds requests up to this cost, or one larger request.
 const BATCH_COST: usize = 256 << 10;
+/// With this many requests in flight, new ones gather until the next answer or the timer's next
+/// millisecond. A message costs both sides several times what a request in it does.
+const BUSY: usize = 16;
 /// How often deadlines and silence are checked.
 const TICK: Duration = Duration::from_millis(25);
 /// An idle stream is closed after this long, and one to a second-choice replica is moved.
@@ -196,6 +199,7 @@ impl<T: Traffic> Pump<T> {
         // After a fault nothing more is sent. The node answers what it took, and ends the stream.
         let mut sender = Ok(sender);
         let mut rival = pin!(Fuse::terminated());
+        let mut gathering = pin!(Fuse::terminated());
         let mut tick = pin!(sleep(TICK));
         let (opened, mut heard, mut idle) = (Instant::now(), Instant::now(), false);
 
@@ -209,14 +213,21 @@ impl<T: Traffic> Pump<T> {
                     };
                     heard = Instant::now();
                     rival.set(Fuse::terminated());
+                    gathering.set(Fuse::terminated());
                     match T::settle(answer, &mut self.window, route) {
                         Ok(()) if sender.is_ok() => *pause = Backoff::default(),
                         settled => sender = sender.and_then(|sender| settled.map(|()| sender)),
                     }
                     self.release();
                 }
-                Some(room) = reserve(sending) => drop(room.send(self.batch(route, node))),
-                _ = self.receive(), if self.inbox.is_some() => if std::mem::take(&mut idle) {
+                Some(room) = reserve(sending) => {
+                    room.send(self.batch(route, node));
+                    if self.window.in_flight() >= BUSY && !self.may_send() {
+                        gathering.set(sleep(Duration::from_micros(1)).fuse());
+                    }
+                }
+                () = &mut gathering, if !gathering.is_terminated() => {}
+                _ = self.receive(), if self.inbox.is_some() && gathering.is_terminated() => if std::mem::take(&mut idle) {
                     heard = Instant::now();
                     tick.set(sleep(TICK));
                 },

@@ -44,6 +44,11 @@ impl<T> Window<T> {
         self.first_index
     }
 
+    /// How many requests the current stream has been given since its oldest unanswered one.
+    pub fn in_flight(&self) -> usize {
+        self.sent.len()
+    }
+
     pub fn is_waiting(&self, index: u64) -> bool {
         self.offset(index).is_some_and(|offset| self.slots[offset].is_some())
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
-use procfs::process::Process;
+use procfs::process::{Process, Stat};
 use shardroot_server::{Config, Listener, Lone};
 use shardroot_store::disk::OsDisk;
 use shardroot_store::env::Env;
@@ -51,7 +51,7 @@ impl Node {
     pub async fn measure(&self, name: &str, load: impl AsyncFnOnce(Tally)) {
         let (node, own) =
             (Process::new(self.child.id() as i32).unwrap(), Process::myself().unwrap());
-        let cpu = || [cpu_micros(&node, "network"), cpu_micros(&node, ""), cpu_micros(&own, "")];
+        let cpu = || [network_micros(&node), process_micros(&node), process_micros(&own)];
         let (tally, before, started) = (Tally::new(), cpu(), Instant::now());
         load(tally.clone()).await;
         let (seconds, after) = (started.elapsed().as_secs_f64(), cpu());
@@ -89,10 +89,15 @@ impl Tally {
     }
 }
 
-/// The CPU time of a process's live threads whose names start with `prefix`.
-fn cpu_micros(process: &Process, prefix: &str) -> f64 {
-    let tasks = process.tasks().unwrap().flatten();
-    let named = tasks.filter(|task| task.stat().is_ok_and(|stat| stat.comm.starts_with(prefix)));
-    let ticks = named.flat_map(|task| task.stat()).map(|stat| stat.utime + stat.stime).sum::<u64>();
-    ticks as f64 * 1e6 / procfs::ticks_per_second() as f64
+fn network_micros(process: &Process) -> f64 {
+    let threads = process.tasks().unwrap().flatten().flat_map(|task| task.stat());
+    threads.filter(|stat| stat.comm == "network").map(cpu_micros).sum()
+}
+
+fn process_micros(process: &Process) -> f64 {
+    cpu_micros(process.stat().unwrap())
+}
+
+fn cpu_micros(stat: Stat) -> f64 {
+    (stat.utime + stat.stime) as f64 * 1e6 / procfs::ticks_per_second() as f64
 }
