@@ -205,6 +205,12 @@ impl ReplicaLog {
         }
     }
 
+    /// Whether any commit waits to be proposed.
+    pub fn has_work(&self) -> bool {
+        let state = self.0.pipeline.state.lock();
+        state.queued() > 0 || state.ordered_index > state.recent.last_index
+    }
+
     /// An entry's term. It is 0 at index 0, and `None` past the end or too long ago.
     pub fn term(&self, index: u64) -> Option<u64> {
         let recent = &self.0.pipeline.state.lock().recent;

@@ -16,8 +16,11 @@ const SLOW_FOR: (Duration, u32) = (Duration::from_secs(1), 5);
 /// Or when a single wait takes this long.
 const STALLED: Duration = Duration::from_millis(500);
 
-/// How long a node that gave way for being slow or full leads before it does so again. It doubles each
-/// time, so that a load which makes any leader slow does not pass leadership round and round.
+/// Or when commits have waited this long and the store has not even proposed them.
+const STUCK: Duration = Duration::from_secs(2);
+
+/// How long a node that gave way for being slow, stuck or full leads before it does so again. It
+/// doubles each time, so that a load which makes any leader slow does not pass leadership round and round.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Handover {
@@ -39,17 +42,20 @@ pub(super) struct DiskWatch {
     behind: Option<Duration>,
     /// When the present run of slow waits began, and how many it has.
     slow: Option<(Duration, u32)>,
+    /// Since when commits have waited, with nothing in flight and no sign of life from the store.
+    pub stuck: Option<Duration>,
     /// When this node last gave way for being slow, and how often it has.
     gave_way: Option<(Duration, u32)>,
 }
 
 impl DiskWatch {
     pub fn reset(&mut self) {
-        (self.behind, self.slow) = (None, None);
+        (self.behind, self.slow, self.stuck) = (None, None, None);
     }
 
     /// Says whether the leader should give way.
-    fn observe(&mut self, now: Duration, committed: u64, durable: u64) -> bool {
+    fn observe(&mut self, now: Duration, committed: u64, durable: u64, idling: bool) -> bool {
+        self.stuck = idling.then(|| self.stuck.unwrap_or(now));
         if let Some(since) = self.behind.take_if(|_| durable >= self.seen) {
             let (start, waits) = self.slow.unwrap_or((since, 0));
             self.slow = (now - since >= SLOW).then_some((start, waits + 1));
@@ -64,7 +70,8 @@ impl DiskWatch {
         let slow = self
             .slow
             .is_some_and(|(start, waits)| now - start >= SLOW_FOR.0 && waits >= SLOW_FOR.1);
-        ((std::mem::take(&mut self.full) || slow) && !patient)
+        let stuck = self.stuck.is_some_and(|since| now - since >= STUCK);
+        ((std::mem::take(&mut self.full) || slow || stuck) && !patient)
             || self.behind.is_some_and(|since| now - since >= STALLED)
     }
 
@@ -110,7 +117,8 @@ impl Replica {
 
     pub(super) fn consider_handover(&mut self) {
         let log = &self.raft.raft_log;
-        let slow = self.disk_watch.observe(self.now, log.committed, log.persisted);
+        let idling = log.committed == log.last_index() && self.log().has_work();
+        let slow = self.disk_watch.observe(self.now, log.committed, log.persisted, idling);
         let serving = self.leader.as_ref().is_some_and(|leader| leader.serving);
         if serving
             && (slow || !self.damaged.is_empty())

@@ -100,7 +100,7 @@ impl Replica {
     /// be filled and never starts a partition by itself.
     ///
     /// `post` is called from any thread, and must queue its input for [`handle`](Self::handle).
-    /// The copies of a partition share one [`Options::id`].
+    /// The copies of a partition share one [`Options::identity`].
     pub fn open(
         env: Env,
         options: Options,
@@ -267,6 +267,7 @@ impl Replica {
     fn act_on(&mut self, events: Vec<Event>) {
         let mut proposed = Vec::new();
         let mut failure = None;
+        self.disk_watch.stuck = None;
         for event in events {
             match event {
                 Event::Proposed(entry) => proposed.push(log::to_raft(entry)),

@@ -18,7 +18,7 @@ const FORCED_TERMS: u64 = 1 << 20;
 pub(super) struct Pending {
     request: Request,
     pub reply: Reply<()>,
-    deadline: Duration,
+    asked: Duration,
     /// It has been acted on, and waits for the effect.
     begun: bool,
 }
@@ -34,12 +34,7 @@ impl Replica {
         if self.failure.is_some() {
             return reply(Err(self.unavailable()));
         }
-        self.requests.push(Pending {
-            request,
-            reply,
-            deadline: self.now + TIME_LIMIT,
-            begun: false,
-        });
+        self.requests.push(Pending { request, reply, asked: self.now, begun: false });
     }
 
     pub(super) fn advance_requests(&mut self) {
@@ -47,8 +42,8 @@ impl Replica {
             let begun = &mut pending.begun;
             let progress = match &pending.request {
                 Request::Create(members) => self.create(members, begun),
-                Request::HandOver(to) => self.pass_on(*to, begun),
-                Request::Drain(id) => self.drain(*id, begun),
+                Request::HandOver(to) => self.pass_on(*to, pending.asked, begun),
+                Request::Drain(id) => self.drain(*id, pending.asked, begun),
                 Request::Replace { old, new } => self.replace(*old, new),
                 Request::ForceRecover => self.force(begun),
                 Request::Repair(shard) => {
@@ -57,7 +52,9 @@ impl Replica {
                 }
             };
             match progress {
-                Ok(Poll::Pending) if self.now < pending.deadline => self.requests.push(pending),
+                Ok(Poll::Pending) if self.now < pending.asked + TIME_LIMIT => {
+                    self.requests.push(pending)
+                }
                 Ok(Poll::Pending) => (pending.reply)(Err(self.unavailable())),
                 result => (pending.reply)(result.map(drop)),
             }
@@ -129,7 +126,7 @@ impl Replica {
         self.membership.seat(id).map(drop).ok_or_else(stranger)
     }
 
-    fn pass_on(&mut self, to: Option<NodeId>, begun: &mut bool) -> Progress {
+    fn pass_on(&mut self, to: Option<NodeId>, asked: Duration, begun: &mut bool) -> Progress {
         if *begun && self.leader.is_none() {
             return done_if(self.known_leader().is_some());
         }
@@ -139,27 +136,36 @@ impl Replica {
             return done_if(to == Some(self.me()));
         }
         let Some(heir) = to.or_else(|| self.heir()).filter(|&heir| self.can_inherit(heir)) else {
-            return Err(Refusal::Unsafe(format!("no node can take over: {}", self.unhealthy(0))));
+            return self.refuse_soon(
+                asked,
+                format!("no node can take over: {}", self.unhealthy(self.me())),
+            );
         };
         *begun = true;
         self.hand_over(heir, "an operator asked");
         done_if(false)
     }
 
-    fn drain(&mut self, id: NodeId, begun: &mut bool) -> Progress {
+    fn drain(&mut self, id: NodeId, asked: Duration, begun: &mut bool) -> Progress {
         if !*begun {
             self.must_lead()?;
             self.must_be_member(id)?;
-            if !self.can_change_members() {
-                return done_if(false);
-            } else if !self.can_spare(id) {
+            // A node that was stopped a moment ago still looks healthy.
+            let heard = |voter| self.peers.get(voter).is_some_and(|peer| peer.heard > Some(asked));
+            let mut others = self.membership.voters().filter(|&it| it != id && it != self.me());
+            if !(self.can_change_members() && self.can_spare(id) && others.all(heard)) {
                 let why = self.unhealthy(id);
-                return Err(Refusal::Unsafe(format!(
-                    "commits would stop without node {id}: {why}"
-                )));
+                return self
+                    .refuse_soon(asked, format!("commits would stop without node {id}: {why}"));
             }
         }
-        if id == self.me() { self.pass_on(None, begun) } else { done_if(true) }
+        if id == self.me() { self.pass_on(None, asked, begun) } else { done_if(true) }
+    }
+
+    /// Refuses, once the members have had the time to show that they are healthy.
+    fn refuse_soon(&self, asked: Duration, why: String) -> Progress {
+        let waited = self.now >= asked + self.config.timing.election;
+        if waited { Err(Refusal::Unsafe(why)) } else { done_if(false) }
     }
 
     /// Names the members other than `except` that are not healthy voters.

@@ -89,7 +89,7 @@ pub(crate) struct State {
     /// Entries above this index are to be removed.
     pub truncate_to: Option<u64>,
 
-    pub(super) ordered_index: u64,
+    pub ordered_index: u64,
     pub durable_index: u64,
     /// What the partition has committed. A lone store needs nobody's word.
     pub commit_index: u64,
