@@ -10,9 +10,9 @@ use std::time::Duration;
 use super::pin::{Fingerprint, look_again, moved_on};
 use super::source::{Context, Source};
 use super::status::{Stale, Status, is_recent};
-use crate::catalog::{Info, Overview};
+use crate::catalog::Info;
 use crate::format::manifest::Manifest;
-use crate::format::record::Position;
+use crate::format::record::{Header, Place, Position};
 use crate::layout::Layout;
 use crate::log::Reader;
 use crate::watermark::{self, Mark};
@@ -56,8 +56,18 @@ struct Trail {
     /// A root that is known to have been returned.
     at: Position,
     tie: Tie,
-    /// With no node: the last whole record, and whether nothing can have been returned after `at`.
-    end: Option<(Position, bool)>,
+    /// Only when there is no node.
+    end: Option<End>,
+}
+
+/// How the last node left the commit log.
+#[derive(Clone, Copy)]
+struct End {
+    last: Position,
+    /// The last record, unless the manifest covers it.
+    record: Option<(Place, Header)>,
+    /// No later root can have been returned, here or by another copy.
+    is_final: bool,
 }
 
 /// How a directory's history stands to the root that was last shown.
@@ -164,9 +174,10 @@ impl Follower {
         } else {
             let mut layout = Layout::open(files)?;
             layout.read_to_end()?;
-            let is_final = layout.closed_cleanly() && !layout.manifest.overview.replicated;
-            let (at, end) = (*layout.catalog.position(), (layout.last(), is_final));
-            (layout.manifest, at, Some(end))
+            let record =
+                layout.unreturned.back().map(|(record, _)| (record.start(), record.header));
+            let end = End { last: layout.last(), record, is_final: is_final(&layout) };
+            (layout.manifest, *layout.catalog.position(), Some(end))
         };
         let source = Source::new(self.context.clone(), manifest.overview);
         let mut trail = Trail { keeper, reader: source.reader(), source, at, tie: Tie::Holds, end };
@@ -190,10 +201,12 @@ impl Follower {
 impl Trail {
     /// Whether what was found at the start still stands, given that the keeper is the same.
     fn serves(&mut self, mark: Option<Mark>, shown: Option<Head>) -> Result<bool> {
-        if let Some((last, _)) = self.end {
-            // A node may have come and gone. By path, since a copy can have the same manifest.
+        if let Some(End { last, record, .. }) = self.end {
+            // A node may have come and gone, or a copy with the same manifest been put in place.
             self.reader.close();
-            return Ok(self.reader.next(&last)?.is_none());
+            let found = record.map(|(place, _)| self.reader.header(place)).transpose()?.flatten();
+            let is_there = found == record.map(|(_, header)| header);
+            return Ok(is_there && self.reader.next(&last)?.is_none());
         }
         let caught_up = mark.zip(shown).is_some_and(|(mark, shown)| mark.seq >= shown.seq);
         Ok(!(self.tie == Tie::Short && caught_up))
@@ -202,7 +215,7 @@ impl Trail {
     /// Looks for `shown` in this directory's history, and moves up to it. It was returned, even if
     /// a crash has left the log with no proof of that.
     fn reach(&mut self, shown: Head, needs_proof: bool) -> Result<bool> {
-        let Overview { position: checkpointed, .. } = self.source.overview;
+        let checkpointed = self.source.overview.position;
         if let Some(known) =
             [self.at, checkpointed].iter().find(|known| known.head.seq == shown.seq)
         {
@@ -241,10 +254,15 @@ impl Trail {
     /// Until when `at` is known to be current, by a word that was read between `asked` and `now`.
     fn as_of(&self, mark: Option<Mark>, asked: Duration, now: Duration) -> Result<Duration, Stale> {
         let Some(mark) = mark else {
-            return self.end.filter(|&(_, is_final)| is_final).map(|_| asked).ok_or(Stale::NoNode);
+            return self.end.filter(|end| end.is_final).map(|_| asked).ok_or(Stale::NoNode);
         };
         let as_of = mark.as_of.ok_or(Stale::Unreturned)?;
         let was_recent = is_recent(as_of, asked) || (asked..=now).contains(&as_of);
         if was_recent { Ok(as_of) } else { Err(Stale::Silent) }
     }
+}
+
+/// Whether a directory that was read to its end holds the last root that anyone has returned.
+pub(super) fn is_final(layout: &Layout) -> bool {
+    layout.closed_cleanly() && !layout.manifest.overview.replicated
 }

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use super::follower::is_final;
 use super::pin::{Pin, look_again};
 use super::source::{Context, Source};
 use super::view::{LogPlace, View};
@@ -60,12 +61,8 @@ impl Snapshot {
             let head = layout.last().head;
             view.advance(head)?;
             unattended()?;
-            let is_final = layout.closed_cleanly() && !view.catalog.overview.replicated;
-            Ok(Self::new(
-                pin,
-                Arc::new(view),
-                Status { head, stale: (!is_final).then_some(Stale::NoNode) },
-            ))
+            let stale = (!is_final(&layout)).then_some(Stale::NoNode);
+            Ok(Self::new(pin, Arc::new(view), Status { head, stale }))
         })
     }
 
