@@ -108,6 +108,11 @@ impl HashTree {
         }
     }
 
+    /// The shard count.
+    pub fn shards(&self) -> u32 {
+        self.shards
+    }
+
     /// The global root.
     pub fn root(&self) -> Root {
         global(self.shards, self.nodes[1])

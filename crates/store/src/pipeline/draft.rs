@@ -1,5 +1,6 @@
 //! A batch while it is being put together.
 
+use std::iter::successors;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -16,18 +17,28 @@ pub(super) struct Draft {
     base_seq: Seq,
     commits: u32,
     bytes: Vec<u8>,
-    /// Each entry's shard, and its start and end in `bytes`.
-    entries: Vec<(ShardId, u32, u32)>,
-    /// The trees have the entries before this offset in `bytes`.
-    shown: u32,
+    entries: Vec<Drafted>,
+    /// For each shard, its last entry that its tree has not been shown.
+    unshown: Vec<Option<u32>>,
     op_shards: Vec<u8>,
     clients: Vec<ClientCommits>,
     by_shard: Vec<(ShardId, usize)>,
 }
 
+struct Drafted {
+    shard: ShardId,
+    range: Range<u32>,
+    /// The shard's unshown entry before this one.
+    previous: Option<u32>,
+}
+
 impl Draft {
+    pub fn new(shards: u32) -> Self {
+        Self { unshown: vec![None; shards as usize], ..Self::default() }
+    }
+
     pub fn begin(&mut self, base_seq: Seq) {
-        (self.base_seq, self.commits, self.shown) = (base_seq, 0, 0);
+        (self.base_seq, self.commits) = (base_seq, 0);
         self.bytes.clear();
         self.bytes.shrink_to(8 << 20);
         self.entries.clear();
@@ -59,7 +70,12 @@ impl Draft {
             entry::begin(&mut self.bytes, seq);
             run.iter().for_each(|&(_, at)| encode(&ops[at], seq, &mut self.bytes));
             entry::finish(&mut self.bytes[start..], shard);
-            self.entries.push((shard, start as u32, self.bytes.len() as u32));
+            let previous = self.unshown[shard as usize].replace(self.entries.len() as u32);
+            self.entries.push(Drafted {
+                shard,
+                range: start as u32..self.bytes.len() as u32,
+                previous,
+            });
         }
         seq
     }
@@ -83,34 +99,26 @@ impl Draft {
         slot
     }
 
-    /// Puts the entries so far into their trees, so that the next commit's reads see them.
-    pub fn show(&mut self, core: &Core) {
-        let unshown = self.entries.partition_point(|&(_, start, _)| start < self.shown);
-        for &(shard, start, end) in &self.entries[unshown..] {
-            core.tree(shard).append(&core.forest, &self.bytes[span(start, end)]);
-        }
-        self.shown = self.bytes.len() as u32;
+    /// Puts the shard's entries so far into its tree, so that the next commit's reads see them.
+    pub fn show(&mut self, core: &Core, shard: ShardId) {
+        let entry = |at: u32| &self.entries[at as usize];
+        let last = self.unshown[shard as usize].take().map(entry);
+        let newest_first: Vec<_> = successors(last, |later| later.previous.map(entry)).collect();
+        newest_first.iter().rev().for_each(|drafted| core.show(shard, drafted.of(&self.bytes)));
     }
 
-    /// Ends the batch, with every entry in its tree. Its root is not yet known.
-    pub fn finish(&mut self, core: &Core, time: u64) -> Batch {
-        self.entries
-            .sort_unstable_by_key(|&(shard, start, _)| u64::from(shard) << 32 | u64::from(start));
+    /// Ends the batch. Its root is not yet known.
+    pub fn finish(&mut self, time: u64) -> Batch {
+        self.entries.sort_unstable_by_key(|entry| {
+            u64::from(entry.shard) << 32 | u64::from(entry.range.start)
+        });
         let mut data = Vec::with_capacity(self.bytes.len());
         let mut parts = Vec::with_capacity(self.entries.len());
-        for run in self.entries.chunk_by(|a, b| a.0 == b.0) {
-            let (shard, first) = (run[0].0, data.len());
-            let mut unshown = first;
-            for &(_, start, end) in run {
-                data.extend_from_slice(&self.bytes[span(start, end)]);
-                if start < self.shown {
-                    unshown = data.len();
-                }
-            }
-            if unshown < data.len() {
-                core.tree(shard).append(&core.forest, &data[unshown..]);
-            }
+        for run in self.entries.chunk_by(|a, b| a.shard == b.shard) {
+            let (shard, first) = (run[0].shard, data.len());
+            run.iter().for_each(|entry| data.extend_from_slice(entry.of(&self.bytes)));
             parts.push(Part { shard, range: first..data.len() });
+            self.unshown[shard as usize] = None;
         }
         let summary = Summary {
             head: Head { seq: self.seq(), ..Head::default() },
@@ -124,8 +132,10 @@ impl Draft {
     }
 }
 
-fn span(start: u32, end: u32) -> Range<usize> {
-    start as usize..end as usize
+impl Drafted {
+    fn of<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        &bytes[self.range.start as usize..self.range.end as usize]
+    }
 }
 
 fn encode(op: &Op, seq: Seq, out: &mut Vec<u8>) {

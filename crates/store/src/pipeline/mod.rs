@@ -23,6 +23,7 @@ mod finish;
 mod order;
 mod resolve;
 mod rollback;
+mod show;
 mod state;
 mod write;
 
@@ -37,6 +38,7 @@ pub(crate) use finish::in_callback;
 pub(crate) use state::{Role, State};
 
 use self::order::Sequencer;
+use self::show::Shown;
 use self::state::Task;
 use crate::core::Core;
 use crate::disk::Handle;
@@ -48,6 +50,7 @@ use crate::roots::HashTree;
 
 pub(crate) struct Pipeline {
     pub state: Mutex<State>,
+    shown: Shown,
     // Each of these belongs to one stage, and to rollback, which runs alone.
     sequencer: Mutex<Sequencer>,
     hash_tree: Mutex<HashTree>,
@@ -86,7 +89,8 @@ impl Pipeline {
     pub fn new(state: State, last: Position, hash_tree: HashTree, writer: Writer) -> Self {
         Self {
             state: Mutex::new(state),
-            sequencer: Mutex::new(Sequencer::new(last)),
+            shown: Shown::new(hash_tree.shards()),
+            sequencer: Mutex::new(Sequencer::new(last, hash_tree.shards())),
             hash_tree: Mutex::new(hash_tree),
             writer: Mutex::new(writer),
         }

@@ -4,8 +4,8 @@
 //! are saved, so that no answer reveals state that may yet be rolled back.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 
@@ -36,6 +36,9 @@ pub(super) struct Sequencer {
     seq: Seq,
     time: u64,
     draft: Draft,
+    /// Earlier batches that the write stage may not have shown to the trees. Sealing a batch moves
+    /// it, which ends these references.
+    unsealed: VecDeque<Weak<Batch>>,
     /// Counts the drafts.
     round: u64,
     /// What `clients` is true for.
@@ -81,12 +84,13 @@ struct Round<'a> {
 }
 
 impl Sequencer {
-    pub fn new(last: Position) -> Self {
+    pub fn new(last: Position, shards: u32) -> Self {
         Self {
             index: last.index,
             seq: last.head.seq,
             time: last.time,
-            draft: Draft::default(),
+            draft: Draft::new(shards),
+            unsealed: VecDeque::new(),
             round: 0,
             role: None,
             clients: HashMap::default(),
@@ -99,6 +103,7 @@ impl Sequencer {
     /// Goes back to `last`. What was decided stays decided: the commits rolled back are refused.
     pub fn rewind(&mut self, last: Position) {
         (self.index, self.seq, self.time) = (last.index, last.head.seq, last.time);
+        self.unsealed.clear();
         for client in self.clients.values_mut() {
             client.saved_by.take_if(|index| *index > last.index);
         }
@@ -107,7 +112,20 @@ impl Sequencer {
     fn flight(&mut self, term: u64, note: Option<Bytes>, batch: Batch, own: bool) -> Flight {
         (self.index, self.seq, self.time) =
             (self.index + 1, batch.summary.head.seq, batch.summary.time);
-        Flight { index: self.index, term, note, batch: Arc::new(batch), own, ..Flight::default() }
+        let batch = Arc::new(batch);
+        self.unsealed.retain(|batch| batch.strong_count() > 0);
+        self.unsealed.push_back(Arc::downgrade(&batch));
+        Flight { index: self.index, term, note, batch, own, ..Flight::default() }
+    }
+
+    /// Brings a shard's tree up to the last commit ordered.
+    fn show(&mut self, core: &Core, shard: ShardId) {
+        for batch in self.unsealed.iter().filter_map(Weak::upgrade) {
+            if let Ok(at) = batch.parts.binary_search_by_key(&shard, |part| part.shard) {
+                core.show(shard, batch.entries(&batch.parts[at]));
+            }
+        }
+        self.draft.show(core, shard);
     }
 
     /// The batch of an entry that has no commits.
@@ -197,7 +215,7 @@ impl Core {
             };
             verdicts = round.run(queued);
             if !sequencer.draft.is_empty() {
-                let batch = sequencer.draft.finish(self, self.env.clock.wall_micros());
+                let batch = sequencer.draft.finish(self.env.clock.wall_micros());
                 flight = Some(sequencer.flight(term, None, batch, true));
             }
         }
@@ -239,9 +257,6 @@ impl Core {
                 entry.index
             ))
         })?;
-        for part in &batch.parts {
-            self.tree(part.shard).append(&self.forest, batch.entries(part));
-        }
         Ok(sequencer.flight(entry.term, entry.note, batch, false))
     }
 
@@ -405,12 +420,12 @@ impl Round<'_> {
         if pending.overflowed {
             return refuse(Cause::Overloaded, OVERLOADED);
         }
-        let (core, draft) = (self.core, &mut self.sequencer.draft);
+        let (core, sequencer) = (self.core, &mut *self.sequencer);
         let resolved;
         let mut ops = &pending.commit.ops;
         if keys_read(&pending.commit).next().is_some() {
-            draft.show(core);
-            resolved = resolve(&pending.commit, draft.seq() + 1, |shard, key| {
+            keys_read(&pending.commit).for_each(|(shard, _)| sequencer.show(core, shard));
+            resolved = resolve(&pending.commit, sequencer.draft.seq() + 1, |shard, key| {
                 core.latest(shard, key, reach)
             })?;
             ops = &resolved;
@@ -427,7 +442,7 @@ impl Round<'_> {
                 "the disk is full; delete data or free space, and commits resume",
             );
         }
-        Ok(Verdict::Applied(draft.add(ops)))
+        Ok(Verdict::Applied(sequencer.draft.add(ops)))
     }
 }
 

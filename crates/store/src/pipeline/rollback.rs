@@ -88,7 +88,7 @@ impl Core {
         drop(ledger);
 
         for &(shard, root) in &roots {
-            self.tree(shard).truncate(&self.forest, last.head.seq);
+            self.unshow(shard, last.head.seq);
             // With no tail, the next part starts a new file, whatever becomes of the old one.
             self.logs.reset(shard, root, None, last.head.seq, last.head.seq);
         }

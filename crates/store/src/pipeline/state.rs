@@ -13,7 +13,7 @@ use crate::{Cause, Error};
 /// The most batches between order and finish.
 const DEPTH: u64 = 16;
 /// So many waiting commits are worth a batch of their own, even while a sync is under way.
-const EAGER_COMMITS: usize = 256;
+const EAGER_COMMITS: usize = 64;
 /// While the disk is free and batches only wait for followers, this many may be on their way.
 const EAGER_DEPTH: u64 = 3;
 

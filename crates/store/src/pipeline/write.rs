@@ -9,15 +9,15 @@ use super::state::{Role, Stage, Task};
 use crate::core::Core;
 use crate::env::Pool;
 use crate::format::Dir;
-use crate::format::batch::Batch;
+use crate::format::batch::{Batch, Part};
 use crate::log::Appended;
 use crate::replica::{Event, LogEntry};
 use crate::{Error, Result};
 
 /// Parts that a core takes at a time.
-const CHUNK: usize = 32;
+const CHUNK: usize = 8;
 /// Another core is worth waking for this many parts.
-const PARTS_PER_CORE: usize = 192;
+const PARTS_PER_CORE: usize = 48;
 const MOST_CORES: usize = 16;
 
 impl Core {
@@ -52,11 +52,11 @@ impl Core {
     fn append_parts(&self, batch: &Batch, carried: &[bool], range: Range<usize>) -> Vec<Appended> {
         let seqs = batch.summary.base_seq() + 1..batch.summary.head.seq + 1;
         let parts = batch.parts[range.clone()].iter().zip(&carried[range]);
-        parts
-            .map(|(part, &carried)| {
-                self.logs.append(part.shard, batch.entries(part), seqs.clone(), carried)
-            })
-            .collect()
+        let append = |(part, &carried): (&Part, &bool)| {
+            self.show(part.shard, batch.entries(part));
+            self.logs.append(part.shard, batch.entries(part), seqs.clone(), carried)
+        };
+        parts.map(append).collect()
     }
 
     fn written(

@@ -1,0 +1,42 @@
+//! Puts ordered entries into their shards' trees, each exactly once.
+//!
+//! That costs a few cache misses for each shard, so it is left to the write stage, which has many
+//! cores. But a commit that reads a shard must see all that was ordered before it, so the order
+//! stage shows that one shard's entries itself. Whichever comes second skips them.
+
+use parking_lot::Mutex;
+
+use crate::core::Core;
+use crate::format::entry;
+use crate::{Seq, ShardId};
+
+/// For each shard, the last `seq` that its tree was given in this run.
+pub(super) struct Shown(Box<[Mutex<Seq>]>);
+
+impl Shown {
+    pub fn new(shards: u32) -> Self {
+        Self((0..shards).map(|_| Mutex::new(0)).collect())
+    }
+}
+
+impl Core {
+    /// Every earlier entry of the shard must have been shown.
+    pub(super) fn show(&self, shard: ShardId, entries: &[u8]) {
+        let mut shown = self.pipeline.shown.0[shard as usize].lock();
+        let (mut skipped, known) = (0, *shown);
+        for entry in entry::entries(entries) {
+            skipped += if entry.seq <= known { entry.size() } else { 0 };
+            *shown = known.max(entry.seq);
+        }
+        if skipped < entries.len() {
+            self.tree(shard).append(&self.forest, &entries[skipped..]);
+        }
+    }
+
+    /// Takes the entries after `last_seq` out of the shard's tree.
+    pub(super) fn unshow(&self, shard: ShardId, last_seq: Seq) {
+        let mut shown = self.pipeline.shown.0[shard as usize].lock();
+        *shown = last_seq.min(*shown);
+        self.tree(shard).truncate(&self.forest, last_seq);
+    }
+}
