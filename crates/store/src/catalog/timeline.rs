@@ -9,8 +9,8 @@ use crate::format::record::Position;
 
 const SECOND: u64 = 1_000_000;
 const MOST_POINTS: usize = 4096;
-/// Thinning keeps points this fraction of their age apart.
-const SPACING: u64 = 128;
+/// Thinning opens no gap wider than this fraction of its age.
+const SPACING: u64 = 64;
 
 /// Points of (wall time, last `seq` by then). An answer errs only toward an earlier `seq`, so
 /// expiry by date never takes too much: by about a second, or 2% of the date's age if that is more.
@@ -29,12 +29,13 @@ impl Timeline {
         points.truncate(points.partition_point(|&(time, _)| time <= now.min(last.time)));
         points.push((last.time.min(now), last.head.seq));
         if points.len() > MOST_POINTS {
-            let mut kept = 0;
-            points.retain(|&(time, _)| {
-                let keep = time - kept >= (now - time) / SPACING;
-                kept = if keep { time } else { kept };
-                keep
-            });
+            let mut kept = vec![points[0]];
+            for pair in points[1..].windows(2) {
+                let (before, after) = (kept[kept.len() - 1].0, pair[1].0);
+                kept.extend((after - before > (now - after) / SPACING).then_some(pair[0]));
+            }
+            kept.extend(points.last());
+            *points = kept;
         }
     }
 
