@@ -53,7 +53,7 @@ impl Default for Options {
             identity: None,
             memory: 1 << 30,
             history: None,
-            carry_limit: 0,
+            carry_limit: 1 << 20,
             carry_cap: 8 << 20,
             checkpoint_bytes: 192 << 20,
             idle_checkpoint: Duration::from_secs(2),
