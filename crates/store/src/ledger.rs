@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::catalog::{Catalog, LogFile};
 use crate::checkpoint::Garbage;
 use crate::format::Name;
-use crate::format::record::{Position, Record};
+use crate::format::record::{Place, Position, Record};
 use crate::tree::TableSet;
 use crate::{Cause, CommitError, Identity, Outcome, Receipt, Root, Seq, ShardId};
 
@@ -107,6 +107,12 @@ impl Ledger {
             self.log_bytes += record.extent.len;
             self.version += 1;
         }
+    }
+
+    /// Says that the record after the catalog's will start at `place`.
+    pub fn move_end(&mut self, place: Place) {
+        self.catalog.overview.position.end = place;
+        self.version += 1;
     }
 
     /// A shard's root as of the last saved record.

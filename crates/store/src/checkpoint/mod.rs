@@ -1,6 +1,7 @@
 //! Checkpoints: sync the shard logs that changed, then publish a manifest, so that the commit log
 //! before it is needed only as history.
 
+mod history;
 mod mend;
 mod reclaim;
 
@@ -22,8 +23,12 @@ use crate::{Error, Result, ShardId};
 
 /// Under steady light load, this bounds how long dead files wait.
 const LONGEST_GAP: Duration = Duration::from_secs(60);
-/// Shard logs synced together. A file system can share one journal write among them.
-const SYNC_GROUP: usize = 32;
+/// Shard logs synced together while commits go on. A record's sync may queue behind all of them.
+const SYNC_GROUP: usize = 8;
+/// The same when nothing waits on the disk, or the checkpoint is late.
+const HURRIED_GROUP: usize = 64;
+/// Groups grow if there would be more than this.
+const MOST_GROUPS: usize = 1024;
 /// The longest that one checkpoint's syncs are spread over.
 const LONGEST_SPREAD: Duration = Duration::from_secs(4);
 /// How often pins and history are looked at.
@@ -76,8 +81,8 @@ struct Run {
     retired: Vec<Garbage>,
     requests: Vec<Done>,
     mender: Arc<Mender>,
-    /// The time to give each group of syncs.
-    pace: Duration,
+    /// The time to spread the syncs over; zero to hurry.
+    spread: Duration,
 }
 
 impl Checkpointer {
@@ -196,6 +201,10 @@ impl Core {
         });
     }
 
+    fn is_idle(&self) -> bool {
+        self.now() >= self.checkpointer.schedule.lock().last_commit + self.options.idle_checkpoint
+    }
+
     fn checkpoint_bytes(&self) -> u64 {
         self.options.checkpoint_bytes.max(1)
     }
@@ -206,7 +215,7 @@ impl Core {
         let requests = std::mem::take(&mut schedule.requests);
         let gap = now.saturating_sub(std::mem::replace(&mut schedule.last_start, now));
         let spread = if requests.is_empty() && now < schedule.last_commit + RECLAIM_GAP {
-            gap / 3
+            gap.mul_f64(0.7).min(LONGEST_SPREAD)
         } else {
             Duration::ZERO
         };
@@ -222,7 +231,6 @@ impl Core {
         drop(ledger);
 
         let mender = Arc::new(Mender::new(self.clone(), &base.catalog, &catalog));
-        let pace = spread.min(LONGEST_SPREAD) / mender.count().div_ceil(SYNC_GROUP).max(1) as u32;
         let core = self.clone();
         Run {
             core,
@@ -235,7 +243,7 @@ impl Core {
             retired,
             requests,
             mender,
-            pace,
+            spread,
         }
         .sync_from(0);
     }
@@ -244,24 +252,25 @@ impl Core {
 impl Run {
     /// Syncs the changed logs a group at a time, so that the disk always has room for records.
     fn sync_from(self, first: usize) {
-        let count = self.mender.count().saturating_sub(first).min(SYNC_GROUP);
+        let (core, all) = (self.core.clone(), self.mender.count());
+        let late = core.replay_bytes() > 2 * core.checkpoint_bytes();
+        let hurry = self.spread.is_zero() || late || core.is_closing();
+        let group = if hurry { HURRIED_GROUP } else { SYNC_GROUP.max(all / MOST_GROUPS) };
+        let count = all.saturating_sub(first).min(group);
         if count == 0 {
             let result = self.publish();
             return self.end(result);
         }
-        let (core, mender, started) = (self.core.clone(), self.mender.clone(), self.core.now());
+        let share =
+            if hurry { Duration::ZERO } else { self.spread.mul_f64(count as f64 / all as f64) };
+        let (mender, until) = (self.mender.clone(), core.now() + share);
         let work = move |at| mender.make_durable(first + at);
         core.env.fan_out(Pool::Checkpoint, core.sync_width, count, work, move |results| {
             if let Err(error) = results.into_iter().collect::<Result<()>>() {
                 return self.end(Err(error));
             }
             let core = self.core.clone();
-            let hurry = core.is_closing() || core.replay_bytes() > 2 * core.checkpoint_bytes();
-            let pause = if hurry {
-                Duration::ZERO
-            } else {
-                (started + self.pace).saturating_sub(core.now())
-            };
+            let pause = until.saturating_sub(core.now());
             core.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_from(first + count));
         });
     }

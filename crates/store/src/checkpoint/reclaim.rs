@@ -1,4 +1,4 @@
-//! Removes what no manifest in use needs: old manifests, replaced files, and expired history.
+//! Removes what no manifest in use needs: old manifests, and the files that were replaced.
 //!
 //! A reader pins a manifest with a shared lock on it. The node removes a manifest only under an
 //! exclusive lock that it never waits for, and keeps each dead file for as long as a manifest that
@@ -8,15 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use super::history::Start;
 use crate::core::Core;
 use crate::disk::{Files, Lock, Mode};
 use crate::format::manifest::Manifest;
-use crate::format::record::{Place, Position};
 use crate::format::{Dir, Name};
-use crate::log::Reader;
 use crate::{Error, Result};
-
-const HOUR_MICROS: u64 = 3_600_000_000;
 
 /// A file that the catalog no longer names.
 pub(crate) struct Garbage {
@@ -50,8 +47,8 @@ pub(crate) struct Reclaimer {
     manifests: BTreeMap<u64, Retained>,
     page_files: BTreeSet<u64>,
     garbage: Vec<Garbage>,
-    /// The first record of each segment that has been looked at.
-    starts: BTreeMap<u64, Position>,
+    /// Where history would start in each segment that has been looked at.
+    pub(super) starts: BTreeMap<u64, Start>,
 }
 
 impl Garbage {
@@ -107,7 +104,7 @@ impl Reclaimer {
     }
 
     /// The segment that the oldest manifest's records start in.
-    fn first_needed_segment(&self) -> u64 {
+    pub(super) fn first_needed_segment(&self) -> u64 {
         self.manifests.values().map(|manifest| manifest.first_segment).min().unwrap_or(0)
     }
 
@@ -156,14 +153,13 @@ impl Reclaimer {
         Ok(())
     }
 
-    /// The first record of a segment that the manifest in force covers the start of.
-    fn start_of(&mut self, reader: &mut Reader, segment: u64) -> Result<Option<Position>> {
-        if !self.starts.contains_key(&segment)
-            && let Some((record, _)) = reader.at(Place { segment, offset: 0 })?
-        {
-            self.starts.insert(segment, record.position());
-        }
-        Ok(self.starts.get(&segment).copied())
+    /// Bytes of flushed shard logs that history from `first_index` on still needs.
+    pub(super) fn history_logs(&self, first_index: u64) -> u64 {
+        self.garbage
+            .iter()
+            .filter(|file| file.history_index >= first_index)
+            .map(|file| file.size)
+            .sum()
     }
 }
 
@@ -174,102 +170,29 @@ impl Core {
         }
     }
 
-    fn try_reclaim(&self) -> Result<()> {
+    fn try_reclaim(self: &Arc<Self>) -> Result<()> {
         let mut reclaimer = self.checkpointer.reclaimer.lock();
-        let published = self.checkpointer.published();
-        let current = published.manifest.overview.position;
-        let has_history = self
-            .segments
-            .all()
-            .first()
-            .is_some_and(|name| name.segment_number() < current.end.segment);
-        if reclaimer.manifests.len() == 1
-            && reclaimer.garbage.is_empty()
-            && reclaimer.page_files.len() <= 1
-            && !has_history
-        {
-            self.counters.hold(Held::default());
-            return Ok(());
-        }
         let total = self.files.space()?.total;
-        let full = self.space.is_full();
-        let history_cap = if full { 0 } else { self.options.history.unwrap_or(total / 50) };
-        let mut reader = Reader::new(self.files.clone(), &published.manifest.overview);
+        let (history_cap, pin_cap) = match self.space.is_full() {
+            true => (0, 0),
+            false => (
+                self.options.history.unwrap_or(total / 50),
+                self.options.pin_cap.unwrap_or(total / 10),
+            ),
+        };
         let mut force = false;
         loop {
             reclaimer.remove_manifests(&self.files, force)?;
-            let (first_index, mut held) =
-                self.expire_history(&mut reclaimer, &mut reader, &current, history_cap)?;
-            reclaimer.remove_garbage(&self.files, first_index)?;
+            let mut held = self.expire_history(&mut reclaimer, history_cap)?;
+            reclaimer.remove_garbage(&self.files, self.first_index.load(Ordering::SeqCst))?;
             held.pins = reclaimer.manifests.range(..reclaimer.current).count();
-            held.pinned_bytes += reclaimer
-                .garbage
-                .iter()
-                .filter(|file| reclaimer.is_pinned(file))
-                .map(|file| file.size)
-                .sum::<u64>();
+            let pinned = reclaimer.garbage.iter().filter(|file| reclaimer.is_pinned(file));
+            held.pinned_bytes += pinned.map(|file| file.size).sum::<u64>();
             self.counters.hold(held);
-            force = held.pins > 0
-                && held.pinned_bytes
-                    > if full { 0 } else { self.options.pin_cap.unwrap_or(total / 10) };
+            force = held.pins > 0 && held.pinned_bytes > pin_cap;
             if !force {
                 return Ok(());
             }
         }
-    }
-
-    /// Drops the oldest segments while history is too large or too old. Gives the first index that
-    /// it still has.
-    fn expire_history(
-        &self,
-        reclaimer: &mut Reclaimer,
-        reader: &mut Reader,
-        current: &Position,
-        cap: u64,
-    ) -> Result<(u64, Held)> {
-        // Until recovery's trees have been relocated, they read copies in these segments.
-        let needed = if self.checkpointer.relocations.lock().is_some() {
-            0
-        } else {
-            reclaimer.first_needed_segment()
-        };
-        let covered: Vec<Name> = self
-            .segments
-            .all()
-            .into_iter()
-            .filter(|name| name.segment_number() < current.end.segment)
-            .collect();
-        let mut segment_bytes: u64 = covered.iter().map(|name| name.segment_size()).sum();
-        let oldest_time = match self.options.history {
-            Some(_) => 0,
-            None => self.env.clock.wall_micros().saturating_sub(HOUR_MICROS),
-        };
-        let mut held = Held::default();
-        for name in covered {
-            let number = name.segment_number();
-            let first_index = self.first_index.load(Ordering::SeqCst);
-            let logs = reclaimer.garbage.iter().filter(|file| file.history_index >= first_index);
-            held.history_bytes = segment_bytes + logs.map(|file| file.size).sum::<u64>();
-            // If the next segment's start cannot be read, this one is no use as history anyway.
-            let next = reclaimer.start_of(reader, number + 1).or_else(|error| match error {
-                Error::Damaged { .. } => Ok(None),
-                error => Err(error),
-            })?;
-            // An expiry that failed half way is finished, since its shard logs are about to go.
-            let is_current = |next: Position| next.time >= oldest_time && next.index > first_index;
-            if held.history_bytes <= cap && next.is_none_or(is_current) {
-                break;
-            }
-            if number >= needed {
-                held.pinned_bytes = segment_bytes.saturating_sub(cap);
-                break;
-            }
-            self.first_index.fetch_max(next.map_or(0, |next| next.index), Ordering::SeqCst);
-            self.segments.expire_oldest(cap > 0 && !self.is_closing())?;
-            reclaimer.starts.remove(&number);
-            segment_bytes -= name.segment_size();
-            held.history_bytes = 0;
-        }
-        Ok((self.first_index.load(Ordering::SeqCst), held))
     }
 }

@@ -16,6 +16,8 @@ use crate::format::{Dir, Name};
 
 /// The size of a quiet store's segments.
 const SMALL: u64 = 1 << 20;
+/// Above this many bytes a second, writing a segment twice costs more than its syncs save.
+const PREWRITE_RATE: u64 = 150 << 20;
 /// Unused segments to keep: one to move to, and the one that must always follow it.
 const SPARES: u64 = 2;
 
@@ -90,7 +92,7 @@ impl Segments {
     /// Makes the spares after `current`, large enough for `bytes_per_second`.
     pub fn prepare(&self, current: u64, bytes_per_second: u64) -> Result<()> {
         let size = bytes_per_second.min(self.largest).next_power_of_two() * 2;
-        self.extend(current + SPARES, size.max(SMALL), true)
+        self.extend(current + SPARES, size.max(SMALL), bytes_per_second < PREWRITE_RATE)
     }
 
     fn extend(&self, through: u64, size: u64, prewrite: bool) -> Result<()> {

@@ -19,13 +19,24 @@ pub(crate) struct Writer {
     last: Position,
     /// The end of the last write that was tried, whether or not it worked.
     touched: Place,
+    /// No record starts before this, since a manifest may already point here.
+    floor: Place,
     open: Option<Arc<Handle>>,
     buffer: Vec<u8>,
 }
 
 impl Writer {
     pub fn new(files: Arc<Files>, segments: Arc<Segments>, salt: u64, last: Position) -> Self {
-        Self { files, segments, salt, last, touched: last.end, open: None, buffer: Vec::new() }
+        Self {
+            files,
+            segments,
+            salt,
+            last,
+            touched: last.end,
+            floor: last.end,
+            open: None,
+            buffer: Vec::new(),
+        }
     }
 
     pub fn last(&self) -> Position {
@@ -85,12 +96,26 @@ impl Writer {
 
     /// Durably blanks everything written after `last`. After an error, call it again: it repeats
     /// every step, since a second sync alone would prove nothing.
-    pub fn void_after(&mut self, last: Position) -> Result<()> {
+    pub fn void_after(&mut self, mut last: Position) -> Result<()> {
+        last.end = last.end.max(self.floor);
         if self.touched > last.end {
             self.blank(last.end, self.touched.segment)?;
         }
         (self.last, self.touched) = (last, last.end);
         Ok(())
+    }
+
+    /// If the last thing written is the record at `saved_index`, makes the next one start a new
+    /// segment, and gives that place.
+    pub fn end_segment(&mut self, saved_index: u64) -> Result<Option<Place>> {
+        let end = self.last.end;
+        if self.last.index != saved_index || self.touched != end || end.offset == 0 {
+            return Ok(None);
+        }
+        let next = Place { segment: end.segment + 1, offset: 0 };
+        self.segments.ensure_successor(next.segment)?;
+        (self.last.end, self.touched, self.floor, self.open) = (next, next, next, None);
+        Ok(Some(next))
     }
 
     /// Blanks all that follows the last record, what is left in reused segments included.

@@ -63,8 +63,11 @@ impl Store {
         let (done, finished) = oneshot::channel();
         core.start_compaction(before.iter().map(|&(shard, seq, _)| (shard, seq)), done)?;
         core.env.wait(finished).unwrap_or_else(|| Err(Error::closed()))?;
+        core.end_segment()?;
         self.checkpoint()?;
+        // Segments that wait to be reused still have their old records.
         core.segments.drop_reusable()?;
+        core.pipeline.writer.lock().blank_spares()?;
 
         let total = |sizes: &[(ShardId, Seq, u64)]| sizes.iter().map(|size| size.2).sum();
         Ok(Compacted {
@@ -118,8 +121,6 @@ impl Core {
 
     fn holders(&self) -> Vec<String> {
         let stats = self.stats();
-        let segments = self.segments.all();
-        let commit_log: u64 = segments.iter().map(|name| name.segment_size()).sum();
         let history = (stats.history_bytes > 0).then(|| {
             let bytes = stats.history_bytes;
             format!("history: {bytes} bytes of past commits, until they pass its limit (--history)")
@@ -130,11 +131,7 @@ impl Core {
                 "readers: {bytes} bytes for {pins} pinned snapshots, until those readers finish"
             )
         });
-        let copies = format!(
-            "commit log: {commit_log} bytes with copies of recent small commits, until later \
-             commits overwrite them"
-        );
-        history.into_iter().chain(pins).chain([copies]).collect()
+        history.into_iter().chain(pins).collect()
     }
 }
 

@@ -1,0 +1,120 @@
+//! History: the commit log before the manifest, kept for the change feed, backups and peers.
+//!
+//! It expires a segment at a time. A record's uncarried parts lie only in shard logs, so those
+//! files count toward history, and stay after their flush for as long as the record does.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use super::reclaim::{Held, Reclaimer};
+use crate::core::Core;
+use crate::format::Name;
+use crate::format::manifest::Manifest;
+use crate::format::record::Place;
+use crate::log::Reader;
+use crate::{Error, Result};
+
+const HOUR_MICROS: u64 = 3_600_000_000;
+
+/// What history would be if it began with some segment.
+#[derive(Clone, Copy)]
+pub(super) struct Start {
+    /// Its first record.
+    index: u64,
+    /// Every record before that one was made by this time.
+    time: u64,
+}
+
+impl Core {
+    /// Drops the oldest segments while history is over `cap` bytes or too old.
+    pub(super) fn expire_history(
+        self: &Arc<Self>,
+        reclaimer: &mut Reclaimer,
+        cap: u64,
+    ) -> Result<Held> {
+        let published = self.checkpointer.published();
+        let current = published.manifest.overview.position;
+        let oldest_time = match self.options.history {
+            Some(_) => 0,
+            None => self.env.clock.wall_micros().saturating_sub(HOUR_MICROS),
+        };
+        // Until recovery's trees have been relocated, they read copies in these segments.
+        let relocating = self.checkpointer.relocations.lock().is_some();
+        let needed = if relocating { 0 } else { reclaimer.first_needed_segment() };
+        let mut covered = self.segments.all();
+        covered.retain(|name| name.segment_number() < current.end.segment);
+        let mut segment_bytes =
+            current.end.offset + covered.iter().copied().map(Name::segment_size).sum::<u64>();
+        let held = |reclaimer: &Reclaimer, segment_bytes| {
+            let logs = reclaimer.history_logs(self.first_index.load(Ordering::SeqCst));
+            Held { history_bytes: segment_bytes + logs, ..Held::default() }
+        };
+
+        for name in covered {
+            let (number, held) = (name.segment_number(), held(reclaimer, segment_bytes));
+            let next = self.start_of(reclaimer, &published.manifest, number + 1)?;
+            // An expiry that failed half way is finished, since its shard logs are about to go.
+            let is_wanted = |next: Start| {
+                next.time >= oldest_time && next.index > self.first_index.load(Ordering::SeqCst)
+            };
+            if held.history_bytes <= cap && next.is_none_or(is_wanted) {
+                return Ok(held);
+            }
+            if number >= needed {
+                return Ok(Held { pinned_bytes: segment_bytes.saturating_sub(cap), ..held });
+            }
+            self.first_index.fetch_max(next.map_or(0, |next| next.index), Ordering::SeqCst);
+            self.segments.expire_oldest(cap > 0 && !self.is_idle() && !self.is_closing())?;
+            reclaimer.starts.remove(&number);
+            segment_bytes -= name.segment_size();
+        }
+
+        // Only commits fill a segment, so without them the last one would never expire.
+        let held = held(reclaimer, segment_bytes);
+        let logs = held.history_bytes - segment_bytes;
+        if self.is_idle()
+            && !self.is_closing()
+            && logs > 0
+            && (held.history_bytes > cap || current.time < oldest_time)
+        {
+            self.end_segment()?;
+        }
+        Ok(held)
+    }
+
+    /// Moves the log on to its next segment, so that the present one becomes history at the next
+    /// checkpoint. It does nothing while a batch is on its way.
+    pub fn end_segment(self: &Arc<Self>) -> Result<()> {
+        let mut writer = self.pipeline.writer.lock();
+        let index = self.ledger.lock().catalog.position().index;
+        if let Some(place) = writer.end_segment(index)? {
+            self.ledger.lock().move_end(place);
+            self.prepare_segments(place.segment);
+        }
+        Ok(())
+    }
+
+    /// `None` if the segment's first record cannot be read.
+    fn start_of(
+        &self,
+        reclaimer: &mut Reclaimer,
+        manifest: &Manifest,
+        segment: u64,
+    ) -> Result<Option<Start>> {
+        let (place, current) = (Place { segment, offset: 0 }, manifest.overview.position);
+        if place == current.end {
+            return Ok(Some(Start { index: current.index + 1, time: current.time }));
+        }
+        if let Some(&start) = reclaimer.starts.get(&segment) {
+            return Ok(Some(start));
+        }
+        let first = match Reader::new(self.files.clone(), &manifest.overview).at(place) {
+            Err(Error::Damaged { .. }) => None,
+            first => first?,
+        };
+        let start = first
+            .map(|(record, _)| Start { index: record.header.index, time: record.summary.time });
+        reclaimer.starts.extend(start.map(|start| (segment, start)));
+        Ok(start)
+    }
+}
