@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_wire::{PROTOCOL_VERSION, pb};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fleet::{Fleet, Rpc};
 use crate::search::{Search, Want};
@@ -34,7 +34,7 @@ pub(crate) struct Route {
     /// The highest `seq` in any answer.
     seen: AtomicU64,
     /// What last went wrong, for the message of a request that runs out of time.
-    trouble: Mutex<String>,
+    trouble: Mutex<Option<(String, Instant)>>,
 }
 
 impl Route {
@@ -82,13 +82,15 @@ impl Route {
     }
 
     pub fn note_trouble(&self, trouble: String) {
-        *self.trouble.lock() = trouble;
+        *self.trouble.lock() = Some((trouble, Instant::now()));
     }
 
     pub fn timed_out(&self) -> Error {
         let (partition, timeout) = (self.partition, self.fleet.config.timeout);
-        let trouble = self.trouble.lock();
-        let last = if trouble.is_empty() { String::new() } else { format!(" (last: {trouble})") };
+        let last = match &*self.trouble.lock() {
+            Some((trouble, at)) if at.elapsed() <= timeout => format!(" (last: {trouble})"),
+            _ => String::new(),
+        };
         Error::Unavailable(format!(
             "partition {partition} gave no answer in {timeout:?}{last}: check its nodes' status"
         ))
@@ -102,6 +104,10 @@ impl Route {
     /// Finds the node to move to while `node` is silent. Being slow is not enough: a leader must
     /// have been succeeded, and a replica must have stopped answering at all.
     pub async fn rival(&self, node: &Node, want: Want) -> Result<Node> {
+        if node.info.members.len() <= 1 {
+            // There is no other. If it is dead, its connection will fail.
+            return std::future::pending().await;
+        }
         if let Want::Leader { .. } = want {
             return self.find(Want::Leader { min_term: node.info.term + 1 }).await;
         }

@@ -18,8 +18,10 @@ use crate::{Error, Result};
 const WIDEN_AFTER: Duration = Duration::from_millis(10);
 /// How long to hold out for the preferred replica when another will do.
 const PREFER_FOR: Duration = Duration::from_millis(50);
-/// The longest pause before an address is asked again.
-const SLOWEST_POLL: Duration = Duration::from_millis(250);
+/// The pause before an address is asked again doubles from the first of these to the second. After
+/// that it is a small share of the search's age, up to the third.
+const POLL: [Duration; 3] =
+    [Duration::from_millis(2), Duration::from_millis(16), Duration::from_millis(500)];
 /// How often another partition's node is asked for its map again.
 const MAP_POLL: Duration = Duration::from_secs(1);
 
@@ -115,8 +117,8 @@ impl<'a> Search<'a> {
 
     /// Takes `addr` if it is what we want, and otherwise plans to ask it again.
     fn weigh(&mut self, addr: String, found: Result<Found>) -> Result<Option<Node>> {
-        // A search that has lasted long can afford to end a little later.
-        let mut pause = (self.started.elapsed() / 32).clamp(Duration::from_millis(1), SLOWEST_POLL);
+        let age = self.started.elapsed();
+        let mut pause = (age / 32).clamp(age.clamp(POLL[0], POLL[1]), POLL[2]);
         match found {
             Err(Error::Unavailable(why)) => self.route.note_trouble(why),
             Err(error) => return Err(error),
@@ -144,6 +146,9 @@ impl<'a> Search<'a> {
             return Ok(matches!(self.want, Want::Member));
         }
         self.route.learn(node)?;
+        if node.info.role() == Role::Follower && node.info.leader.is_empty() {
+            self.route.note_trouble(format!("{} knows of no leader", node.addr));
+        }
         if let Want::Replica { .. } = self.want {
             self.fallback.get_or_insert_with(|| (node.clone(), Instant::now() + PREFER_FOR));
         }
