@@ -18,6 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let builder = tonic_prost_build::configure()
         .bytes(".")
         .type_attribute("shardroot.v1.Stats", "#[derive(serde::Serialize)]")
+        .type_attribute("shardroot.v1.ShardStats", "#[derive(serde::Serialize)]")
         .build_transport(false)
         .codec_path("crate::codec::Codec");
     Ok(builder.compile_fds(compiler.file_descriptor_set())?)

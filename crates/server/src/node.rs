@@ -85,9 +85,9 @@ impl Listener {
 
     /// Starts serving `replica`, on the current runtime.
     pub fn serve(self, replica: Arc<dyn Replica>) -> Node {
-        let service = Service::new(replica);
+        let service = Service::new(replica, self.tls);
         let (connections, cut) = (TaskTracker::new(), CancellationToken::new());
-        let front = net::Front::new(&service, self.tls, cut.clone());
+        let front = net::Front::new(&service, cut.clone());
         connections.spawn(front.accept(self.port.socket, connections.clone()));
         let metrics_addr = self.metrics.map(|Port { socket, addr }| {
             let monitor = monitor::serve(socket, service.clone());

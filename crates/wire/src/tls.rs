@@ -39,7 +39,12 @@ struct Loaded {
     configs: Configs,
 }
 
-type Configs = (Arc<ClientConfig>, Arc<ServerConfig>);
+#[derive(Clone)]
+struct Configs {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    own: Arc<[u8]>,
+}
 
 impl Tls {
     /// Reads and checks the files.
@@ -52,11 +57,16 @@ impl Tls {
 
     /// The server's side of a handshake. It requires a client certificate.
     pub fn acceptor(&self) -> TlsAcceptor {
-        self.current().1.into()
+        self.current().server.into()
+    }
+
+    /// The certificate that new connections present, in DER form.
+    pub fn certificate(&self) -> Arc<[u8]> {
+        self.current().own
     }
 
     pub(crate) fn connector(&self) -> TlsConnector {
-        self.current().0.into()
+        self.current().client.into()
     }
 
     fn current(&self) -> Configs {
@@ -119,6 +129,7 @@ fn configs(
 ) -> Result<Configs, Box<dyn Error>> {
     #[allow(deprecated, reason = "it lacks post-quantum key exchange, but needs only a C compiler")]
     let provider = Arc::new(ring::default_provider());
+    let own = chain[0].as_ref().into();
     let mut client = ClientConfig::builder_with_provider(provider.clone())
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots.clone())
@@ -132,7 +143,7 @@ fn configs(
     server.session_storage = Arc::new(NoServerSessionStorage {});
     client.alpn_protocols = vec![b"h2".to_vec()];
     server.alpn_protocols = vec![b"h2".to_vec()];
-    Ok((Arc::new(client), Arc::new(server)))
+    Ok(Configs { client: Arc::new(client), server: Arc::new(server), own })
 }
 
 fn certificates(path: &Path, pem: &[u8]) -> io::Result<Vec<CertificateDer<'static>>> {

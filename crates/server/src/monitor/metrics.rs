@@ -8,9 +8,10 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use shardroot_store::{CommitError, Outcome};
+use shardroot_store::{Cause, CommitError, Outcome};
 use shardroot_wire::pb::{self, Role};
 
+use crate::Tls;
 use crate::service::Service;
 
 /// What the node counts as it works. The rest is read from the store at each scrape.
@@ -31,6 +32,12 @@ pub(crate) struct Metrics {
 impl Default for Metrics {
     fn default() -> Self {
         let commits = Family::default();
+        // A counter that first appears at 1 has no rate, and so would raise no alert.
+        for cause in [Cause::DiskFull, Cause::DiskError, Cause::Damaged, Cause::Overloaded] {
+            for outcome in ["refused", "unknown"] {
+                commits.get_or_create_owned(&labels(outcome, cause.to_string()));
+            }
+        }
         Self {
             connections: Gauge::default(),
             turned_away: Counter::default(),
@@ -91,20 +98,23 @@ fn labels(outcome: &str, cause: String) -> [(&'static str, String); 2] {
 /// The text of a scrape.
 pub(super) async fn render(service: &Arc<Service>) -> String {
     let info = service.info();
-    let mut registry = Registry::with_prefix("shardroot");
+    let partition = ("partition".into(), info.partition.to_string().into());
+    let mut registry = Registry::with_prefix_and_labels("shardroot", [partition].into_iter());
     service.metrics.register(&mut registry);
     let about = [("version", env!("CARGO_PKG_VERSION").into()), ("store", info.store_id.clone())];
     registry.register("node", "The release, and the store's id", Info::new(about));
 
     let flag = |flag: bool| f64::from(u8::from(flag));
     let mut gauges = vec![
-        ("partition", "The node's partition", f64::from(info.partition)),
+        ("members", "How many nodes its partition has", info.members.len().max(1) as f64),
         ("ready", "1 if it answers reads", flag(service.serving(&pb::Header::default()).is_ok())),
         ("leader", "1 if it takes commits", flag(info.role() == Role::Leader)),
         ("term", "Rises with each election", info.term as f64),
         ("queue_ratio", "How full the queue of commits is", service.queue.fullness()),
     ];
     gauges.extend(info.head.map(|head| ("seq", "The last saved commit", head.seq as f64)));
+    let expiry = service.tls.as_ref().and_then(expiry);
+    gauges.extend(expiry.map(|at| ("certificate_expiry_seconds", "As a Unix time", at as f64)));
     if let Some(stats) = service.stats().await {
         gauges.extend(store_gauges(&stats));
         for (name, help, value) in store_counters(&stats) {
@@ -120,6 +130,11 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     text
 }
 
+fn expiry(tls: &Tls) -> Option<i64> {
+    let der = tls.certificate();
+    Some(x509_parser::parse_x509_certificate(&der).ok()?.1.validity().not_after.timestamp())
+}
+
 type Reading = (&'static str, &'static str, f64);
 
 fn store_gauges(stats: &pb::Stats) -> Vec<Reading> {
@@ -133,6 +148,9 @@ fn store_gauges(stats: &pb::Stats) -> Vec<Reading> {
         ("pinned_bytes", "Bytes kept only for pins", stats.pinned_bytes),
         ("disk_bytes", "The disk's size", stats.disk_bytes),
         ("disk_free_bytes", "The disk's free space", stats.free_bytes),
+        ("table_bytes", "Bytes in tables", stats.table_bytes),
+        ("log_bytes", "Bytes of shard logs not yet in tables", stats.log_bytes),
+        ("compaction_debt_bytes", "Bytes that due merges have yet to read", stats.debt_bytes),
     ];
     readings.map(|(name, help, value)| (name, help, value as f64)).into()
 }
@@ -146,5 +164,10 @@ fn store_counters(stats: &pb::Stats) -> Vec<Reading> {
         ("syncs", "Syncs of the commit log", stats.syncs as f64),
         ("sync_seconds", "Time spent in syncs of the commit log", stats.sync_micros as f64 / 1e6),
         ("checkpoints", "Checkpoints published", stats.checkpoints as f64),
+        ("flushed_bytes", "Bytes written by flushes", stats.flushed_bytes as f64),
+        ("merged_bytes", "Bytes written by merges", stats.merged_bytes as f64),
+        ("maintenance_failures", "Failed flushes and merges", stats.maintenance_failures as f64),
+        ("held_seconds", "Time that commits waited for them", stats.held_micros as f64 / 1e6),
+        ("block_reads", "Blocks that reads fetched from disk", stats.block_reads as f64),
     ]
 }

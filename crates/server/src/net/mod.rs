@@ -17,7 +17,7 @@ use hyper::server::conn::http2;
 use hyper::{Request, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use shardroot_store::env::raise_descriptor_limit;
-use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW, Tls};
+use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -46,15 +46,14 @@ const PING_AFTER: Duration = Duration::from_secs(30);
 pub(crate) struct Front {
     service: Arc<Service>,
     routes: Routes,
-    tls: Option<Tls>,
     intake: Intake,
     cut: CancellationToken,
 }
 
 impl Front {
-    pub fn new(service: &Arc<Service>, tls: Option<Tls>, cut: CancellationToken) -> Arc<Self> {
+    pub fn new(service: &Arc<Service>, cut: CancellationToken) -> Arc<Self> {
         let (service, routes) = (service.clone(), service.routes());
-        Arc::new(Self { service, routes, tls, intake: Intake::new(), cut })
+        Arc::new(Self { service, routes, intake: Intake::new(), cut })
     }
 
     /// Accepts connections until the node stops.
@@ -84,7 +83,7 @@ impl Front {
         socket: TcpStream,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         socket.set_nodelay(true)?;
-        let Some(tls) = &self.tls else {
+        let Some(tls) = &self.service.tls else {
             timeout(HANDSHAKE_TIMEOUT, socket.readable()).await??;
             return Ok(self.converse(socket, None).await?);
         };

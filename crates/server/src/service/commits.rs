@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
 use shardroot_store::{Cause, Commit, CommitError, Outcome, Receipt, Store, Stream};
-use shardroot_wire::{Malformed, commit_status, pb};
+use shardroot_wire::{Malformed, commit_status, pb, trailers};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::timeout;
+use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
 
 use super::outbox::{Outbox, Replies};
@@ -39,25 +40,28 @@ impl Service {
         self: &Arc<Self>,
         request: pb::CommitRequest,
     ) -> Result<Receipt, Status> {
-        let outcome = self.decide(request).await;
+        let commit = request.commit.ok_or(Malformed("a request needs a commit"));
+        let commit = commit.and_then(|commit| commit.attempt(request.fence));
+        let commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
+        let outcome = match self.for_commits(&request.header.unwrap_or_default()).await {
+            Ok(store) => self.submit(&store, commit).await,
+            Err(status) if status.code() == Code::Unavailable => {
+                Err(not_run(&commit, Cause::NotLeader, status.message()))
+            }
+            // The caller means another store, so the code tells it not to retry here.
+            Err(mut status) => {
+                let verdict = not_run(&commit, Cause::Unreachable, "").kind();
+                status.metadata_mut().insert(trailers::ERROR, MetadataValue::from_static(verdict));
+                return Err(status);
+            }
+        };
         self.metrics.count_commit(&outcome);
         outcome.map_err(|error| self.redirect(commit_status(&error)))
     }
 
-    async fn decide(self: &Arc<Self>, request: pb::CommitRequest) -> Outcome {
-        let commit = request.commit.ok_or(Malformed("a request needs a commit"));
-        let commit = commit.and_then(|commit| commit.attempt(request.fence)).map_err(invalid)?;
-        // Only the store can tell whether an earlier attempt under an identity was applied.
-        let not_run = if commit.id.is_some() { CommitError::Unknown } else { CommitError::Refused };
-        let store = match self.for_commits(&request.header.unwrap_or_default()).await {
-            Ok(store) => store,
-            Err(status) if status.code() == Code::Unavailable => {
-                return Err(not_run(Cause::NotLeader, status.message().into()));
-            }
-            Err(status) => return Err(CommitError::Invalid(status.message().into())),
-        };
+    async fn submit(self: &Arc<Self>, store: &Store, commit: Commit) -> Outcome {
         let Ok(taken) = timeout(PATIENCE, self.take(Queue::cost(&commit))).await else {
-            return Err(not_run(Cause::Overloaded, "the node's queue is full: slow down".into()));
+            return Err(not_run(&commit, Cause::Overloaded, "the node's queue is full: slow down"));
         };
         let (reply, outcome) = oneshot::channel();
         store.submit(commit, move |outcome| {
@@ -126,6 +130,12 @@ impl Service {
 
 fn bind(store: &Store) -> (Stream, u64) {
     (store.stream(), store.fence())
+}
+
+/// Only the store can tell whether an earlier attempt under an identity was applied.
+fn not_run(commit: &Commit, cause: Cause, why: &str) -> CommitError {
+    let error = if commit.id.is_some() { CommitError::Unknown } else { CommitError::Refused };
+    error(cause, why.into())
 }
 
 fn invalid(malformed: Malformed) -> CommitError {

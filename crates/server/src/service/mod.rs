@@ -13,7 +13,7 @@ mod status;
 use std::sync::Arc;
 
 use shardroot_wire::pb::{self, store_server::StoreServer};
-use shardroot_wire::{MAX_MESSAGE_BYTES, status_of};
+use shardroot_wire::{MAX_MESSAGE_BYTES, Tls, status_of};
 use tokio::sync::{Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::sync::CancellationToken;
@@ -31,6 +31,7 @@ type Sender<T> = mpsc::Sender<Result<T, Status>>;
 /// What all of a node's calls share.
 pub(crate) struct Service {
     pub replica: Arc<dyn Replica>,
+    pub tls: Option<Tls>,
     pub metrics: Metrics,
     /// Cancelled when the node starts to shut down.
     pub stopping: CancellationToken,
@@ -41,9 +42,10 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(replica: Arc<dyn Replica>) -> Arc<Self> {
+    pub fn new(replica: Arc<dyn Replica>, tls: Option<Tls>) -> Arc<Self> {
         Arc::new(Self {
             replica,
+            tls,
             metrics: Metrics::default(),
             stopping: CancellationToken::new(),
             queue: Queue::new(),

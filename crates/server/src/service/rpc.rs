@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use futures_util::stream::Empty;
+use shardroot_store::Compacted;
 use shardroot_wire::pb::{self, answer, read, store_server};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Result, Status, Streaming};
 
-use super::Service;
+use super::{Service, blocking};
 
 pub(super) struct Rpc(pub Arc<Service>);
 
@@ -102,8 +103,11 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::CompactRequest>,
     ) -> Result<Response<pb::CompactResponse>> {
-        drop(request);
-        Err(Status::unimplemented("the store cannot compact yet"))
+        let pb::CompactRequest { header, shard } = request.into_inner();
+        let store = self.0.for_reads(&header.unwrap_or_default()).await?;
+        let Compacted { shards, bytes_before, bytes_after, held_by, .. } =
+            blocking(move || store.compact(shard)).await?;
+        Ok(Response::new(pb::CompactResponse { shards, bytes_before, bytes_after, held_by }))
     }
 }
 

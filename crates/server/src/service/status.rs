@@ -2,7 +2,7 @@
 
 use procfs::WithCurrentSystemInfo;
 use procfs::process::Process;
-use shardroot_store::Stats;
+use shardroot_store::{ShardStats, Store};
 use shardroot_wire::{PROTOCOL_VERSION, pb};
 
 use super::{Service, blocking};
@@ -34,7 +34,7 @@ impl Service {
         let store = self.replica.store()?;
         let connections = self.metrics.connections.get() as u64;
         let gather = move || {
-            let mut stats = pb::Stats { connections, ..of_store(&store.stats()) };
+            let mut stats = pb::Stats { connections, ..of_store(&store) };
             if let Err(error) = add_process(&mut stats) {
                 tracing::debug!(%error, "cannot read the process's counters");
             }
@@ -44,7 +44,13 @@ impl Service {
     }
 }
 
-fn of_store(stats: &Stats) -> pb::Stats {
+fn of_store(store: &Store) -> pb::Stats {
+    let (stats, storage) = (store.stats(), store.storage_stats());
+    let rank = |&ShardStats { shard, bytes, bytes_per_second, .. }| pb::ShardStats {
+        shard,
+        bytes,
+        bytes_per_second,
+    };
     pb::Stats {
         returned_seq: stats.returned_seq,
         queued: stats.queued,
@@ -63,6 +69,17 @@ fn of_store(stats: &Stats) -> pb::Stats {
         saved: stats.saved,
         conflicts: stats.conflicts,
         refused: stats.refused,
+        table_bytes: storage.table_bytes,
+        log_bytes: storage.log_bytes,
+        debt_bytes: storage.debt_bytes,
+        pressure: storage.pressure,
+        held_micros: storage.held.as_micros() as u64,
+        flushed_bytes: storage.flushed_bytes,
+        merged_bytes: storage.merged_bytes,
+        maintenance_failures: storage.failures,
+        block_reads: storage.block_reads,
+        largest: storage.largest.iter().map(rank).collect(),
+        busiest: storage.busiest.iter().map(rank).collect(),
         ..Default::default()
     }
 }

@@ -128,6 +128,19 @@ async fn reads_from_disk_match_cached_ones() {
 }
 
 #[tokio::test]
+async fn compaction_and_status_show_where_the_bytes_are() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    client.commit(Commit::new().put(2, "k", vec![1; 100_000]).put(3, "k", "v")).await.unwrap();
+    client.commit(Commit::new().delete(2, "k")).await.unwrap();
+    let stats = client.status().await.unwrap().nodes.remove(0).stats.unwrap();
+    assert_eq!((stats.saved, stats.largest[0].shard, stats.busiest[0].shard), (2, 2, 2));
+
+    let (_, compacted) = client.compact(Some(2)).await.unwrap().remove(0);
+    assert!(compacted.bytes_before > 100_000 && compacted.bytes_after < 1000, "{compacted:?}");
+}
+
+#[tokio::test]
 async fn a_dropped_client_still_answers_what_it_queued() {
     let rig = Rig::start().await;
     let outcome = rig.client().commit(Commit::new().put(1, "k", "v"));

@@ -121,9 +121,14 @@ async fn a_header_that_does_not_match_stops_the_request() {
         (pb::Header { seen_seq: 9, ..none() }, "rolled back"),
     ] {
         let header = Some(header);
-        let commit =
-            pb::CommitRequest { header: header.clone(), ..request(Commit::new().put(0, "k", "v")) };
-        assert_says(rig.rpc().commit(commit).await.unwrap_err(), words);
+        let commit = pb::CommitRequest {
+            header: header.clone(),
+            ..request(Commit::new().put(0, "k", "v").id("maybe-a-retry", 1))
+        };
+        let failed = rig.rpc().commit(commit).await.unwrap_err();
+        assert_eq!(failed.metadata().get(shardroot_wire::trailers::ERROR).unwrap(), "unknown");
+        assert_eq!(failed.code(), Code::FailedPrecondition);
+        assert_says(failed, words);
         let failed = rig.rpc().read(pb::ReadRequest { header, reads: vec![] }).await.unwrap_err();
         assert_eq!(failed.code(), Code::FailedPrecondition);
     }

@@ -1,7 +1,8 @@
 //! Metrics, probes and the health service.
 
 use shardroot_client::{Commit, Expect};
-use shardroot_server::{Config, Node, Replica, Standing};
+use shardroot_server::certs::Authority;
+use shardroot_server::{Access, Config, Node, Replica, Standing, Tls};
 use shardroot_store::Store;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -39,16 +40,32 @@ async fn metrics_count_what_happened() {
 
     let metrics = fetch(rig.node(), "/metrics").await;
     for line in [
-        r#"shardroot_commits_total{outcome="saved",cause=""} 2"#,
-        r#"shardroot_commits_total{outcome="conflict",cause=""} 1"#,
-        "shardroot_reads_total 1",
-        "shardroot_seq 2.0",
-        "shardroot_leader 1.0",
+        r#"shardroot_commits_total{partition="0",outcome="saved",cause=""} 2"#,
+        r#"shardroot_commits_total{partition="0",outcome="conflict",cause=""} 1"#,
+        r#"shardroot_reads_total{partition="0"} 1"#,
+        r#"shardroot_seq{partition="0"} 2.0"#,
+        r#"shardroot_leader{partition="0"} 1.0"#,
     ] {
         assert!(metrics.lines().any(|found| found == line), "no {line} in {metrics}");
     }
     assert_says(fetch(rig.node(), "/readyz").await, "200 OK");
     assert_eq!(health(rig.node()).await, ServingStatus::Serving);
+}
+
+#[tokio::test]
+async fn every_metric_in_the_alert_rules_exists() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = Authority::open(dir.path()).unwrap().issue(Access::Peer, &[]).unwrap();
+    let rig = Rig::with(Config { tls: Some(Tls::load(files).unwrap()), ..monitored() }).await;
+    let metrics = fetch(rig.node(), "/metrics").await;
+
+    let rules = include_str!("../../../../deploy/alerts.yml");
+    let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    let names: Vec<_> = words.filter(|word| word.starts_with("shardroot_")).collect();
+    assert!(names.len() > 10);
+    for name in names {
+        assert_says(&metrics, &format!("{name}{{"));
+    }
 }
 
 struct Blank;
@@ -77,6 +94,6 @@ async fn a_recovering_node_is_alive_but_not_ready() {
         readiness.contains("503") && readiness.contains("waiting for its peers"),
         "{readiness}"
     );
-    assert_says(fetch(&node, "/metrics").await, "shardroot_ready 0.0");
+    assert!(fetch(&node, "/metrics").await.contains(r#"shardroot_ready{partition="0"} 0.0"#));
     assert_eq!(health(&node).await, ServingStatus::NotServing);
 }

@@ -1,0 +1,25 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: A partition loses its leader, and one replica stops advancing
+    interval: 1m
+    input_series:
+      - {series: 'shardroot_leader{job="shardroot",instance="a",partition="0"}', values: "1x9 0x10"}
+      - {series: 'shardroot_leader{job="shardroot",instance="b",partition="0"}', values: "0x20"}
+      - {series: 'shardroot_seq{job="shardroot",instance="a",partition="0"}', values: "0+1000x20"}
+      - {series: 'shardroot_seq{job="shardroot",instance="b",partition="0"}', values: "0+990x8 7920x11"}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardrootNoLeader, exp_alerts: []}
+      - {eval_time: 9m, alertname: ShardrootReplicaBehind, exp_alerts: []}
+      - eval_time: 12m
+        alertname: ShardrootNoLeader
+        exp_alerts:
+          - exp_labels: {job: shardroot, partition: "0", severity: page}
+            exp_annotations:
+              summary: "Partition 0 takes no commits. `shardroot status` says what it waits for."
+      - eval_time: 18m
+        alertname: ShardrootReplicaBehind
+        exp_alerts:
+          - exp_labels: {job: shardroot, instance: b, partition: "0", severity: ticket}
+            exp_annotations:
+              summary: "b is over a minute behind its partition. Check its disk and network."

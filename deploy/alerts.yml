@@ -1,0 +1,113 @@
+# Prometheus alert rules. They expect one cluster per scrape job, in jobs named shardroot*.
+# Check them with: promtool test rules deploy/alerts.test.yml
+groups:
+  - name: shardroot
+    rules:
+      - alert: ShardrootNoLeader
+        expr: max by (job, partition) (shardroot_leader) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Partition {{ $labels.partition }} takes no commits. `shardroot status` says what it waits for."
+
+      - alert: ShardrootCommitsFailing
+        expr: sum by (job, instance, cause) (rate(shardroot_commits_total{cause=~"disk_full|disk_error|damaged"}[2m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Commits on {{ $labels.instance }} fail with {{ $labels.cause }}. Its log names the file."
+
+      - alert: ShardrootDiskAlmostFull
+        expr: shardroot_disk_free_bytes / shardroot_disk_bytes < 0.05
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has under 5% of its disk free. Delete and compact, or add space."
+
+      - alert: ShardrootNodeDown
+        expr: up{job=~"shardroot.*"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Restart it, or replace it."
+
+      - alert: ShardrootNodeNotReady
+        expr: shardroot_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is still recovering. Its /readyz says why."
+
+      - alert: ShardrootReplicaBehind
+        # Against the seq of a minute ago, since nodes are scraped at different moments.
+        expr: shardroot_seq < on (job, partition) group_left max by (job, partition) (shardroot_seq offset 1m)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is over a minute behind its partition. Check its disk and network."
+
+      - alert: ShardrootElectionsRepeat
+        expr: max by (job, partition) (changes(shardroot_term[15m])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "Partition {{ $labels.partition }} keeps changing its leader. Check its disks and network."
+
+      - alert: ShardrootOverloaded
+        expr: avg_over_time(shardroot_queue_ratio[5m]) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is pushing back on its clients. Add a partition, or a faster disk."
+
+      - alert: ShardrootCommitsSlow
+        expr: histogram_quantile(0.99, rate(shardroot_commit_seconds_bucket[5m])) > 0.04
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest 1% of commits on {{ $labels.instance }} wait over 40 ms. Check sync time and load."
+
+      - alert: ShardrootSyncsSlow
+        expr: rate(shardroot_sync_seconds_total[5m]) / rate(shardroot_syncs_total[5m]) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Syncs on {{ $labels.instance }} average over 10 ms. Its disk is throttled or failing."
+
+      - alert: ShardrootDiskFilling
+        expr: predict_linear(shardroot_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} will fill its disk within 6 hours. Expire history, or add space."
+
+      - alert: ShardrootCheckpointsBehind
+        expr: shardroot_replay_bytes > 1024 ^ 3
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A restart of {{ $labels.instance }} would replay over 1 GiB. Its log says why checkpoints lag."
+
+      - alert: ShardrootCompactionBehind
+        expr: rate(shardroot_held_seconds_total[5m]) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} holds commits back so that compaction can keep up. Add memory, cores or a partition."
+
+      - alert: ShardrootMaintenanceFailing
+        expr: increase(shardroot_maintenance_failures_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Flushes or merges fail on {{ $labels.instance }}. Its log names the file."
+
+      - alert: ShardrootPinHoldsSpace
+        expr: shardroot_pinned_bytes / shardroot_disk_bytes > 0.05
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A reader pins over 5% of the disk of {{ $labels.instance }}. Look for a stuck dump or backup."
+
+      - alert: ShardrootCertificateExpiring
+        expr: shardroot_certificate_expiry_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days. Replace its files."
