@@ -17,7 +17,7 @@ use crate::format::{Dir, Name};
 /// The size of a quiet store's segments.
 const SMALL: u64 = 1 << 20;
 /// Above this many bytes a second, writing a segment twice costs more than its syncs save.
-const PREWRITE_RATE: u64 = 150 << 20;
+const PREWRITE_RATE: u64 = 64 << 20;
 /// Unused segments to keep: one to move to, and the one that must always follow it.
 const SPARES: u64 = 2;
 
