@@ -1,7 +1,7 @@
 //! Checks the commit log's history, which only feeds, backups and lagging peers would ever read.
 //!
 //! Each segment is walked on its own, so that they can be checked at once. Then their ends must
-//! join up. A pin does not hold history, so a fault counts only in a segment that is still there.
+//! join up. A pin does not hold history, so a fault counts only in a segment that has not expired.
 
 use super::verify::{Finding, damage_in};
 use crate::Result;
@@ -28,11 +28,7 @@ pub(super) fn segments(snapshot: &Snapshot) -> Result<Vec<Name>> {
 pub(super) fn check_segment(snapshot: &Snapshot, segment: Name) -> Result<Finding> {
     let found = walk(snapshot, segment);
     let is_sound = found.as_ref().is_ok_and(|found| found.damage.is_empty());
-    if is_sound || snapshot.files().size(segment)?.is_some() {
-        found
-    } else {
-        Ok(Finding::default())
-    }
+    if is_sound || is_history(snapshot, segment)? { found } else { Ok(Finding::default()) }
 }
 
 fn walk(snapshot: &Snapshot, segment: Name) -> Result<Finding> {
@@ -83,9 +79,13 @@ pub(super) fn check_joins(snapshot: &Snapshot, mut stretches: Vec<Stretch>) -> R
             .filter(|next| next.segment.segment_number() == last.end.segment + 1);
         let joins = match next {
             Some(next) => follows(&next.first, last),
-            None => last.end.segment != root.end.segment || last == root,
+            // The next segment has a fault of its own, unless this one is the last.
+            None => {
+                Place { segment: last.end.segment + 1, offset: 0 } < root.end
+                    || last.index == root.index
+            }
         };
-        if !joins && snapshot.files().size(*segment)?.is_some() {
+        if !joins && is_history(snapshot, *segment)? {
             let (index, offset) = (last.index + 1, last.end.offset);
             return Err(segment.damaged(format!("saved record {index} is not at byte {offset}")));
         }
@@ -95,4 +95,8 @@ pub(super) fn check_joins(snapshot: &Snapshot, mut stretches: Vec<Stretch>) -> R
 
 fn follows(header: &Header, last: &Position) -> bool {
     (header.index, header.previous) == (last.index + 1, last.checksum)
+}
+
+fn is_history(snapshot: &Snapshot, segment: Name) -> Result<bool> {
+    Ok(history_segments(snapshot.files())?.contains(&segment))
 }

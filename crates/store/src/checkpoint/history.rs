@@ -12,7 +12,7 @@ use crate::format::Name;
 use crate::format::manifest::Manifest;
 use crate::format::record::Place;
 use crate::log::Reader;
-use crate::{Error, Result};
+use crate::{Error, Result, Seq};
 
 const HOUR_MICROS: u64 = 3_600_000_000;
 
@@ -21,6 +21,8 @@ const HOUR_MICROS: u64 = 3_600_000_000;
 pub(super) struct Start {
     /// Its first record.
     index: u64,
+    /// That record's last commit.
+    pub seq: Seq,
     /// Every record before that one was made by this time.
     time: u64,
 }
@@ -40,7 +42,6 @@ impl Core {
         };
         // Until recovery's trees have been relocated, they read copies in these segments.
         let relocating = self.checkpointer.relocations.lock().is_some();
-        let needed = if relocating { 0 } else { reclaimer.first_needed_segment() };
         let mut covered = self.segments.all();
         covered.retain(|name| name.segment_number() < current.end.segment);
         let mut segment_bytes =
@@ -50,6 +51,12 @@ impl Core {
             Held { history_bytes: segment_bytes + logs, ..Held::default() }
         };
 
+        // Past their time, but pinned. They stay history until a later one goes and cuts them off.
+        let mut overdue: Vec<Name> = Vec::new();
+        let with_overdue = |held: Held, overdue: &[Name]| Held {
+            pinned_bytes: overdue.iter().copied().map(Name::segment_size).sum(),
+            ..held
+        };
         for name in covered {
             let (number, held) = (name.segment_number(), held(reclaimer, segment_bytes));
             let next = self.start_of(reclaimer, &published.manifest, number + 1)?;
@@ -57,16 +64,19 @@ impl Core {
             let is_wanted = |next: Start| {
                 next.time >= oldest_time && next.index > self.first_index.load(Ordering::SeqCst)
             };
-            if held.history_bytes <= cap && next.is_none_or(is_wanted) {
-                return Ok(held);
+            if relocating || (held.history_bytes <= cap && next.is_none_or(is_wanted)) {
+                return Ok(with_overdue(held, &overdue));
             }
-            if number >= needed {
-                return Ok(Held { pinned_bytes: segment_bytes.saturating_sub(cap), ..held });
+            segment_bytes -= name.segment_size();
+            self.start_of(reclaimer, &published.manifest, number)?;
+            if reclaimer.is_segment_pinned(name) {
+                overdue.push(name);
+                continue;
             }
             self.first_index.fetch_max(next.map_or(0, |next| next.index), Ordering::SeqCst);
-            self.segments.expire_oldest(cap > 0 && !self.is_idle() && !self.is_closing())?;
+            self.segments.expire(name, cap > 0 && !self.is_idle() && !self.is_closing())?;
             reclaimer.starts.remove(&number);
-            segment_bytes -= name.segment_size();
+            overdue.drain(..).for_each(|name| reclaimer.keep_for_readers(name));
         }
 
         // Only commits fill a segment, so without them the last one would never expire.
@@ -79,7 +89,7 @@ impl Core {
         {
             self.end_segment()?;
         }
-        Ok(held)
+        Ok(with_overdue(held, &overdue))
     }
 
     /// Moves the log on to its next segment, so that the present one becomes history at the next
@@ -103,7 +113,11 @@ impl Core {
     ) -> Result<Option<Start>> {
         let (place, current) = (Place { segment, offset: 0 }, manifest.overview.position);
         if place == current.end {
-            return Ok(Some(Start { index: current.index + 1, time: current.time }));
+            return Ok(Some(Start {
+                index: current.index + 1,
+                seq: current.head.seq + 1,
+                time: current.time,
+            }));
         }
         if let Some(&start) = reclaimer.starts.get(&segment) {
             return Ok(Some(start));
@@ -112,8 +126,11 @@ impl Core {
             Err(Error::Damaged { .. }) => None,
             first => first?,
         };
-        let start = first
-            .map(|(record, _)| Start { index: record.header.index, time: record.summary.time });
+        let start = first.map(|(record, _)| Start {
+            index: record.header.index,
+            seq: record.header.seq,
+            time: record.summary.time,
+        });
         reclaimer.starts.extend(start.map(|start| (segment, start)));
         Ok(start)
     }

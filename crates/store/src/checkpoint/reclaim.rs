@@ -10,10 +10,11 @@ use std::sync::atomic::Ordering;
 
 use super::history::Start;
 use crate::core::Core;
-use crate::disk::{Files, Lock, Mode};
+use crate::disk::{Files, Mode};
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
-use crate::{Error, Result};
+use crate::observer::pinned_through;
+use crate::{Error, Result, Seq};
 
 /// A file that the catalog no longer names.
 pub(crate) struct Garbage {
@@ -30,6 +31,8 @@ struct Retained {
     next_table: u64,
     first_segment: u64,
     page_files: BTreeSet<u64>,
+    /// Its readers need no commit after this one.
+    through: Seq,
 }
 
 /// What is kept beyond the live state.
@@ -86,7 +89,12 @@ impl Reclaimer {
         self.page_files.extend(manifest.page_files());
         self.manifests.insert(
             manifest.generation,
-            Retained { next_table, first_segment, page_files: manifest.page_files() },
+            Retained {
+                next_table,
+                first_segment,
+                page_files: manifest.page_files(),
+                through: Seq::MAX,
+            },
         );
     }
 
@@ -98,28 +106,55 @@ impl Reclaimer {
     }
 
     fn is_pinned(&self, file: &Garbage) -> bool {
-        // A reader needs its manifest's tables, and every later log.
         let mut earlier = self.manifests.range(..file.retired);
-        earlier.any(|(_, manifest)| !matches!(file.name, Name::Table { id, .. } if id >= manifest.next_table))
+        earlier.any(|(_, manifest)| self.needs(manifest, file.name))
     }
 
-    /// The segment that the oldest manifest's records start in.
-    pub(super) fn first_needed_segment(&self) -> u64 {
-        self.manifests.values().map(|manifest| manifest.first_segment).min().unwrap_or(0)
+    /// Whether any manifest in the directory needs this segment.
+    pub(super) fn is_segment_pinned(&self, segment: Name) -> bool {
+        self.manifests.values().any(|manifest| self.needs(manifest, segment))
     }
 
-    fn remove_manifests(&mut self, files: &Files, force_oldest: bool) -> Result<()> {
+    /// A reader needs its manifest's tables, and the logs from there to its root.
+    fn needs(&self, manifest: &Retained, file: Name) -> bool {
+        match file {
+            Name::Table { id, .. } => id < manifest.next_table,
+            Name::Log { first_seq, .. } => first_seq <= manifest.through,
+            Name::Segment { number, .. } => {
+                number >= manifest.first_segment
+                    && self.starts.get(&number).is_none_or(|start| start.seq <= manifest.through)
+            }
+            _ => true,
+        }
+    }
+
+    /// Takes over a segment that history has left behind, and that a reader still needs.
+    pub(super) fn keep_for_readers(&mut self, segment: Name) {
+        self.garbage.push(Garbage {
+            retired: self.current,
+            ..Garbage::new(segment, segment.segment_size(), 0)
+        });
+    }
+
+    /// Gives the size of the old manifests that stay, and of the pages that only they need.
+    fn remove_manifests(&mut self, files: &Files, force_oldest: bool) -> Result<u64> {
+        let mut kept_bytes = 0;
         let old: Vec<u64> =
             self.manifests.range(..self.current).map(|(&generation, _)| generation).collect();
         for (at, generation) in old.into_iter().enumerate() {
             let name = Name::Manifest(generation);
             let file = files.try_open(name, Mode::Write)?;
-            let unpinned =
-                file.as_ref().map_or(Ok(true), |file| file.try_lock(Lock::Exclusive, 0..1))?;
-            if !unpinned && force_oldest && at == 0 {
+            if let Some(file) = &file
+                && let Some(through) = pinned_through(file)?
+            {
+                if !(force_oldest && at == 0) {
+                    self.manifests
+                        .entry(generation)
+                        .and_modify(|kept| kept.through = kept.through.min(through));
+                    kept_bytes += file.size()?;
+                    continue;
+                }
                 tracing::warn!(generation, "ended a reader's pin, which held too much space");
-            } else if !unpinned {
-                continue;
             }
             files.remove(name)?;
             self.manifests.remove(&generation);
@@ -132,7 +167,10 @@ impl Reclaimer {
             files.remove(Name::Pages(generation))?;
             self.page_files.remove(&generation);
         }
-        Ok(())
+        for &generation in self.page_files.difference(&self.manifests[&self.current].page_files) {
+            kept_bytes += files.size(Name::Pages(generation))?.unwrap_or(0);
+        }
+        Ok(kept_bytes)
     }
 
     fn remove_garbage(&mut self, files: &Files, first_index: u64) -> Result<()> {
@@ -147,6 +185,7 @@ impl Reclaimer {
                 at += 1;
             } else {
                 files.remove(file.name)?;
+                self.starts.remove(&file.name.segment_number());
                 self.garbage.swap_remove(at);
             }
         }
@@ -182,12 +221,12 @@ impl Core {
         };
         let mut force = false;
         loop {
-            reclaimer.remove_manifests(&self.files, force)?;
+            let manifest_bytes = reclaimer.remove_manifests(&self.files, force)?;
             let mut held = self.expire_history(&mut reclaimer, history_cap)?;
             reclaimer.remove_garbage(&self.files, self.first_index.load(Ordering::SeqCst))?;
             held.pins = reclaimer.manifests.range(..reclaimer.current).count();
             let pinned = reclaimer.garbage.iter().filter(|file| reclaimer.is_pinned(file));
-            held.pinned_bytes += pinned.map(|file| file.size).sum::<u64>();
+            held.pinned_bytes += manifest_bytes + pinned.map(|file| file.size).sum::<u64>();
             self.counters.hold(held);
             force = held.pins > 0 && held.pinned_bytes > pin_cap;
             if !force {

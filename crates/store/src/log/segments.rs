@@ -120,20 +120,20 @@ impl Segments {
         }
     }
 
-    /// Ends the oldest segment's time as history. With `reuse`, it may become the next spare.
-    pub fn expire_oldest(&self, reuse: bool) -> Result<()> {
+    /// Makes history start after `segment`. With `reuse`, that one may become the next spare. The
+    /// files of any before it stay, behind the gap, and are the caller's to remove.
+    pub fn expire(&self, segment: Name, reuse: bool) -> Result<()> {
         let mut reusable = self.making.lock();
         reusable.take().map_or(Ok(()), |old| self.files.remove(old))?;
-        let Some(oldest) = self.live.lock().front().copied() else { return Ok(()) };
         // Its number goes now, or readers would take it for history after its shard logs are gone.
-        if reuse && self.files.size(oldest)?.is_some() {
-            let unnumbered = Name::Segment { number: 0, size: oldest.segment_size() };
-            self.files.rename(oldest, unnumbered)?;
+        if reuse && self.files.size(segment)?.is_some() {
+            let unnumbered = Name::Segment { number: 0, size: segment.segment_size() };
+            self.files.rename(segment, unnumbered)?;
             *reusable = Some(unnumbered);
         } else {
-            self.files.remove(oldest)?;
+            self.files.remove(segment)?;
         }
-        self.live.lock().pop_front();
+        self.live.lock().retain(|&name| name > segment);
         Ok(())
     }
 

@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 
 pub use cursor::{Cursor, Origin};
 pub use feed::{Change, Feed, changes_of};
-pub(crate) use pin::look_again;
+pub(crate) use pin::{look_again, pinned_through};
 pub use snapshot::Snapshot;
 pub use status::{Observed, Stale, Status};
 
@@ -217,7 +217,7 @@ impl Observer {
             Arc::make_mut(&mut view).advance(sight.head)?;
         }
         *kept = Some(view.clone());
-        Ok((Snapshot::new(pin, view, self.judge(&sight)), sight))
+        Ok((Snapshot::new(pin, view, self.judge(&sight))?, sight))
     }
 }
 

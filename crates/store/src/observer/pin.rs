@@ -1,10 +1,17 @@
 //! Holding on to a manifest, and telling the node's housekeeping from damage.
+//!
+//! A pin is a shared lock on a manifest, over one byte for each `seq` that its reader may need. It
+//! starts with all of them, and shrinks once the reader knows its root. So a reader of many hours
+//! holds the files of that root, and none of what is written meanwhile.
 
 use crate::disk::{Files, Handle, Lock, Mode};
 use crate::format::Name;
 use crate::format::manifest::Manifest;
 use crate::layout::Layout;
-use crate::{Error, Result};
+use crate::{Error, Result, Seq};
+
+/// No `seq` reaches this.
+const END: Seq = 1 << 60;
 
 /// How often a look at a changing directory is repeated.
 const LOOKS: usize = 16;
@@ -18,7 +25,7 @@ pub(super) struct Fingerprint {
 }
 
 /// A shared lock on a manifest. While that file stays, the node keeps every file that it names,
-/// and all later logs.
+/// and the later logs up to the end of the lock.
 pub(super) struct Pin {
     file: Handle,
     pub fingerprint: Fingerprint,
@@ -44,12 +51,18 @@ impl Pin {
     pub fn newest(files: &Files) -> Result<Self> {
         let generation = Layout::newest_generation(files)?;
         let file = files.open(Name::Manifest(generation), Mode::Read)?;
-        // The node removes a manifest under an exclusive lock. So if the file is still there once
-        // this lock is held, the node has yet to try, and will find the pin.
-        if !file.try_lock(Lock::Shared, 0..1)? || files.size(file.name())?.is_none() {
+        // The node looks for pins only once a manifest is no longer in force. So if this one still
+        // is, the node has removed nothing that follows it, and will find the lock.
+        if !file.try_lock(Lock::Shared, 0..END)? || Layout::newest_generation(files)? != generation
+        {
             return Err(moved_on());
         }
         Ok(Self { fingerprint: Fingerprint::of(&file, generation)?, file })
+    }
+
+    /// Lets go of all that follows `seq`.
+    pub fn narrow(&self, seq: Seq) -> Result<()> {
+        self.file.try_lock(Lock::None, seq.min(END - 2) + 1..END).map(drop)
     }
 
     pub fn manifest(&self) -> Result<Manifest> {
@@ -69,6 +82,21 @@ impl Pin {
                 .into(),
         ))
     }
+}
+
+/// The node's side: the highest `seq` that any reader of `manifest` needs, or `None` if it has no
+/// reader. It never waits. The handle must be writable, and keeps new readers out while it is open.
+pub(crate) fn pinned_through(manifest: &Handle) -> Result<Option<Seq>> {
+    let is_free_from = |seq| manifest.try_lock(Lock::Exclusive, seq..END);
+    if is_free_from(0)? {
+        return Ok(None);
+    }
+    let (mut needed, mut free) = (0, END);
+    while free - needed > 1 {
+        let middle = needed.midpoint(free);
+        *(if is_free_from(middle)? { &mut free } else { &mut needed }) = middle;
+    }
+    Ok(Some(needed))
 }
 
 /// The error of a look that a change in the directory spoiled.

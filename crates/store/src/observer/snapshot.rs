@@ -38,8 +38,9 @@ struct Pinned {
 }
 
 impl Snapshot {
-    pub(super) fn new(pin: Pin, view: Arc<View>, status: Status) -> Self {
-        Self { pinned: Arc::new(Pinned { pin, view, hash_tree: OnceLock::new() }), status }
+    pub(super) fn new(pin: Pin, view: Arc<View>, status: Status) -> Result<Self> {
+        pin.narrow(status.head.seq)?;
+        Ok(Self { pinned: Arc::new(Pinned { pin, view, hash_tree: OnceLock::new() }), status })
     }
 
     /// The root that a node would report if it opened the directory now. After a crash that may be
@@ -62,7 +63,7 @@ impl Snapshot {
             view.advance(head)?;
             unattended()?;
             let stale = (!is_final(&layout)).then_some(Stale::NoNode);
-            Ok(Self::new(pin, Arc::new(view), Status { head, stale }))
+            Self::new(pin, Arc::new(view), Status { head, stale })
         })
     }
 
@@ -71,7 +72,7 @@ impl Snapshot {
         let context = Context::new(env, &options);
         let (pin, view) = look_again(&context.files, || Self::pin_checkpoint(&context))?;
         let status = Status { head: view.head(), stale: Some(Stale::Behind) };
-        Ok(Self::new(pin, Arc::new(view), status))
+        Self::new(pin, Arc::new(view), status)
     }
 
     fn pin_checkpoint(context: &Context) -> Result<(Pin, View)> {
