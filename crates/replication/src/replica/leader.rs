@@ -171,6 +171,12 @@ impl Replica {
     }
 
     pub(super) fn receive_ask(&mut self, node: NodeId, ticket: u64) {
+        // An index means nothing to a node whose log has not been compared with this one.
+        if self.tracked(node).is_some_and(|tracked| tracked.verdict != Verdict::Follow)
+            || self.membership.seat(node).is_none()
+        {
+            return;
+        }
         // Both were in this term after the read began, and they often make a quorum by themselves.
         let present = |id| id == self.me() || (id == node && self.counts(id));
         if self.is_established() && self.membership.is_quorum(present) {
