@@ -84,8 +84,7 @@ impl Model {
         let mut logs = BTreeMap::<ShardId, Vec<u8>>::new();
         for op in &commit.ops {
             let Some(plain) = next.resolve(op) else { return Verdict::Conflict };
-            let may_skip = matches!(op, Op::Put { .. } | Op::Delete { .. });
-            if !(commit.skip_unchanged && may_skip && next.is_idle(&plain)) {
+            if !(commit.skip_unchanged && next.is_idle(&plain)) {
                 next.perform(&plain, logs.entry(op.shard()).or_default());
             }
         }

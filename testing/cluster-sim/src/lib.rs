@@ -1,0 +1,19 @@
+//! Real replicas and real stores, on simulated machines and a simulated network.
+//!
+//! A [`Cluster`] drives them as a server would, with clients that retry and an observer on each
+//! directory. Its [`History`] checks all that those saw. A [`storm`] throws seeded faults at one.
+
+mod clients;
+mod cluster;
+mod history;
+mod images;
+mod network;
+mod node;
+mod observers;
+mod storm;
+
+pub use cluster::{Cluster, SHARDS, ms};
+pub use history::History;
+pub use network::Network;
+pub use node::Node;
+pub use storm::storm;

@@ -1,0 +1,98 @@
+//! A network that delays, loses, repeats and reorders, and can be cut either way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shardroot_replication::Message;
+use shardroot_sim::Rng;
+
+/// The network. Set its fields to change the weather.
+pub struct Network {
+    rng: Rng,
+    /// The longest that a message usually takes.
+    pub latency: Duration,
+    /// Messages in a hundred that are lost.
+    pub lost: u8,
+    /// Messages in a hundred that come twice.
+    pub repeated: u8,
+    /// Messages in a hundred that are held for up to two seconds, while others pass them.
+    pub held: u8,
+    /// From whom to whom nothing passes.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// Nodes that get everything but entries.
+    pub starved: BTreeSet<usize>,
+    /// Every message so far, and whom it was for.
+    pub(crate) tape: Vec<(usize, Message)>,
+    /// Bytes of batches sent to each node.
+    pub batch_bytes: BTreeMap<usize, u64>,
+    /// When the last message on each connection arrives.
+    arrivals: BTreeMap<(usize, usize, bool), Duration>,
+}
+
+impl Network {
+    pub(crate) fn new(rng: Rng) -> Self {
+        Self {
+            rng,
+            latency: Duration::from_micros(500),
+            lost: 0,
+            repeated: 0,
+            held: 0,
+            cuts: BTreeSet::new(),
+            starved: BTreeSet::new(),
+            tape: Vec::new(),
+            batch_bytes: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
+        }
+    }
+
+    /// Cuts `node` off from all others, both ways.
+    pub fn isolate(&mut self, node: usize) {
+        self.cuts.extend((0..8).flat_map(|other| [(node, other), (other, node)]));
+    }
+
+    /// Ends every cut to or from `node`.
+    pub fn rejoin(&mut self, node: usize) {
+        self.cuts.retain(|&(from, to)| from != node && to != node);
+    }
+
+    /// Ends every fault. Messages that are held still come.
+    pub fn heal(&mut self) {
+        let (arrivals, tape) = (std::mem::take(&mut self.arrivals), std::mem::take(&mut self.tape));
+        *self = Self { arrivals, tape, ..Self::new(self.rng.fork()) };
+    }
+
+    /// How long each copy of a message takes: there may be none, or two.
+    pub(crate) fn delays(&mut self) -> Vec<Duration> {
+        let rng = &mut self.rng;
+        let copies = if rng.u8(..100) < self.lost {
+            0
+        } else {
+            1 + usize::from(rng.u8(..100) < self.repeated)
+        };
+        let delay = |_| match rng.u8(..100) < self.held {
+            true => Duration::from_micros(rng.u64(..2_000_000) >> rng.u8(..8)) + self.latency,
+            false => self.latency.mul_f64(rng.f64()),
+        };
+        (0..copies).map(delay).collect()
+    }
+
+    /// As [`delays`](Self::delays), on a connection that keeps the order of all that are not held.
+    pub(crate) fn route(
+        &mut self,
+        from: usize,
+        to: usize,
+        bulk: bool,
+        now: Duration,
+    ) -> Vec<Duration> {
+        if self.cuts.contains(&(from, to)) || (bulk && self.starved.contains(&to)) {
+            return Vec::new();
+        }
+        let mut delays = self.delays();
+        let arrival = self.arrivals.entry((from, to, bulk)).or_default();
+        for delay in delays.iter_mut().filter(|delay| **delay < self.latency) {
+            *arrival = (now + *delay).max(*arrival);
+            *delay = *arrival - now;
+        }
+        delays
+    }
+}

@@ -1,0 +1,348 @@
+//! One seeded run: faults of every kind under load, then calm, then every check.
+//!
+//! The faults keep to the one assumption: at most one disk has lost anything at a time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardroot_replication::{Input, Request, Role};
+use shardroot_sim::{CallKind, Fault, SimDisk, Survival};
+use shardroot_store::env::Pool;
+use shardroot_store::format::Name;
+
+use crate::{Cluster, ms};
+
+type Blow = fn(&mut Storm, usize);
+
+/// Each run draws some of these. All at once would hide what a few do together.
+const BLOWS: [(&str, Blow); 20] = [
+    ("kills", Storm::kill),
+    ("clean restarts", Storm::restart),
+    ("pauses", Storm::pause),
+    ("power losses", Storm::power_loss),
+    ("power losses of all", Storm::blackout),
+    ("old disks", Storm::old_disk),
+    ("empty disks", Storm::empty_disk),
+    ("damaged files", Storm::damage),
+    ("isolations", Storm::isolate),
+    ("one-way and two-way cuts", Storm::cut),
+    ("spells of lost, repeated and reordered messages", Storm::garble),
+    ("spells in which heartbeats pass and entries do not", Storm::starve),
+    ("replays of old messages", Storm::replay),
+    ("ambushes", Storm::ambush),
+    ("clock jumps", Storm::jump_clock),
+    ("slow disks", Storm::slow_disk),
+    ("full disks", Storm::full_disk),
+    ("failing disks", Storm::failing_disk),
+    ("handovers asked for", Storm::hand_over),
+    ("replacements asked for", Storm::replace),
+];
+
+const USUAL_JOB_DELAY: Duration = Duration::from_micros(200);
+const CAPACITY: u64 = 64 << 20;
+
+struct Storm {
+    cluster: Cluster,
+    /// Earlier states of each node's disk.
+    old_disks: BTreeMap<usize, Vec<SimDisk>>,
+}
+
+/// Runs the storm of `seed`, and gives what happened in it. Panics if any check fails.
+pub fn storm(seed: u64) -> BTreeMap<&'static str, u64> {
+    let mut storm = Storm { cluster: brew(seed), old_disks: BTreeMap::new() };
+    let mut rng = storm.cluster.world.rng();
+    let kinds = rng.usize(2..=8);
+    let blows = rng.choose_multiple(BLOWS, kinds);
+    for _ in 0..rng.u8(4..16) {
+        storm.copy_disks();
+        storm.cluster.run_for(ms(rng.u64(..1500) >> rng.u8(..6)));
+        let any = rng.usize(..storm.cluster.nodes.len());
+        let node = storm.cluster.leader().filter(|_| rng.u8(..3) == 0).unwrap_or(any);
+        let (name, blow) = blows[rng.usize(..blows.len())];
+        tracing::info!(node, at = ?storm.cluster.world.now(), "BLOW: {name}");
+        storm.cluster.count(name);
+        blow(&mut storm, node);
+    }
+    storm.cluster.run_for(LONGEST_FAULT);
+    storm.calm();
+    storm.cluster.finish();
+    storm.cluster.check_rest();
+    std::mem::take(&mut storm.cluster.counts)
+}
+
+/// A healthy partition under load, with settings drawn from the seed.
+fn brew(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    let mut rng = cluster.world.rng();
+    cluster.options.carry_limit = [0, 150, 1 << 20][rng.usize(..3)];
+    cluster.options.history = [Some(0), Some(128 << 10), Some(16 << 20)][rng.usize(..3)];
+    cluster.options.memory = [64 << 10, 1 << 20][rng.usize(..2)];
+    cluster.timing.demotion = [ms(600), ms(1200), ms(5000)][rng.usize(..3)];
+    cluster.nodes.iter().for_each(|node| node.machine.disk().set_capacity(CAPACITY));
+    cluster.create();
+    cluster.watch();
+    for _ in 0..rng.u8(2..=4) {
+        cluster.add_client(ms(rng.u64(40..400)));
+    }
+    cluster
+}
+
+const LONGEST_FAULT: Duration = ms(2500);
+
+impl Storm {
+    /// Undoes a fault after a while, which is often short.
+    fn later(&mut self, undo: impl FnOnce(&mut Cluster) + Send + 'static) {
+        let rng = &mut self.cluster.rng;
+        let delay = LONGEST_FAULT.mul_f64(rng.f64()) / (1 << [0, 0, 1, 3, 7][rng.usize(..5)]);
+        self.cluster.agenda.after(delay, undo);
+    }
+
+    fn start_later(&mut self, node: usize) {
+        self.later(move |cluster| cluster.start(node));
+    }
+
+    fn survival(&mut self) -> Survival {
+        [Survival::Nothing, Survival::Everything, Survival::Random, Survival::Random]
+            [self.cluster.rng.usize(..4)]
+    }
+
+    /// Whether `node` may lose something without breaking the assumption.
+    fn may_lose(&self, node: usize) -> bool {
+        let mut others = self.cluster.nodes.iter().enumerate().filter(|&(other, _)| other != node);
+        others.all(|(_, other)| !other.lost && other.damage.is_none())
+    }
+
+    fn copy_disks(&mut self) {
+        for (place, node) in
+            self.cluster.nodes.iter().enumerate().filter(|(_, node)| node.damage.is_none())
+        {
+            self.old_disks.entry(place).or_default().push(node.machine.disk().copy());
+        }
+    }
+
+    fn kill(&mut self, node: usize) {
+        self.cluster.kill(node);
+        self.start_later(node);
+    }
+
+    fn restart(&mut self, node: usize) {
+        self.cluster.stop(node);
+        self.start_later(node);
+    }
+
+    fn pause(&mut self, node: usize) {
+        self.cluster.pause(node);
+        self.later(move |cluster| cluster.resume(node));
+    }
+
+    fn power_loss(&mut self, node: usize) {
+        let survival = self.survival();
+        self.cluster.power_loss(node, survival);
+        self.start_later(node);
+    }
+
+    fn blackout(&mut self, _: usize) {
+        (0..self.cluster.nodes.len()).for_each(|node| self.power_loss(node));
+    }
+
+    fn old_disk(&mut self, node: usize) {
+        let old = self.old_disks.get(&node).and_then(|disks| self.cluster.rng.choice(disks));
+        if let Some(disk) = old.map(SimDisk::copy).filter(|_| self.may_lose(node)) {
+            disk.power_loss(self.survival());
+            disk.set_capacity(CAPACITY);
+            self.cluster.swap_disk(node, disk);
+            self.start_later(node);
+        }
+    }
+
+    fn empty_disk(&mut self, node: usize) {
+        if self.may_lose(node) {
+            self.cluster.empty_disk(node);
+            self.start_later(node);
+        }
+    }
+
+    /// Flips a bit in a shard's table, and has a scrub report it after a while.
+    fn damage(&mut self, node: usize) {
+        let disk = self.cluster.nodes[node].machine.disk();
+        let tables: Vec<Name> =
+            disk.names().into_iter().filter(|it| matches!(it, Name::Table { .. })).collect();
+        let table = self.cluster.rng.choice(tables).filter(|_| self.may_lose(node));
+        let Some(table @ Name::Table { shard, .. }) = table else { return };
+        let size = disk.size(table.path()).unwrap_or(0);
+        if size > 0 && self.cluster.nodes[node].damage.is_none() {
+            disk.flip_bit(table.path(), self.cluster.rng.u64(..size), 0);
+            self.cluster.nodes[node].damage = Some(shard);
+            self.later(move |cluster| cluster.scrub(node, shard));
+        }
+    }
+
+    fn isolate(&mut self, node: usize) {
+        self.cluster.network.isolate(node);
+        self.later(move |cluster| cluster.network.rejoin(node));
+    }
+
+    fn cut(&mut self, node: usize) {
+        let (rng, nodes) = (&mut self.cluster.rng, self.cluster.nodes.len());
+        let links = (0..nodes).flat_map(|other| [(node, other), (other, node)]);
+        let cuts: Vec<_> = links.filter(|_| rng.bool()).collect();
+        self.cluster.network.cuts.extend(&cuts);
+        self.later(move |cluster| cluster.network.cuts.retain(|cut| !cuts.contains(cut)));
+    }
+
+    fn starve(&mut self, node: usize) {
+        self.cluster.network.starved.insert(node);
+        self.later(move |cluster| _ = cluster.network.starved.remove(&node));
+    }
+
+    fn replay(&mut self, node: usize) {
+        let percent = self.cluster.rng.usize(..=100);
+        self.cluster.replay(node, percent);
+    }
+
+    /// Two nodes go on without `node`. Then one of them forgets, and meets only `node`. Chance alone
+    /// would rarely line that up.
+    fn ambush(&mut self, node: usize) {
+        let mut others = self.cluster.member_nodes();
+        others.retain(|&other| other != node);
+        self.cluster.rng.shuffle(&mut others);
+        let [forgetful, witness, ..] = others[..] else { return };
+        self.cluster.network.isolate(node);
+        let span = ms(self.cluster.rng.u64(200..950));
+        self.cluster.run_for(span);
+        self.cluster.network.rejoin(node);
+        self.isolate(witness);
+        self.old_disk(forgetful);
+        self.cluster.start(forgetful);
+    }
+
+    fn garble(&mut self, _: usize) {
+        let Cluster { network, rng, .. } = &mut self.cluster;
+        (network.lost, network.repeated, network.held) = (rng.u8(..30), rng.u8(..30), rng.u8(..40));
+        network.latency = Duration::from_micros(rng.u64(..60_000) >> rng.u8(..6));
+    }
+
+    fn jump_clock(&mut self, node: usize) {
+        let micros =
+            self.cluster.rng.i64(-100_000_000_000..100_000_000_000) >> self.cluster.rng.u8(..20);
+        self.cluster.nodes[node].machine.jump_wall_clock(micros);
+    }
+
+    fn slow_disk(&mut self, node: usize) {
+        let delay = ms(self.cluster.rng.u64(1..100));
+        self.cluster.slow_down(node, delay);
+        self.later(move |cluster| cluster.slow_down(node, USUAL_JOB_DELAY));
+    }
+
+    fn full_disk(&mut self, node: usize) {
+        let disk = self.cluster.nodes[node].machine.disk();
+        disk.set_free(self.cluster.rng.u64(..200_000) >> self.cluster.rng.u8(..8));
+        self.later(move |_| disk.set_capacity(CAPACITY));
+    }
+
+    /// Fails some disk calls, or dies in the middle of one.
+    fn failing_disk(&mut self, node: usize) {
+        let rng = &mut self.cluster.rng;
+        let faults = [
+            Fault::Fail,
+            Fault::FailAfter,
+            Fault::Full,
+            Fault::Torn(rng.usize(..5000)),
+            Fault::Kill,
+        ];
+        let (fault, odds, dice) =
+            (faults[rng.usize(..5)], 1 + (200 >> rng.u8(..8)), Mutex::new(rng.fork()));
+        let process = self.cluster.nodes[node].process.clone();
+        process.set_hook(move |call| {
+            let reaches_disk = !matches!(call.kind, CallKind::Lock | CallKind::QueryLock);
+            if reaches_disk && dice.lock().u32(..odds) == 0 { fault } else { Fault::None }
+        });
+        self.later(move |cluster| {
+            process.clear_hook();
+            cluster.start(node);
+        });
+    }
+
+    fn tell_leader(&mut self, request: Request) {
+        if let Some(leader) = self.cluster.leader() {
+            self.cluster.deliver(leader, Input::Request(request, Box::new(drop)));
+        }
+    }
+
+    fn hand_over(&mut self, node: usize) {
+        let id = self.cluster.nodes[node].config.me.id;
+        let requests = [Request::HandOver(None), Request::HandOver(Some(id)), Request::Drain(id)];
+        let request = self.cluster.rng.choice(requests).expect("there are three");
+        self.tell_leader(request);
+    }
+
+    fn replace(&mut self, node: usize) {
+        if self.cluster.nodes.len() < 5 && self.cluster.leader().is_some() {
+            let new = self.cluster.add_node();
+            self.start_later(new);
+            let [old, new] = [node, new].map(|node| self.cluster.nodes[node].config.me.clone());
+            self.tell_leader(Request::Replace { old: old.id, new });
+        }
+    }
+
+    fn calm(&mut self) {
+        tracing::info!(at = ?self.cluster.world.now(), "CALM");
+        self.cluster.network.heal();
+        (0..self.cluster.nodes.len()).for_each(|node| self.cluster.start(node));
+        self.cluster.wait_for("damage to be repaired", |cluster| {
+            let members = cluster.member_nodes();
+            !members.is_empty() && members.iter().all(|&node| cluster.nodes[node].damage.is_none())
+        });
+        let removed =
+            |it: &&crate::Node| it.announced.as_ref().is_some_and(|it| it.role == Role::Removed);
+        for _ in 0..self.cluster.nodes.iter().filter(removed).count() {
+            self.cluster.count("nodes that learned of their removal");
+        }
+    }
+}
+
+impl Cluster {
+    /// Makes each job of `node` start up to `delay` late.
+    pub fn slow_down(&mut self, node: usize, delay: Duration) {
+        for pool in [Pool::Commit, Pool::Wait, Pool::Checkpoint] {
+            self.nodes[node].process.set_job_delay(pool, delay);
+        }
+    }
+
+    /// Keeps reporting a damaged shard until it is repaired.
+    fn scrub(&mut self, node: usize, shard: u32) {
+        if self.nodes[node].damage == Some(shard) {
+            self.deliver(node, Input::Request(Request::Repair(shard), Box::new(drop)));
+            self.agenda.after(ms(300), move |cluster| cluster.scrub(node, shard));
+        }
+    }
+
+    /// Requires that the partition comes to rest: no member writes anything, also for an empty
+    /// commit, and every member's observer is fresh.
+    pub fn check_rest(&mut self) {
+        let members = self.member_nodes();
+        let writes = std::sync::Arc::new(Mutex::new(Vec::new()));
+        for &node in &members {
+            let writes = writes.clone();
+            self.nodes[node].process.set_hook(move |call| {
+                writes
+                    .lock()
+                    .extend(call.kind.changes_disk().then(|| format!("node {node}: {call}")));
+                Fault::None
+            });
+        }
+        let rests = (0..30).any(|_| {
+            writes.lock().clear();
+            self.commit_nothing();
+            self.run_for(ms(1200));
+            writes.lock().is_empty()
+        });
+        assert!(rests, "an idle partition keeps writing: {:?}", writes.lock());
+        for node in members {
+            self.nodes[node].process.clear_hook();
+            self.nodes[node].watcher = None;
+            assert!(self.observe(node), "the observer of healthy node {node} is stale");
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! A simulated partition: seeded storms, and one story for each thing that it must do.
+
+mod operations;
+mod pace;
+mod races;
+mod storms;
+
+use shardroot_cluster_sim::{Cluster, ms};
+
+/// A healthy partition under steady load, with its leader first and then its followers.
+fn loaded(seed: u64) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::created(seed);
+    (0..3).for_each(|_| cluster.add_client(ms(10)));
+    cluster.run_for(ms(300 + seed * 37 % 100));
+    let leader = cluster.await_health();
+    (cluster, [leader, (leader + 1) % 3, (leader + 2) % 3])
+}
+
+/// Requires that a new commit is saved soon.
+fn await_commit(cluster: &mut Cluster) {
+    let floor = cluster.history.floor();
+    cluster.wait_for("a commit", |cluster| cluster.history.floor() > floor + 4);
+}
+
+/// Requires that nothing is saved for a long while.
+fn assert_stopped(cluster: &mut Cluster) {
+    cluster.run_for(ms(100));
+    let returns = cluster.history.returns();
+    cluster.run_for(ms(12_000));
+    assert_eq!(cluster.history.returns(), returns, "the partition went on");
+}
+
+fn id(node: usize) -> u64 {
+    node as u64 + 1
+}

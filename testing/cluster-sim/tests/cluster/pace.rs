@@ -1,0 +1,192 @@
+//! How soon a partition recovers, and what does not slow it, in simulated time.
+
+use std::time::Duration;
+
+use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_replication::Request;
+
+use crate::{await_commit, id, loaded};
+
+/// The longest pause in commits during the two seconds after `fault`.
+fn pause_after(cluster: &mut Cluster, fault: impl FnOnce(&mut Cluster)) -> Duration {
+    let start = cluster.world.now();
+    fault(cluster);
+    cluster.run_for(ms(2000));
+    cluster.history.longest_gap(start, cluster.world.now())
+}
+
+fn elections(cluster: &Cluster) -> u64 {
+    cluster.counts["elections"]
+}
+
+#[test]
+fn commits_resume_within_a_second_of_losing_the_leader() {
+    let faults: [fn(&mut Cluster, usize); 3] =
+        [Cluster::kill, Cluster::pause, |cluster, node| cluster.network.isolate(node)];
+    for (seed, fault) in (0..18).zip(faults.into_iter().cycle()) {
+        let (mut cluster, [leader, ..]) = loaded(seed);
+        let pause = pause_after(&mut cluster, |cluster| fault(cluster, leader));
+        assert!(pause < ms(1000), "seed {seed}: {pause:?}");
+    }
+}
+
+#[test]
+fn a_rolling_restart_pauses_for_under_50_ms_and_refuses_nothing() {
+    let (mut cluster, _) = loaded(1);
+    let start = cluster.world.now();
+    for node in [0, 1, 2, 0, 1, 2] {
+        let leader = cluster.await_health();
+        assert_eq!(cluster.request(leader, Request::Drain(id(node))), Ok(()));
+        cluster.run_for(ms(50));
+        assert_ne!(cluster.leader(), Some(node));
+        cluster.stop(node);
+        cluster.run_for(ms(200));
+        cluster.start(node);
+    }
+    let pause = cluster.history.longest_gap(start, cluster.world.now());
+    assert!(pause < ms(50), "{pause:?}");
+    assert!(!cluster.counts.contains_key("refused"));
+    cluster.finish();
+}
+
+#[test]
+fn one_follower_in_trouble_slows_nothing() {
+    let faults: [fn(&mut Cluster, usize); 4] = [
+        Cluster::kill,
+        Cluster::pause,
+        |cluster, node| cluster.slow_down(node, ms(100)),
+        |cluster, node| cluster.nodes[node].machine.disk().set_free(0),
+    ];
+    for (seed, fault) in (0..).zip(faults) {
+        let (mut cluster, [_, follower, _]) = loaded(seed);
+        let pause = pause_after(&mut cluster, |cluster| fault(cluster, follower));
+        assert!(pause < ms(25), "fault {seed}: {pause:?}");
+        assert_eq!(elections(&cluster), 1);
+    }
+}
+
+#[test]
+fn nothing_piles_up_for_a_paused_follower() {
+    let (mut cluster, [_, follower, _]) = loaded(2);
+    cluster.pause(follower);
+    cluster.run_for(ms(1000));
+    let sent = cluster.network.batch_bytes[&follower];
+    cluster.run_for(ms(2000));
+    assert_eq!(cluster.network.batch_bytes[&follower], sent);
+    cluster.resume(follower);
+    cluster.finish();
+}
+
+#[test]
+fn a_full_follower_does_not_spin_and_returns_by_itself() {
+    let (mut cluster, [_, follower, _]) = loaded(3);
+    let disk = cluster.nodes[follower].machine.disk();
+    disk.remove("reserve");
+    disk.set_free(0);
+    cluster.run_for(ms(5000));
+    assert!((1..=5).contains(&cluster.counts["restarts after a disk error"]));
+    disk.set_free(1 << 30);
+    cluster.finish();
+}
+
+#[test]
+fn a_leader_with_a_slow_full_or_failing_disk_gives_way() {
+    let faults: [fn(&mut Cluster, usize); 3] = [
+        |cluster, node| cluster.slow_down(node, ms(30)),
+        |cluster, node| cluster.nodes[node].machine.disk().set_free(800 << 10),
+        |cluster, node| {
+            cluster.nodes[node].process.set_hook(|call| match call.kind.changes_disk() {
+                true => shardroot_sim::Fault::Fail,
+                false => shardroot_sim::Fault::None,
+            });
+        },
+    ];
+    for (seed, fault) in (0..).zip(faults) {
+        let (mut cluster, [leader, ..]) = loaded(seed);
+        fault(&mut cluster, leader);
+        let took =
+            cluster.wait_for("another leader", |it| it.leader().is_some_and(|it| it != leader));
+        assert!(took < ms(if seed == 0 { 3000 } else { 100 }), "fault {seed}: {took:?}");
+        await_commit(&mut cluster);
+    }
+}
+
+#[test]
+fn a_leader_whose_store_hangs_gives_way() {
+    let (mut cluster, [leader, ..]) = loaded(3);
+    cluster.stop_clients();
+    cluster.run_for(ms(100));
+    // Its jobs stop, and its heartbeats go on.
+    cluster.nodes[leader].process.pause();
+    (0..6).for_each(|_| cluster.add_client(ms(10)));
+    let took = cluster.wait_for("another leader", |it| it.leader().is_some_and(|it| it != leader));
+    assert!(took < ms(3500), "{took:?}");
+    await_commit(&mut cluster);
+    cluster.nodes[leader].process.resume();
+    cluster.finish();
+}
+
+#[test]
+fn stalls_of_the_whole_machine_cause_no_election() {
+    let (mut cluster, _) = loaded(4);
+    for stall in [150, 300, 450, 700, 1500, 3000] {
+        (0..3).for_each(|node| cluster.pause(node));
+        cluster.run_for(ms(stall));
+        for node in [1, 2, 0] {
+            cluster.resume(node);
+            cluster.run_for(ms(40));
+        }
+        cluster.run_for(ms(300));
+    }
+    assert_eq!(elections(&cluster), 1);
+    cluster.finish();
+}
+
+#[test]
+fn a_node_that_was_cut_off_does_not_depose_the_leader() {
+    let (mut cluster, [_, follower, _]) = loaded(5);
+    cluster.network.isolate(follower);
+    cluster.run_for(ms(3000));
+    cluster.network.heal();
+    cluster.finish();
+    assert_eq!(elections(&cluster), 1);
+}
+
+#[test]
+fn observers_are_fresh_on_healthy_replicas_and_stale_on_others() {
+    let (mut cluster, [leader, follower, other]) = loaded(6);
+    let all_fresh = |cluster: &mut Cluster| {
+        for _ in 0..100 {
+            cluster.run_for(ms(13));
+            assert!((0..3).all(|node| cluster.observe(node)));
+        }
+    };
+    all_fresh(&mut cluster);
+    assert_eq!(cluster.request(leader, Request::HandOver(Some(id(other)))), Ok(()));
+    all_fresh(&mut cluster);
+    cluster.stop_clients();
+    assert_eq!(cluster.request(other, Request::HandOver(Some(id(leader)))), Ok(()));
+    all_fresh(&mut cluster);
+
+    cluster.network.isolate(leader);
+    cluster.run_for(ms(1000));
+    assert_eq!([leader, follower].map(|node| cluster.observe(node)), [false, true]);
+    cluster.pause(follower);
+    cluster.run_for(ms(1000));
+    assert!(!cluster.observe(follower));
+}
+
+#[test]
+fn an_idle_partition_writes_nothing() {
+    let (mut cluster, _) = loaded(7);
+    cluster.finish();
+    cluster.check_rest();
+    for node in 0..3 {
+        let process = cluster.nodes[node].process.clone();
+        let ((), calls) = process.trace(|| {
+            cluster.commit_nothing();
+            cluster.run_for(ms(30_000));
+        });
+        assert_eq!(calls.iter().find(|call| call.kind.changes_disk()), None);
+    }
+}

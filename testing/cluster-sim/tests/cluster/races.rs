@@ -1,0 +1,170 @@
+//! Ways to lose a commit that the rules exist to close, each told as a story.
+
+use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_replication::{Input, Request};
+use shardroot_store::Commit;
+
+use crate::{assert_stopped, await_commit, id, loaded};
+
+/// Saves commits on two nodes only, and gives one of them the disk that it had before.
+fn lose_one_of_two_copies(cluster: &mut Cluster, forgetful: usize, behind: usize) {
+    let old = cluster.nodes[forgetful].machine.disk().copy();
+    cluster.network.isolate(behind);
+    cluster.run_for(ms(200));
+    await_commit(cluster);
+    cluster.swap_disk(forgetful, old);
+}
+
+#[test]
+fn an_old_disk_does_not_elect_a_node_that_is_behind() {
+    for seed in 0..4 {
+        let (mut cluster, [leader, forgetful, behind]) = loaded(seed);
+        lose_one_of_two_copies(&mut cluster, forgetful, behind);
+        // The only copy left is on a node that cannot be heard.
+        cluster.pause(leader);
+        cluster.network.heal();
+        cluster.start(forgetful);
+        assert_stopped(&mut cluster);
+        cluster.resume(leader);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn an_old_disk_does_not_bring_back_a_deposed_leader() {
+    let (mut cluster, [deposed, second, third]) = loaded(1);
+    let old = [0, 1, 2].map(|node| cluster.nodes[node].machine.disk().copy());
+    cluster.pause(deposed);
+    cluster.network.isolate(deposed);
+    await_commit(&mut cluster);
+    cluster.run_for(ms(100));
+    // The follower forgets that it elected a new leader, and meets only the old one.
+    let successor = cluster.leader().unwrap();
+    let forgetful = second + third - successor;
+    cluster.swap_disk(forgetful, old[forgetful].clone());
+    cluster.pause(successor);
+    cluster.network.heal();
+    cluster.network.isolate(successor);
+    cluster.start(forgetful);
+    cluster.resume(deposed);
+    assert!(cluster.ask(deposed, Input::Read).is_err());
+    assert_stopped(&mut cluster);
+    cluster.network.heal();
+    cluster.resume(successor);
+    cluster.finish();
+}
+
+#[test]
+fn a_node_does_not_vote_until_it_has_caught_up() {
+    let (mut cluster, [leader, forgetful, behind]) = loaded(2);
+    let old = cluster.nodes[forgetful].machine.disk().copy();
+    // The third node answers heartbeats, so the leader can vouch. But no entry reaches it.
+    cluster.network.starved.insert(behind);
+    cluster.run_for(ms(200));
+    cluster.swap_disk(forgetful, old);
+    cluster.network.starved.insert(forgetful);
+    cluster.start(forgetful);
+    cluster.run_for(ms(400));
+    assert!(cluster.ask(forgetful, Input::Read).is_err());
+    cluster.pause(leader);
+    cluster.network.heal();
+    assert_stopped(&mut cluster);
+    cluster.resume(leader);
+    cluster.finish();
+}
+
+#[test]
+fn what_an_earlier_start_was_told_does_not_make_a_node_trusted() {
+    let (mut cluster, [_, forgetful, _]) = loaded(7);
+    let old = cluster.nodes[forgetful].machine.disk().copy();
+    cluster.run_for(ms(100));
+    cluster.swap_disk(forgetful, old);
+    cluster.start(forgetful);
+    // The leader once vouched for it at a lower index. Only that word reaches it now.
+    cluster.network.isolate(forgetful);
+    cluster.replay(forgetful, 90);
+    cluster.run_for(ms(100));
+    assert!(!cluster.nodes[forgetful].status().unwrap().trusted);
+    cluster.network.heal();
+    cluster.finish();
+}
+
+#[test]
+fn a_change_of_members_that_is_overwritten_is_undone() {
+    let (mut cluster, [leader, follower, _]) = loaded(8);
+    cluster.network.isolate(leader);
+    let new = cluster.add_node();
+    let replace = Request::Replace { old: id(follower), new: cluster.nodes[new].config.me.clone() };
+    cluster.deliver(leader, Input::Request(replace, Box::new(drop)));
+    cluster.run_for(ms(1500));
+    assert_eq!(cluster.nodes[leader].status().unwrap().members.len(), 4);
+    cluster.network.heal();
+    cluster.finish();
+    assert_eq!(cluster.nodes[leader].status().unwrap().members.len(), 3);
+}
+
+#[test]
+fn a_deposed_leader_gives_no_answers() {
+    let (mut cluster, [deposed, ..]) = loaded(3);
+    cluster.stop_clients();
+    cluster.add_client(ms(10));
+    cluster.pause(deposed);
+    cluster.network.isolate(deposed);
+    await_commit(&mut cluster);
+    cluster.stop_clients();
+    cluster.resume(deposed);
+    let store = cluster.nodes[deposed].store().unwrap().clone();
+    let (answer, answered) = std::sync::mpsc::channel();
+    store.submit(Commit::new(), move |outcome| answer.send(outcome).unwrap());
+    assert!(cluster.ask(deposed, Input::Read).is_err());
+    assert!(answered.try_recv().unwrap().is_err(), "it saved an empty commit");
+    assert!(!cluster.observe(deposed));
+}
+
+#[test]
+fn a_follower_that_lacks_entries_gives_no_answers() {
+    let (mut cluster, [_, follower, _]) = loaded(4);
+    cluster.network.starved.insert(follower);
+    cluster.run_for(ms(100));
+    assert!(cluster.ask(follower, Input::Read).is_err());
+    assert!(!cluster.observe(follower));
+    cluster.network.heal();
+    cluster.finish();
+}
+
+#[test]
+fn a_follower_acknowledges_only_what_is_durable() {
+    let (mut cluster, [_, slow, dead]) = loaded(5);
+    cluster.kill(dead);
+    cluster.nodes[slow].process.pause();
+    assert_stopped(&mut cluster);
+    cluster.nodes[slow].process.resume();
+    cluster.start(dead);
+    cluster.finish();
+}
+
+#[test]
+fn a_demoted_node_does_not_block_the_election_of_one_that_missed_its_demotion() {
+    let (mut cluster, [leader, follower, leaving]) = loaded(6);
+    cluster.stop_clients();
+    let new = cluster.add_node();
+    cluster.start(new);
+    let old = cluster.nodes[leader].machine.disk().copy();
+    cluster.run_for(ms(100));
+    let before = cluster.status().unwrap().last_index;
+    let new_member = cluster.nodes[new].config.me.clone();
+    let request = Request::Replace { old: id(leaving), new: new_member };
+    cluster.deliver(leader, Input::Request(request, Box::new(drop)));
+    // The three steps are: add the learner, begin the demotion, end it. One voter misses the last.
+    let holds = |cluster: &Cluster, node: usize, step: u64| {
+        cluster.nodes[node].status().unwrap().membership_index == before + step
+    };
+    cluster.wait_for("the joint step", |cluster| holds(cluster, follower, 2));
+    cluster.network.starved.insert(follower);
+    cluster.wait_for("the last step", |cluster| holds(cluster, leaving, 3));
+    cluster.run_for(ms(20));
+    cluster.swap_disk(leader, old);
+    cluster.network.heal();
+    cluster.start(leader);
+    cluster.finish();
+}

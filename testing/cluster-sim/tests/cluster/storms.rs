@@ -1,0 +1,25 @@
+//! The quick set of storms. The binary runs any number.
+
+use rayon::prelude::*;
+use shardroot_cluster_sim::storm;
+
+#[test]
+fn every_promise_holds() {
+    let run = |seed| {
+        std::panic::catch_unwind(|| storm(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"))
+    };
+    let runs: Vec<_> = (0..600).into_par_iter().map(run).collect();
+    for what in
+        ["images installed", "restarts after a disk error", "nodes that learned of their removal"]
+    {
+        assert!(
+            runs.iter().filter(|counts| counts.contains_key(what)).count() > 10,
+            "too few {what}"
+        );
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    (0..10).for_each(|seed| assert_eq!(storm(seed), storm(seed), "seed {seed}"));
+}
