@@ -1,0 +1,111 @@
+//! Measures a store whose data is far larger than its memory. `docs/storage.md` has the results.
+//!
+//! Each phase prints JSON lines, and goes on from whatever the directory already holds.
+
+#![allow(clippy::disallowed_methods, reason = "a benchmark uses real time, threads and files")]
+
+mod meter;
+mod reads;
+mod traffic;
+mod writes;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::{Parser, ValueEnum};
+use shardroot_store::disk::OsDisk;
+use shardroot_store::env::Env;
+use shardroot_store::{Options, Store};
+
+use crate::traffic::Traffic;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Clone, Parser)]
+struct Args {
+    /// The store, which is made if it is missing.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The store's memory budget.
+    #[arg(long, default_value = "64MiB")]
+    memory: ByteSize,
+    /// The shard count. 32 for 14 GB is about 4,096 for 2 TB.
+    #[arg(long, default_value_t = 32)]
+    shards: u32,
+    /// Bytes of keys and values that are live in the steady state.
+    #[arg(long, default_value = "14GB")]
+    live: ByteSize,
+    /// Old keys are overwritten, and not expired.
+    #[arg(long)]
+    overwrite: bool,
+    /// Commits a second in `steady`, each with five reads.
+    #[arg(long, default_value_t = 25_000)]
+    rate: u32,
+    /// The length of `steady`.
+    #[arg(long, default_value = "30min", value_parser = humantime::parse_duration)]
+    length: Duration,
+    /// Added to every sync.
+    #[arg(long, default_value = "1ms", value_parser = humantime::parse_duration)]
+    fsync_delay: Duration,
+    /// What to do, in order.
+    #[arg(required = true)]
+    phases: Vec<Phase>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Phase {
+    /// Commit as much as is live, as fast as the store takes it.
+    Write,
+    /// Commit and read at a fixed rate, with waits counted from when each was due.
+    Steady,
+    /// Point reads and scans, spread over all the data and then over a few keys.
+    Read,
+    /// Read the head of a queue that has a million deleted entries behind it.
+    Queue,
+    /// Kill a writer at full load, and time the reopen up to its first saved commit.
+    Restart,
+    /// Commit until killed, for `restart`.
+    #[value(hide = true)]
+    Victim,
+}
+
+impl Args {
+    fn open(&self) -> Result<Store> {
+        let options = Options {
+            shards: Some(self.shards),
+            memory: self.memory.0,
+            history: Some(self.live.0 / 50),
+            carry_limit: 64 << 10,
+            ..Options::creating()
+        };
+        let disk = OsDisk::new(&self.dir).with_sync_delay(self.fsync_delay);
+        Ok(Store::open_in(Env::os_with(Arc::new(disk)), options)?)
+    }
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let traffic = Traffic::new(args.shards, args.live.0, args.overwrite);
+    let mut open = None;
+    for phase in &args.phases {
+        let store = open.take().map_or_else(|| args.open(), Ok)?;
+        match phase {
+            Phase::Write => writes::flat_out(&store, &traffic, &args, traffic.window)?,
+            Phase::Victim => writes::flat_out(&store, &traffic, &args, u64::MAX / 2)?,
+            Phase::Steady => writes::steady(&store, &traffic, &args)?,
+            Phase::Read => reads::all(&store, &traffic)?,
+            Phase::Queue => reads::queue(&args)?,
+            Phase::Restart => {
+                store.close()?;
+                writes::restart(&traffic, &args)?;
+                continue;
+            }
+        }
+        open = Some(store);
+    }
+    Ok(())
+}

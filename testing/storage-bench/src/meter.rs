@@ -1,0 +1,109 @@
+//! What the process and the store have used.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use hdrhistogram::Histogram;
+use procfs::process::Process;
+use serde_json::{Value, json};
+use shardroot_store::{Seq, StorageStats, Store};
+
+use crate::traffic::{COMMIT_BYTES, Traffic};
+
+/// Counters at one instant.
+pub struct Meter {
+    at: Instant,
+    seq: Seq,
+    cpu_ticks: u64,
+    /// As the kernel counts them: whole pages, on their way to the disk.
+    written: u64,
+    storage: StorageStats,
+}
+
+/// A distribution of waits.
+#[derive(Clone)]
+pub struct Waits(Histogram<u64>);
+
+pub fn round(number: f64) -> f64 {
+    (number * 100.0).round() / 100.0
+}
+
+impl Meter {
+    pub fn now(store: &Store) -> Result<Self> {
+        let process = Process::myself()?;
+        let stat = process.stat()?;
+        Ok(Self {
+            at: Instant::now(),
+            seq: store.head().seq,
+            cpu_ticks: stat.utime + stat.stime,
+            written: process.io()?.write_bytes,
+            storage: store.storage_stats(),
+        })
+    }
+
+    /// What has happened since, and how things stand.
+    pub fn report(&self, store: &Store, traffic: &Traffic, dir: &Path) -> Result<Value> {
+        let now = Self::now(store)?;
+        let commits = (now.seq - self.seq) as f64;
+        let per_byte = |bytes: u64| round(bytes as f64 / commits / COMMIT_BYTES as f64);
+        let cpu = (now.cpu_ticks - self.cpu_ticks) as f64 / procfs::ticks_per_second() as f64;
+        let live = now.seq.min(traffic.window) * COMMIT_BYTES;
+        let space = bytes_under(dir).saturating_sub(store.stats().history_bytes);
+        let (status, storage) = (Process::myself()?.status()?, &now.storage);
+        Ok(json!({
+            "seq": now.seq,
+            "commits_per_s": (commits / (now.at - self.at).as_secs_f64()) as u64,
+            "cpu_us_per_commit": round(cpu * 1e6 / commits),
+            "written": per_byte(now.written - self.written),
+            "written_by_flushes": per_byte(storage.flushed_bytes - self.storage.flushed_bytes),
+            "written_by_merges": per_byte(storage.merged_bytes - self.storage.merged_bytes),
+            "space": round(space as f64 / live as f64),
+            "rss_mib": status.vmrss.map(|kib| kib >> 10),
+            "rss_peak_mib": status.vmhwm.map(|kib| kib >> 10),
+            "logs_mib": storage.log_memory >> 20,
+            "cache_mib": storage.cache_memory >> 20,
+            "tables": storage.tables,
+            "deepest": storage.deepest,
+            "debt_mib": storage.debt_bytes >> 20,
+            "held_s": round((storage.held - self.storage.held).as_secs_f64()),
+        }))
+    }
+}
+
+/// Disk space in use. Files that go while it looks are left out.
+fn bytes_under(dir: &Path) -> u64 {
+    use std::os::unix::fs::MetadataExt;
+    let size = |entry: std::fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => bytes_under(&entry.path()),
+        Ok(metadata) => metadata.blocks() * 512,
+        Err(_) => 0,
+    };
+    std::fs::read_dir(dir).into_iter().flatten().flatten().map(size).sum()
+}
+
+impl Default for Waits {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("two digits are allowed"))
+    }
+}
+
+impl Waits {
+    pub fn record(&mut self, wait: Duration) {
+        self.0.record(wait.as_nanos() as u64).expect("it grows to fit");
+    }
+
+    pub fn add(&mut self, other: &Waits) {
+        self.0.add(&other.0).expect("it grows to fit");
+    }
+
+    pub fn len(&self) -> u64 {
+        self.0.len()
+    }
+
+    /// The median, p99 and p99.9, in multiples of `unit`.
+    pub fn quantiles(&self, unit: Duration) -> Value {
+        let at = |share| round(self.0.value_at_quantile(share) as f64 / unit.as_nanos() as f64);
+        json!([at(0.5), at(0.99), at(0.999)])
+    }
+}
