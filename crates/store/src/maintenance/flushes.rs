@@ -27,7 +27,7 @@ pub(super) struct Flushes {
     /// The part of it that is chosen for a flush.
     leaving: u64,
     /// The part of it that cannot be flushed until its shard is repaired.
-    damaged: u64,
+    pub damaged: u64,
     /// How many logs are chosen.
     pub chosen: usize,
 }

@@ -24,6 +24,7 @@ use parking_lot::{Mutex, MutexGuard};
 pub use compact::Compacted;
 pub use stats::{ShardStats, StorageStats};
 
+use self::pace::Throttle;
 use self::planner::Planner;
 use crate::core::Core;
 use crate::env::Pool;
@@ -34,6 +35,8 @@ const IDLE: Duration = Duration::from_secs(1);
 pub(crate) struct Maintenance {
     /// Also held while a shard's tables change, so that changes apply one at a time.
     planner: Mutex<Planner>,
+    /// Apart from the planner, so that commits slow down even if no background job gets to run.
+    throttle: Mutex<Throttle>,
     /// A job is on its way to the planner.
     is_poked: AtomicBool,
     /// When the last batch was saved, in microseconds.
@@ -44,7 +47,12 @@ impl Maintenance {
     /// `width` is the most files that it may write at once.
     pub fn new(memory: u64, cores: usize, width: usize, now: Duration) -> Self {
         let planner = Mutex::new(Planner::new(memory, cores, width, now));
-        Self { planner, is_poked: AtomicBool::new(false), last_batch: AtomicU64::new(0) }
+        Self {
+            planner,
+            throttle: Mutex::default(),
+            is_poked: AtomicBool::new(false),
+            last_batch: AtomicU64::new(0),
+        }
     }
 
     fn is_idle(&self, now: Duration) -> bool {
@@ -53,10 +61,16 @@ impl Maintenance {
 }
 
 impl Core {
-    /// Runs after batches are saved. It only starts a job.
+    /// Runs after batches are saved. It must be quick.
     pub fn maintain_after_batches(self: &Arc<Self>) {
         self.maintenance.last_batch.store(self.now().as_micros() as u64, Ordering::Relaxed);
+        self.hold_commits(self.push_back());
         self.poke_planner();
+    }
+
+    /// How long commits must wait for background work, before this is asked again.
+    pub fn push_back(&self) -> Duration {
+        self.maintenance.throttle.lock().wait(&self.forest, self.now())
     }
 
     /// Starts whatever was waiting only for time to pass.
@@ -83,19 +97,18 @@ impl Core {
         let is_idle = self.maintenance.is_idle(now);
         self.adopt_shards(&mut planner, now);
 
-        let mut grown = 0;
         for shard in self.forest.take_notices() {
-            grown += planner.noticed(shard, self.tree(shard).status(), now);
+            planner.noticed(shard, self.tree(shard).status(), now);
         }
-        let hold = if is_idle { Duration::ZERO } else { planner.push_back(grown, now) };
 
         let limit = planner.budget.logs(self.forest.cache_memory());
         planner.choose_logs(limit, now);
         self.close_logs(&mut planner, now);
         let jobs: Vec<_> = std::iter::from_fn(|| planner.next_job(limit, now, is_idle)).collect();
-        drop(planner);
+        let mut throttle = self.maintenance.throttle.lock();
+        (throttle.merges, throttle.stuck) = (planner.merge_pressure(now), planner.flushes.damaged);
+        drop((throttle, planner));
 
-        self.hold_commits(hold);
         for job in jobs {
             self.spawn(Pool::Background, move |core| core.run_job(job));
         }

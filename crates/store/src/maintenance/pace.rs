@@ -3,13 +3,18 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::policy::Budget;
+use crate::tree::Forest;
+
 /// Commits get this many bytes a second when the pressure is halfway to its limit.
 const HALFWAY_RATE: f64 = 200e6;
 
 /// At the limit they still crawl, so that deletes get through.
 const MOST_PRESSURE: f64 = 0.999;
 
+/// No batch is waited for longer than this, and the pressure is looked at again after each slice.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
+const SLICE: Duration = Duration::from_millis(2);
 
 /// Waits that double, from a tenth of a second to half a minute. Damage does not pass by itself,
 /// so there they go on to an hour.
@@ -18,12 +23,24 @@ pub(super) struct Backoff(Duration);
 
 /// Spaces commits out. The rate falls smoothly from unlimited to a crawl as the pressure rises from
 /// 0 to 1, so a writer that is too fast settles where the background work can keep up.
+///
+/// What is owed is bytes, and not time: one large batch can raise the pressure to its limit, and
+/// the wait for it must end as soon as its flush has.
 #[derive(Default)]
 pub(super) struct Throttle {
-    /// When the bytes so far have been paid for.
-    paid_at: Duration,
-    /// The time charged in all.
-    pub total: Duration,
+    /// From 0 to 1: how far merges are behind.
+    pub merges: f64,
+    /// Bytes of log that no flush can free.
+    pub stuck: u64,
+    /// How long commits have waited in all.
+    pub held: Duration,
+    /// Bytes that have yet to be waited for.
+    owed: f64,
+    /// When `owed` was last brought up to date, and last added to.
+    settled_at: Duration,
+    charged_at: Duration,
+    /// The logs' growth as of the last charge.
+    grown: u64,
 }
 
 impl Backoff {
@@ -40,13 +57,32 @@ pub(super) fn pressure(level: u64, range: Range<u64>) -> f64 {
 }
 
 impl Throttle {
-    /// Charges for `bytes` of commits, and gives how long the next ones must wait.
-    pub fn charge(&mut self, bytes: u64, pressure: f64, now: Duration) -> Duration {
-        let pressure = pressure.min(MOST_PRESSURE);
-        let cost = bytes as f64 / HALFWAY_RATE * pressure / (1.0 - pressure);
-        let start = self.paid_at.max(now);
-        self.paid_at = (start + Duration::from_secs_f64(cost)).min(now + LONGEST_HOLD);
-        self.total += self.paid_at.saturating_sub(start);
-        self.paid_at - now
+    /// From 0, when commits run freely, to 1, when they crawl.
+    pub fn pressure(&self, forest: &Forest) -> f64 {
+        let logs = forest.log_memory().saturating_sub(self.stuck);
+        pressure(logs, Budget(forest.memory()).push_back()).max(self.merges)
+    }
+
+    /// Charges for what the logs have grown by, and gives how long commits must wait before this
+    /// is asked again.
+    pub fn wait(&mut self, forest: &Forest, now: Duration) -> Duration {
+        let pressure = self.pressure(forest).min(MOST_PRESSURE);
+        let seconds_per_byte = pressure / (1.0 - pressure) / HALFWAY_RATE;
+        let passed = now.saturating_sub(std::mem::replace(&mut self.settled_at, now));
+        if self.owed > 0.0 {
+            self.held += passed.min(2 * SLICE);
+            self.owed = (self.owed - passed.as_secs_f64() / seconds_per_byte).max(0.0);
+        }
+        let grown = forest.log_growth();
+        if grown > self.grown {
+            self.owed += (grown - std::mem::replace(&mut self.grown, grown)) as f64;
+            self.charged_at = now;
+        }
+        let wait = Duration::from_secs_f64(self.owed * seconds_per_byte).min(SLICE);
+        if wait.is_zero() || now >= self.charged_at + LONGEST_HOLD {
+            self.owed = 0.0;
+            return Duration::ZERO;
+        }
+        wait
     }
 }

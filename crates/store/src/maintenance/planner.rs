@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::compact::{Compaction, Progress};
 use super::flushes::Flushes;
 use super::merges::Merges;
-use super::pace::{Throttle, pressure};
+use super::pace::pressure;
 use super::policy::Budget;
 use super::reviews::{self, Reviews, Verdict};
 use super::stats::Tally;
@@ -31,7 +31,6 @@ pub(super) struct Planner {
     pub flushes: Flushes,
     pub merges: Merges,
     pub reviews: Reviews,
-    pub throttle: Throttle,
     pub tally: Tally,
     pub compactions: Vec<Compaction>,
     /// Until it has heard of the shards that the store was opened with: when it must.
@@ -79,7 +78,6 @@ impl Planner {
             flushes: Flushes::default(),
             merges: Merges::new(budget),
             reviews: Reviews::default(),
-            throttle: Throttle::default(),
             tally: Tally::default(),
             compactions: Vec::new(),
             adopt_at: Some(now + reviews::DELAY),
@@ -120,27 +118,19 @@ impl Planner {
         }
     }
 
-    /// Hears of a change to a shard's log, and gives how much it has grown.
-    pub fn noticed(&mut self, shard: ShardId, status: Status, now: Duration) -> u64 {
+    /// Hears of a change to a shard's log.
+    pub fn noticed(&mut self, shard: ShardId, status: Status, now: Duration) {
         if status.is_changed {
             self.reviews.changed(shard, now);
         }
         let grown = self.flushes.weigh(shard, status.weight, self.budget);
         self.tally.grew(shard, grown, now);
-        grown
     }
 
-    /// From 0, when commits run freely, to 1, when they crawl.
-    pub fn pressure(&self, now: Duration) -> f64 {
+    /// From 0 to 1: how far merges are behind.
+    pub fn merge_pressure(&self, now: Duration) -> f64 {
         let late_ms = self.merges.lateness(now).unwrap_or_default().as_millis() as u64;
-        pressure(self.flushes.backlog(), self.budget.push_back())
-            .max(pressure(self.merges.deepest() as u64, TOO_DEEP))
-            .max(pressure(late_ms, TOO_LATE_MS))
-    }
-
-    /// How long commits must wait, now that the logs have `grown`.
-    pub fn push_back(&mut self, grown: u64, now: Duration) -> Duration {
-        self.throttle.charge(grown, self.pressure(now), now)
+        pressure(self.merges.deepest() as u64, TOO_DEEP).max(pressure(late_ms, TOO_LATE_MS))
     }
 
     /// Chooses logs to flush, until the rest weigh at most `limit`.

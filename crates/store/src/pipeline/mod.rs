@@ -145,13 +145,21 @@ impl Core {
         }
     }
 
-    /// Orders nothing for `delay`. This is how background work that is behind slows commits down.
+    /// Orders nothing for `delay`, and then for as long as maintenance pushes back.
     pub fn hold_commits(self: &Arc<Self>, delay: Duration) {
         if delay.is_zero() || std::mem::replace(&mut self.pipeline.state.lock().held, true) {
             return;
         }
+        self.clone().release_after(delay);
+    }
+
+    fn release_after(self: Arc<Self>, delay: Duration) {
         let core = self.clone();
         self.env.spawn_after(delay, Pool::Commit, move || {
+            let more = core.push_back();
+            if !more.is_zero() && !core.is_closing() {
+                return core.release_after(more);
+            }
             let mut state = core.pipeline.state.lock();
             state.held = false;
             core.wake(state);

@@ -8,7 +8,7 @@ use super::cover::Cover;
 use super::log::{Log, Place};
 use super::merged::{Merged, Source};
 use super::output::{Input, discard};
-use super::{Forest, Output, TableSet, Tree};
+use super::{Forest, Output, TableSet, Tree, order};
 use crate::format::entry::LoggedOp;
 use crate::table::{Direction, Edge, Moment, Ranges, Record, Span, Step, TableMeta, shared_prefix};
 use crate::{Result, Seq};
@@ -45,7 +45,7 @@ impl Tree {
         let sorted: Box<dyn Source> = Box::new(sorted);
         let is_oldest = view.tables.depth() == 0;
         let mut input = Input {
-            keys: Merged::new(Some(sorted), view.reader, &[], &Span::ALL, Direction::Forward)?,
+            keys: Merged::new(vec![sorted], view.reader, &[], &Span::ALL, Direction::Forward)?,
             cover: Cover::new(view.reader, vec![Arc::new(ranges)], &[]),
             is_oldest,
         };
@@ -71,7 +71,7 @@ fn sort(log: &Log) -> (Sorted<'_>, Ranges) {
         match logged.op {
             LoggedOp::Put { key, .. } | LoggedOp::Delete { key } => {
                 shared = Some(shared.map_or(key, |shared| &key[..shared_prefix(shared, key)]));
-                slots.push(([0; 2], logged.place));
+                slots.push((0, logged.place));
             }
             LoggedOp::DeleteRange { start, end, before_seq } => {
                 ranges.push(Arc::new(Ranges::one(start, end, logged.moment, before_seq)));
@@ -81,11 +81,8 @@ fn sort(log: &Log) -> (Sorted<'_>, Ranges) {
 
     // The 16 bytes after the shared prefix settle most comparisons without a visit to the log.
     for (digest, place) in &mut slots {
-        let rest = &log.key(*place)[shared.map_or(0, <[u8]>::len)..];
-        let mut bytes = [[0; 8]; 2];
-        let len = rest.len().min(16);
-        bytes.as_flattened_mut()[..len].copy_from_slice(&rest[..len]);
-        *digest = bytes.map(u64::from_be_bytes);
+        *digest =
+            u128::from_be_bytes(order::digest(log.key(*place), shared.map_or(0, <[u8]>::len)));
     }
     slots.sort_unstable_by(|left, right| {
         let by_key = left.0.cmp(&right.0).then_with(|| log.key(left.1).cmp(log.key(right.1)));

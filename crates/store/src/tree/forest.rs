@@ -17,6 +17,8 @@ pub struct Forest {
     cache: Cache,
     /// Bytes in all memtables. The cache has the rest of the budget.
     logs: Arc<AtomicU64>,
+    /// Bytes that appends have ever added to them.
+    growth: AtomicU64,
     /// Shards that have changed in a way that maintenance should hear of.
     notices: Mutex<BTreeSet<ShardId>>,
 }
@@ -32,7 +34,14 @@ impl Forest {
     /// Shares `memory` bytes between unflushed logs and cached blocks.
     pub fn new(files: Arc<Files>, memory: u64) -> Arc<Self> {
         let cache = Cache::new(memory);
-        Arc::new(Self { files, memory, cache, logs: Arc::default(), notices: Mutex::default() })
+        Arc::new(Self {
+            files,
+            memory,
+            cache,
+            logs: Arc::default(),
+            growth: 0.into(),
+            notices: Mutex::default(),
+        })
     }
 
     /// The budget.
@@ -53,6 +62,14 @@ impl Forest {
     /// How many blocks reads have fetched from tables because they were not cached.
     pub fn block_reads(&self) -> u64 {
         self.cache.misses.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn log_growth(&self) -> u64 {
+        self.growth.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn add_growth(&self, bytes: u64) {
+        self.growth.fetch_add(bytes, Ordering::Relaxed);
     }
 
     pub(crate) fn files(&self) -> &Files {

@@ -3,6 +3,8 @@
 //! A hash table serves point reads. The order that scans need costs several times more to keep, so
 //! only scans pay for it.
 
+use std::ops::Range;
+
 use hashbrown::HashTable;
 
 use super::deletes::Deletes;
@@ -34,6 +36,14 @@ pub(super) struct Index {
     pub gaps: Gaps,
 }
 
+/// What a read needs of the index.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    Points,
+    /// What a scan needs, with the first so many keys in order.
+    Order(u32),
+}
+
 struct Key {
     newest: Place,
     /// Its place in `histories`, or too high for one.
@@ -56,24 +66,35 @@ impl Index {
             + self.deletes.memory()
     }
 
-    /// Whether it can answer as of `at`: point reads, or if `ordered` scans too.
-    pub fn is_ready(&self, at: Seq, ordered: bool) -> bool {
+    /// Whether it has what `need` asks for, as of `at`.
+    pub fn is_ready(&self, at: Seq, need: Need) -> bool {
         self.through >= at
-            && (!ordered || self.order.len() == self.keys.len() && self.gaps.is_ready(at))
+            && match need {
+                Need::Points => true,
+                Need::Order(keys) => {
+                    self.unordered().start >= keys.min(self.unordered().end)
+                        && self.gaps.is_ready(at)
+                }
+            }
     }
 
     /// Does one slice of the work that [`is_ready`](Self::is_ready) waits for. The log must have
     /// every entry up to `at`.
-    pub fn catch_up(&mut self, log: &Log, at: Seq, ordered: bool) {
+    pub fn catch_up(&mut self, log: &Log, at: Seq, need: Need) {
         if self.through < at {
             self.add_ops(log, at);
         }
-        if ordered {
-            for _ in 0..(self.keys.len() - self.order.len()).min(SLICE) {
+        if let Need::Order(keys) = need {
+            for _ in self.unordered().take_while(|&id| id < keys).take(SLICE) {
                 self.order.push(|id| log.key(self.keys[id as usize].newest));
             }
             self.gaps.catch_up(log, at);
         }
+    }
+
+    /// The numbers of the keys that [`from`](Self::from) does not know yet.
+    pub fn unordered(&self) -> Range<u32> {
+        self.order.len() as u32..self.keys.len() as u32
     }
 
     fn add_ops(&mut self, log: &Log, at: Seq) {

@@ -1,20 +1,29 @@
 //! Walks a memtable's keys for a scan, copying out a few at a time so that appends can go on.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 
-use super::index::SLICE;
+use super::index::{Index, Need, SLICE};
 use super::memtable::Memtable;
 use super::merged::Source;
+use super::read::View;
 use crate::Seq;
-use crate::table::{Direction, Edge, Moment, Record, Span, Step};
+use crate::table::{Access, Direction, Edge, Moment, Record, Span, Step, Stop};
 
 /// The most keys copied before the scan has shown that it wants more.
 const FIRST_BATCH: usize = 32;
 
-pub(super) struct LogCursor<'a> {
+/// The keys that one scan puts in order, if it can do without the rest.
+const ORDER_STEP: u32 = if cfg!(test) { 16 } else { 1024 };
+
+/// Keys sifted under one hold of the lock, and by a read that must be quick.
+const SIFT_SLICE: usize = 4096;
+const QUICK_SIFT: usize = 32 << 10;
+
+struct LogCursor<'a> {
     memtable: &'a RwLock<Memtable>,
     at: Seq,
     direction: Direction,
@@ -24,19 +33,76 @@ pub(super) struct LogCursor<'a> {
     copied: VecDeque<(Bytes, Moment, Option<Bytes>)>,
 }
 
-impl<'a> LogCursor<'a> {
-    /// At the first key of `span`. The memtable must be ready for scans as of `at`.
-    pub fn new(
-        memtable: &'a RwLock<Memtable>,
+impl View<'_> {
+    /// The log's keys in `span`, for a scan that wants about `limit`.
+    ///
+    /// Putting a key in order costs as much as a hundred looks at whether it is in the span. So a
+    /// scan orders only a few more, and sifts the rest. A shard that is scanned often is soon all in
+    /// order, and the first scan of a long log does not stall.
+    pub fn log_cursors(
+        &self,
         at: Seq,
         span: &Span,
         direction: Direction,
         limit: usize,
-    ) -> Self {
-        let (rest, batch) = (Some(span.clone()), limit.saturating_add(1).min(FIRST_BATCH));
-        let mut cursor = Self { memtable, at, direction, rest, batch, copied: VecDeque::new() };
+    ) -> Step<Vec<Box<dyn Source + '_>>> {
+        let unordered = |memtable: &Memtable| memtable.index().map_or(0..0, Index::unordered);
+        let ordered = unordered(&self.memtable.read()).start;
+        let unordered = unordered(&*self.indexed(at, Need::Order(ordered + ORDER_STEP))?);
+        let (memtable, batch) = (&*self.memtable, limit.saturating_add(1).min(FIRST_BATCH));
+        let new =
+            |rest| LogCursor { memtable, at, direction, rest, batch, copied: VecDeque::new() };
+
+        let mut sources: Vec<Box<dyn Source>> = Vec::new();
+        if self.reader.access == Access::Memory && unordered.len() > QUICK_SIFT {
+            return Err(Stop::NeedsDisk);
+        }
+        let mut sifted = new(None);
+        if !sifted.sift(unordered, span) {
+            drop(self.indexed(at, Need::Order(u32::MAX))?);
+        } else if !sifted.copied.is_empty() {
+            // Another scan may order these keys meanwhile. Both sources then have the same version.
+            sources.push(Box::new(sifted));
+        }
+        let mut cursor = new(Some(span.clone()));
         cursor.fill();
-        cursor
+        sources.push(Box::new(cursor));
+        Ok(sources)
+    }
+}
+
+impl LogCursor<'_> {
+    /// Copies those of the keys `ids` that are in `span`, unless they are too many.
+    fn sift(&mut self, ids: Range<u32>, span: &Span) -> bool {
+        let mut found = Vec::new();
+        for first in ids.clone().step_by(SIFT_SLICE) {
+            let memtable = self.memtable.read();
+            let (log, index) = (&memtable.log, memtable.index().expect("it has keys"));
+            found.extend(
+                (first..ids.end).take(SIFT_SLICE).filter(|&id| span.contains(index.key(log, id))),
+            );
+            if found.len() > ORDER_STEP as usize {
+                return false;
+            }
+        }
+        if !found.is_empty() {
+            let memtable = self.memtable.read();
+            found.into_iter().for_each(|id| self.copy(&memtable, id));
+            drop(memtable);
+            let copied = self.copied.make_contiguous();
+            copied.sort_unstable_by(|left, right| self.direction.order(&left.0, &right.0));
+        }
+        true
+    }
+
+    /// Copies key `id`, if it has a version that this scan can see.
+    fn copy(&mut self, memtable: &Memtable, id: u32) {
+        let log = &memtable.log;
+        if let Some(place) = memtable.index().and_then(|index| index.version(log, id, self.at)) {
+            let (moment, record) = log.record(place);
+            let value = record.value.map(|value| log.keep(place, value));
+            self.copied.push_back((Bytes::copy_from_slice(log.key(place)), moment, value));
+        }
     }
 
     fn fill(&mut self) {
@@ -56,11 +122,7 @@ impl<'a> LogCursor<'a> {
                     self.rest = Some(self.direction.rest(&span, &edge));
                     break;
                 }
-                if let Some(place) = index.version(log, id, self.at) {
-                    let (moment, record) = log.record(place);
-                    let value = record.value.map(|value| log.keep(place, value));
-                    self.copied.push_back((Bytes::copy_from_slice(key), moment, value));
-                }
+                self.copy(&memtable, id);
             }
             self.batch = (2 * self.batch).min(SLICE);
         }

@@ -8,7 +8,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use super::Forest;
 use super::forest::Charge;
 use super::gaps::Gap;
-use super::index::Index;
+use super::index::{Index, Need};
 use super::log::Log;
 use crate::table::{Access, Step, Stop};
 use crate::{Seq, ShardId};
@@ -35,6 +35,7 @@ impl Memtable {
         let before = self.log.memory();
         self.log.append(entries);
         if self.log.memory() != before {
+            forest.add_growth(self.log.memory().saturating_sub(before) as u64);
             self.recharge(forest, shard);
         }
         if !std::mem::replace(&mut self.is_changed, true) {
@@ -85,8 +86,8 @@ impl Memtable {
         self.index.get_or_insert_default().gaps.learn(found, at);
     }
 
-    fn is_ready(&self, at: Seq, ordered: bool) -> bool {
-        self.index().map_or(self.log.last_seq() == 0, |index| index.is_ready(at, ordered))
+    fn is_ready(&self, at: Seq, need: Need) -> bool {
+        self.index().map_or(self.log.last_seq() == 0, |index| index.is_ready(at, need))
     }
 
     fn recharge(&mut self, forest: &Forest, shard: ShardId) {
@@ -95,27 +96,27 @@ impl Memtable {
     }
 }
 
-/// Locks `memtable` once it is indexed as of `at`: for point reads, or if `ordered` for scans too.
+/// Locks `memtable` once it has what `need` asks for, as of `at`.
 /// The lock is handed on between slices, so that an append never waits for more than one.
 pub(super) fn indexed<'a>(
     memtable: &'a RwLock<Memtable>,
     forest: &Forest,
     (shard, access): (ShardId, Access),
     at: Seq,
-    ordered: bool,
+    need: Need,
 ) -> Step<RwLockReadGuard<'a, Memtable>> {
     let guard = memtable.read();
     let at = at.min(guard.log.last_seq());
-    if guard.is_ready(at, ordered) {
+    if guard.is_ready(at, need) {
         return Ok(guard);
     }
     drop(guard);
     let mut guard = memtable.write();
     for _ in 0..if access == Access::Memory { QUICK_SLICES } else { usize::MAX } {
         let Memtable { log, index, .. } = &mut *guard;
-        index.get_or_insert_default().catch_up(log, at, ordered);
+        index.get_or_insert_default().catch_up(log, at, need);
         guard.recharge(forest, shard);
-        if guard.is_ready(at, ordered) {
+        if guard.is_ready(at, need) {
             return Ok(RwLockWriteGuard::downgrade(guard));
         }
         RwLockWriteGuard::bump(&mut guard);

@@ -101,7 +101,8 @@ impl Tree {
             let alone = *reached <= table.span.start
                 && remaining.get(at + 1).is_none_or(|next| table.span.end <= next.span.start);
             reached = reached.max(&table.span.end);
-            let is_large = table.size >= output.table_bytes / 2 || remaining.len() == 1;
+            let is_large =
+                table.size >= output.table_bytes / 2 || runs.len() == 1 || remaining.len() == 1;
             alone && is_large && !table.clipped && !(is_oldest && table.has_deletes())
         });
         let stays: Vec<bool> = stays.collect();
@@ -116,7 +117,7 @@ impl Tree {
         }
 
         let reader = forest.reader(self.shard, Access::Once);
-        let keys = Merged::new(None, reader, runs, &span, Direction::Forward)?;
+        let keys = Merged::new(Vec::new(), reader, runs, &span, Direction::Forward)?;
         let mut input = Input { keys, cover: Cover::new(reader, Vec::new(), runs), is_oldest };
         let (table, end) = output.write_table(forest, self.shard, &mut input, &span)?;
         let written = table.as_ref().map_or(0, |table| table.size);

@@ -34,15 +34,14 @@ pub(super) struct Merged<'a> {
 }
 
 impl<'a> Merged<'a> {
-    /// The keys of `span` in `log` and the `runs` under it.
+    /// The keys of `span` in the log's `sources` and the `runs` under them.
     pub fn new(
-        log: Option<Box<dyn Source + 'a>>,
+        mut sources: Vec<Box<dyn Source + 'a>>,
         reader: Reader<'a>,
         runs: &'a [Run],
         span: &Span,
         direction: Direction,
     ) -> Step<Self> {
-        let mut sources = Vec::from_iter(log);
         for run in runs {
             let cursor = Cursor::new(reader, &run.tables, span, direction)?;
             if cursor.key().is_some() {

@@ -1,14 +1,52 @@
-//! A sorted list of numbers that stand for keys: a B-tree of two levels, at about 5 bytes a key.
+//! A sorted list of numbers that stand for keys: a B-tree of two levels.
+//!
+//! Looking a key up in the log costs two cache misses, so each number is kept with four bytes of
+//! its key, taken from where the keys of its leaf start to differ.
 
-use crate::table::{Direction, Edge};
+use crate::table::{Direction, Edge, shared_prefix};
 
-const LEAF: usize = 256;
+const LEAF: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Order {
-    /// None is empty.
-    leaves: Vec<Vec<u32>>,
+    leaves: Vec<Leaf>,
     len: usize,
+}
+
+#[derive(Default)]
+struct Leaf {
+    /// Its keys are at or above this, and below the next leaf's.
+    fence: Box<[u8]>,
+    /// The length of the prefix that all keys between the two fences share.
+    shared: usize,
+    /// Each key's digest and number.
+    slots: Vec<(u32, u32)>,
+}
+
+/// The first `N` bytes of `key` after `shared`, padded so that it sorts as the key does.
+pub(super) fn digest<const N: usize>(key: &[u8], shared: usize) -> [u8; N] {
+    let (rest, mut digest) = (&key[shared..], [0; N]);
+    let len = rest.len().min(N);
+    digest[..len].copy_from_slice(&rest[..len]);
+    digest
+}
+
+impl Leaf {
+    fn digest(&self, key: &[u8]) -> u32 {
+        u32::from_be_bytes(digest(key, self.shared))
+    }
+
+    /// How many of its keys are below `key`, which is between its fences.
+    fn rank<'k>(&self, key: &[u8], key_of: impl Fn(u32) -> &'k [u8]) -> usize {
+        let digest = self.digest(key);
+        let end = self.slots.partition_point(|slot| slot.0 <= digest);
+        let is_lower = |slot: &(u32, u32)| slot.0 < digest || key_of(slot.1) < key;
+        // A new key is most often the last of those that look like it.
+        match self.slots[..end].last() {
+            Some(last) if !is_lower(last) => self.slots[..end].partition_point(is_lower),
+            _ => end,
+        }
+    }
 }
 
 impl Order {
@@ -18,32 +56,46 @@ impl Order {
 
     /// An estimate that changes seldom.
     pub fn memory(&self) -> usize {
-        match &self.leaves[..] {
-            [only] => size_of::<u32>() * only.capacity(),
-            leaves => size_of::<[u32; LEAF]>() * leaves.len(),
-        }
+        let slots = match &self.leaves[..] {
+            [only] => only.slots.capacity(),
+            leaves => LEAF * leaves.len(),
+        };
+        slots * size_of::<(u32, u32)>() + 2 * size_of::<Leaf>() * self.leaves.len()
     }
 
-    /// The leaf where the keys that are `lower` end, and how many of them it has.
-    fn find(&self, lower: impl Fn(&u32) -> bool) -> (usize, usize) {
-        let leaf = self.leaves.get(1..).unwrap_or_default().partition_point(|leaf| lower(&leaf[0]));
-        (leaf, self.leaves.get(leaf).map_or(0, |leaf| leaf.partition_point(&lower)))
+    /// The leaf that `key` belongs in, and how many of its keys are lower.
+    fn find<'k>(&self, key: &[u8], key_of: impl Fn(u32) -> &'k [u8]) -> (usize, usize) {
+        let leaf = self.leaves.partition_point(|leaf| &*leaf.fence <= key).saturating_sub(1);
+        (leaf, self.leaves.get(leaf).map_or(0, |leaf| leaf.rank(key, key_of)))
     }
 
     /// Adds the next number, whose key is new.
     pub fn push<'k>(&mut self, key_of: impl Fn(u32) -> &'k [u8]) {
-        let id = self.len as u32;
-        let key = key_of(id);
-        let (leaf, at) = self.find(|&other| key_of(other) < key);
         if self.leaves.is_empty() {
-            self.leaves.push(Vec::new());
+            self.leaves = vec![Leaf::default()];
         }
-        self.leaves[leaf].insert(at, id);
-        if self.leaves[leaf].len() == LEAF {
-            let upper = self.leaves[leaf].split_off(LEAF / 2);
-            self.leaves.insert(leaf + 1, upper);
-        }
+        let id = self.len as u32;
+        let (at, rank) = self.find(key_of(id), &key_of);
+        let leaf = &mut self.leaves[at];
+        leaf.slots.insert(rank, (leaf.digest(key_of(id)), id));
         self.len += 1;
+        if leaf.slots.len() == LEAF {
+            let slots = leaf.slots.split_off(LEAF / 2);
+            let upper = Leaf { fence: key_of(slots[0].1).into(), shared: leaf.shared, slots };
+            self.leaves.insert(at + 1, upper);
+            (at..=at + 1).for_each(|at| self.narrow(at, &key_of));
+        }
+    }
+
+    /// Takes a leaf's digests from further along its keys, now that its fences are closer.
+    fn narrow<'k>(&mut self, at: usize, key_of: impl Fn(u32) -> &'k [u8]) {
+        let [leaf, next, ..] = &mut self.leaves[at..] else { return };
+        let shared = shared_prefix(&leaf.fence, &next.fence);
+        if std::mem::replace(&mut leaf.shared, shared) != shared {
+            for slot in &mut leaf.slots {
+                slot.0 = u32::from_be_bytes(digest(key_of(slot.1), shared));
+            }
+        }
     }
 
     /// The numbers beyond `edge`, in `direction`.
@@ -53,14 +105,17 @@ impl Order {
         direction: Direction,
         key_of: impl Fn(u32) -> &'k [u8],
     ) -> impl Iterator<Item = u32> {
-        let (mut leaf, below) = self.find(|&id| edge.is_above(key_of(id)));
+        let end = || {
+            (self.leaves.len().saturating_sub(1), self.leaves.last().map_or(0, |it| it.slots.len()))
+        };
+        let (mut leaf, below) = edge.key().map_or_else(end, |key| self.find(key, key_of));
         let mut at = direction.first(below);
         std::iter::from_fn(move || {
-            while at >= self.leaves.get(leaf)?.len() {
+            while at >= self.leaves.get(leaf)?.slots.len() {
                 leaf = direction.step(leaf);
-                at = direction.start(self.leaves.get(leaf)?.len());
+                at = direction.start(self.leaves.get(leaf)?.slots.len());
             }
-            let id = self.leaves[leaf][at];
+            let (_, id) = self.leaves[leaf].slots[at];
             at = direction.step(at);
             Some(id)
         })

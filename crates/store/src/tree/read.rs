@@ -7,7 +7,7 @@ use parking_lot::{RwLock, RwLockReadGuard};
 
 use super::cover::Cover;
 use super::gaps::{self, Gap, WORTH_A_JUMP};
-use super::log_cursor::LogCursor;
+use super::index::Need;
 use super::memtable::{Memtable, indexed};
 use super::merged::Merged;
 use super::{Forest, TableSet};
@@ -24,14 +24,14 @@ pub(super) struct View<'a> {
 }
 
 impl View<'_> {
-    fn indexed(&self, at: Seq, ordered: bool) -> Step<RwLockReadGuard<'_, Memtable>> {
-        indexed(&self.memtable, self.forest, (self.reader.shard, self.reader.access), at, ordered)
+    pub fn indexed(&self, at: Seq, need: Need) -> Step<RwLockReadGuard<'_, Memtable>> {
+        indexed(&self.memtable, self.forest, (self.reader.shard, self.reader.access), at, need)
     }
 
     pub fn get(&self, key: &[u8], at: Seq) -> Step<Option<Versioned>> {
         let hash = key_hash(key);
         let mut below = Moment::default();
-        let memtable = self.indexed(at, false)?;
+        let memtable = self.indexed(at, Need::Points)?;
         if let Some(index) = memtable.index() {
             let log = &memtable.log;
             below = index.deletes.layers(at).map(|layer| layer.below(key)).max().unwrap_or(below);
@@ -71,15 +71,15 @@ impl View<'_> {
 
         // Later appends must not show, or the scan would mix two states.
         let at = at.min(self.memtable.read().log.last_seq().max(self.flushed));
-        let memtable = self.indexed(at, true)?;
+        let log = self.log_cursors(at, &span, direction, scan.limit)?;
+        let memtable = self.indexed(at, Need::Order(0))?;
         let layers =
             memtable.index().iter().flat_map(|it| it.deletes.layers(at)).cloned().collect();
         let known = memtable.index().map(|index| index.gaps.list());
         drop(memtable);
-        let log = LogCursor::new(&self.memtable, at, &span, direction, scan.limit);
 
         let runs = self.tables.runs();
-        let mut keys = Merged::new(Some(Box::new(log)), self.reader, runs, &span, direction)?;
+        let mut keys = Merged::new(log, self.reader, runs, &span, direction)?;
         let mut cover = Cover::new(self.reader, layers, runs);
         let mut dead = DeadKeys { direction, at, streak: None, found: Vec::new() };
         let mut bytes = 0;
