@@ -103,12 +103,18 @@ impl History {
     /// Takes the closed store in `env` from the base to `head`.
     pub fn replay(&self, place: &Place, env: &Env, head: Head, meter: &Meter) -> Result<()> {
         let (sender, events) = mpsc::channel();
-        let options = Options { history: Some(0), ..Options::default() };
+        // Every part is carried, so a batch costs one sync however many shards it changed.
+        let options = Options { history: Some(0), carry_limit: u64::MAX, ..Options::default() };
         let (store, log) =
             Store::open_replica(env.clone(), options, move |it| _ = sender.send(it))?;
         let mut index = log.bounds().last_index;
         let term = log.term(index).unwrap_or_default();
+        let mut saved = index;
+        let mut settle = |index| {
+            wait_until_saved(&events, &mut saved, index).map(|()| log.release(store.head().seq))
+        };
         for (_, chunk) in self.runs_to(head.seq) {
+            let earlier = index;
             let batches = read_run(place, chunk, store.shards())?.into_iter();
             let batches = batches.take_while(|(batch, _)| batch.summary.head.seq <= head.seq);
             let entries = batches.map(|(_, batch)| {
@@ -117,23 +123,27 @@ impl History {
             });
             log.append(entries.collect());
             log.commit(index);
-            wait_until_saved(&events, index)?;
-            log.release(store.head().seq);
+            // The store works on this run while the next is fetched.
+            settle(earlier)?;
             meter.count(chunk.len);
         }
+        settle(index)?;
         Ok(store.close()?)
     }
 }
 
-fn wait_until_saved(events: &mpsc::Receiver<Event>, last: u64) -> Result<()> {
-    let ended = events.iter().find_map(|event| match event {
-        Event::Saved { index } if index >= last => Some(Ok(())),
-        Event::Failed(reason) => Some(Err(reason)),
-        _ => None,
-    });
-    ended.unwrap_or_else(|| Err("the store closed".into())).map_err(|reason| {
-        store::Error::Unavailable(format!("replaying the backup's history failed: {reason}")).into()
-    })
+fn wait_until_saved(events: &mpsc::Receiver<Event>, saved: &mut u64, wanted: u64) -> Result<()> {
+    while *saved < wanted {
+        match events.recv().unwrap_or_else(|_| Event::Failed("the store closed".into())) {
+            Event::Saved { index } => *saved = index,
+            Event::Failed(why) => {
+                let why = format!("replaying the backup's history failed: {why}");
+                return Err(store::Error::Unavailable(why).into());
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// Each batch of a run, also as it was encoded.
