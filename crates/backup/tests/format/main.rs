@@ -1,0 +1,65 @@
+//! A committed store and backup in format version 1, which every later release must read whole.
+//!
+//! Until version 1 is released, a change of format may write them anew:
+//!
+//!     cargo run -p shardroot-backup --example write_format_1
+
+mod commits;
+
+use std::path::Path;
+
+use commits::{BACKUPS, FIXTURE, LAST, SHARDS, commit, copy_dir};
+use shardroot_backup::{Place, Target, Work, check, restore};
+use shardroot_sim::Model;
+use shardroot_store::observer::{Cursor, Observer};
+use shardroot_store::{Options, Scan, Seq, Store, audit};
+
+const ROOT: &str = "5310a34084d9b9a6ea3c6c7f3e1ab210c5ad76f5bfa6fb927b146ccf15a61c66";
+
+fn model_at(seq: Seq) -> Model {
+    let mut model = Model::new(SHARDS);
+    (1..=seq).for_each(|seq| _ = model.apply(&commit(seq)));
+    model
+}
+
+fn assert_opens_at(dir: &Path, seq: Seq) {
+    let (store, model) = (Store::open(dir, Options::default()).unwrap(), model_at(seq));
+    assert_eq!(store.head(), model.head());
+    for all in (0..SHARDS).map(Scan::all) {
+        assert_eq!(store.scan(all.clone()).unwrap(), model.scan(&all));
+    }
+    assert_eq!(store.commit(commit(3)).unwrap().root, model_at(3).head().root, "a retry");
+    assert_eq!(store.commit(commit(seq + 1)).unwrap().root, model_at(seq + 1).head().root);
+    store.close().unwrap();
+
+    let report = audit::verify(&Observer::open(dir).unwrap().snapshot().unwrap(), |_| ()).unwrap();
+    assert!(report.damage.is_empty() && report.files > 4, "{report:?}");
+}
+
+#[test]
+fn the_store_opens_with_its_tables_logs_receipts_and_history() {
+    assert_eq!(model_at(LAST).head().root.to_string(), ROOT);
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir(&Path::new(FIXTURE).join("store"), dir.path());
+    assert_opens_at(dir.path(), LAST);
+
+    let mut feed = Observer::open(dir.path()).unwrap().feed(Cursor::after(0), &[]).unwrap();
+    let mut replayed = Model::new(SHARDS);
+    for change in feed.next(usize::MAX).unwrap() {
+        replayed.apply(&shardroot_store::Commit { ops: change.ops, ..Default::default() });
+    }
+    assert_eq!(replayed.head(), model_at(LAST + 1).head());
+}
+
+#[test]
+fn the_backups_check_and_restore() {
+    let place = Place::open(&format!("{FIXTURE}/backups")).unwrap();
+    let checked = check(&place, &Work::default()).unwrap();
+    assert_eq!((checked.whole, checked.damage), (vec![1, 2], vec![]));
+    for seq in [BACKUPS[0] - 1, BACKUPS[0], BACKUPS[1] - 1, BACKUPS[1]] {
+        let dir = tempfile::tempdir().unwrap();
+        let target = Target { seq: Some(seq), backup: None };
+        restore(&place, target, dir.path(), &Work::default()).unwrap();
+        assert_opens_at(dir.path(), seq);
+    }
+}
