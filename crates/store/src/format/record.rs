@@ -189,6 +189,15 @@ impl Record {
         self.parts.binary_search_by_key(&shard, |part| part.shard).ok().map(|at| &self.parts[at])
     }
 
+    /// The whole record, as it was when [`decode`](Self::decode) gave it and `copies`.
+    pub fn encode(&self, salt: u64, copies: &[u8]) -> Vec<u8> {
+        let mut out = self.header.encode(salt, self.start()).to_vec();
+        Self::encode_body(&self.note, &self.summary, &self.parts, std::iter::empty(), &mut out);
+        out.extend_from_slice(copies);
+        out.resize(self.extent.len as usize, 0);
+        out
+    }
+
     /// Where the record starts.
     pub fn start(&self) -> Place {
         Place { segment: self.extent.file.segment_number(), offset: self.extent.offset }

@@ -24,8 +24,10 @@ pub struct Reader {
 /// What lies past the last whole record.
 #[derive(Clone, Debug, Default)]
 pub struct Remains {
-    /// The stretches of segments that are not blank.
+    /// The stretches of segments that a later record could have been written to.
     pub extents: Vec<Extent>,
+    /// Some of that is not blank.
+    pub written: bool,
     /// Records there that have at least a header. None of them was saved.
     pub records: u64,
 }
@@ -122,13 +124,12 @@ impl Reader {
             let file = self.segment(segment)?;
             let start = if segment == last.end.segment { last.end.offset } else { 0 };
             let end = if segment == spare { start } else { file.size()? };
-            let mut blank = true;
             for chunk_start in (start..end).step_by(1 << 20) {
                 let chunk = file.read(chunk_start, (end - chunk_start).min(1 << 20) as usize)?;
                 for (block, offset) in
                     chunk.chunks(ALIGN as usize).zip((chunk_start..).step_by(ALIGN as usize))
                 {
-                    blank &= block == &[0; ALIGN as usize][..block.len()];
+                    remains.written |= block != &[0; ALIGN as usize][..block.len()];
                     if let Some(header) =
                         Header::decode(block, self.salt, Place { segment, offset })
                     {
@@ -137,7 +138,7 @@ impl Reader {
                     }
                 }
             }
-            if !blank {
+            if start < end {
                 remains.extents.push(Extent { file: file.name(), offset: start, len: end - start });
             }
         }

@@ -85,7 +85,8 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
     let space = SpaceGuard::new(files.clone())?;
     // If the disk is full, this gives up the reserve, so that the repairs have room.
     space.is_full();
-    let (mut recovery, mut orphans) = repair::repair(&files, &mut layout, replicated)?;
+    let (mut recovery, mut orphans) =
+        repair::repair(&env, &files, descriptors.syncs, &mut layout, replicated)?;
     if replicated && !layout.catalog.overview.replicated {
         create::mark_replicated(&files, &mut layout)?;
     }
@@ -130,7 +131,7 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
         let tail = state.logs.last().map(|log| ShardTail {
             first_seq: log.first_seq,
             len: log.len,
-            named: false,
+            named: checkpointed.shard(shard).log(log.first_seq).is_some(),
         });
         logs.reset(
             shard,

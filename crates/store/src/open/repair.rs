@@ -5,20 +5,34 @@
 //! checkpoint writes those parts again, which keeps a restart quick.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures_channel::oneshot;
 
 use super::Recovery;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, ShardState};
 use crate::checkpoint::Garbage;
 use crate::disk::{Files, Mode};
+use crate::env::{Env, Pool};
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
 use crate::layout::Layout;
 use crate::log::{Remains, batch_of};
 use crate::{Error, Result};
 
+/// What the shard files have beyond the durable catalog.
+struct Leftovers {
+    /// Files with unsaved work, and how much of each is saved.
+    cuts: Vec<(Name, u64)>,
+    /// Dead files that readers may still need.
+    orphans: Vec<Garbage>,
+}
+
 /// Reads the log to its end, and repairs. Also gives the dead files that readers may still need.
 pub(super) fn repair(
-    files: &Files,
+    env: &Env,
+    files: &Arc<Files>,
+    sync_width: usize,
     layout: &mut Layout,
     replicated: bool,
 ) -> Result<(Recovery, Vec<Garbage>)> {
@@ -34,8 +48,6 @@ pub(super) fn repair(
             .into_iter()
             .try_for_each(|dir| files.sync_dir(dir))?;
     }
-    clear(files, &remains)?;
-    adopt(files, layout)?;
 
     let (start, last) = (layout.checkpointed.position(), layout.last());
     let mut recovery = Recovery {
@@ -46,10 +58,15 @@ pub(super) fn repair(
     };
     let mut durable = layout.catalog.clone();
     layout.unreturned.iter().for_each(|(record, _)| durable.apply(record));
-    let orphans = sweep(files, layout, &durable, &mut recovery)?;
-    recovery.clean =
-        layout.closed_cleanly() && remains.extents.is_empty() && recovery.dropped_bytes == 0;
-    if !remains.extents.is_empty() || recovery.dropped_bytes > 0 {
+    let Leftovers { cuts, orphans } = survey(files, layout, &durable, &mut recovery)?;
+    let dropped = remains.written || recovery.dropped_bytes > 0;
+    recovery.clean = layout.closed_cleanly() && !dropped;
+    if !recovery.clean {
+        clear(files, &remains)?;
+    }
+    adopt(files, layout)?;
+    cut(env, files, sync_width, cuts)?;
+    if dropped {
         let (records, shard_bytes, after_seq) =
             (recovery.dropped_records, recovery.dropped_bytes, last.head.seq);
         tracing::warn!(after_seq, records, shard_bytes, "dropped the unsaved tail of the log");
@@ -79,7 +96,8 @@ fn drop_unreadable(files: &Files, layout: &mut Layout) -> Result<bool> {
     Ok(false)
 }
 
-/// Blanks all that follows the last whole record, so that none of it can ever come back.
+/// Blanks all that follows the last whole record, so that none of it can ever come back. What
+/// looks blank may be so only in the cache, if the last writer died while it voided a record.
 fn clear(files: &Files, remains: &Remains) -> Result<()> {
     remains.extents.iter().try_for_each(|extent| {
         let file = files.open(extent.file, Mode::Write)?;
@@ -93,26 +111,46 @@ fn clear(files: &Files, remains: &Remains) -> Result<()> {
 fn adopt(files: &Files, layout: &Layout) -> Result<()> {
     let vouched = layout.vouched();
     let unsure = layout.unreturned.iter().filter(|(record, _)| record.header.index > vouched);
-    let extents: Vec<_> = unsure.map(|(record, _)| record.extent).collect();
-    for run in extents.chunk_by(|a, b| a.file == b.file) {
-        let file = files.open(run[0].file, Mode::Write)?;
-        for extent in run {
-            let mut bytes = vec![0; extent.len as usize];
-            file.read_some(&mut bytes, extent.offset)?;
-            file.write(&bytes, extent.offset)?;
+    for run in unsure.collect::<Vec<_>>().chunk_by(|a, b| a.0.extent.file == b.0.extent.file) {
+        let file = files.open(run[0].0.extent.file, Mode::Write)?;
+        for (record, copies) in run {
+            // Not read a second time: the kernel may have evicted such a page by now.
+            let bytes = record.encode(layout.manifest.overview.salt, copies);
+            file.write(&bytes, record.extent.offset)?;
         }
         file.sync()?;
     }
     Ok(())
 }
 
+/// Cuts each file back to its length, or removes it if that is 0. The records that could name those
+/// bytes must be durably gone. The cuts are synced, or another power loss could show the old bytes
+/// again, in place of carried parts that were written over them.
+fn cut(env: &Env, files: &Arc<Files>, width: usize, cuts: Vec<(Name, u64)>) -> Result<()> {
+    let (count, removes) = (cuts.len(), cuts.iter().any(|&(_, len)| len == 0));
+    let (worker, (sender, receiver)) = (files.clone(), oneshot::channel());
+    let work = move |at: usize| match cuts[at] {
+        (name, 0) => worker.remove(name),
+        (name, len) => {
+            let file = worker.open(name, Mode::Write)?;
+            file.set_size(len).and_then(|()| file.sync())
+        }
+    };
+    // A simulation opens stores inside its jobs, where nothing may wait.
+    let width = if env.scheduler.is_simulated() { 1 } else { width };
+    env.fan_out(Pool::Wait, width, count, work, |results| drop(sender.send(results)));
+    env.wait(receiver).ok_or_else(Error::closed)?.into_iter().collect::<Result<()>>()?;
+    if removes { files.sync_dir(Dir::Logs) } else { Ok(()) }
+}
+
 /// Looks over the shard files once: no record names the shards that a torn commit wrote to.
-fn sweep(
+fn survey(
     files: &Files,
     layout: &Layout,
     durable: &Catalog,
     recovery: &mut Recovery,
-) -> Result<Vec<Garbage>> {
+) -> Result<Leftovers> {
+    let mut cuts = Vec::new();
     let mut unnamed: BTreeSet<Name> =
         files.list(Dir::Logs)?.into_iter().chain(files.list(Dir::Tables)?).collect();
     for (shard, state) in durable.written() {
@@ -128,7 +166,7 @@ fn sweep(
             let checkpointed =
                 layout.checkpointed.shard(shard).log(log.first_seq).map_or(0, |log| log.len);
             if size > log.len {
-                files.open(name, Mode::Write)?.set_size(log.len)?;
+                cuts.push((name, log.len));
                 recovery.dropped_bytes += size - log.len;
             } else if size < if log.carried_end == log.len { checkpointed } else { log.len } {
                 recovery
@@ -138,23 +176,27 @@ fn sweep(
         }
     }
 
+    // Only a replica takes images. Elsewhere, an unnamed log past the tables is a refused batch's.
+    let replicated = durable.overview.replicated;
+    let dead_through =
+        |state: &ShardState| if replicated { state.last_seq() } else { state.flushed_seq };
     let mut orphans = Vec::new();
     for name in unnamed {
         let size = files.size(name)?.unwrap_or(0);
         match name {
             // Flushed or replaced by an image, and kept for readers or for history. Which records
             // name it is not known.
-            Name::Log { shard, first_seq } if first_seq <= durable.shard(shard).last_seq() => {
+            Name::Log { shard, first_seq } if first_seq <= dead_through(durable.shard(shard)) => {
                 orphans.push(Garbage::new(name, size, layout.checkpointed.position().index));
             }
             Name::Table { id, .. } if id < layout.manifest.next_table => {
                 orphans.push(Garbage::new(name, size, 0))
             }
             _ => {
-                files.remove(name)?;
+                cuts.push((name, 0));
                 recovery.dropped_bytes += if let Name::Log { .. } = name { size } else { 0 };
             }
         }
     }
-    Ok(orphans)
+    Ok(Leftovers { cuts, orphans })
 }
