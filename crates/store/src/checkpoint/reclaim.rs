@@ -157,6 +157,8 @@ impl Reclaimer {
                 tracing::warn!(generation, "ended a reader's pin, which held too much space");
             }
             files.remove(name)?;
+            // A crash must not bring it back without its files, to stand in for a lost successor.
+            files.sync_dir(Dir::Manifests)?;
             self.manifests.remove(&generation);
         }
         let needed =

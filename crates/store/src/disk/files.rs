@@ -161,11 +161,14 @@ impl Handle {
 
     /// Reads exactly `len` bytes: a file that ends sooner is [`Error::Damaged`].
     pub fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
-        let mut buffer = vec![0; len];
-        if self.read_some(&mut buffer, offset)? < len {
-            return Err(self.name.damaged(format!("it ends before byte {}", offset + len as u64)));
+        let end = offset.saturating_add(len as u64);
+        let too_short = || self.name.damaged(format!("it ends before byte {end}"));
+        // The length may come from a file, so a large one is checked before it is allocated.
+        if end > i64::MAX as u64 || (len > 1 << 20 && end > self.size()?) {
+            return Err(too_short());
         }
-        Ok(buffer)
+        let mut buffer = vec![0; len];
+        if self.read_some(&mut buffer, offset)? < len { Err(too_short()) } else { Ok(buffer) }
     }
 
     /// Reads the whole file.

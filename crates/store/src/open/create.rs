@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use crate::catalog::{Catalog, Info, Overview};
-use crate::disk::Files;
+use crate::disk::{Files, Mode};
 use crate::env::Env;
-use crate::format::Dir;
 use crate::format::manifest::Manifest;
 use crate::format::record::{Place, Position};
+use crate::format::{Dir, Name};
 use crate::image::WORKSHOP;
 use crate::layout::Layout;
 use crate::log::create_segments;
@@ -45,6 +45,8 @@ pub(super) fn create(
         )));
     }
     Dir::ALL[1..].iter().try_for_each(|&dir| files.create_dir(dir))?;
+    // Made now, because a full disk may not allow it when the store is next opened.
+    files.open(Name::Watermark, Mode::Create)?;
     files.sync_dir(Dir::Top)?;
     // An earlier try may have got this far. With no shard file, no record in these is saved.
     files.list(Dir::Commits)?.into_iter().try_for_each(|name| files.remove(name))?;
