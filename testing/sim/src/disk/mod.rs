@@ -92,6 +92,11 @@ impl SimDisk {
         Some(path)
     }
 
+    /// Makes sure that no later sync reports an earlier failed write-back. The sectors stay lost.
+    pub fn forget_errors(&self) {
+        self.volume().forget_errors();
+    }
+
     /// Sets the disk's size.
     pub fn set_capacity(&self, bytes: u64) {
         self.volume().capacity = bytes;

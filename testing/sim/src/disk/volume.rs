@@ -291,6 +291,10 @@ impl Volume {
         self.nodes.values_mut().for_each(|node| node.content.sync());
     }
 
+    pub fn forget_errors(&mut self) {
+        self.nodes.values_mut().for_each(|node| node.unreported_error = false);
+    }
+
     pub fn evict(&mut self) {
         self.nodes.values_mut().for_each(|node| node.content.evict());
     }

@@ -1,0 +1,312 @@
+//! One seeded run: a store with odd settings lives several lives, each under load and faults.
+
+mod watcher;
+mod weather;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use shardroot_store::env::Pool;
+use shardroot_store::format::Name;
+use shardroot_store::{Commit, CommitError, Error, Identity, Options, Result};
+
+use crate::{CARRY_LIMITS, Call, CallKind, Fault, Listener, Rig, Survival, Ticket, tiny_options};
+use watcher::Watcher;
+use weather::{Weather, survival};
+
+/// What happened in some storms, to show that they reached what they are meant to test.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// How often each thing happened.
+    pub counts: BTreeMap<&'static str, u64>,
+    /// A hash of every disk call. The same seed gives the same one.
+    pub fingerprint: u64,
+}
+
+struct Storm {
+    watcher: Option<Watcher>,
+    rig: Rig,
+    rng: Rng,
+    tally: Arc<Mutex<Tally>>,
+    verbose: bool,
+}
+
+/// Runs the storm that `seed` names, and panics if the store breaks a promise. With `verbose`, it
+/// prints each disk call and answer.
+pub fn storm(seed: u64, verbose: bool) -> Tally {
+    let mut rng = Rng::with_seed(seed);
+    let mut rig = Rig::new(rng.u64(..), options(rng.u32(3..14), &mut rng));
+    rig.load.long_value_bytes = 200 << rng.u8(..7);
+    rig.load.keys = 3 << rng.u8(..5);
+    let mut storm = Storm { watcher: None, rig, rng, tally: Arc::default(), verbose };
+    for _ in 0..storm.rng.u8(2..8) {
+        storm.live_one_life();
+    }
+    storm.last_life();
+    storm.tally.lock().clone()
+}
+
+fn options(shards: u32, rng: &mut Rng) -> Options {
+    Options {
+        memory: (32 << 10) << rng.u8(..6),
+        history: rng.bool().then(|| rng.u64(..200_000)),
+        carry_cap: 500 << rng.u8(..12),
+        checkpoint_bytes: (16 << 10) << rng.u8(..6),
+        idle_checkpoint: Duration::from_millis(2 << rng.u8(..11)),
+        segment_bytes: (16 << 10) << rng.u8(..4),
+        descriptors: Some(8 << rng.u8(..4)),
+        ..tiny_options(shards, CARRY_LIMITS[rng.usize(..3)])
+    }
+}
+
+impl Tally {
+    /// Adds `other` to this one.
+    pub fn merged(mut self, other: Tally) -> Tally {
+        other.counts.into_iter().for_each(|(what, n)| *self.counts.entry(what).or_default() += n);
+        self.fingerprint ^= other.fingerprint;
+        self
+    }
+
+    fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    fn call(&mut self, call: &Call, fault: Fault) {
+        let mut hasher = DefaultHasher::new();
+        (self.fingerprint, call).hash(&mut hasher);
+        self.fingerprint = hasher.finish();
+        self.count(match (fault, call.kind, call.name()) {
+            (Fault::Kill, ..) => "crashes inside a job",
+            (Fault::Short(_) | Fault::None, CallKind::Remove, Some(name)) => match name {
+                Name::Log { .. } => "logs removed",
+                Name::Table { .. } => "tables removed",
+                Name::Segment { .. } => "commit-log files removed",
+                _ => "other files removed",
+            },
+            (Fault::Short(_) | Fault::None, ..) => "other disk calls",
+            (_, CallKind::Sync | CallKind::SyncDir, _) => "failed syncs",
+            _ => "other failed calls",
+        });
+    }
+}
+
+impl Storm {
+    fn note(&self, what: &'static str) {
+        self.tally.lock().count(what);
+        if self.verbose {
+            println!("== {what}");
+        }
+    }
+
+    fn set_weather(&mut self, weather: Option<Weather>) {
+        let (machine, tally, verbose) =
+            (self.rig.machine.clone(), self.tally.clone(), self.verbose);
+        let weather = weather.map(Mutex::new);
+        self.rig.process.set_hook(move |call| {
+            let fault = weather.as_ref().map_or(Fault::None, |it| it.lock().strike(&machine, call));
+            tally.lock().call(call, fault);
+            if verbose {
+                println!("{:>12?} {:>5} {call} {fault:?}", machine.world().now(), call.number);
+            }
+            fault
+        });
+    }
+
+    fn start_faults(&mut self) {
+        let weather = Weather::draw(self.rng.fork());
+        self.set_weather(Some(weather));
+    }
+
+    fn stop_faults(&mut self) {
+        self.set_weather(None);
+        self.rig.disk().set_free(16 << 30);
+    }
+
+    fn recover(&mut self) {
+        self.stop_faults();
+        self.rig.disk().forget_errors();
+        self.rig.recover();
+    }
+
+    /// Faults may fail a call, but no byte was damaged.
+    fn tolerate<T>(&self, result: Result<T>) -> Option<T> {
+        match result {
+            _ if !self.rig.process.is_alive() => None,
+            Err(Error::Io { .. } | Error::Unavailable(_)) => None,
+            result => Some(result.unwrap_or_else(|error| panic!("a false alarm: {error}"))),
+        }
+    }
+
+    fn live_one_life(&mut self) {
+        self.start();
+        if self.rig.is_up() {
+            self.resend_recent();
+        }
+        for _ in 0..self.rng.u8(..40) >> self.rng.u8(..3) {
+            if self.rig.is_up() {
+                self.act();
+            }
+        }
+        self.end();
+        if self.rng.bool() {
+            self.observe();
+        }
+    }
+
+    fn start(&mut self) {
+        if self.rng.u8(..3) == 0 {
+            self.rig.options = options(self.rig.options.shards.unwrap(), &mut self.rng);
+        }
+        if self.verbose {
+            println!("{:?}", self.rig.options);
+        }
+        self.rig.process.set_cores(1 << self.rng.u8(..4));
+        for pool in [Pool::Commit, Pool::Wait, Pool::Checkpoint, Pool::Background] {
+            self.rig.process.set_job_delay(pool, Duration::from_micros(20 << self.rng.u8(..7)));
+        }
+        // An audit loads every shard, so some lives start without one and meet their shards cold.
+        if self.rng.u8(..3) == 0 {
+            self.recover();
+            self.start_faults();
+        } else {
+            self.start_faults();
+            if let Err(error) = self.rig.open() {
+                assert!(matches!(error, Error::Io { .. }), "{error}");
+                self.note("failed opens");
+            }
+        }
+    }
+
+    fn act(&mut self) {
+        match self.rng.u8(..46) {
+            0 if self.rng.u8(..4) == 0 => self.flood(),
+            0..20 => (0..self.rng.u8(1..12)).for_each(|_| self.submit()),
+            20..26 => self.read(),
+            26..29 => {
+                self.rig.drain();
+                self.rig.reconnect();
+            }
+            29..31 => self
+                .rig
+                .world
+                .run_for(Duration::from_millis(self.rng.u64(..4000) >> self.rng.u8(..8))),
+            31..33 => self.resend_recent(),
+            33 | 34 => drop(self.tolerate(self.rig.store().checkpoint())),
+            // Compaction returns the last root with an empty commit, and the ledger must hear of it.
+            35 if self.rig.commit(Commit::new()).is_some_and(|outcome| outcome.is_ok()) => {
+                self.tolerate(self.rig.store().compact(None));
+            }
+            36 if self.rng.bool() => self.rig.disk().set_free(self.rng.u64(..8) * 4096),
+            37 => self.rig.machine.jump_wall_clock(self.rng.i64(-1 << 33..1 << 33)),
+            40.. => self.observe(),
+            38 => self.rig.disk().evict(),
+            _ => self.rig.disk().set_free(16 << 30),
+        }
+    }
+
+    fn listener(&self, ticket: Ticket) -> impl Listener + use<> {
+        let (tally, verbose) = (self.tally.clone(), self.verbose);
+        move |outcome| {
+            tally.lock().count(outcome.as_ref().map_or_else(CommitError::kind, |_| "saved"));
+            if verbose {
+                println!("== commit {ticket}: {outcome:?}");
+            }
+        }
+    }
+
+    fn submit(&mut self) {
+        let (near, ticket) = (self.rig.store().head().seq, self.rig.ledger().next_ticket());
+        let mut commit = self.rig.load.commit(near);
+        commit.id = self.rng.bool().then(|| Identity {
+            fence: Some(self.rig.store().fence()),
+            ..Identity::new(format!("client-{}", self.rng.u8(..3)), ticket as u64 + 1)
+        });
+        if self.rng.u8(..5) == 0 {
+            self.rig.submit_loose(commit, self.listener(ticket));
+        } else {
+            self.rig.submit_then(commit, self.listener(ticket));
+        }
+        self.rig.world.run_for(Duration::from_micros(self.rng.u64(..600) >> self.rng.u8(..6)));
+    }
+
+    /// Only with hundreds waiting does the store put several batches in its pipeline at once.
+    fn flood(&mut self) {
+        self.note("floods");
+        for _ in 0..self.rng.u8(2..5) {
+            for _ in 0..260 {
+                let shard = self.rng.u32(..self.rig.load.shards);
+                let listener = self.listener(self.rig.ledger().next_ticket());
+                self.rig.submit_then(Commit::new().put(shard, "flood", ""), listener);
+            }
+            (0..self.rng.u8(1..6)).for_each(|_| _ = self.rig.world.step());
+        }
+    }
+
+    /// Retries open questions under the new fence, and replays settled ones as a network might.
+    fn resend_recent(&mut self) {
+        self.rig.drain();
+        self.rig.reconnect();
+        let end = self.rig.ledger().next_ticket();
+        for ticket in end.saturating_sub(self.rng.usize(..20))..end {
+            let Some(mut commit) = self.rig.ledger().resend(ticket) else { continue };
+            if self.rig.ledger().outcome(ticket).is_none_or(Result::is_ok) {
+                commit.id.as_mut().expect("it can be resent").fence =
+                    Some(self.rig.store().fence());
+            }
+            self.note("retries");
+            self.rig.send(ticket, commit, self.listener(ticket));
+        }
+    }
+
+    fn read(&mut self) {
+        let reads: Vec<_> = (0..self.rng.u8(1..4)).map(|_| self.rig.load.read()).collect();
+        if let Some(found) = self.tolerate(self.rig.store().read(&reads)) {
+            self.note("reads");
+            self.rig.ledger().saw(reads, found);
+        }
+    }
+
+    fn end(&mut self) {
+        if self.rig.is_up() && self.rng.u8(..3) == 0 {
+            self.note("returns to health");
+            self.stop_faults();
+            self.rig.await_health();
+            self.rig.audit();
+            self.rig
+                .world
+                .run_for(Duration::from_millis(self.rng.u64(..8000) >> self.rng.u8(..12)));
+        }
+        if self.rig.is_up() && self.rng.u8(..4) == 0 {
+            self.note("closes");
+            self.tolerate(self.rig.store().close());
+        }
+        if self.rng.bool() {
+            self.note("kills");
+            self.rig.kill();
+            for _ in 0..self.rng.u8(..16).saturating_sub(10) {
+                self.rig.disk().fail_write_back();
+            }
+        } else {
+            self.note("power losses");
+            self.rig.power_loss(survival(&mut self.rng));
+        }
+    }
+
+    /// With no more faults, all must be well, go quiet, and still be there after a power loss.
+    fn last_life(&mut self) {
+        self.recover();
+        self.rig.await_health();
+        match self.rng.u8(..4) {
+            0 => self.rig.settle(),
+            1 => self.rig.store().checkpoint().expect("a healthy store checkpoints"),
+            _ => {}
+        }
+        self.note("power losses");
+        self.rig.power_loss(Survival::Nothing);
+        self.recover();
+    }
+}

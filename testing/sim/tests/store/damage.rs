@@ -1,0 +1,158 @@
+//! Damage to saved bytes gives an error that names the file and shard: never an earlier root, a
+//! wrong value or a panic.
+
+use rayon::prelude::*;
+use shardroot_sim::{CARRY_LIMITS, Model, Rig, Rng, SimDisk, Survival, tiny_options};
+use shardroot_store::format::Name;
+use shardroot_store::{Error, Options, Scan, Store};
+
+use crate::Context;
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    Flip(u64, u8),
+    Cut(u64),
+    ZeroSector(usize),
+    Remove,
+}
+
+impl Harm {
+    fn inflict(self, disk: &SimDisk, name: Name) {
+        match self {
+            Harm::Flip(offset, bit) => disk.flip_bit(name.path(), offset, bit),
+            Harm::Cut(size) => disk.truncate(name.path(), size),
+            Harm::Remove => disk.remove(name.path()),
+            Harm::ZeroSector(index) => {
+                let mut bytes = disk.read(name.path()).unwrap();
+                bytes.chunks_mut(512).nth(index).unwrap().fill(0);
+                disk.write(name.path(), &bytes);
+            }
+        }
+    }
+
+    /// Harm all over the part of a file that ends at `end`.
+    fn many(bytes: &[u8], end: usize, rng: &mut Rng) -> Vec<Harm> {
+        let used: Vec<u64> = (0..end).filter(|&at| bytes[at] != 0).map(|at| at as u64).collect();
+        let (Some(&first), Some(&last)) = (used.first(), used.last()) else {
+            return vec![Harm::Remove];
+        };
+        let mut harms =
+            vec![Harm::Remove, Harm::Cut(0), Harm::Cut(last), Harm::Cut(last / 4096 * 4096)];
+        let somewhere = (0..40).map(|_| used[rng.usize(..used.len())]).collect::<Vec<_>>();
+        harms.extend(somewhere[..5].iter().map(|&at| Harm::Cut(at)));
+        harms.extend(somewhere[..8].iter().map(|&at| Harm::ZeroSector(at as usize / 512)));
+        let offsets = (first..last.min(first + 16)).chain(somewhere).chain([last]);
+        harms.extend(offsets.map(|at| Harm::Flip(at, rng.u8(..8))));
+        harms
+    }
+}
+
+/// A store with tables, logs and records beyond its checkpoint.
+fn lived_in(carry_limit: u64) -> Rig {
+    let options =
+        Options { memory: 16 << 20, checkpoint_bytes: 16 << 20, ..tiny_options(6, carry_limit) };
+    let mut rig = Rig::opened(1, options);
+    rig.save(20);
+    rig.store().compact(None).unwrap();
+    rig.save(8);
+    rig.store().checkpoint().unwrap();
+    rig.save(14);
+    rig.audit();
+    rig
+}
+
+fn assert_names(error: &Error, name: Name, harm: Harm) {
+    let message = error.to_string();
+    let (Error::Damaged { file, .. } | Error::Version { file, .. }) = error else {
+        panic!("damage was reported as: {message}")
+    };
+    // Nothing records the full name of a missing manifest or commit-log file.
+    let only_dir = matches!((harm, name), (Harm::Remove, Name::Manifest(_) | Name::Segment { .. }));
+    assert!(
+        message.contains(name.path().to_str().unwrap())
+            || (only_dir && file.starts_with(name.dir().path())),
+        "{message}"
+    );
+    name.shard().inspect(|shard| assert!(message.contains(&format!("shard {shard}")), "{message}"));
+}
+
+/// Opens and reads a damaged store, and says whether it noticed.
+fn judge(rig: &Rig, model: &Model, name: Name, harm: Harm) -> bool {
+    let store = match Store::open_in(rig.process.env(), rig.options.clone()) {
+        Ok(store) => store,
+        Err(error) => {
+            assert_names(&error, name, harm);
+            assert_eq!(name.shard(), None, "one shard's damage closed the whole store: {error}");
+            return true;
+        }
+    };
+    assert_eq!(store.head(), model.head());
+    let mut noticed = false;
+    // Compaction must not launder damage into a table with good checksums.
+    for _ in 0..2 {
+        for scan in (0..model.shards()).map(Scan::all) {
+            match store.scan(scan.clone()) {
+                Ok(page) => assert_eq!(page, model.scan(&scan)),
+                Err(error) => {
+                    assert_names(&error, name, harm);
+                    assert!(name.shard().is_none_or(|shard| shard == scan.shard), "{error}");
+                    noticed = true;
+                }
+            }
+        }
+        store.compact(None).err().inspect(|error| assert_names(error, name, harm));
+    }
+    noticed
+}
+
+/// Harms each file in turn, up to the end that `spared` gives for it.
+fn harm_each_file(rig: &Rig, end: impl Fn(Name, &[u8]) -> usize) {
+    let (disk, model, mut rng) = (rig.disk(), rig.ledger().model().clone(), rig.world.rng());
+    for name in disk.names() {
+        let bytes =
+            if name == Name::Reserve { Vec::new() } else { disk.read(name.path()).unwrap() };
+        let harms = Harm::many(&bytes, end(name, &bytes), &mut rng);
+        let cases: Vec<_> = harms.into_iter().map(|harm| (harm, rig.fork())).collect();
+        let noticed = cases.into_par_iter().filter(|(harm, rig)| {
+            let carry_limit = rig.options.carry_limit;
+            let _context = Context(format!("carry limit {carry_limit}, {harm:?} in {name:?}"));
+            harm.inflict(&rig.disk(), name);
+            judge(rig, &model, name, *harm)
+        });
+        let noticed = noticed.count();
+        assert!(noticed > 0 || !matches!(name, Name::Table { .. }), "{name:?} was never read");
+    }
+}
+
+#[test]
+fn damage_to_any_file_of_a_closed_store() {
+    for carry_limit in CARRY_LIMITS {
+        let mut rig = lived_in(carry_limit);
+        rig.close().unwrap();
+        harm_each_file(&rig, |_, bytes| bytes.len());
+    }
+}
+
+#[test]
+fn damage_to_any_file_of_a_store_that_crashed_while_idle() {
+    let mut rig = lived_in(CARRY_LIMITS[1]);
+    rig.settle();
+    rig.power_loss(Survival::Nothing);
+    harm_each_file(&rig, |_, bytes| bytes.len());
+}
+
+#[test]
+fn damage_to_anything_but_the_last_record_of_a_crashed_store() {
+    for carry_limit in CARRY_LIMITS {
+        let mut rig = lived_in(carry_limit);
+        let ((), calls) = rig.process.clone().trace(|| rig.save(1));
+        let is_record = |call: &&_| crate::on_commit_log(call, shardroot_sim::CallKind::Write);
+        let last = calls.iter().rfind(is_record).unwrap();
+        rig.audit();
+        rig.power_loss(Survival::Everything);
+        harm_each_file(&rig, |name, bytes| match Some(name) == last.name() {
+            true => last.range.start as usize,
+            false => bytes.len(),
+        });
+    }
+}

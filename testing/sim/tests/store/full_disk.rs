@@ -1,0 +1,86 @@
+//! On a full disk, commits are refused as `disk_full`, and all else goes on.
+
+use std::time::Duration;
+
+use shardroot_sim::{CARRY_LIMITS, Rig, Survival, tiny_options};
+use shardroot_store::{Cause, Commit, CommitError, Op, Options};
+
+use crate::Context;
+
+/// Commits until one is refused, and gives how many were saved.
+fn fill(rig: &mut Rig) -> usize {
+    for saved in 0..100_000 {
+        let mut value = vec![0; 20_000];
+        rig.world.rng().fill(&mut value);
+        let commit = rig.load.puts().append(saved as u32 % 4, "bulk/", value);
+        match rig.commit(commit) {
+            Some(Ok(_)) => {}
+            Some(Err(CommitError::Refused(Cause::DiskFull, _))) => return saved,
+            other => panic!("a full disk gave {other:?}"),
+        }
+    }
+    panic!("the disk never filled")
+}
+
+#[test]
+fn commits_resume_each_time_that_space_is_freed() {
+    for carry_limit in CARRY_LIMITS {
+        let mut rig = Rig::opened(1, tiny_options(6, carry_limit));
+        for round in 0..12 {
+            let _context = Context(format!("carry limit {carry_limit}, round {round}"));
+            rig.disk().set_free(round * 20_000);
+            fill(&mut rig);
+            rig.world.run_for(Duration::from_secs(round % 3 * 5));
+            rig.audit();
+            rig.disk().set_free(16 << 30);
+            rig.await_health();
+        }
+        rig.power_loss(Survival::Nothing);
+        rig.recover();
+    }
+}
+
+#[test]
+fn a_torn_store_opens_and_is_read_with_no_free_space() {
+    for seed in 0..45 {
+        let _context = Context(format!("seed {seed}"));
+        let mut rig = Rig::opened(seed, tiny_options(6, CARRY_LIMITS[seed as usize % 3]));
+        rig.burst(20 + seed as usize);
+        rig.power_loss(Survival::Random);
+        for _ in 0..3 {
+            rig.disk().set_free(0);
+            rig.recover();
+            rig.kill();
+        }
+    }
+}
+
+#[test]
+fn deletes_work_on_a_full_disk_and_make_room() {
+    for carry_limit in CARRY_LIMITS {
+        let mut rig = Rig::new(1, Options { memory: 1 << 20, ..tiny_options(6, carry_limit) });
+        rig.disk().set_capacity(16 << 20);
+        rig.open().unwrap();
+        for round in 0..3 {
+            let _context = Context(format!("carry limit {carry_limit}, round {round}"));
+            let saved = fill(&mut rig);
+            assert!(saved * 20_000 > 4 << 20, "only {saved} commits fitted");
+            rig.world.run_for(Duration::from_secs(30));
+            rig.audit();
+
+            let all =
+                |shard| Op::DeleteRange { shard, start: "".into(), end: None, before_seq: None };
+            let deletes = Commit { ops: (0..4).map(all).collect(), ..Commit::new() };
+            if round == 1 {
+                rig.power_loss(Survival::Random);
+                rig.recover();
+            }
+            let receipt = rig.store().commit(deletes.clone()).unwrap();
+            rig.ledger().adopt(deletes, receipt);
+            rig.await_health();
+            rig.store().compact(None).unwrap();
+        }
+        rig.power_loss(Survival::Random);
+        rig.recover();
+    }
+}

@@ -1,0 +1,125 @@
+//! Once: a retried commit applies once, and an identity is decided once.
+
+use shardroot_sim::{CallKind, Fault, Rig, Survival};
+use shardroot_store::{Cause, Commit, CommitError, Expect, Identity, Store};
+
+use crate::{on_commit_log, put_in, roomy_options, strike_once};
+
+fn count_up(number: u64) -> Commit {
+    Commit::new().add(0, "count", 1).id("client", number)
+}
+
+fn count(store: &Store) -> String {
+    let found = store.get(0, b"count").unwrap();
+    found.map_or("none".into(), |found| String::from_utf8_lossy(&found.value).into())
+}
+
+/// These tests commit behind the ledger's back, and check for themselves.
+fn rig() -> Rig {
+    Rig::opened(1, roomy_options(4, 0))
+}
+
+#[test]
+fn a_retry_returns_the_original_receipt_through_every_kind_of_restart() {
+    let mut rig = rig();
+    let receipts: Vec<_> = (1..=5).map(|number| rig.store().commit(count_up(number))).collect();
+    let restarts: [fn(&mut Rig); 4] = [
+        Rig::kill,
+        |rig| rig.power_loss(Survival::Nothing),
+        |rig| rig.close().unwrap(),
+        |rig| {
+            (0..200).for_each(|_| _ = rig.store().commit(put_in(1..4)).unwrap());
+            rig.store().compact(None).unwrap();
+            rig.power_loss(Survival::Random);
+        },
+    ];
+    for restart in restarts {
+        restart(&mut rig);
+        rig.open().unwrap();
+        let again: Vec<_> = (1..=5).map(|number| rig.store().commit(count_up(number))).collect();
+        assert_eq!((&again, count(rig.store())), (&receipts, "5".into()));
+    }
+}
+
+#[test]
+fn a_retry_that_meets_its_original_in_flight_shares_its_receipt() {
+    for seed in 0..20 {
+        let rig = Rig::opened(seed, roomy_options(4, 0));
+        let (sender, answers) = std::sync::mpsc::channel();
+        for _ in 0..6 {
+            let sender = sender.clone();
+            rig.store().submit(count_up(1), move |outcome| sender.send(outcome).unwrap());
+            rig.world.step();
+        }
+        let receipt = rig.store().commit(count_up(1)).unwrap();
+        rig.settle();
+        assert_eq!(Vec::from_iter(answers.try_iter()), vec![Ok(receipt); 6]);
+        assert_eq!(count(rig.store()), "1");
+    }
+}
+
+#[test]
+fn a_commit_whose_reply_was_lost_applies_once() {
+    for (survival, was_saved) in [(Survival::Nothing, false), (Survival::Everything, true)] {
+        let mut rig = rig();
+        let _ = strike_once(&rig.process, Fault::Kill, |call| on_commit_log(call, CallKind::Sync));
+        rig.store().submit(count_up(1), drop);
+        assert!(rig.world.run_until(std::time::Duration::from_secs(1), || !rig.is_up()));
+        rig.power_loss(survival);
+        rig.open().unwrap();
+        assert_eq!(rig.store().head().seq, u64::from(was_saved));
+        assert_eq!(rig.store().commit(count_up(1)).unwrap().seq, 1);
+        assert_eq!(count(rig.store()), "1");
+    }
+}
+
+#[test]
+fn a_delayed_attempt_does_not_apply_after_its_retry_was_a_conflict() {
+    let mut rig = rig();
+    let mut delayed = count_up(1).when(1, "key", Expect::Present);
+    delayed.id.as_mut().unwrap().fence = Some(rig.store().fence());
+    assert_eq!(rig.store().commit(delayed.clone()).unwrap_err().kind(), "conflict");
+    rig.store().commit(put_in([1])).unwrap();
+    assert_eq!(rig.store().commit(delayed.clone()).unwrap_err().kind(), "conflict");
+
+    // A conflict writes nothing, so after a restart only the fence remembers it.
+    rig.kill();
+    rig.open().unwrap();
+    let outcome = rig.store().commit(delayed);
+    assert!(matches!(outcome, Err(CommitError::Unknown(Cause::Fenced, _))), "{outcome:?}");
+    assert_eq!(count(rig.store()), "none");
+}
+
+#[test]
+fn a_delayed_attempt_does_not_apply_after_its_retry_was_refused() {
+    let mut rig = rig();
+    let _ = strike_once(&rig.process, Fault::Fail, |call| on_commit_log(call, CallKind::Write));
+    assert_eq!(rig.store().commit(count_up(1)).unwrap_err().kind(), "refused");
+    rig.await_health();
+    assert_eq!(rig.store().commit(count_up(1)).unwrap_err().kind(), "refused");
+    assert_eq!(count(rig.store()), "none");
+}
+
+#[test]
+fn a_number_below_the_highest_saved_one_never_runs() {
+    let mut rig = rig();
+    rig.store().commit(count_up(9)).unwrap();
+    for _ in 0..2 {
+        let outcome = rig.store().commit(count_up(4));
+        assert!(matches!(outcome, Err(CommitError::Refused(Cause::Superseded, _))), "{outcome:?}");
+        rig.close().unwrap();
+        rig.open().unwrap();
+    }
+    assert_eq!(count(rig.store()), "1");
+}
+
+#[test]
+fn a_settled_number_is_never_called_refused_and_never_runs_again() {
+    let rig = rig();
+    let first = rig.store().commit(count_up(1));
+    let id = Some(Identity { settled_below: 2, ..Identity::new("client", 2) });
+    rig.store().commit(Commit { id, ..count_up(2) }).unwrap();
+    let again = rig.store().commit(count_up(1));
+    assert!(again == first || matches!(again, Err(CommitError::Unknown(Cause::Forgotten, _))));
+    assert_eq!(count(rig.store()), "2");
+}

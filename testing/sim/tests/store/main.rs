@@ -1,0 +1,67 @@
+//! The store's promises, checked on the simulated disk. `docs/guarantees.md` maps them to tests.
+
+mod bad_input;
+mod crashes;
+mod damage;
+mod failure_kinds;
+mod full_disk;
+mod identities;
+mod model;
+mod storms;
+mod sweeps;
+mod threads;
+mod traffic;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use shardroot_sim::{Call, CallKind, Fault, Process, tiny_options};
+use shardroot_store::format::Name;
+use shardroot_store::{Commit, Options, ShardId};
+
+/// Options under which a short test causes no flush and no checkpoint until it goes idle.
+fn roomy_options(shards: u32, carry_limit: u64) -> Options {
+    Options {
+        memory: 64 << 20,
+        checkpoint_bytes: 64 << 20,
+        segment_bytes: 1 << 20,
+        ..tiny_options(shards, carry_limit)
+    }
+}
+
+/// A put in each of `shards`. The ledger tags values that begin with `<`.
+fn put_in(shards: impl IntoIterator<Item = ShardId>) -> Commit {
+    shards.into_iter().fold(Commit::new(), |commit, shard| commit.put(shard, "key", "<value>"))
+}
+
+fn on_log(call: &Call, kind: CallKind) -> bool {
+    call.kind == kind && matches!(call.name(), Some(Name::Log { .. }))
+}
+
+fn on_commit_log(call: &Call, kind: CallKind) -> bool {
+    call.kind == kind && matches!(call.name(), Some(Name::Segment { .. }))
+}
+
+/// Gives `fault` to the first call that `is_target`, and gives a way to ask whether it has.
+fn strike_once(
+    process: &Process,
+    fault: Fault,
+    is_target: impl Fn(&Call) -> bool + Send + Sync + 'static,
+) -> impl Fn() -> bool + 'static {
+    let struck = std::sync::Arc::new(AtomicBool::new(false));
+    let seen = struck.clone();
+    process.set_hook(move |call| {
+        if is_target(call) && !struck.swap(true, Ordering::Relaxed) { fault } else { Fault::None }
+    });
+    move || seen.load(Ordering::Relaxed)
+}
+
+/// Says where a sweep was if it panics while this is alive.
+struct Context(String);
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("that was {}", self.0);
+        }
+    }
+}

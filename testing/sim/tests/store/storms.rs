@@ -1,0 +1,39 @@
+//! A quick, fixed set of the seeded runs. The `storm` binary runs as many as you like.
+
+use rayon::prelude::*;
+use shardroot_sim::{Tally, storm};
+
+use crate::Context;
+
+#[test]
+fn a_thousand_storms_break_no_promise() {
+    let run = |seed| {
+        let _context = Context(format!("storm --replay {seed}"));
+        storm(seed, false)
+    };
+    let tally = (0..1000).into_par_iter().map(run).reduce(Tally::default, Tally::merged);
+    let must_happen = [
+        "saved",
+        "conflict",
+        "refused",
+        "unknown",
+        "retries",
+        "reads",
+        "failed opens",
+        "failed syncs",
+        "crashes inside a job",
+        "logs removed",
+        "tables removed",
+        "commit-log files removed",
+    ];
+    for what in must_happen {
+        assert!(tally.counts.get(what) > Some(&100), "too few {what}: {tally:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_call_for_call() {
+    for seed in 0..25 {
+        assert_eq!(storm(seed, false), storm(seed, false), "seed {seed}");
+    }
+}

@@ -1,0 +1,193 @@
+//! Crash at, and fail, every disk call of a store's life: its creation, each shard's first write,
+//! checkpoints, flushes, compaction, the removal of files, closing, and recovery itself.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use shardroot_sim::{CARRY_LIMITS, Call, CallKind, Fault, Rig, Scene, Survival, tiny_options};
+use shardroot_store::format::Dir;
+use shardroot_store::{Options, Result};
+
+use crate::Context;
+
+/// `None` is a kill, which leaves the page cache as it was.
+const CRASHES: [Option<Survival>; 5] = [
+    None,
+    Some(Survival::Nothing),
+    Some(Survival::Random),
+    Some(Survival::Random),
+    Some(Survival::Random),
+];
+
+fn options(carry_limit: u64) -> Options {
+    tiny_options(6, carry_limit)
+}
+
+/// Goes through every kind of work. It carries on after errors, and gives the first.
+fn life(rig: &mut Rig) -> Result<()> {
+    rig.open()?;
+    let mut results = Vec::new();
+    for round in 0..3 {
+        rig.burst(12);
+        results.push(match round {
+            0 => rig.store().checkpoint(),
+            _ => rig.store().compact(None).map(drop),
+        });
+        rig.drain();
+        rig.reconnect();
+    }
+    rig.burst(8);
+    rig.drain();
+    results.into_iter().collect()
+}
+
+/// The scene before each call with which `action` changes the disk.
+fn scenes(rig: &mut Rig, action: impl FnOnce(&mut Rig)) -> Vec<Scene> {
+    let (scenes, camera) = (Arc::new(Mutex::new(Vec::new())), rig.camera());
+    let film = scenes.clone();
+    rig.process.set_hook(move |call| {
+        film.lock().extend(call.kind.changes_disk().then(|| camera(call)));
+        Fault::None
+    });
+    action(rig);
+    rig.process.clear_hook();
+    std::mem::take(&mut scenes.lock())
+}
+
+fn scenes_of_a_life(carry_limit: u64) -> Vec<Scene> {
+    scenes(&mut Rig::new(1, options(carry_limit)), |rig| {
+        life(rig).unwrap();
+        rig.close().unwrap();
+    })
+}
+
+fn crashed(scene: &Scene, carry_limit: u64, crash: Option<Survival>) -> (Rig, Context) {
+    let Scene { disk, ledger, before } = scene;
+    let mut rig = Rig::with(before.number, options(carry_limit), disk.copy(), ledger.clone());
+    if let Some(survival) = crash {
+        rig.power_loss(survival);
+    }
+    let at = format!("call {}, {before}", before.number);
+    (rig, Context(format!("carry limit {carry_limit}, crash {crash:?} before {at}")))
+}
+
+/// Recovery must be right, must leave a store that works, and must itself be durable.
+fn must_recover(rig: &mut Rig) {
+    rig.recover();
+    let mut untouched = rig.fork();
+    untouched.power_loss(Survival::Nothing);
+    untouched.recover();
+    rig.save(2);
+    rig.power_loss(Survival::Random);
+    rig.recover();
+}
+
+#[test]
+fn crash_at_every_call() {
+    for carry_limit in CARRY_LIMITS {
+        let scenes = scenes_of_a_life(carry_limit);
+        let removed = scenes.iter().filter(|scene| scene.before.kind == CallKind::Remove);
+        let dirs: BTreeSet<_> = removed.filter_map(|it| Some(it.before.name()?.dir())).collect();
+        assert!(dirs.is_superset(&[Dir::Manifests, Dir::Logs, Dir::Tables].into()), "{dirs:?}");
+        scenes.par_iter().for_each(|scene| {
+            for crash in CRASHES {
+                let (mut rig, _context) = crashed(scene, carry_limit, crash);
+                must_recover(&mut rig);
+            }
+        });
+    }
+}
+
+#[test]
+fn crash_at_every_call_of_recovery() {
+    for carry_limit in CARRY_LIMITS {
+        scenes_of_a_life(carry_limit).par_iter().step_by(13).for_each(|scene| {
+            for first in [None, Some(Survival::Random)] {
+                let (mut rig, _context) = crashed(scene, carry_limit, first);
+                for scene in scenes(&mut rig, Rig::recover) {
+                    for second in [None, Some(Survival::Random)] {
+                        let (mut rig, _context) = crashed(&scene, carry_limit, second);
+                        rig.recover();
+                    }
+                }
+            }
+        });
+    }
+}
+
+/// Each way to fail `call`, and whether the disk then stays broken.
+fn failures(call: &Call) -> Vec<(Fault, bool)> {
+    let mut failures = vec![(Fault::Fail, false), (Fault::Fail, true)];
+    match call.kind {
+        CallKind::Lock | CallKind::QueryLock => failures.clear(),
+        CallKind::Write => failures.push((Fault::Torn(call.range.clone().count() / 2), false)),
+        kind if kind.changes_disk() => failures.push((Fault::FailAfter, false)),
+        _ => {}
+    }
+    failures
+}
+
+/// Runs `action` on a fresh rig for each way to fail each of its calls. The store must then be
+/// right after a power loss, and must also come back by itself once the disk does.
+fn fail_each_call(fresh: impl Fn() -> Rig + Sync, action: impl Fn(&mut Rig) -> Result<()> + Sync) {
+    let mut rig = fresh();
+    let (result, calls) = rig.process.clone().trace(|| action(&mut rig));
+    result.unwrap();
+    calls.par_iter().for_each(|target| {
+        for (fault, for_good) in failures(target) {
+            let (mut rig, number) = (fresh(), target.number);
+            let carry_limit = rig.options.carry_limit;
+            let _context = Context(format!(
+                "carry limit {carry_limit}, {fault:?} at call {number}, {target}, for good: {for_good}"
+            ));
+            rig.process.set_hook(move |call| {
+                let is_struck = call.number == number || (for_good && call.number > number);
+                if is_struck && !failures(call).is_empty() { fault } else { Fault::None }
+            });
+            if let Err(error) = action(&mut rig) {
+                assert!(error.to_string().contains("Input/output error"), "{error}");
+            }
+            let mut crashed = rig.fork();
+            crashed.power_loss(Survival::Random);
+            crashed.recover();
+
+            rig.process.clear_hook();
+            if !rig.is_up() {
+                rig.recover();
+            }
+            rig.await_health();
+            rig.store().checkpoint().unwrap();
+            rig.power_loss(Survival::Nothing);
+            rig.recover();
+        }
+    });
+}
+
+#[test]
+fn fail_every_call_once_and_for_good() {
+    for carry_limit in CARRY_LIMITS {
+        fail_each_call(|| Rig::new(1, options(carry_limit)), life);
+    }
+}
+
+#[test]
+fn fail_every_call_of_recovery_and_closing() {
+    for carry_limit in CARRY_LIMITS {
+        let mut rig = Rig::opened(2, options(carry_limit));
+        rig.burst(40);
+        assert!(rig.in_flight() > 0);
+        for survival in [Survival::Everything, Survival::Random] {
+            let mut crashed = rig.fork();
+            crashed.power_loss(survival);
+            let (disk, ledger) = (crashed.disk(), crashed.ledger().clone());
+            let fresh = || Rig::with(3, options(carry_limit), disk.copy(), ledger.clone());
+            fail_each_call(fresh, |rig| {
+                rig.open()?;
+                rig.burst(3);
+                rig.close()
+            });
+        }
+    }
+}
