@@ -164,6 +164,11 @@ impl Running {
         serde_json::from_str(&self.lines.recv_timeout(PATIENCE).expect("a line")).unwrap()
     }
 
+    /// The whole results that it had printed and that were not yet taken. It must have ended.
+    pub fn last_lines(&self) -> Vec<Value> {
+        self.lines.iter().map_while(|line| serde_json::from_str(&line).ok()).collect()
+    }
+
     /// Its standard input. Dropping that closes it.
     pub fn stdin(&mut self) -> ChildStdin {
         self.child.stdin.take().unwrap()
