@@ -6,7 +6,6 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use shardroot_store::{Cause, CommitError, Outcome};
 use shardroot_wire::pb::{self, Role};
@@ -102,7 +101,9 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     let mut registry = Registry::with_prefix_and_labels("shardroot", [partition].into_iter());
     service.metrics.register(&mut registry);
     let about = [("version", env!("CARGO_PKG_VERSION").into()), ("store", info.store_id.clone())];
-    registry.register("node", "The release, and the store's id", Info::new(about));
+    let about = about.into_iter().map(|(name, value)| (name.into(), value.into()));
+    let help = "The release, and the store's id";
+    registry.sub_registry_with_labels(about).register("node_info", help, ConstGauge::new(1i64));
 
     let flag = |flag: bool| f64::from(u8::from(flag));
     let mut gauges = vec![

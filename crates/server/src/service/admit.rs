@@ -1,6 +1,6 @@
 //! The checks that come before a request reaches the store.
 
-use shardroot_store::Store;
+use shardroot_store::{Info, Store};
 use shardroot_wire::pb::{self, Role};
 use shardroot_wire::{check_version, trailers};
 use tonic::Status;
@@ -72,15 +72,21 @@ impl Service {
             )));
         }
         let (info, pb::Header { store_id, epoch, .. }) = (store.info(), header);
-        if !store_id.is_empty() && (store_id, *epoch) != (&info.id.to_string(), info.epoch) {
+        if !store_id.is_empty() && (store_id, *epoch) != (&id_text(&info), info.epoch) {
             return Err(Status::failed_precondition(format!(
                 "this node holds store {} at epoch {}, not {store_id} at epoch {epoch}: it was \
                  restored or replaced; check the address, then make a new client",
-                info.id, info.epoch
+                id_text(&info),
+                info.epoch
             )));
         }
         Ok(store)
     }
+}
+
+/// A store's id as the protocol carries it.
+pub(super) fn id_text(info: &Info) -> String {
+    format!("{:032x}", info.id)
 }
 
 fn excuse(standing: &Standing) -> String {

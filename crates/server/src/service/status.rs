@@ -5,6 +5,7 @@ use procfs::process::Process;
 use shardroot_store::{ShardStats, Store};
 use shardroot_wire::{PROTOCOL_VERSION, pb};
 
+use super::admit::id_text;
 use super::{Service, blocking};
 
 impl Service {
@@ -23,8 +24,7 @@ impl Service {
         };
         if let Some(store) = self.replica.store() {
             let about = store.info();
-            (info.store_id, info.epoch, info.shards) =
-                (about.id.to_string(), about.epoch, about.shards);
+            (info.store_id, info.epoch, info.shards) = (id_text(&about), about.epoch, about.shards);
             (info.head, info.fence) = (Some(store.head().into()), store.fence());
         }
         info

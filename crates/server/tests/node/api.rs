@@ -10,7 +10,7 @@ use tonic_reflection::pb::v1::{
     ServerReflectionRequest, server_reflection_request::MessageRequest,
 };
 
-use crate::support::{Rig, assert_says, open_store, request};
+use crate::support::{Rig, assert_says, eventually, open_store, request};
 
 fn every_kind_of_commit() -> Vec<Commit> {
     let expire = Op::DeleteRange { shard: 2, start: "".into(), end: None, before_seq: Some(2) };
@@ -133,7 +133,10 @@ async fn compaction_and_status_show_where_the_bytes_are() {
     let client = rig.client();
     client.commit(Commit::new().put(2, "k", vec![1; 100_000]).put(3, "k", "v")).await.unwrap();
     client.commit(Commit::new().delete(2, "k")).await.unwrap();
-    let stats = client.status().await.unwrap().nodes.remove(0).stats.unwrap();
+    let stats = async || client.status().await.unwrap().nodes.remove(0).stats.unwrap();
+    // The store answers a commit before it does its own accounts.
+    eventually("shards are ranked", async || !stats().await.busiest.is_empty()).await;
+    let stats = stats().await;
     assert_eq!((stats.saved, stats.largest[0].shard, stats.busiest[0].shard), (2, 2, 2));
 
     let (_, compacted) = client.compact(Some(2)).await.unwrap().remove(0);

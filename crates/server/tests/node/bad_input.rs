@@ -112,7 +112,7 @@ async fn a_connection_that_is_not_grpc_is_closed() {
 async fn a_header_that_does_not_match_stops_the_request() {
     let rig = Rig::start().await;
     let none = pb::Header::default;
-    let store_id = rig.store.info().id.to_string();
+    let store_id = format!("{:032x}", rig.store.info().id);
     for (header, words) in [
         (pb::Header { version: 2, ..none() }, "protocol version 2"),
         (pb::Header { partition: Some(3), ..none() }, "serves partition 0, not 3"),
