@@ -33,7 +33,8 @@ impl Writer {
             salt,
             last,
             touched: last.end,
-            floor: last.end,
+            // Not `last.end`: a replica may yet have to void records that it found at open.
+            floor: Place::default(),
             open: None,
             buffer: Vec::new(),
         }
