@@ -114,13 +114,14 @@ impl Replica {
         let Some(tracked) = self.tracked(id) else { return };
         *tracked = Tracked { useful: tracked.useful, ..Tracked::default() };
         self.hold_feed(id);
-        self.hurry();
+        self.next_round();
     }
 
-    fn hurry(&mut self) {
-        if let Some(leader) = &mut self.leader {
-            leader.hurry = true;
-        }
+    /// Asks for a round of heartbeats soon, and gives its number.
+    pub(super) fn next_round(&mut self) -> u64 {
+        let Some(leader) = &mut self.leader else { return 0 };
+        leader.hurry = true;
+        leader.round + 1
     }
 
     /// Whether the word of `id` counts. A node that is vouched for cannot have promised a later
@@ -132,7 +133,7 @@ impl Replica {
         })
     }
 
-    fn has_confirmed(&self, id: NodeId, round: u64) -> bool {
+    pub(super) fn has_confirmed(&self, id: NodeId, round: u64) -> bool {
         let answered = |leader: &Leader| self.counts(id) && leader.followers[&id].round >= round;
         id == self.me() || self.leader.as_ref().is_some_and(answered)
     }
@@ -190,9 +191,9 @@ impl Replica {
     }
 
     fn await_round(&mut self, waiter: Waiter) {
+        let round = self.next_round();
         if let Some(leader) = &mut self.leader {
-            leader.waiting.push_back((leader.round + 1, waiter));
-            leader.hurry = true;
+            leader.waiting.push_back((round, waiter));
         }
     }
 
@@ -297,7 +298,7 @@ impl Replica {
             if let Some(tracked) = self.tracked(id) {
                 tracked.vouch = Some(last_index);
             }
-            self.hurry();
+            self.next_round();
         }
     }
 

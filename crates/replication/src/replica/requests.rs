@@ -19,6 +19,8 @@ pub(super) struct Pending {
     request: Request,
     pub reply: Reply<()>,
     asked: Duration,
+    /// On a leader, the first round of heartbeats after that.
+    round: u64,
     /// It has been acted on, and waits for the effect.
     begun: bool,
 }
@@ -34,7 +36,8 @@ impl Replica {
         if self.failure.is_some() {
             return reply(Err(self.unavailable()));
         }
-        self.requests.push(Pending { request, reply, asked: self.now, begun: false });
+        let round = self.next_round();
+        self.requests.push(Pending { request, reply, asked: self.now, round, begun: false });
     }
 
     pub(super) fn advance_requests(&mut self) {
@@ -43,7 +46,7 @@ impl Replica {
             let progress = match &pending.request {
                 Request::Create(members) => self.create(members, begun),
                 Request::HandOver(to) => self.pass_on(*to, pending.asked, begun),
-                Request::Drain(id) => self.drain(*id, pending.asked, begun),
+                Request::Drain(id) => self.drain(*id, pending.asked, pending.round, begun),
                 Request::Replace { old, new } => self.replace(*old, new),
                 Request::ForceRecover => self.force(begun),
                 Request::Repair(shard) => {
@@ -146,13 +149,13 @@ impl Replica {
         done_if(false)
     }
 
-    fn drain(&mut self, id: NodeId, asked: Duration, begun: &mut bool) -> Progress {
+    fn drain(&mut self, id: NodeId, asked: Duration, round: u64, begun: &mut bool) -> Progress {
         if !*begun {
             self.must_lead()?;
             self.must_be_member(id)?;
             // A node that was stopped a moment ago still looks healthy.
-            let heard = |voter| self.peers.get(voter).is_some_and(|peer| peer.heard > Some(asked));
-            let mut others = self.membership.voters().filter(|&it| it != id && it != self.me());
+            let heard = |voter| self.has_confirmed(voter, round);
+            let mut others = self.membership.voters().filter(|&it| it != id);
             if !(self.can_change_members() && self.can_spare(id) && others.all(heard)) {
                 let why = self.unhealthy(id);
                 return self
