@@ -23,7 +23,7 @@ pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-type Task = Box<dyn FnOnce(&mut Cluster) + Send>;
+pub(crate) type Task = Box<dyn FnOnce(&mut Cluster) + Send>;
 
 /// Lets jobs and callbacks, which cannot borrow the cluster, leave tasks for it.
 #[derive(Clone)]

@@ -17,7 +17,10 @@ struct Fetch {
 
 impl Cluster {
     pub(crate) fn fetch_image(&mut self, node: usize, from: usize, damaged: Vec<ShardId>) {
-        self.close(node);
+        self.close(node, move |cluster| cluster.ask_for_image(node, from, damaged));
+    }
+
+    fn ask_for_image(&mut self, node: usize, from: usize, damaged: Vec<ShardId>) {
         // This returns the source's latest root, so that the image has it.
         self.submit_loose(from, Commit::new());
         self.in_process(node, ms(10), move |cluster| {

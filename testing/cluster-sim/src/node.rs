@@ -1,5 +1,7 @@
 //! One node: starting, stopping and driving its replica, as a server does.
 
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use shardroot_replication::{
@@ -8,6 +10,7 @@ use shardroot_replication::{
 use shardroot_sim::{Machine, Process, Survival};
 use shardroot_store::{Error, Read, Scan, ShardId, Store};
 
+use crate::cluster::Task;
 use crate::observers::Watcher;
 use crate::{Cluster, SHARDS, ms};
 
@@ -134,11 +137,7 @@ impl Cluster {
         let process = self.nodes[node].process.clone();
         self.agenda.after(delay, move |cluster| match cluster.nodes[node].paused {
             _ if !process.is_alive() => {}
-            true => cluster.in_process(
-                node,
-                ms(20),
-                Box::new(task) as Box<dyn FnOnce(&mut Self) + Send>,
-            ),
+            true => cluster.in_process(node, ms(20), Box::new(task) as Task),
             false => task(cluster),
         });
     }
@@ -149,22 +148,45 @@ impl Cluster {
         });
     }
 
-    /// Closes the replica, and leaves its process running.
-    pub(crate) fn close(&mut self, node: usize) {
-        let node = &mut self.nodes[node];
-        (node.announced, node.inbox) = (None, Vec::new());
-        if let Some(Err(error)) = node.replica.take().map(Replica::close) {
-            tracing::info!(%error, "did not close cleanly");
+    /// Closes the replica, and then has its process go on with `then`.
+    pub(crate) fn close(&mut self, node: usize, then: impl FnOnce(&mut Self) + Send + 'static) {
+        let Node { replica, announced, inbox, .. } = &mut self.nodes[node];
+        (*announced, *inbox) = (None, Vec::new());
+        let Some(replica) = replica.take() else { return then(self) };
+        // A blocking close would keep every other node from being driven meanwhile.
+        let closed = Box::pin(replica.store().close_async());
+        self.await_close(
+            node,
+            closed,
+            Box::new(move |cluster| {
+                tracing::info!(node, result = ?replica.close(), "closed");
+                then(cluster);
+            }),
+        );
+    }
+
+    fn await_close(
+        &mut self,
+        node: usize,
+        mut closed: Pin<Box<impl Future + Send + 'static>>,
+        then: Task,
+    ) {
+        match closed.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(_) => then(self),
+            Poll::Pending => {
+                self.in_process(node, ms(1), move |it| it.await_close(node, closed, then))
+            }
         }
     }
 
-    /// Shuts `node` down cleanly.
+    /// Shuts `node` down cleanly, and waits for that.
     pub fn stop(&mut self, node: usize) {
         self.resume(node);
-        if self.nodes[node].process.is_alive() {
-            self.close(node);
+        let process = self.nodes[node].process.clone();
+        if process.is_alive() {
+            self.close(node, move |cluster| cluster.kill(node));
+            self.wait_for("a node to stop", |_| !process.is_alive());
         }
-        self.kill(node);
     }
 
     /// Kills the process of `node`.
@@ -255,8 +277,7 @@ impl Cluster {
                 }
                 Output::Restart { after, .. } => {
                     self.count("restarts after a disk error");
-                    self.close(node);
-                    return self.reopen_after(node, after);
+                    return self.close(node, move |cluster| cluster.reopen_after(node, after));
                 }
             }
         }

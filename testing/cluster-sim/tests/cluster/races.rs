@@ -104,6 +104,24 @@ fn a_change_of_members_that_is_overwritten_is_undone() {
 }
 
 #[test]
+fn entries_that_were_replaced_after_a_restart_do_not_come_back() {
+    let (mut cluster, [deposed, ..]) = loaded(9);
+    cluster.network.isolate(deposed);
+    cluster.run_for(ms(800));
+    cluster.stop_clients();
+    cluster.kill(deposed);
+    cluster.network.heal();
+    cluster.start(deposed);
+    cluster.await_health();
+    cluster.run_for(ms(20));
+    let last_index = cluster.nodes[deposed].status().unwrap().last_index;
+    cluster.kill(deposed);
+    cluster.start(deposed);
+    assert_eq!(cluster.nodes[deposed].status().unwrap().last_index, last_index);
+    cluster.finish();
+}
+
+#[test]
 fn a_deposed_leader_gives_no_answers() {
     let (mut cluster, [deposed, ..]) = loaded(3);
     cluster.stop_clients();
