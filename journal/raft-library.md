@@ -1,0 +1,46 @@
+# How much of the Raft library to use
+
+The `raft` crate has no I/O, so the commit log can be its log. But it believes every message that it is given, and
+here some must not count. It keeps what is hard to get right and well tested: log matching, conflict repair, flow
+control, the commit rule over joint configurations, and judging a vote. The replica drives `Raft` directly, and not
+through `RawNode` and `Ready`, because the store numbers and writes a leader's entries before Raft hears of them.
+
+What is ours, and why:
+
+| Part | What the library does | Why that would not do |
+|---|---|---|
+| Timers | Counts ticks, with its own unseeded randomness | A run must replay from a seed. Deadlines also let a node notice that it was itself stalled, and hear its peers before blaming them |
+| Heartbeats and reads | ReadIndex counts any reply, and drops requests before the term's first commit | Untrusted replies must not count, and vouching needs *all* other voters, not a quorum. One numbered round serves reads, empty commits, vouching, the drain check and standing down |
+| Resending | Each heartbeat reply frees a slot of a full window | A follower with a slow disk and a quick network would be sent more without bound. The leader now asks, with no entries, whether the last message came |
+| A follower's commit index | Panics on one past its log | An emptied follower gets exactly that. The follower commits up to what it has matched in this term |
+| A follower's committed entries | Are taken on faith | After a forced recovery they may not be the leader's. They are compared before the first entry is sent |
+| Snapshots | Pushed through Raft | An image is pulled by the follower, which then starts again, untrusted, like any other start |
+
+A follower's ask for a read index is answered at once when the follower and the leader make a quorum, as they do
+among three. So a follower's read costs one round trip, the same as the leader's.
+
+## What the simulation found
+
+The stories and storms of `testing/cluster-sim` found these, all fixed:
+
+- **Entries came back after a rollback.** A change to history expiry gave the commit log's writer a floor, which at
+  open lay past a replica's unsaved records. They were then never voided, and the new leader's were written behind
+  them, where a restart could not find them. No test of a lone store could see it, since a lone store never rolls
+  back what it found at open. An observer in the storms did, within minutes of the change.
+- **Three damaged nodes waited for each other.** A follower could be spared only while the leader was healthy, and
+  the leader would hand over only to an undamaged follower.
+- **Drain believed a dead node**, twice: first through the 500 ms in which it still looked healthy, then through a
+  message that it had sent just before it died. Drain now needs the answer to a new round.
+- **An observer called an older copy of its directory damaged**, when that had the same manifest.
+
+Reading the code again found two more. A leader whose disk hung *before* it proposed anything went on sending
+heartbeats for ever, because slowness was judged only by comparing its disk with its followers'. And a node that
+ran through a forced recovery could match the new leader's commit index against its own, different, entries.
+
+## What the storms missed at first
+
+With faults drawn independently, 600 storms did not catch a leader that vouches without being confirmed, though a
+scripted story did at once. Losing a commit takes three things in a row, within a second: a node falls behind,
+another forgets, and the third goes quiet. The storms now have that as one fault (an ambush), and also replay old
+messages. Planting bugs is what showed the gap: before it, tens of thousands of clean runs said little about the
+very rules that they were meant to test.
