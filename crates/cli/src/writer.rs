@@ -45,7 +45,7 @@ impl WriterArgs {
             }
             Place::Remote(remote) => {
                 let client = runtime::block_on(remote.connect())?;
-                let shards = runtime::block_on(client.status())?.shards;
+                let shards = runtime::block_on(client.shards())?;
                 let _entered = runtime::get().enter();
                 work(&Writer::Client { client, shards })
             }

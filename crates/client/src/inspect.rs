@@ -76,6 +76,12 @@ impl Client {
         Ok(status)
     }
 
+    /// The store's shard count. It waits for a node that serves, since others may have no store.
+    pub async fn shards(&self) -> Result<u32> {
+        let count = |node: Node| std::future::ready(Ok(node.info.shards));
+        self.route().retry(self.route().reader(0), count).await
+    }
+
     /// Fetches the map of partitions. A lone node's is empty.
     pub async fn map(&self) -> Result<pb::PartitionMap> {
         let fleet = &self.route().fleet;
