@@ -20,6 +20,7 @@
 //! ```
 
 pub mod certs;
+pub mod cluster;
 mod monitor;
 mod net;
 mod node;

@@ -1,0 +1,168 @@
+//! What this node does for an operator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_replication::{self as replication, MemberStatus, Refusal};
+use shardroot_store::observer::Observer;
+use shardroot_store::{Head, Options, Store};
+use shardroot_wire::pb::cluster_server::Cluster;
+use shardroot_wire::pb::{self, ClusterMap, Description, Done, Seat};
+use shardroot_wire::{Malformed, status_of};
+use tonic::{Request, Response, Status};
+
+use super::driver::{host, member};
+use super::{Shared, blocking, map, seat};
+
+/// How long a node that has just taken its seat may take to open its store.
+const OPENING: Duration = Duration::from_secs(30);
+
+type Answer<T = Done> = Result<Response<T>, Status>;
+
+pub struct Service(pub Arc<Shared>);
+
+impl Service {
+    async fn request(&self, request: replication::Request) -> Answer {
+        self.0.inbox()?.request(request).await.map_err(refusal_status)?;
+        Ok(Response::new(Done {}))
+    }
+
+    /// Takes the seat of the node that a partition starts from, and waits for its store.
+    async fn found(&self, seat: Seat, map: ClusterMap, shards: Option<u32>) -> Result<(), Status> {
+        let shared = &self.0;
+        let (env, own) = (shared.env.clone(), &shared.options);
+        let options = Options { create: true, shards: own.shards.or(shards), ..own.clone() };
+        if shards.is_some() && shards != options.shards {
+            return Err(Status::failed_precondition(format!(
+                "{} was started with another --shards: leave that flag out",
+                seat.addr
+            )));
+        }
+        let prepare = async |seat: &mut Seat| {
+            // A store gets its identity here and nowhere else, so a lost one is never made again.
+            let found = blocking(|| {
+                let store = Store::open_in(env, options)?;
+                store.close().map(|()| store.info())
+            });
+            seat.store = Some(seat::store_id(found.await.map_err(status_of)?));
+            shared.absorb_map(map).await.map(drop)
+        };
+        shared.take_seat(seat, prepare).await?;
+        let mut views = shared.view.subscribe();
+        let _ = tokio::time::timeout(OPENING, views.wait_for(|view| view.store.is_some())).await;
+        Ok(())
+    }
+}
+
+#[tonic::async_trait]
+impl Cluster for Service {
+    async fn describe(&self, request: Request<pb::DescribeRequest>) -> Answer<Description> {
+        let mut description = describe(&self.0).await;
+        if request.get_ref().with_map && description.seat.is_some() {
+            description.map = Some(self.0.load_map().await);
+        }
+        Ok(Response::new(description))
+    }
+
+    async fn share_map(&self, request: Request<ClusterMap>) -> Answer {
+        seat::check_cluster(self.0.seat()?, request.get_ref().cluster.as_ref())?;
+        self.0.absorb_map(request.into_inner()).await?;
+        Ok(Response::new(Done {}))
+    }
+
+    async fn create(&self, request: Request<pb::CreateRequest>) -> Answer {
+        let pb::CreateRequest { map, partition, shards } = request.into_inner();
+        let map = map.unwrap_or_default();
+        let pb::Placement { generation, hosts, .. } = map::placement(&map, partition)
+            .ok_or(Malformed("the map lacks the partition"))?
+            .clone();
+        let me = hosts.iter().find(|host| host.addr == self.0.settings.advertise).cloned();
+        let pb::Host { id, addr, zone } = me.ok_or(Malformed("the placement lacks this node"))?;
+        let (cluster, lone) = (map.cluster.clone(), hosts.len() == 1);
+        let seat = Seat {
+            cluster,
+            partition,
+            generation,
+            id,
+            addr,
+            zone,
+            store: None,
+            lone,
+            founder: true,
+        };
+        self.found(seat, map, shards).await?;
+        if lone {
+            return Ok(Response::new(Done {}));
+        }
+        self.request(replication::Request::Create(hosts.into_iter().map(member).collect())).await
+    }
+
+    async fn drain(&self, request: Request<pb::DrainRequest>) -> Answer {
+        self.request(replication::Request::Drain(request.get_ref().id)).await
+    }
+
+    async fn replace(&self, request: Request<pb::ReplaceRequest>) -> Answer {
+        let pb::ReplaceRequest { old, new } = request.into_inner();
+        let new = member(new.ok_or(Malformed("a replacement needs a new node"))?);
+        self.request(replication::Request::Replace { old, new }).await
+    }
+
+    async fn force_recover(&self, _: Request<pb::ForceRecoverRequest>) -> Answer {
+        self.request(replication::Request::ForceRecover).await
+    }
+}
+
+fn refusal_status(refusal: Refusal) -> Status {
+    let message = refusal.to_string();
+    match refusal {
+        Refusal::NotLeader(_) | Refusal::Unavailable(_) => Status::unavailable(message),
+        Refusal::Unsafe(_) => Status::failed_precondition(message),
+        Refusal::Invalid(_) => Status::invalid_argument(message),
+        Refusal::AlreadyCreated => Status::already_exists(message),
+    }
+}
+
+async fn describe(shared: &Arc<Shared>) -> Description {
+    let status = match shared.inbox() {
+        Ok(inbox) => inbox.status().await,
+        Err(_) => None,
+    };
+    let (standing, store) = {
+        let view = shared.view.borrow();
+        (view.standing.clone(), view.store.clone())
+    };
+    let seat = shared.seat.get().cloned();
+    let (env, blank) = (shared.env.clone(), seat.is_none());
+    let (space, found) = blocking(move || {
+        (env.disk.space().unwrap_or_default(), blank.then(|| found_store(env)).flatten())
+    })
+    .await;
+    let (last_index, members) = status.map(|it| (it.last_index, it.members)).unwrap_or_default();
+    Description {
+        cluster: shared.settings.cluster.clone(),
+        addr: shared.settings.advertise.clone(),
+        seat,
+        role: standing.role.into(),
+        term: standing.term,
+        detail: standing.detail.as_deref().unwrap_or_default().into(),
+        head: store.map(|store| store.head()).or(found).map(Into::into),
+        last_index,
+        members: members.into_iter().map(host_status).collect(),
+        damage: shared.damage.lock().values().cloned().collect(),
+        disk_bytes: space.total,
+        disk_free_bytes: space.free,
+        release: env!("CARGO_PKG_VERSION").into(),
+        map: None,
+    }
+}
+
+/// The root of a store in a blank node's directory, such as a restored backup.
+fn found_store(env: shardroot_store::env::Env) -> Option<Head> {
+    Some(Observer::open_in(env, Default::default()).ok()?.poll().ok()?.head)
+}
+
+fn host_status(
+    MemberStatus { member, voter, leaving, healthy, .. }: MemberStatus,
+) -> pb::HostStatus {
+    pb::HostStatus { host: Some(host(member)), voter, leaving, healthy }
+}

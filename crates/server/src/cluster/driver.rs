@@ -1,0 +1,210 @@
+//! The loop around one opening of a replica.
+//!
+//! It is a task and not a thread: a message from a peer reaches it, and its answer reaches the
+//! socket, on the thread that was woken for that message. It takes every waiting input before it
+//! asks for outputs, so the busier it is, the more each turn does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_replication::{
+    Config, Input, Member, Output, Refusal, Replica, Reply, Request, Role, Status,
+};
+use shardroot_store::{Options, Result, ShardId};
+use shardroot_wire::pb::{self, Seat};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::link::Links;
+use super::{Shared, View, blocking, seat};
+use crate::Standing;
+
+/// The most inputs in one turn.
+const TURN: usize = 256;
+/// How long a stopping leader tries to hand over.
+const HANDOVER: Duration = Duration::from_secs(2);
+
+/// Why the replica was closed.
+pub enum Exit {
+    /// The node is stopping.
+    Stopped,
+    /// The disk failed. Open it again after a while.
+    Restart { why: String, after: Duration },
+    /// It needs a peer's image, with the `damaged` shards fetched whole.
+    Fetch { why: String, from: Option<pb::Host>, damaged: Vec<ShardId> },
+}
+
+/// The way to a running replica. Peers keep a bounded amount in flight and each client's request
+/// waits for its answer, so the queue needs no bound of its own.
+#[derive(Clone)]
+pub struct Inbox(mpsc::UnboundedSender<Event>);
+
+enum Event {
+    Input(Input),
+    Status(oneshot::Sender<Status>),
+    Stop,
+}
+
+/// An open replica.
+pub struct Driver {
+    shared: Arc<Shared>,
+    replica: Replica,
+    links: Links,
+    inbox: Inbox,
+    events: mpsc::UnboundedReceiver<Event>,
+    /// How the node stands before the replica has said anything.
+    standing_by: Standing,
+}
+
+impl Inbox {
+    /// Queues `input`, or drops it if the replica has been closed.
+    pub fn post(&self, input: Input) {
+        let _ = self.0.send(Event::Input(input));
+    }
+
+    pub async fn read_barrier(&self) -> Result<(), Refusal> {
+        self.ask(Input::Read).await
+    }
+
+    pub async fn request(&self, request: Request) -> Result<(), Refusal> {
+        self.ask(|reply| Input::Request(request, reply)).await
+    }
+
+    /// Asks for `shard` to be fetched from a peer, as soon as the partition can spare this node.
+    pub fn repair(&self, shard: ShardId) {
+        self.post(Input::Request(Request::Repair(shard), Box::new(drop)));
+    }
+
+    pub async fn status(&self) -> Option<Status> {
+        let (sender, status) = oneshot::channel();
+        self.0.send(Event::Status(sender)).ok()?;
+        status.await.ok()
+    }
+
+    async fn ask(&self, input: impl FnOnce(Reply<()>) -> Input) -> Result<(), Refusal> {
+        let (sender, answer) = oneshot::channel();
+        self.post(input(Box::new(move |result| drop(sender.send(result)))));
+        answer.await.unwrap_or_else(|_| Err(Refusal::Unavailable("the store was closed".into())))
+    }
+}
+
+impl Driver {
+    pub async fn open(shared: &Arc<Shared>, seat: &Seat) -> Result<Self> {
+        let cluster = seat.cluster.clone().unwrap_or_default().name;
+        let me = Member { id: seat.id, address: seat.addr.clone(), zone: seat.zone.clone() };
+        let config = Config { cluster, partition: seat.partition, me, timing: Default::default() };
+        let (sender, events) = mpsc::unbounded_channel();
+        let inbox = Inbox(sender);
+        let options = Options { identity: seat.store.map(seat::info), ..shared.options.clone() };
+        let env = shared.env.clone();
+        let poster = inbox.clone();
+        let post = move |input| poster.post(input);
+        let replica = blocking(move || Replica::open(env, options, config, post)).await?;
+        shared.damage.lock().keys().for_each(|&shard| inbox.repair(shard));
+        let (links, standing_by) = (Links::new(shared.clone(), seat.clone()), shared.standing_by());
+        Ok(Self { shared: shared.clone(), replica, links, inbox, events, standing_by })
+    }
+
+    /// Drives the replica until it must be closed, and closes it.
+    pub async fn run(mut self) -> Result<Exit> {
+        let stopper = tokio::spawn(stop_when_told(self.shared.clone(), self.inbox.clone()));
+        let task = tokio::spawn(async move { (self.drive().await, self) });
+        let (exit, Self { shared, replica, links, .. }) = task.await.expect("a driver's panic");
+        stopper.abort();
+        drop(links);
+        shared.show_closed("it is closing its store".into());
+        let closed = blocking(move || replica.close()).await;
+        // Whatever a failed close leaves behind, the next open deals with.
+        if matches!(exit, Exit::Stopped) { closed.map(|()| exit) } else { Ok(exit) }
+    }
+
+    async fn drive(&mut self) -> Exit {
+        self.show(self.replica.status());
+        let mut events = Vec::with_capacity(TURN);
+        let mut alarm = std::pin::pin!(sleep(Duration::ZERO));
+        loop {
+            tokio::select! {
+                biased;
+                _ = self.events.recv_many(&mut events, TURN) => {}
+                () = &mut alarm => {}
+            }
+            for event in events.drain(..) {
+                match event {
+                    Event::Input(input) => self.replica.handle(input),
+                    Event::Status(reply) => drop(reply.send(self.replica.status())),
+                    Event::Stop => return Exit::Stopped,
+                }
+            }
+            let exits = self.replica.poll().into_iter().map(|output| self.perform(output));
+            if let Some(exit) = exits.fold(None, Option::or) {
+                return exit;
+            }
+            // An alarm that is too early costs one idle turn, which is less than moving it each time.
+            let due = Instant::now() + self.replica.wait();
+            if alarm.is_elapsed() || due + Duration::from_millis(1) < alarm.deadline() {
+                alarm.as_mut().reset(due);
+            }
+        }
+    }
+
+    fn perform(&mut self, output: Output) -> Option<Exit> {
+        match output {
+            Output::Send { to, address, message } => self.links.send(to, address, message),
+            Output::Changed(status) => self.show(status),
+            Output::FetchImage { from, reason, damaged } => {
+                return Some(Exit::Fetch { why: reason, from: Some(host(from)), damaged });
+            }
+            Output::Restart { reason, after } => return Some(Exit::Restart { why: reason, after }),
+        }
+        None
+    }
+
+    fn show(&mut self, status: Status) {
+        let Status { role, term, leader, waiting, members, .. } = status;
+        let leader = leader.map(|leader| leader.address);
+        tracing::info!(%role, term, leader, members = members.len(), waiting);
+        let hosts: Vec<_> = members.into_iter().map(|it| host(it.member)).collect();
+        let mut standing = Standing {
+            role: match role {
+                Role::Leader => pb::Role::Leader,
+                Role::Follower => pb::Role::Follower,
+                Role::Recovering => pb::Role::Recovering,
+                Role::Removed => pb::Role::Down,
+            },
+            term,
+            leader: leader.map(Into::into),
+            detail: waiting.map(Into::into),
+            ..self.standing_by.clone()
+        };
+        if !hosts.is_empty() {
+            standing.members = hosts.iter().map(|host| host.addr.clone()).collect();
+            self.links.retain(|id| hosts.iter().any(|host| host.id == id));
+        }
+        self.shared.view.send_replace(View {
+            leads: (standing.role == pb::Role::Leader).then_some(hosts),
+            standing,
+            store: Some(self.replica.store().clone()),
+            inbox: Some(self.inbox.clone()),
+        });
+    }
+}
+
+/// A leader hands over first, so that its clients wait for no election.
+async fn stop_when_told(shared: Arc<Shared>, inbox: Inbox) {
+    shared.stopping.wait().await;
+    if shared.view.borrow().leads.is_some() {
+        let handed = timeout(HANDOVER, inbox.request(Request::HandOver(None))).await;
+        if !matches!(handed, Ok(Ok(()))) {
+            tracing::warn!("stopping with no node to hand over to");
+        }
+    }
+    let _ = inbox.0.send(Event::Stop);
+}
+
+pub fn host(Member { id, address, zone }: Member) -> pb::Host {
+    pb::Host { id, addr: address, zone }
+}
+
+pub fn member(pb::Host { id, addr, zone }: pb::Host) -> Member {
+    Member { id, address: addr, zone }
+}

@@ -1,0 +1,144 @@
+//! Keeps the copies of the map alike.
+//!
+//! A command that changes membership hands the new map to every node that it can reach. Gossip is
+//! for those that it could not: now and then each node compares digests with one other, drawn at
+//! random. So a node makes and takes about one short call per period, in a fleet of any size.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_wire::pb::peer_client::PeerClient;
+use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
+use shardroot_wire::{PROTOCOL_VERSION, check_version};
+use tokio::time::{Instant, sleep_until, timeout};
+use tonic::Status;
+
+use super::{Shared, blocking, map, seat};
+
+/// The mean time between a node's calls.
+const PERIOD: Duration = Duration::from_secs(10);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Compares maps for as long as the node runs, starting within a second.
+pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> ! {
+    let mut next = Instant::now() + shared.draw(Duration::from_secs(1));
+    loop {
+        sleep_until(next).await;
+        next = Instant::now() + PERIOD / 2 + shared.draw(PERIOD);
+        if let Some(addr) = pick(shared, seat).await {
+            exchange_or_log(shared, seat, &addr).await;
+        }
+    }
+}
+
+/// Any other node. The partition's own are among them even if the map was lost.
+async fn pick(shared: &Arc<Shared>, seat: &Seat) -> Option<String> {
+    let hosts = shared.load_map().await.placements.into_iter().flat_map(|it| it.hosts);
+    let mut addrs: Vec<String> = hosts.map(|host| host.addr).collect();
+    addrs.extend_from_slice(&shared.view.borrow().standing.members);
+    addrs.retain(|addr| *addr != seat.addr);
+    let index = (shared.env.random)().checked_rem(addrs.len() as u64)?;
+    Some(addrs.swap_remove(index as usize))
+}
+
+/// Keeps this partition's placement true while this node leads it. It ends, with the reason, only
+/// when the map shows that the partition's number now belongs to another.
+pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
+    let (mut views, mut digests) = (shared.view.subscribe(), shared.map.digest.subscribe());
+    loop {
+        let held = map::placement(&shared.load_map().await, seat.partition).cloned();
+        if held.as_ref().is_some_and(|held| held.generation > seat.generation) {
+            return format!(
+                "partition {} was created again on other nodes, so this copy must not serve: \
+                 save what you need of it, then empty the directory",
+                seat.partition
+            );
+        }
+        let leading = views.borrow_and_update().leads.clone();
+        if let Some(placement) = leading.and_then(|hosts| correction(seat, hosts, held)) {
+            announce(shared, seat, placement).await;
+        }
+        tokio::select! {
+            _ = views.changed() => {}
+            _ = digests.changed() => {}
+        }
+    }
+}
+
+/// The placement that should follow `held`, if that is not what the leader knows to be true.
+fn correction(seat: &Seat, hosts: Vec<pb::Host>, held: Option<Placement>) -> Option<Placement> {
+    let held = held.filter(|held| held.generation == seat.generation).unwrap_or_default();
+    let same = hosts.len() == held.hosts.len() && hosts.iter().all(|it| held.hosts.contains(it));
+    (held.version == 0 || !same).then(|| Placement {
+        partition: seat.partition,
+        generation: seat.generation,
+        version: held.version + 1,
+        hosts,
+    })
+}
+
+async fn announce(shared: &Arc<Shared>, seat: &Seat, placement: Placement) {
+    let others: Vec<_> = placement.hosts.iter().filter(|it| it.id != seat.id).cloned().collect();
+    let news = ClusterMap { cluster: seat.cluster.clone(), placements: vec![placement] };
+    if let Err(status) = shared.absorb_map(news).await {
+        return tracing::warn!("cannot record the partition's nodes: {}", status.message());
+    }
+    let calls = others.iter().map(|host| exchange_or_log(shared, seat, &host.addr));
+    futures_util::future::join_all(calls).await;
+}
+
+async fn exchange_or_log(shared: &Arc<Shared>, seat: &Seat, addr: &str) {
+    if let Err(status) = exchange(shared, seat, addr).await {
+        tracing::debug!("cannot compare maps with {addr}: {}", status.message());
+    }
+}
+
+/// Leaves this node and the one at `addr` with the merge of their maps.
+pub async fn exchange(shared: &Arc<Shared>, seat: &Seat, addr: &str) -> Result<(), Status> {
+    let client = PeerClient::new(shared.dial(addr)?);
+    let call = async |digest, placements| {
+        let cluster = seat.cluster.clone();
+        let request = pb::GossipRequest { version: PROTOCOL_VERSION, cluster, digest, placements };
+        let response = timeout(CALL_TIMEOUT, client.clone().gossip(request)).await;
+        let response = response.map_err(|_| Status::unavailable("it did not answer"))?;
+        Ok::<_, Status>(response?.into_inner().map)
+    };
+    let digest = *shared.map.digest.borrow();
+    let Some(theirs) = call(digest, Vec::new()).await? else { return Ok(()) };
+    let their_digest = map::digest(&theirs);
+    let merged = shared.absorb_map(ClusterMap { cluster: seat.cluster.clone(), ..theirs }).await?;
+    if map::digest(&merged) != their_digest {
+        call(map::digest(&merged), merged.placements).await?;
+    }
+    Ok(())
+}
+
+/// The other side of [`exchange`].
+pub async fn answer(
+    shared: &Arc<Shared>,
+    pb::GossipRequest { version, cluster, digest, placements }: pb::GossipRequest,
+) -> Result<pb::GossipResponse, Status> {
+    check_version(version)?;
+    seat::check_cluster(shared.seat()?, cluster.as_ref())?;
+    if !placements.is_empty() {
+        shared.absorb_map(ClusterMap { cluster, placements }).await?;
+    }
+    let differs = *shared.map.digest.borrow() != digest;
+    Ok(pb::GossipResponse { map: if differs { Some(shared.load_map().await) } else { None } })
+}
+
+impl Shared {
+    pub(super) async fn load_map(self: &Arc<Self>) -> ClusterMap {
+        let shared = self.clone();
+        blocking(move || shared.map.load()).await
+    }
+
+    pub(super) async fn absorb_map(
+        self: &Arc<Self>,
+        map: ClusterMap,
+    ) -> Result<ClusterMap, Status> {
+        let shared = self.clone();
+        let merged = blocking(move || shared.map.absorb(map)).await;
+        merged.map_err(|error| Status::internal(format!("cannot write the map: {error}")))
+    }
+}

@@ -1,0 +1,255 @@
+//! A node as a member of a cluster.
+//!
+//! `shardroot-replication` decides what a replica does. This module does it, and everything around
+//! it that needs a socket, a file or a timer.
+//!
+//! | File | Job |
+//! |---|---|
+//! | `seat` | Which node a directory belongs to |
+//! | `life` | Opens the store, and opens it again after a failure or a fetch |
+//! | `driver` | Feeds the replica its inputs, and carries out its outputs |
+//! | `link`, `peer` | Connections to and from other nodes |
+//! | `transfer` | Fetches what a store lacks from a peer |
+//! | `scrub` | Looks for damage |
+//! | `map`, `gossip` | Where every partition lives |
+//! | `control` | The operator's requests |
+
+mod control;
+mod driver;
+mod files;
+mod gossip;
+mod life;
+mod link;
+pub mod map;
+mod pace;
+mod peer;
+mod scrub;
+mod seat;
+mod transfer;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_replication::NodeId;
+use shardroot_store::env::Env;
+use shardroot_store::{Head, Options, Result, ShardId, Store};
+use shardroot_wire::pb::cluster_server::ClusterServer;
+use shardroot_wire::pb::peer_server::PeerServer;
+use shardroot_wire::pb::{self, Hello, Role, Seat};
+use shardroot_wire::{PROTOCOL_VERSION, Tls};
+use tokio::sync::{Mutex, SetOnce, watch};
+use tonic::Status;
+use tonic::service::RoutesBuilder;
+use tonic::transport::Channel;
+
+use crate::{Replica, Standing};
+use driver::Inbox;
+use map::MapFile;
+
+pub use seat::cluster_of;
+
+/// The largest message between nodes: a batch with the largest commit, or a large store's image.
+const PEER_MESSAGE_BYTES: usize = 256 << 20;
+
+/// What a node needs to be told in order to take part in a cluster.
+#[derive(Clone)]
+pub struct Settings {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The `HOST:PORT` that others reach this node at. It is also the node's name.
+    pub advertise: String,
+    /// What the node dials its peers with.
+    pub tls: Option<Tls>,
+    /// The most bytes a second to fetch when catching up from an image.
+    pub fetch_rate: u64,
+    /// The most bytes a second that the scrub reads. 0 turns it off.
+    pub scrub_rate: u64,
+    /// The least time from the start of one pass of the scrub to the next.
+    pub scrub_period: Duration,
+}
+
+/// A node of a cluster. Give it to a listener to serve, and [`run`](Self::run) it.
+pub struct Member(Arc<Shared>);
+
+/// What all of a member's tasks share.
+struct Shared {
+    settings: Settings,
+    env: Env,
+    options: Options,
+    /// Empty while the node is blank.
+    seat: SetOnce<Seat>,
+    /// Held while a seat is being taken.
+    seating: Mutex<()>,
+    map: MapFile,
+    view: watch::Sender<View>,
+    /// What the scrub found, until it finds the shard whole.
+    damage: parking_lot::Mutex<BTreeMap<ShardId, String>>,
+    /// Set when the node is told to stop. A leader still needs its links, to hand over.
+    stopping: SetOnce<()>,
+    /// Set when it has stopped.
+    closed: SetOnce<()>,
+}
+
+/// The node's state, for those who do not drive it.
+#[derive(Default)]
+struct View {
+    standing: Standing,
+    /// `None` while the store is closed.
+    store: Option<Store>,
+    /// `None` then too, and always on a lone node.
+    inbox: Option<Inbox>,
+    /// The partition's nodes, while this one leads them.
+    leads: Option<Vec<pb::Host>>,
+}
+
+impl Member {
+    /// Reads which node `env`'s directory belongs to, and refuses it if that is another.
+    pub fn open(env: Env, options: Options, settings: Settings) -> Result<Self> {
+        let dir = env.disk.location();
+        let shared = Shared {
+            seat: SetOnce::new_with(seat::load(dir, &settings)?),
+            seating: Mutex::default(),
+            map: MapFile::open(dir),
+            view: watch::Sender::default(),
+            damage: parking_lot::Mutex::default(),
+            stopping: SetOnce::new(),
+            closed: SetOnce::new(),
+            settings,
+            env,
+            options: Options { create: false, ..options },
+        };
+        let starting = shared.seat.initialized().then(|| "it is starting".to_owned());
+        shared.show_closed(starting.unwrap_or_else(|| shared.blank_detail()));
+        Ok(Self(Arc::new(shared)))
+    }
+
+    /// Runs the node until `stop` ends, then hands over its leadership and closes its store. It
+    /// fails sooner if the node cannot go on without an operator.
+    pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
+        let mut life = std::pin::pin!(life::live(&self.0));
+        let ended = tokio::select! {
+            ended = &mut life => ended,
+            () = stop => {
+                let _ = self.0.stopping.set(());
+                life.await
+            }
+        };
+        let _ = self.0.closed.set(());
+        ended
+    }
+
+    /// Waits until the node can serve, and gives its root.
+    pub async fn ready(&self) -> Head {
+        let mut views = self.0.view.subscribe();
+        loop {
+            if let Some(store) = views.borrow_and_update().serving() {
+                return store.head();
+            }
+            let _ = views.changed().await;
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl Replica for Member {
+    fn store(&self) -> Option<Store> {
+        self.0.view.borrow().store.clone()
+    }
+
+    fn standing(&self) -> Standing {
+        self.0.view.borrow().standing.clone()
+    }
+
+    async fn read_barrier(&self) -> Result<(), String> {
+        if self.0.seat.get().is_some_and(|seat| seat.lone) {
+            return Ok(());
+        }
+        let inbox = self.0.inbox().map_err(|status| status.message().to_owned())?;
+        inbox.read_barrier().await.map_err(|refusal| refusal.to_string())
+    }
+
+    fn map(&self) -> pb::PartitionMap {
+        map::for_clients(self.0.map.load())
+    }
+
+    fn add_services(&self, routes: &mut RoutesBuilder) {
+        let peer = PeerServer::new(peer::Service(self.0.clone()));
+        routes.add_service(peer.max_decoding_message_size(PEER_MESSAGE_BYTES));
+        routes.add_service(ClusterServer::new(control::Service(self.0.clone())));
+    }
+}
+
+impl View {
+    /// The store, if this node leads or follows.
+    fn serving(&self) -> Option<&Store> {
+        self.store.as_ref().filter(|_| matches!(self.standing.role, Role::Leader | Role::Follower))
+    }
+}
+
+impl Shared {
+    fn dir(&self) -> &Path {
+        self.env.disk.location()
+    }
+
+    fn dial(&self, addr: &str) -> Result<Channel, Status> {
+        Ok(shardroot_wire::dial(addr, self.settings.tls.as_ref())?)
+    }
+
+    /// A random time up to `most`, which keeps nodes that start together out of step.
+    fn draw(&self, most: Duration) -> Duration {
+        most.mul_f64((self.env.random)() as f64 / u64::MAX as f64)
+    }
+
+    /// The way to the running replica, or why there is none.
+    fn inbox(&self) -> Result<Inbox, Status> {
+        let view = self.view.borrow();
+        let detail = || view.standing.detail.as_deref().unwrap_or("this node has no copies");
+        view.inbox.clone().ok_or_else(|| Status::unavailable(detail()))
+    }
+
+    /// How a node with no role stands. The map stands in for the membership in its store.
+    fn standing_by(&self) -> Standing {
+        let partition = self.seat.get().map(|seat| seat.partition);
+        let map = self.map.load();
+        let placement = partition.and_then(|partition| map::placement(&map, partition));
+        Standing {
+            partition: partition.unwrap_or_default(),
+            addr: self.settings.advertise.as_str().into(),
+            members: placement.iter().flat_map(|it| &it.hosts).map(|it| it.addr.clone()).collect(),
+            ..Standing::default()
+        }
+    }
+
+    /// Tells clients and operators that the store is closed, and why.
+    fn show_closed(&self, why: String) {
+        let standing = Standing { detail: Some(why.into()), ..self.standing_by() };
+        self.view.send_replace(View { standing, ..View::default() });
+    }
+
+    /// Runs `work` unless, or until, the node is told to stop.
+    async fn until_stopped<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = self.stopping.wait() => None,
+            done = work => Some(done),
+        }
+    }
+}
+
+/// What the node in `seat` says to open a stream to a peer.
+fn hello(seat: &Seat, id: NodeId, addr: &str) -> Hello {
+    let to = Seat { id, addr: addr.into(), zone: String::new(), founder: false, ..seat.clone() };
+    Hello { version: PROTOCOL_VERSION, from: seat.addr.clone(), to: Some(to) }
+}
+
+/// Runs `work` on a thread that may wait for the disk.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(done) => done,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

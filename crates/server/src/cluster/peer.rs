@@ -1,0 +1,66 @@
+//! What this node does for the others of its cluster.
+
+use std::sync::Arc;
+
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use shardroot_replication::{Input, Message};
+use shardroot_wire::pb::peer_server::Peer;
+use shardroot_wire::pb::{self, Chunk, Done, Envelope, FetchRequest};
+use tonic::{Request, Response, Status, Streaming};
+
+use super::{Shared, gossip, seat, transfer};
+
+type Answers<T> = BoxStream<'static, Result<T, Status>>;
+
+pub struct Service(pub Arc<Shared>);
+
+impl Service {
+    /// Ends `answers` when the node stops, which would otherwise wait for the caller to hang up.
+    fn while_running<T: 'static>(&self, answers: Answers<T>) -> Response<Answers<T>> {
+        let shared = self.0.clone();
+        Response::new(answers.take_until(async move { *shared.closed.wait().await }).boxed())
+    }
+}
+
+#[tonic::async_trait]
+impl Peer for Service {
+    type LinkStream = Answers<Done>;
+    type FetchStream = Answers<Chunk>;
+
+    async fn link(
+        &self,
+        request: Request<Streaming<Envelope>>,
+    ) -> Result<Response<Answers<Done>>, Status> {
+        let mut envelopes = request.into_inner();
+        let (from, seat) = seat::parse(envelopes.message().await?.and_then(|it| it.hello))?;
+        self.0.join(&from, seat).await?;
+        let shared = self.0.clone();
+        let delivered = envelopes.try_for_each(move |Envelope { head, batches, .. }| {
+            // While the store is closed this node is as good as down.
+            if let Some(inbox) = &shared.view.borrow().inbox {
+                inbox.post(Input::Message(Message { head, batches }));
+            }
+            std::future::ready(Ok(()))
+        });
+        Ok(self.while_running(stream::once(delivered).map_ok(|()| Done {}).boxed()))
+    }
+
+    async fn fetch(
+        &self,
+        request: Request<Streaming<FetchRequest>>,
+    ) -> Result<Response<Answers<Chunk>>, Status> {
+        let mut requests = request.into_inner();
+        let opening = requests.message().await?.unwrap_or_default();
+        seat::check(self.0.seat()?, &seat::parse(opening.hello)?.1)?;
+        let chunks = transfer::serve(&self.0, opening.only_if_serving, requests).await?;
+        Ok(self.while_running(chunks.boxed()))
+    }
+
+    async fn gossip(
+        &self,
+        request: Request<pb::GossipRequest>,
+    ) -> Result<Response<pb::GossipResponse>, Status> {
+        gossip::answer(&self.0, request.into_inner()).await.map(Response::new)
+    }
+}

@@ -1,0 +1,188 @@
+//! Which node of which cluster a directory belongs to.
+//!
+//! A directory with no seat is blank. It takes one from `cluster init`, or from the first peer that
+//! dials it. That is all a node needs to rejoin with an emptied directory, and taking a seat from a
+//! peer never creates anything.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use shardroot_store::disk::Files;
+use shardroot_store::format::{Dir, Name};
+use shardroot_store::{Error, Info, Result};
+use shardroot_wire::pb::{ClusterId, Hello, Seat, StoreId};
+use shardroot_wire::{Malformed, check_version, status_of};
+use tonic::Status;
+
+use super::{Settings, Shared, blocking, files, gossip};
+
+fn path(dir: &Path) -> PathBuf {
+    dir.join("member")
+}
+
+/// The name of the cluster that `dir` belongs to, if it belongs to one.
+pub fn cluster_of(dir: &Path) -> Option<String> {
+    Some(files::read::<Seat>(&path(dir)).ok()??.cluster?.name)
+}
+
+/// Reads `dir`'s seat, and checks that it is the seat of the node that `settings` describe.
+pub(super) fn load(dir: &Path, settings: &Settings) -> Result<Option<Seat>> {
+    let seat: Option<Seat> = files::read(&path(dir)).map_err(|error| {
+        Error::Invalid(format!(
+            "cannot read {}: {error}; remove that file, and the node's peers will say who it is",
+            path(dir).display()
+        ))
+    })?;
+    match seat {
+        Some(seat) if !fits(&seat, settings) => Err(Error::Invalid(format!(
+            "{} belongs to {}, but this is {} of cluster \"{}\": correct --dir, --cluster or \
+             --advertise",
+            dir.display(),
+            describe(&seat),
+            settings.advertise,
+            settings.cluster
+        ))),
+        seat => Ok(seat),
+    }
+}
+
+fn fits(seat: &Seat, settings: &Settings) -> bool {
+    seat.addr == settings.advertise && name(seat.cluster.as_ref()) == settings.cluster
+}
+
+fn name(cluster: Option<&ClusterId>) -> &str {
+    cluster.map_or("", |cluster| &cluster.name)
+}
+
+fn describe(seat: &Seat) -> String {
+    let cluster = name(seat.cluster.as_ref());
+    format!("node {} of cluster \"{cluster}\", partition {}", seat.addr, seat.partition)
+}
+
+pub(super) fn store_id(Info { id, epoch, shards }: Info) -> StoreId {
+    StoreId { id_high: (id >> 64) as u64, id_low: id as u64, epoch, shards }
+}
+
+pub(super) fn info(StoreId { id_high, id_low, epoch, shards }: StoreId) -> Info {
+    Info { id: u128::from(id_high) << 64 | u128::from(id_low), epoch, shards }
+}
+
+/// Refuses a caller that means another cluster.
+pub(super) fn check_cluster(seat: &Seat, meant: Option<&ClusterId>) -> Result<(), Status> {
+    if seat.cluster.as_ref() == meant {
+        return Ok(());
+    }
+    let other = if name(meant) == name(seat.cluster.as_ref()) { "another " } else { "" };
+    Err(Status::failed_precondition(format!(
+        "this is {}, not a node of {other}cluster \"{}\"",
+        describe(seat),
+        name(meant)
+    )))
+}
+
+/// Refuses a caller that means another node.
+pub(super) fn check(seat: &Seat, meant: &Seat) -> Result<(), Status> {
+    check_cluster(seat, meant.cluster.as_ref())?;
+    let key = |seat: &Seat| (seat.partition, seat.generation, seat.id);
+    if key(seat) == key(meant) {
+        return Ok(());
+    }
+    Err(Status::failed_precondition(format!(
+        "this directory belongs to {} (id {:x}), not to {} (id {:x}): if it is left over from \
+         before, empty it",
+        describe(seat),
+        seat.id,
+        describe(meant),
+        meant.id
+    )))
+}
+
+/// The caller's address and the seat that it expects, if it speaks our version.
+pub(super) fn parse(hello: Option<Hello>) -> Result<(String, Seat), Status> {
+    let Hello { version, from, to } = hello.ok_or(Malformed("a stream starts with a hello"))?;
+    check_version(version)?;
+    Ok((from, to.ok_or(Malformed("a hello names a seat"))?))
+}
+
+impl Shared {
+    /// This node's seat, or the refusal of a blank node.
+    pub(super) fn seat(&self) -> Result<&Seat, Status> {
+        self.seat.get().ok_or_else(|| Status::unavailable(self.blank_detail()))
+    }
+
+    pub(super) fn blank_detail(&self) -> String {
+        format!(
+            "this node of cluster \"{}\" is blank: it waits for its peers to call, or for \
+             `shardroot cluster init`, `add-partition` or `replace` to name it",
+            self.settings.cluster
+        )
+    }
+
+    /// Takes the seat that the peer at `from` expects, if this node is blank.
+    pub(super) async fn join(self: &Arc<Self>, from: &str, seat: Seat) -> Result<(), Status> {
+        let check_directory = async |seat: &mut Seat| {
+            let files = Files::new(self.env.disk.clone(), 1);
+            let foreign = blocking(move || {
+                let has_store = files.list(Dir::Manifests).is_ok_and(|names| !names.is_empty());
+                has_store && matches!(files.size(Name::Replica), Ok(None))
+            });
+            if foreign.await {
+                return Err(Status::failed_precondition(format!(
+                    "{} holds a store that is no copy of partition {}: empty it",
+                    self.dir().display(),
+                    seat.partition
+                )));
+            }
+            // With the map in place first, a seated node can always direct clients.
+            gossip::exchange(self, seat, from).await
+        };
+        self.take_seat(seat, check_directory).await
+    }
+
+    /// Makes `seat` this node's, once `prepare` has succeeded. A node that has a seat only checks.
+    pub(super) async fn take_seat(
+        self: &Arc<Self>,
+        mut seat: Seat,
+        prepare: impl AsyncFnOnce(&mut Seat) -> Result<(), Status>,
+    ) -> Result<(), Status> {
+        let _seating = self.seating.lock().await;
+        if let Some(held) = self.seat.get() {
+            return check(held, &seat);
+        }
+        self.check_settings(&seat).map_err(Status::failed_precondition)?;
+        let shared = self.clone();
+        blocking(move || Files::new(shared.env.disk.clone(), 1).create_dir(Dir::Top))
+            .await
+            .map_err(status_of)?;
+        prepare(&mut seat).await?;
+        let shared = self.clone();
+        // All in one job, so that a caller that hangs up cannot part the file from the memory.
+        blocking(move || {
+            if let Some(held) = load(shared.dir(), &shared.settings).map_err(status_of)? {
+                check(&held, &seat)?;
+            }
+            files::write(&path(shared.dir()), &seat)?;
+            tracing::info!("this is now {}", describe(&seat));
+            let _ = shared.seat.set(seat);
+            Ok(())
+        })
+        .await
+    }
+
+    fn check_settings(&self, seat: &Seat) -> Result<(), String> {
+        let Settings { cluster, advertise, .. } = &self.settings;
+        if !fits(seat, &self.settings) {
+            return Err(format!(
+                "this is {advertise} of cluster \"{cluster}\", not {}",
+                describe(seat)
+            ));
+        }
+        match self.options.shards.zip(seat.store.map(|store| store.shards)) {
+            Some((ours, theirs)) if ours != theirs => Err(format!(
+                "{advertise} was started with --shards {ours}, but its partition has {theirs}: \
+                 leave that flag out"
+            )),
+            _ => Ok(()),
+        }
+    }
+}
