@@ -1,9 +1,11 @@
 //! Arguments that several commands take.
 
+mod member;
 mod store;
 mod target;
 mod units;
 
+pub use member::MemberArgs;
 pub use store::{Create, StoreArgs};
 pub use target::{Place, Remote, Target, TlsArgs};
 pub use units::{Size, Span};

@@ -4,7 +4,7 @@ mod apply;
 mod backup;
 mod bench;
 mod certs;
-mod cluster;
+pub mod cluster;
 mod completions;
 mod demo;
 mod dump;

@@ -3,11 +3,14 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::FutureExt;
 use serde::Serialize;
+use shardroot_server::cluster::{self, Member};
 use shardroot_server::{Config, Listener, Lone};
+use shardroot_store::{Head, Store};
 
-use crate::args::{Create, StoreArgs, TlsArgs};
+use crate::args::{Create, MemberArgs, StoreArgs, TlsArgs};
 use crate::json::HeadLine;
 use crate::output::Output;
 use crate::{local_cluster, runtime};
@@ -35,6 +38,8 @@ pub struct Args {
     create: Create,
     #[command(flatten)]
     store: StoreArgs,
+    #[command(flatten)]
+    member: MemberArgs,
 }
 
 #[derive(Serialize)]
@@ -48,24 +53,64 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let dir = args.dir.context("no directory to serve: give --dir, or `dir` in a --config file")?;
     local_cluster::end_with_parent()?;
     let stop = runtime::stop_signal()?;
-    let config = Config {
-        listen: args.listen,
-        tls: args.tls.load()?,
-        insecure: args.insecure,
-        metrics: args.metrics,
-    };
+    let tls = args.tls.load()?;
+    let settings = args.member.settings(&args.listen, tls.clone())?;
+    if settings.is_some() {
+        ensure!(!args.create.create, "leave out --create: `cluster init` makes a cluster's stores");
+    } else if let Some(name) = cluster::cluster_of(&dir) {
+        bail!("{} belongs to a cluster: serve it with --cluster {name}", dir.display());
+    }
+    let config =
+        Config { listen: args.listen, tls, insecure: args.insecure, metrics: args.metrics };
     runtime::block_on(async {
         // A mistake in the address must not leave a new store behind.
         let listener = Listener::bind(config).await?;
-        let store = args.store.open(&dir, args.create)?;
-        let node = listener.serve(Arc::new(Lone::new(store.clone())));
-        let (addr, head) = (node.addr().to_string(), store.head());
-        tracing::info!(addr, dir = %dir.display(), head.seq, %head.root, "serving");
-        out.line(&Ready { addr, head: HeadLine::new(head) })?;
-
-        stop.await;
-        tracing::info!("stopping");
-        node.shutdown().await;
-        store.close().context("cannot close the store cleanly; the next start will recover it")
+        let addr = settings.as_ref().map_or(listener.addr().to_string(), |it| it.advertise.clone());
+        let ready = |head: Head| {
+            tracing::info!(addr, dir = %dir.display(), head.seq, %head.root, "serving");
+            out.line(&Ready { addr, head: HeadLine::new(head) })
+        };
+        let stop = stop.map(|()| tracing::info!("stopping"));
+        match settings {
+            Some(settings) => {
+                let member =
+                    Member::open(args.store.env(&dir), args.store.options(false), settings);
+                serve_member(listener, Arc::new(member?), ready, stop).await
+            }
+            None => serve_lone(listener, args.store.open(&dir, args.create)?, ready, stop).await,
+        }
     })
+}
+
+async fn serve_lone(
+    listener: Listener,
+    store: Store,
+    ready: impl FnOnce(Head) -> Result<()>,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    let node = listener.serve(Arc::new(Lone::new(store.clone())));
+    ready(store.head())?;
+    stop.await;
+    node.shutdown().await;
+    store.close().context("cannot close the store cleanly; the next start will recover it")
+}
+
+async fn serve_member(
+    listener: Listener,
+    member: Arc<Member>,
+    ready: impl FnOnce(Head) -> Result<()>,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    let node = listener.serve(member.clone());
+    let announce = async {
+        // Its partition counts on it by now, so it does not stop for want of a reader.
+        ready(member.ready().await).ok();
+        std::future::pending().await
+    };
+    let ended = tokio::select! {
+        ended = member.run(stop) => ended,
+        never = announce => never,
+    };
+    node.shutdown().await;
+    Ok(ended?)
 }

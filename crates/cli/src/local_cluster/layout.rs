@@ -10,10 +10,12 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use shardroot_store::Options;
 
+use crate::commands::cluster::topology::{Machine, Topology};
+
 const FILE: &str = "cluster.json";
 /// Below the ports that Linux gives to outgoing connections, which could take a stopped node's.
 const PORTS: Range<u16> = 10_000..32_768;
-const DEFAULT_REPLICAS: usize = 1;
+const DEFAULT_REPLICAS: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
@@ -82,6 +84,22 @@ impl Layout {
             created: false,
         };
         layout.save(dir).map(|()| layout)
+    }
+
+    /// Each copy of a partition counts as being in a zone of its own.
+    pub fn topology(&self) -> Topology {
+        let machine = |(copy, addr): (usize, &String)| Machine {
+            addr: addr.clone(),
+            zone: format!("r{copy}"),
+            line: None,
+        };
+        let partition = |addrs: &Vec<String>| addrs.iter().enumerate().map(machine).collect();
+        Topology {
+            cluster: self.name.clone(),
+            shards: Some(self.shards),
+            partitions: self.partitions.iter().map(partition).collect(),
+            listed: self.partitions.len(),
+        }
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {

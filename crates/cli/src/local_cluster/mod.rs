@@ -5,14 +5,17 @@ mod node;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result, anyhow};
 use futures_util::future::{join_all, try_join_all};
 
 use self::layout::Layout;
 pub use self::layout::Shape;
 pub use self::node::{Node, end_with_parent};
-use crate::args::StoreArgs;
+use crate::args::{StoreArgs, TlsArgs};
+use crate::commands::cluster::fleet::{ASKING, Fleet, Patience};
+use crate::commands::cluster::init::init;
 use crate::progress;
 
 /// Running nodes. Call [`stop`](Self::stop) on every path.
@@ -45,15 +48,28 @@ impl LocalCluster {
             for (replica, addr) in addrs.iter().enumerate() {
                 let dir = self.dir.join(format!("p{partition}-r{replica}"));
                 let mut flags = self.store.argv();
-                flags.push("--create".into());
+                flags.extend(["--cluster".into(), self.layout.name.clone()]);
                 self.nodes.push(Node::start(partition, addr, dir, flags)?);
             }
         }
         let bar = progress::items("nodes", count as u64);
-        let ready = self.nodes.iter_mut().map(async |node| node.ready().await.map(|()| bar.inc(1)));
-        try_join_all(ready).await?;
-        self.layout.created = true;
-        self.layout.save(&self.dir)
+        let (fleet, created) = (Fleet::new(&TlsArgs::default())?, self.layout.created);
+        let ready = self.nodes.iter_mut().map(async |node| {
+            let addr = node.addr.clone();
+            tokio::select! {
+                ready = node.ready() => ready.map(|()| bar.inc(1)),
+                lost = explain_wait(&fleet, &addr), if created => Err(lost),
+            }
+        });
+        let create = async {
+            if !created {
+                init(&fleet, &self.layout.topology(), Patience::default()).await?;
+                self.layout.created = true;
+                self.layout.save(&self.dir)?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(try_join_all(ready), create).map(drop)
     }
 
     /// Every node's address.
@@ -64,5 +80,22 @@ impl LocalCluster {
     /// Stops the nodes that this process started.
     pub async fn stop(mut self) {
         join_all(self.nodes.iter_mut().map(Node::stop)).await;
+    }
+}
+
+/// Says now and then why a node cannot serve yet. It ends if the node is empty and nothing fills it.
+async fn explain_wait(fleet: &Fleet, addr: &str) -> Error {
+    loop {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        match fleet.describe(addr, ASKING).await {
+            Ok(node) if node.seat.is_none() => {
+                return anyhow!(
+                    "the directory of node {addr} is empty, and no other node has its partition: \
+                     put the data back, or use another --dir"
+                );
+            }
+            Ok(node) => tracing::warn!(addr, "a node cannot serve yet: {}", node.detail),
+            Err(_) => {}
+        }
     }
 }

@@ -6,6 +6,7 @@ mod apply;
 mod backup;
 mod bench;
 mod certs;
+mod fleet;
 mod observe;
 mod requests;
 mod serve;

@@ -169,6 +169,11 @@ impl Running {
         self.lines.iter().map_while(|line| serde_json::from_str(&line).ok()).collect()
     }
 
+    /// Its next result, if that has come.
+    pub fn try_line(&self) -> Option<Value> {
+        self.lines.try_recv().ok().map(|line| serde_json::from_str(&line).unwrap())
+    }
+
     /// Its standard input. Dropping that closes it.
     pub fn stdin(&mut self) -> ChildStdin {
         self.child.stdin.take().unwrap()

@@ -1,5 +1,15 @@
 //! `shardroot cluster`
 
+mod add_partition;
+mod create;
+mod drain;
+pub mod fleet;
+mod force_recover;
+mod health;
+pub mod init;
+mod replace;
+mod status;
+pub mod topology;
 mod up;
 
 use anyhow::Result;
@@ -10,10 +20,28 @@ use crate::output::Output;
 pub enum Command {
     /// Run a whole cluster on this machine until it is stopped
     Up(up::Args),
+    /// Create a cluster on running machines, from a topology file
+    Init(init::Args),
+    /// Show every partition and node, problems first
+    Status(status::Args),
+    /// Ready a node for a restart, or refuse if that is unsafe
+    Drain(drain::Args),
+    /// Swap one machine for another
+    Replace(replace::Args),
+    /// Add a partition on new machines
+    AddPartition(add_partition::Args),
+    /// Make a waiting partition go on without its missing nodes
+    ForceRecover(force_recover::Args),
 }
 
 pub fn run(command: Command, out: Output) -> Result<()> {
     match command {
         Command::Up(args) => up::run(args, out),
+        Command::Init(args) => init::run(args, out),
+        Command::Status(args) => status::run(args, out),
+        Command::Drain(args) => drain::run(args, out),
+        Command::Replace(args) => replace::run(args, out),
+        Command::AddPartition(args) => add_partition::run(args, out),
+        Command::ForceRecover(args) => force_recover::run(args, out),
     }
 }

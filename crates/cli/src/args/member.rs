@@ -1,0 +1,51 @@
+//! The settings of a node that is part of a cluster.
+
+use anyhow::{Result, anyhow, ensure};
+use shardroot_server::Tls;
+use shardroot_server::cluster::Settings;
+
+use super::{Size, Span};
+use crate::commands::cluster::topology::parse_address;
+
+/// How a node takes part in a cluster.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct MemberArgs {
+    /// Be a node of this cluster. On an empty directory it waits for `cluster init` or its peers
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    cluster: Option<String>,
+    /// The address that others reach this node at, which is also its name [default: --listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// The most to fetch from a peer each second, when far behind or damaged
+    #[arg(long, value_name = "SIZE", default_value = "128MiB")]
+    fetch_rate: Size,
+    /// The most to read each second in search of damage; 0 turns the scrub off
+    #[arg(long, value_name = "SIZE", default_value = "16MiB")]
+    scrub_rate: Size,
+    /// The least time from the start of one scrub of the whole store to the next
+    #[arg(long, value_name = "DURATION", default_value = "24h")]
+    scrub_period: Span,
+}
+
+impl MemberArgs {
+    /// The settings of a node that listens on `listen`, or `None` if it is in no cluster.
+    pub fn settings(self, listen: &str, tls: Option<Tls>) -> Result<Option<Settings>> {
+        let Some(cluster) = self.cluster else {
+            ensure!(self.advertise.is_none(), "--advertise is for a node with a --cluster");
+            return Ok(None);
+        };
+        let advertise = parse_address(self.advertise.as_deref().unwrap_or(listen))
+            .map_err(|why| anyhow!("{why}, as --listen or --advertise"))?;
+        ensure!(self.fetch_rate.0 > 0, "with --fetch-rate 0 a node would never catch up");
+        ensure!(!self.scrub_period.0.is_zero(), "to turn the scrub off, give --scrub-rate 0");
+        Ok(Some(Settings {
+            cluster,
+            advertise,
+            tls,
+            fetch_rate: self.fetch_rate.0,
+            scrub_rate: self.scrub_rate.0,
+            scrub_period: self.scrub_period.0,
+        }))
+    }
+}

@@ -1,0 +1,143 @@
+//! `shardroot cluster add-partition`
+
+use anyhow::{Result, anyhow, bail, ensure};
+use futures_util::future::join_all;
+use shardroot_server::cluster::map;
+use shardroot_store::limits;
+use shardroot_wire::pb::{ClusterMap, Placement};
+
+use super::create;
+use super::fleet::{self, ASKING, Fleet, Patience, Seeds};
+use super::topology::{Machine, check_partition, parse_address};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Three blank nodes in three zones, or one lone node. One may hold a store to start from, such
+    /// as a restored backup
+    #[arg(value_name = "ZONE=HOST:PORT", required = true, value_parser = machine)]
+    nodes: Vec<Machine>,
+    /// Shards in the new store [default: the first node's --shards, or 4096]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::SHARDS)))]
+    shards: Option<u32>,
+    /// Give it the number of partition P, which is lost. P's old nodes never serve again, and
+    /// whatever they saved that the new nodes lack is gone
+    #[arg(long, value_name = "P")]
+    recreate: Option<u32>,
+    #[command(flatten)]
+    patience: Patience,
+    #[command(flatten)]
+    seeds: Seeds,
+}
+
+fn machine(text: &str) -> Result<Machine, String> {
+    let (zone, addr) = text.split_once('=').ok_or("write ZONE=HOST:PORT, as in east=db7:7400")?;
+    Ok(Machine { addr: parse_address(addr)?, zone: zone.to_owned(), line: None })
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let replicas = if args.nodes.len() == 1 { 1 } else { 3 };
+    check_partition(&args.nodes, replicas).map_err(|why| anyhow!(why))?;
+    let placement = crate::runtime::block_on(add(&args))?;
+    out.line_as(&create::placement_json(&placement), || create::placement_text(&placement))
+}
+
+async fn add(args: &Args) -> Result<Placement> {
+    let (fleet, mut map) = args.seeds.connect().await?;
+    let name = map.cluster.clone().unwrap_or_default().name;
+    let nodes = create::meet(&fleet, &name, &args.nodes, args.patience.timeout.0).await?;
+    for copy in copies_of_partition_0(&fleet, &map).await {
+        map::merge(&mut map, copy.placements);
+    }
+    let earlier_run = map.placements.iter().find(|it| {
+        let seated = nodes
+            .iter()
+            .flat_map(|node| &node.seat)
+            .any(|seat| it.hosts.iter().any(|host| host.id == seat.id));
+        create::is_on(it, &args.nodes) && (it.version == 0 || seated)
+    });
+    let plan = match (earlier_run, args.recreate) {
+        (Some(placement), number) if number.is_none_or(|it| it == placement.partition) => {
+            placement.clone()
+        }
+        (_, Some(number)) => succeed(&fleet, &map, number, &args.nodes).await?,
+        (_, None) => extend(&map, &args.nodes)?,
+    };
+    if plan.version > 0 {
+        ensure!(
+            args.recreate.is_none() || plan.generation > 0,
+            "these nodes still hold partition {}: try `cluster force-recover`, or empty their directories",
+            plan.partition
+        );
+        fleet.spread(&map).await;
+        return Ok(plan);
+    }
+    check_unplaced(&map, &plan)?;
+    let founder = create::founder(&plan, &nodes)?.addr.clone();
+    map::merge(&mut map, [plan.clone()]);
+    if args.recreate.is_none() {
+        claim(&fleet, &map, &plan).await?;
+    }
+    create::create(&fleet, &mut map, &[(plan.partition, founder)], args.shards, args.patience)
+        .await?;
+    Ok(map::placement(&map, plan.partition).expect("it was just created").clone())
+}
+
+/// A plan for the next number.
+fn extend(map: &ClusterMap, machines: &[Machine]) -> Result<Placement> {
+    let last = map.placements.last().expect("a map has a partition");
+    ensure!(
+        last.version > 0,
+        "an earlier command planned but did not finish {}. Run that again, or take its number \
+         with --recreate {}",
+        create::placement_text(last),
+        last.partition
+    );
+    Ok(create::plan(last.partition + 1, 0, machines))
+}
+
+/// A plan that takes the place of a lost partition.
+async fn succeed(
+    fleet: &Fleet,
+    map: &ClusterMap,
+    number: u32,
+    machines: &[Machine],
+) -> Result<Placement> {
+    let Some(lost) = map::placement(map, number) else {
+        bail!("the cluster has no partition {number}: leave --recreate out to add one");
+    };
+    if let Some((leader, _)) = fleet::leader(&fleet.survey(lost, ASKING).await) {
+        bail!("partition {number} is not lost: {} leads it. Stop its nodes first", leader.addr);
+    }
+    Ok(create::plan(number, lost.generation + 1, machines))
+}
+
+fn check_unplaced(map: &ClusterMap, plan: &Placement) -> Result<()> {
+    for (other, host) in plan.hosts.iter().filter_map(|host| fleet::find(map, &host.addr).ok()) {
+        let (addr, number) = (&host.addr, other.partition);
+        ensure!(number == plan.partition, "{addr} is a node of partition {number}: use another");
+    }
+    Ok(())
+}
+
+/// Makes sure that nobody else is giving out the same number. Each node keeps the first plan that
+/// it hears of, so only one plan can reach most of partition 0's nodes.
+async fn claim(fleet: &Fleet, map: &ClusterMap, plan: &Placement) -> Result<()> {
+    let judges = &map.placements[0].hosts;
+    join_all(judges.iter().map(|judge| fleet.share(&judge.addr, map))).await;
+    let copies = copies_of_partition_0(fleet, map).await;
+    let agree = copies.iter().filter(|copy| map::placement(copy, plan.partition) == Some(plan));
+    ensure!(
+        agree.count() * 2 > judges.len(),
+        "cannot reserve the number {}: most of partition 0's nodes must be up, and nobody else \
+         adding a partition. See `cluster status`, and try again",
+        plan.partition
+    );
+    Ok(())
+}
+
+async fn copies_of_partition_0(fleet: &Fleet, map: &ClusterMap) -> Vec<ClusterMap> {
+    let copies =
+        join_all(map.placements[0].hosts.iter().map(|host| fleet.map_of(&host.addr))).await;
+    copies.into_iter().flatten().filter(|copy| copy.cluster == map.cluster).collect()
+}

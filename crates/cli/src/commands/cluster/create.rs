@@ -1,0 +1,173 @@
+//! Creates partitions: the part that `init`, `add-partition` and `up` share.
+//!
+//! A partition is first *planned*: it has a placement of version 0, which fixes its nodes' ids. One
+//! node, the founder, is then told to create it, and dials the others. Its first leader raises the
+//! version. Only a planned partition is ever created, so a command that was interrupted can be run
+//! again, and a partition whose disks were all lost stays down.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde_json::{Value, json};
+use shardroot_server::cluster::map;
+use shardroot_wire::pb::{ClusterMap, CreateRequest, Description, Host, Placement};
+use tonic::Code;
+
+use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
+use super::topology::Machine;
+
+/// An id. Replication gives 0 and the highest number meanings of their own.
+pub fn draw() -> u64 {
+    rand::random_range(1..u64::MAX)
+}
+
+/// A plan for `machines` to hold a partition.
+pub fn plan(partition: u32, generation: u64, machines: &[Machine]) -> Placement {
+    let host = |it: &Machine| Host { id: draw(), addr: it.addr.clone(), zone: it.zone.clone() };
+    Placement { partition, generation, version: 0, hosts: machines.iter().map(host).collect() }
+}
+
+/// Whether `placement` is on exactly `machines`.
+pub fn is_on(placement: &Placement, machines: &[Machine]) -> bool {
+    placement.hosts.len() == machines.len()
+        && machines.iter().all(|it| placement.hosts.iter().any(|host| host.addr == it.addr))
+}
+
+/// Waits for every machine to answer, and checks that each is the node that it is taken for.
+pub async fn meet(
+    fleet: &Fleet,
+    cluster: &str,
+    machines: &[Machine],
+    within: Duration,
+) -> Result<Vec<Description>> {
+    let deadline = Instant::now() + within;
+    let meet_one = async |machine: &Machine| loop {
+        let why = match fleet.describe(&machine.addr, ASKING).await {
+            Ok(node) if node.cluster != cluster => {
+                format!("it was started with --cluster {}, not {cluster}", node.cluster)
+            }
+            Ok(node) if node.addr != machine.addr => {
+                format!("it calls itself {}: use that, or change its --advertise", node.addr)
+            }
+            Ok(node) => return Ok(node),
+            Err(status) if status.code() == Code::Unavailable && Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+            Err(status) => status.message().to_owned(),
+        };
+        return Err(format!("{machine}: {why}"));
+    };
+    let answers = futures_util::future::join_all(machines.iter().map(meet_one)).await;
+    let failures: Vec<_> = answers.iter().filter_map(|it| it.as_ref().err().cloned()).collect();
+    if !failures.is_empty() {
+        bail!(
+            "nothing was changed, since not every node runs `shardroot serve --cluster {cluster}`:{}",
+            fleet::list(&failures)
+        );
+    }
+    Ok(answers.into_iter().flatten().collect())
+}
+
+/// The node to create a partition from: the one that an earlier try chose, or the one that holds
+/// a store, or the first.
+pub fn founder<'a>(placement: &Placement, nodes: &'a [Description]) -> Result<&'a Description> {
+    let planned = |id| placement.hosts.iter().any(|host| host.id == id);
+    for (node, seat) in nodes.iter().filter_map(|node| Some((node, node.seat.as_ref()?))) {
+        if !planned(seat.id) {
+            let (addr, partition) = (&node.addr, seat.partition);
+            bail!(
+                "{addr} already has a copy of partition {partition}: use a node with an empty directory"
+            );
+        }
+    }
+    let founds =
+        |node: &&Description| node.seat.as_ref().map_or(node.head.is_some(), |it| it.founder);
+    match nodes.iter().filter(founds).collect::<Vec<_>>()[..] {
+        [] => Ok(&nodes[0]),
+        [one] => Ok(one),
+        [one, other, ..] => bail!(
+            "{} and {} both hold a store, but a partition starts from one: empty the other's directory",
+            one.addr,
+            other.addr
+        ),
+    }
+}
+
+/// Creates each listed partition from its founder, waits until all its nodes serve, and tells
+/// every node of the cluster.
+pub async fn create(
+    fleet: &Fleet,
+    map: &mut ClusterMap,
+    founders: &[(u32, String)],
+    shards: Option<u32>,
+    patience: Patience,
+) -> Result<()> {
+    let bar = crate::progress::items("creating partitions", founders.len() as u64);
+    let creations = stream::iter(founders).map(|(partition, founder)| {
+        let request = CreateRequest { map: Some(map.clone()), partition: *partition, shards };
+        create_one(fleet, founder, request, patience)
+    });
+    let created: Vec<_> =
+        creations.buffer_unordered(64).inspect(|_| bar.inc(1)).try_collect().await?;
+    map::merge(map, created);
+    fleet.spread(map).await;
+    Ok(())
+}
+
+async fn create_one(
+    fleet: &Fleet,
+    founder: &str,
+    request: CreateRequest,
+    patience: Patience,
+) -> Result<Placement> {
+    let (request, partition) = (&request, request.partition);
+    let plan =
+        request.map.as_ref().and_then(|map| map::placement(map, partition)).expect("planned");
+    let ask = async |_: &[Report]| {
+        let call = fleet
+            .call(founder, ACTING, |mut node| async move { node.create(request.clone()).await });
+        match call.await {
+            Err(status) if status.code() == Code::AlreadyExists => Ok(Ok(())),
+            answer => fleet::retry_if_unavailable(answer.map(drop)),
+        }
+    };
+    fleet.until(plan, patience, ask).await?;
+    settled(fleet, plan, patience, |reports| reports.iter().all(Report::serves)).await
+}
+
+/// Waits until a partition is `done`, and its leader has put its nodes in the map.
+pub async fn settled(
+    fleet: &Fleet,
+    placement: &Placement,
+    patience: Patience,
+    done: impl Fn(&[Report]) -> bool,
+) -> Result<Placement> {
+    let check = async |reports: &[Report]| {
+        let Some((leader, _)) = fleet::leader(reports).filter(|_| done(reports)) else {
+            return Ok(Err("not all of its nodes are ready".to_owned()));
+        };
+        let current = |it: &&Placement| {
+            let listed = |report: &Report| it.hosts.contains(&report.host);
+            it.version > 0 && it.hosts.len() == reports.len() && reports.iter().all(listed)
+        };
+        Ok(fleet.map_of(&leader.addr).await.and_then(|map| {
+            let found = map::placement(&map, placement.partition).filter(current);
+            found.cloned().ok_or_else(|| "its leader has not written the map".to_owned())
+        }))
+    };
+    fleet.until(placement, patience, check).await
+}
+
+/// A placement, as commands print it.
+pub fn placement_json(placement: &Placement) -> Value {
+    let nodes = placement.hosts.iter().map(|host| json!({"addr": host.addr, "zone": host.zone}));
+    json!({"partition": placement.partition, "nodes": nodes.collect::<Value>()})
+}
+
+/// The same for people, on one line.
+pub fn placement_text(placement: &Placement) -> String {
+    let nodes = placement.hosts.iter().map(|host| format!("  {} ({})", host.addr, host.zone));
+    format!("partition {}:{}", placement.partition, nodes.collect::<String>())
+}

@@ -1,0 +1,255 @@
+//! The operator's side of the `Cluster` service: calls to one node, one partition or all of them.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use shardroot_wire::pb::cluster_client::ClusterClient;
+use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Host, Placement, Role};
+use shardroot_wire::{Tls, dial};
+use tonic::transport::Channel;
+use tonic::{Code, Response, Status};
+
+use crate::args::{Span, TlsArgs};
+
+/// How long a healthy node may take over a call that changes something.
+pub const ACTING: Duration = Duration::from_secs(45);
+/// How long it may take to describe itself.
+pub const ASKING: Duration = Duration::from_secs(5);
+
+/// How to reach a cluster.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct Seeds {
+    /// Any nodes of the cluster
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    addr: Vec<String>,
+    #[command(flatten)]
+    tls: TlsArgs,
+}
+
+/// How long a command waits.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Patience {
+    /// Give up after this long without progress. Running the command again is always safe
+    #[arg(long, value_name = "DURATION", default_value_t = Self::default().timeout)]
+    pub timeout: Span,
+}
+
+/// Calls nodes. It keeps no connections, so it can visit a thousand.
+#[derive(Clone)]
+pub struct Fleet {
+    tls: Option<Tls>,
+}
+
+/// What one node of a partition said, or why it said nothing.
+pub struct Report {
+    pub host: Host,
+    pub answer: Result<Description, String>,
+}
+
+impl Default for Patience {
+    fn default() -> Self {
+        Self { timeout: Span(Duration::from_secs(60)) }
+    }
+}
+
+impl Seeds {
+    /// Gets the map from whichever node gives it first.
+    pub async fn connect(&self) -> Result<(Fleet, ClusterMap)> {
+        let fleet = Fleet::new(&self.tls)?;
+        let ask = async |addr| fleet.map_of(addr).await.map_err(|why| format!("{addr}: {why}"));
+        let mut answers: FuturesUnordered<_> =
+            self.addr.iter().map(String::as_str).map(ask).collect();
+        let mut failures = Vec::new();
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(map) => return Ok((fleet.clone(), map)),
+                Err(why) => failures.push(why),
+            }
+        }
+        bail!(
+            "no node gave the cluster's map: check --addr, or add more nodes to it{}",
+            list(&failures)
+        )
+    }
+}
+
+impl Fleet {
+    pub fn new(tls: &TlsArgs) -> Result<Self> {
+        shardroot_store::env::raise_descriptor_limit();
+        Ok(Self { tls: tls.load()? })
+    }
+
+    /// Makes one call, on a connection of its own.
+    pub async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        addr: &str,
+        within: Duration,
+        call: impl FnOnce(ClusterClient<Channel>) -> F,
+    ) -> Result<T, Status> {
+        let channel = dial(addr, self.tls.as_ref());
+        let client =
+            ClusterClient::new(channel.map_err(|it| Status::invalid_argument(it.to_string()))?);
+        match tokio::time::timeout(within, call(client)).await {
+            Ok(answer) => answer.map(Response::into_inner).map_err(plain),
+            Err(_) => Err(Status::unavailable(format!("no answer in {}", Span(within)))),
+        }
+    }
+
+    pub async fn describe(&self, addr: &str, within: Duration) -> Result<Description, Status> {
+        let request = DescribeRequest { with_map: false };
+        self.call(addr, within, |mut node| async move { node.describe(request).await }).await
+    }
+
+    /// One node's copy of the map.
+    pub async fn map_of(&self, addr: &str) -> Result<ClusterMap, String> {
+        let request = DescribeRequest { with_map: true };
+        let answer =
+            self.call(addr, ASKING, |mut node| async move { node.describe(request).await });
+        let description = answer.await.map_err(|status| status.message().to_owned())?;
+        match description.map {
+            Some(map) if map.placements.is_empty() => Err("it has not fetched the map yet".into()),
+            map => map.ok_or(description.detail),
+        }
+    }
+
+    /// Asks a partition's nodes how they are. If it has a leader, that one says who they are.
+    pub async fn survey(&self, placement: &Placement, within: Duration) -> Vec<Report> {
+        let ask = |host: &Host, within| {
+            let host = host.clone();
+            async move {
+                let answer = self.describe(&host.addr, within).await;
+                let answer = answer.map_err(|status| status.message().to_owned());
+                Report { answer: answer.and_then(|it| if_expected(it, &host)), host }
+            }
+        };
+        let mut reports = join_all(placement.hosts.iter().map(|host| ask(host, within))).await;
+        let members = leader(&reports)
+            .iter()
+            .flat_map(|(_, it)| &it.members)
+            .flat_map(|it| it.host.clone())
+            .collect::<Vec<_>>();
+        if !members.is_empty() {
+            reports.retain(|report| members.contains(&report.host));
+            let new = members.iter().filter(|host| reports.iter().all(|it| it.host != **host));
+            reports
+                .extend(join_all(new.map(|host| ask(host, within / 2)).collect::<Vec<_>>()).await);
+        }
+        reports
+    }
+
+    /// Surveys a partition until `check` has its result. It gives up when nothing about the
+    /// partition has changed for as long as `patience` allows.
+    pub async fn until<T>(
+        &self,
+        placement: &Placement,
+        patience: Patience,
+        mut check: impl AsyncFnMut(&[Report]) -> Result<Result<T, String>>,
+    ) -> Result<T> {
+        let (mut state, mut since) = (Vec::new(), Instant::now());
+        let mut pause = Duration::from_millis(20);
+        loop {
+            let reports = self.survey(placement, Duration::from_secs(2)).await;
+            let why = match check(&reports).await? {
+                Ok(done) => return Ok(done),
+                Err(why) => why,
+            };
+            let now: Vec<_> = reports.iter().map(Report::to_string).collect();
+            if now != state {
+                (state, since) = (now, Instant::now());
+            } else if since.elapsed() > patience.timeout.0 {
+                bail!("partition {}: {why}{}", placement.partition, list(&state));
+            }
+            tokio::time::sleep(pause).await;
+            pause = (pause * 2).min(Duration::from_millis(500));
+        }
+    }
+
+    /// Hands `map` to every node in it that answers. The others hear of it by gossip.
+    pub async fn spread(&self, map: &ClusterMap) {
+        let hosts = map.placements.iter().flat_map(|placement| &placement.hosts);
+        let calls = futures_util::stream::iter(hosts).map(|host| self.share(&host.addr, map));
+        calls.buffer_unordered(128).count().await;
+    }
+
+    pub async fn share(&self, addr: &str, map: &ClusterMap) -> Result<(), Status> {
+        let shared =
+            self.call(addr, ASKING, |mut node| async move { node.share_map(map.clone()).await });
+        shared.await.map(drop)
+    }
+}
+
+/// A description, unless it comes from another node than the one that should be at that address.
+fn if_expected(description: Description, host: &Host) -> Result<Description, String> {
+    match &description.seat {
+        Some(seat) if seat.id != host.id => Err(format!(
+            "another node answers there, of cluster \"{}\", partition {}",
+            description.cluster, seat.partition
+        )),
+        _ => Ok(description),
+    }
+}
+
+/// Says what went wrong on the way to a node, in place of the layers that passed it on.
+fn plain(status: Status) -> Status {
+    if status.code() == Code::Unimplemented {
+        return Status::failed_precondition("it is in no cluster: start it with --cluster NAME");
+    }
+    let causes = std::iter::successors(std::error::Error::source(&status), |it| it.source());
+    causes.last().map(|cause| Status::unavailable(cause.to_string())).unwrap_or(status)
+}
+
+/// The node that leads, and what it said.
+pub fn leader(reports: &[Report]) -> Option<(&Host, &Description)> {
+    let answers = reports.iter().filter_map(|it| Some((&it.host, it.answer.as_ref().ok()?)));
+    answers.filter(|(_, it)| it.role() == Role::Leader).max_by_key(|(_, it)| it.term)
+}
+
+/// Sorts a call's failure for [`Fleet::until`]: worth another try, or final.
+pub fn retry_if_unavailable<T>(answer: Result<T, Status>) -> Result<Result<T, String>> {
+    match answer {
+        Err(status) if status.code() != Code::Unavailable => bail!("{}", status.message()),
+        answer => Ok(answer.map_err(|status| status.message().to_owned())),
+    }
+}
+
+/// The partition that has a node at `addr`.
+pub fn find<'a>(map: &'a ClusterMap, addr: &str) -> Result<(&'a Placement, &'a Host)> {
+    let mut all = map.placements.iter().flat_map(|it| it.hosts.iter().map(move |host| (it, host)));
+    all.find(|(_, host)| host.addr == addr).ok_or_else(|| {
+        anyhow!("the cluster has no node {addr}: spell it as `shardroot cluster status --all` does")
+    })
+}
+
+/// The first of `items`, each on a line of its own.
+pub fn list(items: &[String]) -> String {
+    const MOST: usize = 20;
+    let more = (items.len() > MOST).then(|| format!("and {} more", items.len() - MOST));
+    items.iter().take(MOST).chain(&more).flat_map(|item| ["\n  ", item]).collect()
+}
+
+impl Report {
+    pub fn role(&self) -> Role {
+        self.answer.as_ref().map_or(Role::Down, Description::role)
+    }
+
+    /// Whether it leads or follows.
+    pub fn serves(&self) -> bool {
+        matches!(self.role(), Role::Leader | Role::Follower)
+    }
+
+    /// Why it does not serve.
+    pub fn detail(&self) -> &str {
+        self.answer.as_ref().map_or_else(|why| why, |description| &description.detail)
+    }
+}
+
+impl std::fmt::Display for Report {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let colon = if self.detail().is_empty() { "" } else { ": " };
+        write!(formatter, "{} is {}{colon}{}", self.host.addr, self.role().name(), self.detail())
+    }
+}

@@ -1,0 +1,99 @@
+//! `shardroot cluster force-recover`
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use shardroot_server::cluster::map;
+use shardroot_wire::pb::{ForceRecoverRequest, Placement};
+
+use super::create;
+use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The partition that waits
+    #[arg(long, value_name = "P")]
+    partition: u32,
+    /// Go on, though commits that only the missing nodes have are lost. Without this, the command
+    /// only explains
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    patience: Patience,
+    #[command(flatten)]
+    seeds: Seeds,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let (leader, seq) = crate::runtime::block_on(recover(&args))?;
+    out.line_as(&json!({"partition": args.partition, "leader": leader, "seq": seq}), || {
+        format!("{leader} leads, from seq {seq}. Now replace the lost nodes: `cluster replace`")
+    })
+}
+
+async fn recover(args: &Args) -> Result<(String, u64)> {
+    let number = args.partition;
+    let (fleet, mut map) = args.seeds.connect().await?;
+    let placement = map::placement(&map, number).cloned();
+    let placement = placement.with_context(|| format!("the cluster has no partition {number}"))?;
+    let reports = fleet.survey(&placement, ASKING).await;
+    if let Some((leader, _)) = fleet::leader(&reports) {
+        bail!("partition {number} needs no recovery: {} leads it", leader.addr);
+    }
+    let nodes = fleet::list(&reports.iter().map(Report::to_string).collect::<Vec<_>>());
+    let holders = holders(&reports);
+    ensure!(
+        !holders.is_empty(),
+        "no node that answers holds partition {number}:{nodes}\nIf it is lost, restore a backup on \
+         a blank node and run `cluster add-partition --recreate {number}`"
+    );
+    ensure!(
+        args.accept_data_loss,
+        "partition {number} waits:{nodes}\nForcing it on LOSES every saved commit that only the \
+         missing or emptied nodes had, and clients may have been told of those. If a node's disk \
+         can still be read, start that node instead. Otherwise make sure that the missing nodes \
+         are off, and run this again with --accept-data-loss"
+    );
+    force(&fleet, &holders).await?;
+    let placement = create::settled(&fleet, &placement, args.patience, |_| true).await?;
+    map::merge(&mut map, [placement.clone()]);
+    fleet.spread(&map).await;
+    leader_and_seq(&fleet, &placement, args.patience).await
+}
+
+/// The nodes that have a log, longest first.
+fn holders(reports: &[Report]) -> Vec<&str> {
+    let mut nodes: Vec<_> =
+        reports.iter().flat_map(|it| &it.answer).filter(|it| it.last_index > 0).collect();
+    nodes.sort_by_key(|node| std::cmp::Reverse(node.last_index));
+    nodes.into_iter().map(|node| node.addr.as_str()).collect()
+}
+
+/// Only the node with the most complete log accepts, and that need not be the longest.
+async fn force(fleet: &Fleet, holders: &[&str]) -> Result<()> {
+    let mut refusals = Vec::new();
+    for addr in holders {
+        let request = ForceRecoverRequest {};
+        match fleet
+            .call(addr, ACTING, |mut node| async move { node.force_recover(request).await })
+            .await
+        {
+            Ok(_) => return Ok(()),
+            Err(status) => refusals.push(format!("{addr}: {}", status.message())),
+        }
+    }
+    bail!("no node could take over:{}", fleet::list(&refusals))
+}
+
+async fn leader_and_seq(
+    fleet: &Fleet,
+    placement: &Placement,
+    patience: Patience,
+) -> Result<(String, u64)> {
+    let check = async |reports: &[Report]| {
+        let found = fleet::leader(reports)
+            .and_then(|(_, it)| Some((it.addr.clone(), it.head.as_ref()?.seq)));
+        Ok(found.ok_or_else(|| "it has no leader".to_owned()))
+    };
+    fleet.until(placement, patience, check).await
+}

@@ -1,0 +1,114 @@
+//! Judges a partition from what its nodes say.
+
+use serde::Serialize;
+use shardroot_wire::pb::{Description, HostStatus, Placement};
+
+use super::fleet::{self, Report};
+
+/// A disk with less than this part of it free is a problem.
+const LOW_DISK_PERCENT: u64 = 5;
+
+/// How bad a problem is, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// The partition takes no commits, or its copies disagree.
+    Critical,
+    /// It has fewer good copies than it should.
+    Degraded,
+    /// It will need attention.
+    Warning,
+}
+
+/// Something that an operator should look at.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Problem {
+    pub severity: Severity,
+    pub partition: u32,
+    pub message: String,
+}
+
+/// Everything that is wrong with one partition.
+pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
+    let leader = fleet::leader(reports).map(|(_, leader)| leader);
+    let mut found = Vec::new();
+    if leader.is_none() {
+        let why =
+            if placement.version == 0 { "it is planned, but not created" } else { "no leader" };
+        found.push((Severity::Critical, why.to_owned()));
+    }
+    found.extend(disagreement(reports).map(|message| (Severity::Critical, message)));
+    for report in reports {
+        let mut members = leader.iter().flat_map(|leader| &leader.members);
+        let member = members.find(|it| it.host.as_ref() == Some(&report.host));
+        if !report.serves() {
+            let severity = if leader.is_some() { Severity::Degraded } else { Severity::Critical };
+            found.push((severity, report.to_string()));
+        } else if let Some(why) = member.and_then(doubt) {
+            found.push((Severity::Degraded, format!("{} {why}", report.host.addr)));
+        }
+        found.extend(report.answer.iter().flat_map(disk_problems));
+    }
+    let partition = placement.partition;
+    found.into_iter().map(|(severity, message)| Problem { severity, partition, message }).collect()
+}
+
+/// Why the leader does not count on a node that says it is well.
+fn doubt(member: &HostStatus) -> Option<&'static str> {
+    match member {
+        HostStatus { leaving: true, .. } => Some("is being replaced"),
+        HostStatus { healthy: Some(false), .. } => Some("does not keep up with its leader"),
+        HostStatus { voter: false, .. } => Some("does not vote yet"),
+        _ => None,
+    }
+}
+
+fn disagreement(reports: &[Report]) -> Option<String> {
+    let serving = reports.iter().filter(|it| it.serves()).flat_map(|it| &it.answer);
+    let heads: Vec<_> = serving.filter_map(|it| Some((&it.addr, it.head.as_ref()?))).collect();
+    heads.iter().find_map(|(one, head)| {
+        let (other, _) = heads.iter().find(|(_, it)| it.seq == head.seq && it.root != head.root)?;
+        Some(format!("{one} and {other} have different roots at seq {}", head.seq))
+    })
+}
+
+fn disk_problems(node: &Description) -> Vec<(Severity, String)> {
+    let addr = &node.addr;
+    let damage = node.damage.iter().map(|it| (Severity::Degraded, format!("{addr}: {it}")));
+    let low = (node.disk_free_bytes < node.disk_bytes / 100 * LOW_DISK_PERCENT).then(|| {
+        let free = bytesize::ByteSize(node.disk_free_bytes);
+        (Severity::Warning, format!("{addr} has only {free} of disk free"))
+    });
+    damage.chain(low).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_wire::pb::{Head, Host, Role};
+
+    use super::*;
+
+    fn node(addr: &str, role: Role, root: &'static str, disk_free_bytes: u64) -> Report {
+        let description = Description {
+            addr: addr.into(),
+            role: role.into(),
+            head: Some(Head { seq: 7, root: root.into() }),
+            disk_bytes: 1000,
+            disk_free_bytes,
+            ..Description::default()
+        };
+        Report { host: Host { addr: addr.into(), ..Host::default() }, answer: Ok(description) }
+    }
+
+    #[test]
+    fn copies_that_disagree_and_full_disks_are_problems() {
+        let judge = |follower| {
+            let reports = [node("a", Role::Leader, "x", 500), follower];
+            let found = problems(&Placement::default(), &reports);
+            found.into_iter().map(|problem| problem.severity).collect::<Vec<_>>()
+        };
+        assert_eq!(judge(node("b", Role::Follower, "x", 50)), []);
+        assert_eq!(judge(node("b", Role::Follower, "x", 49)), [Severity::Warning]);
+        assert_eq!(judge(node("b", Role::Follower, "y", 500)), [Severity::Critical]);
+    }
+}

@@ -1,0 +1,134 @@
+//! `shardroot cluster replace`
+
+use anyhow::{Result, anyhow, bail, ensure};
+use shardroot_server::cluster::map;
+use shardroot_wire::pb::{ClusterMap, Host, Placement, ReplaceRequest};
+
+use super::create;
+use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
+use super::topology::{Machine, check_partition, parse_address};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A new disk at the same address needs no command: start the node on an empty directory.")]
+pub struct Args {
+    /// The node to take out. It may be dead
+    #[arg(value_name = "OLD")]
+    old: String,
+    /// A blank node to put in its place
+    #[arg(value_name = "NEW", value_parser = parse_address)]
+    new: String,
+    /// The new node's zone [default: the old node's]
+    #[arg(long)]
+    zone: Option<String>,
+    #[command(flatten)]
+    patience: Patience,
+    #[command(flatten)]
+    seeds: Seeds,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    ensure!(
+        args.old != args.new,
+        "to give a node a new disk, start it on an empty directory: it rejoins by itself"
+    );
+    let placement = crate::runtime::block_on(replace(&args))?;
+    out.line_as(&create::placement_json(&placement), || create::placement_text(&placement))
+}
+
+async fn replace(args: &Args) -> Result<Placement> {
+    let (fleet, mut map) = args.seeds.connect().await?;
+    // An earlier run may have got as far as taking the old node out.
+    let found = fleet::find(&map, &args.old);
+    let placement = found.or_else(|error| fleet::find(&map, &args.new).or(Err(error)))?.0.clone();
+    ensure!(
+        placement.hosts.len() > 1,
+        "{} is the only copy of partition {1}. To move it, stop it, copy or restore its store on \
+         the new node, and run `cluster add-partition --recreate {1}`",
+        args.old,
+        placement.partition
+    );
+    let hosts: Vec<_> =
+        fleet.survey(&placement, ASKING).await.into_iter().map(|it| it.host).collect();
+    let at = |addr: &str| hosts.iter().find(|host| host.addr == addr).cloned();
+    match (at(&args.old), at(&args.new)) {
+        (Some(old), Some(new)) if hosts.len() > 3 => {
+            request(&fleet, &placement, args, old, new).await?
+        }
+        (Some(old), None) => {
+            let new = admit(&fleet, &map, &hosts, &old, args).await?;
+            request(&fleet, &placement, args, old, new).await?;
+        }
+        (None, Some(_)) => {}
+        (Some(_), Some(_)) => bail!("{} is already a node of that partition", args.new),
+        (None, None) => bail!("{} has already been replaced by another node", args.old),
+    }
+
+    let spinner = crate::progress::spinner("replacing");
+    let done = |reports: &[Report]| {
+        let new = reports.iter().find(|report| report.host.addr == args.new);
+        spinner.set_message(new.map(Report::to_string).unwrap_or_default());
+        let votes = fleet::leader(reports)
+            .iter()
+            .flat_map(|(_, it)| &it.members)
+            .any(|it| it.voter && it.host.as_ref() == new.map(|report| &report.host));
+        votes
+            && new.is_some_and(Report::serves)
+            && reports.iter().all(|it| it.host.addr != args.old)
+    };
+    let placement = create::settled(&fleet, &placement, args.patience, done).await?;
+    map::merge(&mut map, [placement.clone()]);
+    fleet.spread(&map).await;
+    Ok(placement)
+}
+
+/// Checks that the new node can take the old one's place, and gives it an id.
+async fn admit(
+    fleet: &Fleet,
+    map: &ClusterMap,
+    hosts: &[Host],
+    old: &Host,
+    args: &Args,
+) -> Result<Host> {
+    if let Ok((other, _)) = fleet::find(map, &args.new) {
+        bail!("{} is a node of partition {}: use another", args.new, other.partition);
+    }
+    let zone = args.zone.clone().unwrap_or_else(|| old.zone.clone());
+    let new = Host { id: create::draw(), addr: args.new.clone(), zone };
+    let machine = |it: &Host| Machine { addr: it.addr.clone(), zone: it.zone.clone(), line: None };
+    // With a fourth node another replacement is under way, and the leader rules on that.
+    if let [one, other] = hosts.iter().filter(|host| *host != old).collect::<Vec<_>>()[..] {
+        check_partition(&[one, other, &new].map(machine), 3).map_err(|why| anyhow!(why))?;
+    }
+    let name = map.cluster.clone().unwrap_or_default().name;
+    let node = create::meet(fleet, &name, &[machine(&new)], ASKING).await?.remove(0);
+    ensure!(
+        node.seat.is_none() && node.head.is_none(),
+        "{} holds a store: start it on an empty directory",
+        args.new
+    );
+    Ok(new)
+}
+
+async fn request(
+    fleet: &Fleet,
+    placement: &Placement,
+    args: &Args,
+    old: Host,
+    new: Host,
+) -> Result<()> {
+    let request = &ReplaceRequest { old: old.id, new: Some(new) };
+    let ask = async |reports: &[Report]| {
+        let Some((leader, _)) = fleet::leader(reports) else {
+            return Ok(Err(
+                "it has no leader; if it cannot get one, see `cluster force-recover`".into()
+            ));
+        };
+        let call = fleet.call(&leader.addr, ACTING, |mut node| async move {
+            node.replace(request.clone()).await
+        });
+        fleet::retry_if_unavailable(call.await.map(drop))
+    };
+    fleet.until(placement, args.patience, ask).await
+}

@@ -1,0 +1,149 @@
+//! `shardroot cluster status`
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use shardroot_wire::pb::Placement;
+
+use super::fleet::{Report, Seeds};
+use super::health::{self, Problem};
+use crate::output::Output;
+
+/// How long a node has to answer. All are asked at once, so dead ones cost this much in all.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// In a cluster with more partitions than this, people see only the problems unless they ask.
+const SCREENFUL: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// List every node, even in a large cluster. JSON always does
+    #[arg(long)]
+    all: bool,
+    /// Fail if there is any problem
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    seeds: Seeds,
+}
+
+#[derive(Serialize)]
+struct Status {
+    cluster: String,
+    healthy: bool,
+    problems: Vec<Problem>,
+    partitions: Vec<Partition>,
+}
+
+#[derive(Serialize)]
+struct Partition {
+    partition: u32,
+    nodes: Vec<Node>,
+}
+
+#[derive(Serialize)]
+struct Node {
+    addr: String,
+    zone: String,
+    role: &'static str,
+    seq: Option<u64>,
+    root: Option<String>,
+    disk_free_bytes: Option<u64>,
+    release: Option<String>,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let status = crate::runtime::block_on(gather(&args.seeds))?;
+    out.line_as(&status, || status.text(args.all))?;
+    ensure!(status.healthy || !args.check, "the cluster has problems");
+    Ok(())
+}
+
+async fn gather(seeds: &Seeds) -> Result<Status> {
+    let (fleet, map) = seeds.connect().await?;
+    let survey = |placement: Placement| {
+        let fleet = fleet.clone();
+        tokio::spawn(async move { (fleet.survey(&placement, PATIENCE).await, placement) })
+    };
+    let surveys: Vec<_> = map.placements.into_iter().map(survey).collect();
+    let (mut problems, mut partitions) = (Vec::new(), Vec::new());
+    for survey in surveys {
+        let (reports, placement) = survey.await?;
+        problems.extend(health::problems(&placement, &reports));
+        let nodes = reports.into_iter().map(Node::from).collect();
+        partitions.push(Partition { partition: placement.partition, nodes });
+    }
+    problems.sort_by_key(|problem| (problem.severity, problem.partition));
+    let cluster = map.cluster.unwrap_or_default().name;
+    Ok(Status { cluster, healthy: problems.is_empty(), problems, partitions })
+}
+
+impl From<Report> for Node {
+    fn from(report: Report) -> Self {
+        let (role, answer) = (report.role().name(), report.answer.ok());
+        let head = answer.as_ref().and_then(|it| shardroot_wire::parse_head(it.head.as_ref()).ok());
+        Self {
+            addr: report.host.addr,
+            zone: report.host.zone,
+            role,
+            seq: head.map(|head| head.seq),
+            root: head.map(|head| head.root.to_string()),
+            disk_free_bytes: answer.as_ref().map(|it| it.disk_free_bytes),
+            release: answer.map(|it| it.release),
+        }
+    }
+}
+
+impl Status {
+    fn text(&self, all: bool) -> String {
+        let nodes: Vec<_> = self
+            .partitions
+            .iter()
+            .flat_map(|it| it.nodes.iter().map(|node| (it.partition, node)))
+            .collect();
+        let problem = |Problem { severity, partition, message }: &Problem| {
+            format!(
+                "{:<8}  partition {partition}: {message}",
+                format!("{severity:?}").to_uppercase()
+            )
+        };
+        let mut lines: Vec<_> = self.problems.iter().map(problem).collect();
+        lines.push(format!(
+            "cluster {}: partitions {}, nodes {}, problems {}",
+            self.cluster,
+            self.partitions.len(),
+            nodes.len(),
+            self.problems.len()
+        ));
+        if all || self.partitions.len() <= SCREENFUL {
+            let width = |of: fn(&Node) -> &str| {
+                nodes.iter().map(|(_, it)| of(it).len()).fold(4, usize::max)
+            };
+            let (addr_width, zone_width) = (width(|it| &it.addr), width(|it| &it.zone));
+            let row = |[partition, addr, zone, role, seq, free]: [&str; 6]| {
+                format!(
+                    "{partition:>9}  {addr:addr_width$}  {zone:zone_width$}  {role:10}  {seq:>14}  {free:>10}"
+                )
+            };
+            lines.extend([
+                String::new(),
+                row(["partition", "node", "zone", "role", "seq", "disk free"]),
+            ]);
+            for (partition, node) in &nodes {
+                let seq = node.seq.map_or("-".into(), |seq| seq.to_string());
+                let free = node
+                    .disk_free_bytes
+                    .map_or("-".into(), |it| bytesize::ByteSize(it).to_string());
+                lines.push(row([
+                    &partition.to_string(),
+                    &node.addr,
+                    &node.zone,
+                    node.role,
+                    &seq,
+                    &free,
+                ]));
+            }
+        }
+        lines.join("\n")
+    }
+}

@@ -1,0 +1,264 @@
+//! Which machines a cluster starts on, and which of them hold each partition.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow};
+use serde::Deserialize;
+use shardroot_store::limits;
+use toml::Spanned;
+
+/// A cluster that is to be created.
+#[derive(Debug)]
+pub struct Topology {
+    pub cluster: String,
+    pub shards: Option<u32>,
+    /// Each partition's nodes, by its number.
+    pub partitions: Vec<Vec<Machine>>,
+    /// How many of the partitions were numbered by the operator.
+    pub listed: usize,
+}
+
+/// One node of a topology.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Machine {
+    pub addr: String,
+    pub zone: String,
+    /// The line of the file that names it.
+    pub line: Option<usize>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    cluster: Spanned<String>,
+    replicas: Option<Spanned<usize>>,
+    shards: Option<Spanned<u32>>,
+    zones: Spanned<BTreeMap<String, Vec<Spanned<String>>>>,
+    #[serde(default)]
+    partition: Vec<Listed>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Listed {
+    nodes: Spanned<Vec<Spanned<String>>>,
+}
+
+/// What is wrong, and on which line.
+type Mistake = (usize, String);
+
+impl Topology {
+    /// Reads a topology file, and places its nodes. The same file always gives the same placement.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read the topology {}", path.display()))?;
+        Self::parse(&text).map_err(|(line, why)| anyhow!("{} line {line}: {why}", path.display()))
+    }
+
+    fn parse(text: &str) -> Result<Self, Mistake> {
+        let line = |at: std::ops::Range<usize>| 1 + text[..at.start].matches('\n').count();
+        let file: File = toml::from_str(text)
+            .map_err(|error| (error.span().map_or(1, line), error.message().to_owned()))?;
+        if file.cluster.get_ref().is_empty() {
+            return Err((line(file.cluster.span()), "the cluster needs a name".into()));
+        }
+        let replicas = match file.replicas {
+            Some(given) if ![1, 3].contains(given.get_ref()) => {
+                return Err((line(given.span()), "replicas must be 3, or 1 for lone nodes".into()));
+            }
+            given => given.map_or(3, Spanned::into_inner),
+        };
+        if let Some(bad) =
+            file.shards.iter().find(|it| !(1..=limits::SHARDS).contains(it.get_ref()))
+        {
+            return Err((line(bad.span()), format!("shards must be 1 to {}", limits::SHARDS)));
+        }
+
+        let mut free = Vec::new();
+        for (zone, addrs) in file.zones.get_ref() {
+            free.extend(addrs.iter().map(|addr| Machine {
+                addr: addr.get_ref().clone(),
+                zone: zone.clone(),
+                line: Some(line(addr.span())),
+            }));
+        }
+        free.sort_by_key(|machine| machine.line);
+        check_addresses(&free)?;
+
+        let mut partitions = Vec::new();
+        for Listed { nodes } in &file.partition {
+            let take = |addr: &Spanned<String>| {
+                let index = free.iter().position(|machine| machine.addr == *addr.get_ref());
+                let why = || format!("{addr} is in no zone, or is already in a partition");
+                Ok(free.remove(index.ok_or_else(|| (line(addr.span()), why()))?))
+            };
+            let machines = nodes.get_ref().iter().map(take).collect::<Result<Vec<_>, Mistake>>()?;
+            check_partition(&machines, replicas).map_err(|why| (line(nodes.span()), why))?;
+            partitions.push(machines);
+        }
+        let listed = partitions.len();
+        partitions.extend(place(free, replicas).map_err(|why| (line(file.zones.span()), why))?);
+        if partitions.is_empty() {
+            return Err((line(file.zones.span()), "the zones have no nodes".into()));
+        }
+        let (cluster, shards) = (file.cluster.into_inner(), file.shards.map(Spanned::into_inner));
+        Ok(Self { cluster, shards, partitions, listed })
+    }
+}
+
+impl std::fmt::Display for Machine {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.line {
+            Some(line) => write!(formatter, "{} (line {line})", self.addr),
+            None => formatter.write_str(&self.addr),
+        }
+    }
+}
+
+/// Accepts a `HOST:PORT` that another machine could dial.
+pub fn parse_address(text: &str) -> Result<String, String> {
+    let reachable = |host: &str| {
+        let ip = host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
+        let plain = |it: char| it.is_ascii_alphanumeric() || "-._".contains(it);
+        ip.map_or(!host.is_empty() && host.chars().all(plain), |ip| !ip.is_unspecified())
+    };
+    match text.rsplit_once(':') {
+        Some((host, port)) if reachable(host) && port.parse::<u16>().is_ok_and(|it| it > 0) => {
+            Ok(text.to_owned())
+        }
+        _ => Err(format!("\"{text}\" is no address to reach a node at: write one like db1:7400")),
+    }
+}
+
+fn check_addresses(machines: &[Machine]) -> Result<(), Mistake> {
+    let mut seen = HashMap::new();
+    for Machine { addr, line, .. } in machines {
+        let line = line.unwrap_or_default();
+        parse_address(addr).map_err(|why| (line, why))?;
+        if let Some(first) = seen.insert(addr, line) {
+            return Err((line, format!("{addr} is already on line {first}")));
+        }
+    }
+    Ok(())
+}
+
+/// Checks that a partition has `replicas` nodes, and survives the loss of any zone.
+pub fn check_partition(machines: &[Machine], replicas: usize) -> Result<(), String> {
+    if machines.len() != replicas {
+        return Err(format!("a partition has {replicas} nodes, but this has {}", machines.len()));
+    }
+    for (index, one) in machines.iter().enumerate() {
+        for other in &machines[..index] {
+            if one.addr == other.addr {
+                return Err(format!("{} is named twice", one.addr));
+            }
+            if one.zone == other.zone {
+                return Err(format!(
+                    "{} and {} are both in zone \"{}\": each copy needs a zone of its own",
+                    other.addr, one.addr, one.zone
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Forms partitions, always from the zones that have most nodes left. That succeeds whenever any
+/// placement does: when no zone has more nodes than there are partitions.
+fn place(machines: Vec<Machine>, replicas: usize) -> Result<Vec<Vec<Machine>>, String> {
+    if replicas == 1 {
+        return Ok(machines.into_iter().map(|machine| vec![machine]).collect());
+    }
+    let (nodes, count) = (machines.len(), machines.len() / replicas);
+    if nodes % replicas != 0 {
+        return Err(format!("{nodes} nodes do not make whole partitions of {replicas}"));
+    }
+    let mut by_name: BTreeMap<String, VecDeque<Machine>> = BTreeMap::new();
+    for machine in machines {
+        by_name.entry(machine.zone.clone()).or_default().push_back(machine);
+    }
+    if let Some((zone, crowd)) = by_name.iter().find(|(_, zone)| zone.len() > count) {
+        return Err(format!(
+            "zone \"{zone}\" has {} of the {nodes} nodes to place, so a partition would have two \
+             copies there: no zone may have more than {count}. With no real zones, name racks or \
+             machines instead",
+            crowd.len()
+        ));
+    }
+    let mut zones: Vec<_> = by_name.into_values().collect();
+    let next = |number| {
+        zones.sort_by_key(|zone| std::cmp::Reverse(zone.len()));
+        let mut chosen: Vec<_> =
+            zones.iter_mut().take(replicas).flat_map(VecDeque::pop_front).collect();
+        // The first node leads at first, so the zones take turns.
+        chosen.rotate_left(number % replicas);
+        chosen
+    };
+    Ok((0..count).map(next).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn zones(sizes: &[usize]) -> String {
+        let zone = |(zone, &size)| {
+            let addrs: Vec<_> = (0..size).map(|node| format!("h{zone}-{node}:7400")).collect();
+            format!("z{zone} = {addrs:?}\n")
+        };
+        format!(
+            "cluster = 'c'\n[zones]\n{}",
+            sizes.iter().enumerate().map(zone).collect::<String>()
+        )
+    }
+
+    #[test]
+    fn copies_land_in_different_zones_whenever_they_can() {
+        for code in 1..6usize.pow(5) {
+            let sizes: Vec<_> = (0..5).map(|digit| code / 6usize.pow(digit) % 6).collect();
+            let nodes: usize = sizes.iter().sum();
+            let possible = nodes.is_multiple_of(3) && sizes.iter().all(|size| size * 3 <= nodes);
+            let placed = Topology::parse(&zones(&sizes));
+            assert_eq!(placed.is_ok(), possible, "{sizes:?}");
+            for topology in placed.iter() {
+                assert_eq!(topology.partitions.len() * 3, nodes);
+                assert!(topology.partitions.iter().all(|it| check_partition(it, 3).is_ok()));
+            }
+        }
+    }
+
+    #[test]
+    fn listed_partitions_come_first_in_a_file_as_windows_saves_it() {
+        let listed = "[[partition]]\nnodes = ['h2-1:7400', 'h0-1:7400', 'h1-0:7400']";
+        let text = format!("\u{feff}{}\n{listed}", zones(&[2, 2, 2])).replace('\n', "\r\n");
+        let topology = Topology::parse(&text).unwrap();
+        let addrs =
+            |at: usize| topology.partitions[at].iter().map(|it| &*it.addr).collect::<Vec<_>>();
+        assert_eq!(addrs(0), ["h2-1:7400", "h0-1:7400", "h1-0:7400"]);
+        assert_eq!(addrs(1), ["h0-0:7400", "h1-1:7400", "h2-0:7400"]);
+    }
+
+    #[test]
+    fn mistakes_are_named_by_line() {
+        let good = zones(&[2, 2, 2]);
+        let listing = |nodes| format!("{good}[[partition]]\nnodes = {nodes}");
+        for (text, line, words) in [
+            (format!("replica = 3\n{good}"), 1, "unknown field"),
+            (format!("\nreplicas = 2\n{good}"), 2, "must be 3"),
+            (format!("shards = 0\n{good}"), 1, "1 to 65536"),
+            (good.replace("h1-1:7400", "h1-1"), 4, "no address"),
+            (good.replace("h1-1", "0.0.0.0"), 4, "no address"),
+            (good.replace("h2-0", "h0-1"), 5, "already on line 3"),
+            (zones(&[2, 1, 1]), 2, "whole partitions"),
+            (zones(&[3, 2, 1]), 2, "zone \"z0\" has 3"),
+            (zones(&[]), 2, "no nodes"),
+            (listing("['h0-0:7400', 'h0-1:7400', 'h1-0:7400']"), 7, "both in zone"),
+            (listing("['h0-0:7400']"), 7, "has 3 nodes"),
+            (listing("[\n'h9:7400']"), 8, "in no zone"),
+        ] {
+            let (found, why) = Topology::parse(&text).unwrap_err();
+            assert!(found == line && why.contains(words), "line {found}: {why}\n{text}");
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! A partition is created once, on request, and found from any node.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::rig::{Rig, reports};
+use crate::support::{Signal, eventually, shardroot};
+
+#[test]
+fn any_node_leads_a_client_to_any_partition_while_others_are_down() {
+    let mut rig = Rig::blank(9, &[]);
+    let placed = rig.init(3, 3).run().success().lines();
+    assert_eq!(placed[2]["nodes"][1], json!({"addr": rig.addr(7), "zone": "z1"}));
+    assert_eq!(rig.init(3, 3).run().success().lines(), placed);
+
+    (0..3).for_each(|machine| rig.kill(machine));
+    rig.signal(8, Signal::STOP);
+    rig.put(3, 2, "two").run().success();
+    rig.put(7, 1, "one").run().success();
+    assert_eq!((rig.get(6, 1), rig.get(4, 2)), (json!("one"), json!("two")));
+
+    let status = rig.call(&["cluster", "status", "--check"]).run().fails_with("problems").last();
+    let problems = status["problems"].as_array().unwrap();
+    assert_eq!(
+        problems[0],
+        json!({"severity": "critical", "partition": 0, "message": "no leader"})
+    );
+    assert_eq!(problems[4]["severity"], "degraded");
+    assert!(problems.len() == 5 && reports(&status, &rig.addr(8)), "{status}");
+}
+
+#[test]
+fn emptied_nodes_never_start_a_partition_afresh() {
+    let mut rig = Rig::blank(6, &[]);
+    rig.init(2, 3).run().success();
+    rig.put(0, 0, "kept").run().success();
+    (0..3).for_each(|machine| rig.destroy(machine));
+    (0..3).for_each(|machine| rig.start(machine));
+    rig.init(2, 3).run().fails_with("partition 0 was created before");
+    rig.put(3, 0, "new").args(["--timeout", "1s"]).run().fails_with("is blank");
+    rig.status_when("status says why", |status| reports(status, "is blank"));
+}
+
+#[test]
+fn init_changes_nothing_until_every_node_is_right() {
+    let mut rig = Rig::blank(2, &[]);
+    rig.init(1, 3).args(["--timeout", "1s"]).run().fails_with(&format!("{} (line 7)", rig.addr(2)));
+    let stranger = rig.serve(2).dir(rig.path(2)).args(["--cluster", "other"]).spawn();
+    rig.init(1, 3).run().fails_with("--cluster other, not test");
+    assert!(!rig.path(0).exists());
+    drop(stranger);
+    rig.start(2);
+    rig.init(1, 3).run().success();
+    rig.init(3, 1).run().fails_with("is not as in this topology");
+}
+
+#[test]
+fn a_directory_serves_only_as_the_node_that_it_belongs_to() {
+    let mut rig = Rig::three(&[]);
+    rig.kill(0);
+    let owner = format!("belongs to node {} of cluster \"test\"", rig.addr(0));
+    rig.serve(3).dir(rig.path(0)).args(["--cluster", "test"]).run().fails_with(&owner);
+    rig.serve(0).dir(rig.path(0)).args(["--cluster", "other"]).run().fails_with(&owner);
+    rig.serve(0).dir(rig.path(0)).run().fails_with("--cluster test");
+
+    // A node of another cluster of the same name, at the address that its peers dial.
+    fs::remove_dir_all(rig.path(0)).unwrap();
+    [1, 2].into_iter().for_each(|machine| rig.kill(machine));
+    rig.start(0);
+    rig.init(1, 1).run().success();
+    rig.put(0, 0, "stranger").run().success();
+    [1, 2].into_iter().for_each(|machine| rig.start(machine));
+    eventually("status names the stranger", || {
+        let status = rig.call_at(1, &["cluster", "status"]).run().lines().pop()?;
+        reports(&status, "another node answers there").then_some(())
+    });
+    assert_eq!(rig.get(0, 0), "stranger");
+}
+
+#[test]
+fn a_restored_backup_seeds_a_new_partition() {
+    let mut rig = Rig::three(&[]);
+    let [leader, ..] = rig.roles();
+    rig.put(0, 0, "from the backup").run().success();
+    shardroot(["backup", "--to"]).args([rig.path("backup")]).dir(rig.path(leader)).run().success();
+    shardroot(["restore", "--from"]).args([rig.path("backup")]).dir(rig.path(4)).run().success();
+    (3..6).for_each(|machine| rig.start(machine));
+
+    let nodes = [3, 4, 5].map(|machine| format!("z{machine}={}", rig.addr(machine)));
+    for _ in 0..2 {
+        let added = rig.call(&["cluster", "add-partition"]).args(&nodes).run().success();
+        assert_eq!(added.last()["partition"], 1);
+    }
+    rig.destroy(4);
+    assert_eq!(rig.get(0, 1), "from the backup");
+}
+
+#[test]
+fn lone_nodes_form_a_cluster_and_one_that_was_away_learns_of_growth() {
+    let mut rig = Rig::blank(3, &[]);
+    rig.init(2, 1).run().success();
+    rig.put(0, 1, "one").run().success();
+    rig.kill(1);
+    rig.call(&["cluster", "add-partition", &format!("z2={}", rig.addr(2))]).run().success();
+    rig.put(0, 2, "two").run().success();
+    rig.start(1);
+    eventually("gossip brings the map", || {
+        let status = rig.call_at(1, &["cluster", "status"]).run().lines().pop()?;
+        (status["partitions"].as_array()?.len() == 3).then_some(())
+    });
+    assert_eq!((rig.get(1, 2), rig.get(2, 1)), (json!("two"), json!("one")));
+    rig.call(&["cluster", "drain", &rig.addr(1)]).run().fails_with("the only copy");
+}
+
+#[test]
+fn a_lost_partition_gets_new_nodes_and_its_old_ones_never_serve_again() {
+    let mut rig = Rig::blank(3, &[]);
+    rig.init(2, 1).run().success();
+    rig.put(0, 1, "old").run().success();
+    let recreate = ["cluster", "add-partition", "--recreate", "1", &format!("z2={}", rig.addr(2))];
+    rig.call(&recreate).run().fails_with("is not lost");
+    rig.kill(1);
+    rig.call(&recreate).run().success();
+    rig.put(0, 1, "new").run().success();
+    rig.serve(1).dir(rig.path(1)).args(["--cluster", "test"]).run().fails_with("created again");
+    assert_eq!(rig.get(0, 1), "new");
+}

@@ -1,0 +1,137 @@
+//! One machine at a time fails, in each way that it can, while commits go on.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use super::rig::{Rig, copy_dir, reports};
+use crate::support::{Signal, eventually, shardroot};
+
+#[test]
+fn leaders_are_killed_and_paused() {
+    let mut rig = Rig::three(&[]);
+    let mut traffic = rig.traffic();
+    let [leader, ..] = rig.roles();
+    rig.kill(leader);
+    traffic.flows();
+    rig.start(leader);
+
+    let [leader, follower, _] = rig.roles();
+    rig.signal(leader, Signal::STOP);
+    traffic.flows();
+    let observed = eventually("the paused node's observer says stale", || {
+        let observed = shardroot(["observe"]).dir(rig.path(leader)).run().success().last();
+        (observed["stale"] == true).then_some(observed)
+    });
+    let live = rig.call_at(follower, &["status"]).run().success().last();
+    assert!(observed["seq"].as_u64() < live["seq"].as_u64());
+    rig.signal(leader, Signal::CONT);
+    rig.check(traffic);
+}
+
+#[test]
+fn all_three_are_killed_at_once() {
+    let mut rig = Rig::three(&[]);
+    let mut traffic = rig.traffic();
+    (0..3).for_each(|machine| rig.kill(machine));
+    (0..3).for_each(|machine| rig.start(machine));
+    traffic.flows();
+    rig.check(traffic);
+}
+
+#[test]
+fn each_disk_is_emptied_in_turn() {
+    // So little history that a peer's image is the only way back.
+    let mut rig = Rig::three(&["--history", "0"]);
+    let mut traffic = rig.traffic();
+    for machine in rig.roles() {
+        rig.destroy(machine);
+        traffic.flows();
+        rig.start(machine);
+        rig.healthy();
+    }
+    rig.check(traffic);
+}
+
+#[test]
+fn an_old_disk_does_not_outvote_a_commit_that_it_lost() {
+    let mut rig = Rig::three(&[]);
+    let [leader, old, behind] = rig.roles();
+    rig.put(leader, 0, "first").run().success();
+    rig.kill(old);
+    copy_dir(&rig.path(old), &rig.path("copy"));
+    rig.start(old);
+    rig.healthy();
+
+    // Only `leader` and `old` hold the second value, and then `old` forgets it.
+    rig.signal(behind, Signal::STOP);
+    rig.put(leader, 0, "second").run().success();
+    rig.kill(behind);
+    rig.kill(leader);
+    rig.destroy(old);
+    fs::rename(rig.path("copy"), rig.path(old)).unwrap();
+    rig.start(old);
+    rig.start(behind);
+    rig.put(old, 0, "wrong").args(["--timeout", "3s"]).run().fails_with("gave no answer");
+    rig.status_when("status names the missing node", |it| reports(it, &rig.addr(leader)));
+
+    rig.start(leader);
+    assert_eq!(rig.get(old, 0), "second");
+    rig.healthy();
+}
+
+#[test]
+fn no_commit_fails_during_a_rolling_restart() {
+    let mut rig = Rig::three(&[]);
+    let mut traffic = rig.traffic();
+    for machine in rig.roles() {
+        rig.call(&["cluster", "drain", "--wait", "60s", &rig.addr(machine)]).run().success();
+        assert!(rig.take(machine).stop(Signal::TERM).success());
+        traffic.flows();
+        let other = rig.addr((machine + 1) % 3);
+        rig.status_when("the stop is noticed", |it| it["healthy"] == false);
+        rig.call(&["cluster", "drain", &other]).run().fails_with(&rig.addr(machine));
+        rig.start(machine);
+    }
+    rig.check(traffic);
+}
+
+/// Flips a byte of one of a node's files whose path has `words`.
+fn damage(rig: &Rig, machine: usize, folder: &str, words: &str) -> PathBuf {
+    let files = fs::read_dir(rig.path(machine).join(folder)).unwrap();
+    let mut paths = files.map(|file| file.unwrap().path());
+    let path = paths.find(|path| path.to_str().unwrap().contains(words)).unwrap();
+    let file = fs::File::options().read(true).write(true).open(&path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, 20).unwrap();
+    file.write_all_at(&[!byte[0]], 20).unwrap();
+    path
+}
+
+#[test]
+fn the_scrub_finds_damage_and_a_peer_repairs_it() {
+    let mut rig = Rig::three(&["--scrub-period", "200ms"]);
+    let mut traffic = rig.traffic();
+    // A clean stop leaves the shards' own files as the only copy of what they hold.
+    let [_, follower, _] = rig.roles();
+    rig.take(follower).stop(Signal::TERM);
+    damage(&rig, follower, "logs", "00003-");
+    let verify = |rig: &Rig| shardroot(["verify"]).dir(rig.path(follower)).run();
+    assert!(!verify(&rig).status.success());
+    rig.start(follower);
+    eventually("the shard is whole", || verify(&rig).status.success().then_some(()));
+    traffic.flows();
+    rig.check(traffic);
+}
+
+#[test]
+fn a_store_too_damaged_to_open_is_fetched_again() {
+    let mut rig = Rig::three(&[]);
+    let mut traffic = rig.traffic();
+    let [leader, ..] = rig.roles();
+    rig.take(leader).stop(Signal::TERM);
+    damage(&rig, leader, "manifests", ".manifest");
+    traffic.flows();
+    rig.start(leader);
+    rig.check(traffic);
+}

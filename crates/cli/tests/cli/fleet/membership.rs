@@ -1,0 +1,57 @@
+//! Machines are swapped, and a partition that cannot heal is forced on.
+
+use super::rig::{Rig, reports};
+
+#[test]
+fn every_machine_is_replaced_while_commits_go_on() {
+    let mut rig = Rig::three(&[]);
+    let mut traffic = rig.traffic();
+    let [leader, dead, follower] = rig.roles();
+    rig.destroy(dead);
+    for (old, new) in [(dead, 3), (leader, 4), (follower, 5)] {
+        rig.start(new);
+        let replace = ["cluster", "replace", &rig.addr(old), &rig.addr(new)];
+        let placed = rig.call(&replace).run().success().stdout;
+        assert!(placed.contains(&rig.addr(new)) && !placed.contains(&rig.addr(old)), "{placed}");
+        assert_eq!(rig.call_at(new, &replace).run().success().stdout, placed);
+        traffic.flows();
+    }
+    rig.kill(leader);
+    rig.kill(follower);
+    rig.check(traffic);
+}
+
+#[test]
+fn a_replacement_must_be_blank_and_keep_the_zones_apart() {
+    let mut rig = Rig::three(&[]);
+    let [old, peer, new] = [0, 1, 3].map(|machine| rig.addr(machine));
+    rig.start(3);
+    rig.call(&["cluster", "replace", &old, &new, "--zone", "z1"]).run().fails_with("both in zone");
+    rig.call(&["cluster", "replace", &old, &peer]).run().fails_with("already a node");
+    rig.call(&["cluster", "replace", &old, &old]).run().fails_with("rejoins by itself");
+    rig.call(&["cluster", "replace", &rig.addr(4), &new]).run().fails_with("has no node");
+    assert!(!rig.path(3).exists());
+}
+
+#[test]
+fn one_survivor_waits_until_an_operator_accepts_the_risk() {
+    let mut rig = Rig::three(&[]);
+    let [survivor, lost, also_lost] = rig.roles();
+    rig.put(survivor, 0, "kept").run().success();
+    let force = ["cluster", "force-recover", "--partition", "0"];
+    rig.call(&force).run().fails_with("needs no recovery");
+    rig.destroy(lost);
+    rig.destroy(also_lost);
+    rig.status_when("it has no leader", |status| reports(status, "no leader"));
+    rig.call(&force).run().fails_with("--accept-data-loss");
+
+    rig.call(&force).args(["--accept-data-loss"]).run().success();
+    assert_eq!(rig.get(survivor, 0), "kept");
+    rig.put(survivor, 0, "after").run().success();
+    rig.start(lost);
+    rig.start(3);
+    rig.call(&["cluster", "replace", &rig.addr(also_lost), &rig.addr(3)]).run().success();
+    rig.healthy();
+    rig.destroy(survivor);
+    assert_eq!(rig.get(3, 0), "after");
+}

@@ -1,0 +1,6 @@
+//! Clusters of real processes, brought up as an operator would, and kept busy through faults.
+
+mod creation;
+mod faults;
+mod membership;
+mod rig;

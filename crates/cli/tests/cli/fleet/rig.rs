@@ -1,0 +1,224 @@
+//! Machines that are processes, and a client that checks that none of its commits is lost or doubled.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::{Call, Running, Signal, eventually, shardroot, signal};
+
+const SHARDS: u64 = 8;
+
+/// Machine `n` is in zone `n % 3`, and [`init`](Self::init) puts it in partition `n / replicas`.
+pub struct Rig {
+    // First, so that the processes end before their directories go.
+    running: BTreeMap<usize, Running>,
+    flags: Vec<String>,
+    base_port: u16,
+    home: TempDir,
+}
+
+/// Commits in the background, each of which adds 1 to a counter and writes a key of its own.
+pub struct Traffic {
+    apply: Running,
+    stop: Sender<()>,
+    feeder: JoinHandle<u64>,
+    saved: u64,
+}
+
+impl Rig {
+    /// Starts blank nodes.
+    pub fn blank(machines: usize, flags: &[&str]) -> Self {
+        static NEXT_PORT: AtomicU16 = AtomicU16::new(20_000);
+        let mut rig = Self {
+            running: BTreeMap::new(),
+            flags: flags.iter().map(|&flag| flag.to_owned()).collect(),
+            base_port: NEXT_PORT.fetch_add(16, Ordering::Relaxed),
+            home: TempDir::new().unwrap(),
+        };
+        (0..machines).for_each(|machine| rig.start(machine));
+        rig
+    }
+
+    /// Starts one partition of three.
+    pub fn three(flags: &[&str]) -> Self {
+        let rig = Self::blank(3, flags);
+        rig.init(1, 3).run().success();
+        rig
+    }
+
+    /// A loopback address of this process's own, so that a stopped node's port stays free.
+    pub fn addr(&self, machine: usize) -> String {
+        let [_, high, middle, low] = std::process::id().to_be_bytes();
+        format!("127.{}.{middle}.{low}:{}", high + 1, self.base_port + machine as u16)
+    }
+
+    pub fn path(&self, name: impl ToString) -> PathBuf {
+        self.home.path().join(name.to_string())
+    }
+
+    /// The `serve` command of a machine, short of its directory and cluster.
+    pub fn serve(&self, machine: usize) -> Call {
+        shardroot(["serve", "--listen", &self.addr(machine)]).args(&self.flags)
+    }
+
+    pub fn start(&mut self, machine: usize) {
+        let serve = self.serve(machine).dir(self.path(machine)).args(["--cluster", "test"]);
+        assert!(self.running.insert(machine, serve.spawn()).is_none(), "it was running");
+    }
+
+    pub fn take(&mut self, machine: usize) -> Running {
+        self.running.remove(&machine).unwrap()
+    }
+
+    pub fn kill(&mut self, machine: usize) {
+        self.take(machine).stop(Signal::KILL);
+    }
+
+    /// Kills a machine, and loses its disk.
+    pub fn destroy(&mut self, machine: usize) {
+        self.kill(machine);
+        fs::remove_dir_all(self.path(machine)).unwrap();
+    }
+
+    pub fn signal(&self, machine: usize, with: Signal) {
+        signal(self.running[&machine].pid(), with);
+    }
+
+    /// `cluster init` of the first machines.
+    pub fn init(&self, partitions: usize, replicas: usize) -> Call {
+        let addrs: Vec<_> = (0..partitions * replicas).map(|machine| self.addr(machine)).collect();
+        let mut text =
+            format!("cluster = 'test'\nreplicas = {replicas}\nshards = {SHARDS}\n[zones]\n");
+        for zone in 0..3 {
+            text +=
+                &format!("z{zone} = {:?}\n", Vec::from_iter(addrs.iter().skip(zone).step_by(3)));
+        }
+        for nodes in addrs.chunks(replicas) {
+            text += &format!("[[partition]]\nnodes = {nodes:?}\n");
+        }
+        fs::write(self.path("topology.toml"), text).unwrap();
+        shardroot(["cluster", "init"]).args([self.path("topology.toml")])
+    }
+
+    /// A command that knows the address of every running machine.
+    pub fn call(&self, args: &[&str]) -> Call {
+        let addrs: Vec<_> = self.running.keys().map(|&machine| self.addr(machine)).collect();
+        shardroot(args).args(["--addr", &addrs.join(",")])
+    }
+
+    /// A command that knows one address.
+    pub fn call_at(&self, machine: usize, args: &[&str]) -> Call {
+        shardroot(args).args(["--addr", &self.addr(machine)])
+    }
+
+    /// Waits until `cluster status` says what `wanted` looks for.
+    pub fn status_when(&self, what: &str, wanted: impl Fn(&Value) -> bool) -> Value {
+        eventually(what, || self.call(&["cluster", "status"]).run().lines().pop().filter(&wanted))
+    }
+
+    pub fn healthy(&self) -> Value {
+        self.status_when("the cluster is healthy", |status| status["healthy"] == true)
+    }
+
+    /// The machines of partition 0 once it is healthy, the leader first.
+    pub fn roles(&self) -> [usize; 3] {
+        let mut nodes = self.healthy()["partitions"][0]["nodes"].as_array().unwrap().clone();
+        nodes.sort_by_key(|node| node["role"] != "leader");
+        [0, 1, 2].map(|at| (0..16).find(|&it| nodes[at]["addr"] == self.addr(it)).unwrap())
+    }
+
+    /// Writes one key of a partition, through one machine.
+    pub fn put(&self, machine: usize, partition: u32, value: &str) -> Call {
+        let commit = json!({"ops": [{"op": "put", "shard": 1, "key": "k", "value": value}]});
+        self.call_at(machine, &["apply", "--partition", &partition.to_string()])
+            .input(commit.to_string())
+    }
+
+    /// Reads that key.
+    pub fn get(&self, machine: usize, partition: u32) -> Value {
+        let apply = self.call_at(machine, &["apply", "--partition", &partition.to_string()]);
+        apply.input(r#"{"get":{"shard":1,"key":"k"}}"#).run().success().last()["value"].clone()
+    }
+
+    /// Starts committing to partition 0, which must be empty.
+    pub fn traffic(&self) -> Traffic {
+        let mut apply = self.call(&["apply", "--timeout", "90s"]).spawn();
+        let (mut stdin, (stop, stopped)) = (apply.stdin(), channel());
+        let feeder = thread::spawn(move || {
+            let mut sent = 0;
+            while stopped.recv_timeout(Duration::from_millis(4)) == Err(RecvTimeoutError::Timeout) {
+                let put = json!({"op": "put", "shard": sent % SHARDS, "key": format!("m/{sent}"), "value": "x".repeat(200)});
+                let add = json!({"op": "add", "shard": 0, "key": "count", "by": 1});
+                stdin.write_all(format!("{}\n", json!({"ops": [put, add]})).as_bytes()).unwrap();
+                sent += 1;
+            }
+            sent
+        });
+        let mut traffic = Traffic { apply, stop, feeder, saved: 0 };
+        traffic.flows();
+        traffic
+    }
+
+    /// Stops `traffic`, and checks that every copy has each of its commits exactly once.
+    pub fn check(&self, traffic: Traffic) {
+        let Traffic { apply, stop, feeder, saved } = traffic;
+        drop(stop);
+        let sent = feeder.join().unwrap();
+        (saved + 1..=sent).for_each(|seq| expect_saved(&apply, seq));
+        let dumps = self.roles().map(|machine| dump_at(&self.path(machine), sent));
+        assert!(dumps.iter().all(|dump| *dump == dumps[0]), "the copies differ");
+        assert_eq!(dumps[0][1], json!({"shard": 0, "key": "count", "value": sent.to_string()}));
+        assert_eq!(dumps[0].len() as u64, 2 + sent);
+    }
+}
+
+impl Traffic {
+    /// Waits for more commits to be saved.
+    pub fn flows(&mut self) {
+        while self
+            .apply
+            .try_line()
+            .inspect(|line| assert_eq!(line["seq"], self.saved + 1, "{line}"))
+            .is_some()
+        {
+            self.saved += 1;
+        }
+        for _ in 0..50 {
+            self.saved += 1;
+            expect_saved(&self.apply, self.saved);
+        }
+    }
+}
+
+fn expect_saved(apply: &Running, seq: u64) {
+    let line = apply.line();
+    assert_eq!(line["seq"], seq, "{line}");
+}
+
+/// What a fresh observer of `dir` sees, once that is `seq`.
+fn dump_at(dir: &Path, seq: u64) -> Vec<Value> {
+    eventually("a copy shows the last commit", || {
+        let lines = shardroot(["dump"]).dir(dir).run().lines();
+        (lines.first()?["seq"] == seq).then_some(lines)
+    })
+}
+
+/// Whether any problem in a `cluster status` has `words`.
+pub fn reports(status: &Value, words: &str) -> bool {
+    status["problems"].to_string().contains(words)
+}
+
+/// Copies a stopped node's directory.
+pub fn copy_dir(from: &Path, to: &Path) {
+    assert!(
+        std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success()
+    );
+}
