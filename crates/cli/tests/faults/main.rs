@@ -4,6 +4,7 @@
 
 mod load;
 mod mounts;
+mod observers;
 mod strace;
 #[path = "../cli/support.rs"]
 pub mod support;

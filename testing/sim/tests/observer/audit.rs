@@ -1,0 +1,182 @@
+//! `verify` and proofs.
+
+use std::path::PathBuf;
+
+use shardroot_sim::{CARRY_LIMITS, Fault, SimDisk, Survival, World};
+use shardroot_store::audit::{self, Damage, Proof};
+use shardroot_store::format::Name;
+use shardroot_store::observer::{Observer, ObserverOptions};
+use shardroot_store::{Commit, Options, Result, Root};
+
+use crate::stage::{SHARDS, Seat, Stage, keeping_history, tiny};
+
+/// The files that `verify` names in a copy of `disk`, or that keep it from opening.
+fn damaged_files(disk: &SimDisk) -> Vec<PathBuf> {
+    let world = World::new(0);
+    let env = world.machine_with(disk.copy()).process().read_only_env();
+    let verify = || -> Result<_> {
+        audit::verify(&Observer::open_in(env, ObserverOptions::default())?.snapshot()?, |_| ())
+    };
+    let damage = verify()
+        .map_or_else(|error| vec![Damage::try_from(error).unwrap()], |report| report.damage);
+    damage.into_iter().map(|damage| damage.file).collect()
+}
+
+/// A closed store with tables, logs, and several segments of history.
+fn closed_store(carry_limit: u64) -> SimDisk {
+    let mut stage = Stage::new(1, Options { memory: 1 << 20, ..keeping_history(carry_limit) });
+    stage.churn();
+    stage.save(30);
+    stage.close().unwrap();
+    stage.disk()
+}
+
+#[test]
+fn a_flipped_bit_a_short_file_or_a_missing_one_is_named() {
+    for carry_limit in CARRY_LIMITS {
+        let disk = closed_store(carry_limit);
+        assert_eq!(damaged_files(&disk), [] as [PathBuf; 0]);
+        let world = World::new(0);
+        let catalog = Seat::open(world.machine_with(disk.copy()).process())
+            .observer
+            .snapshot()
+            .unwrap()
+            .catalog()
+            .clone();
+        let mut kinds = Vec::new();
+        for name in disk.names() {
+            let (path, bytes) = (name.path(), disk.read(name.path()).unwrap());
+            // Padding and unused segments hold nothing, and dead pages are left in their files.
+            let offsets: Vec<u64> = match name {
+                Name::Segment { .. } => (0..bytes.len())
+                    .step_by(4096)
+                    .filter(|&at| bytes[at..at + 48] != [0; 48])
+                    .flat_map(|at| [at as u64 + 20, at as u64 + 60])
+                    .collect(),
+                // A log that only history needs is read only where a record has no copy.
+                Name::Log { shard, first_seq }
+                    if carry_limit > 0 && catalog.shard(shard).log(first_seq).is_none() =>
+                {
+                    continue;
+                }
+                Name::Table { .. } | Name::Log { .. } | Name::Manifest(_) => (0..bytes.len()
+                    as u64)
+                    .step_by(bytes.len() / 7 + 1)
+                    .chain([bytes.len() as u64 - 1])
+                    .collect(),
+                Name::Pages(_) => vec![0],
+                _ => Vec::new(),
+            };
+            let harmed = |harm: &dyn Fn(&SimDisk)| {
+                let copy = disk.copy();
+                harm(&copy);
+                damaged_files(&copy)
+            };
+            for &offset in &offsets {
+                assert_eq!(
+                    harmed(&|disk| disk.flip_bit(&path, offset, 3)),
+                    [path.as_path()],
+                    "byte {offset}"
+                );
+            }
+            if !offsets.is_empty() {
+                assert_eq!(
+                    harmed(&|disk| disk.truncate(&path, bytes.len() as u64 / 2)),
+                    [path.as_path()]
+                );
+                kinds.push(std::mem::discriminant(&name));
+            }
+            if name.shard().is_some() {
+                assert_eq!(harmed(&|disk| disk.remove(&path)), [path.as_path()]);
+            }
+        }
+        kinds.dedup();
+        assert_eq!(kinds.len(), 5, "segments, manifests, pages, logs and tables");
+    }
+}
+
+#[test]
+fn every_damaged_shard_is_named_at_once() {
+    let disk = closed_store(150);
+    let mut tables: Vec<PathBuf> = disk
+        .names()
+        .into_iter()
+        .filter(|name| matches!(name, Name::Table { .. }))
+        .map(Name::path)
+        .collect();
+    tables.sort();
+    tables.iter().for_each(|path| disk.flip_bit(path, 5, 0));
+    assert!(tables.len() > 3);
+    assert_eq!(damaged_files(&disk), tables);
+}
+
+#[test]
+fn a_torn_tail_is_not_damage() {
+    for seed in 0..30 {
+        let mut stage = Stage::new(seed, keeping_history(CARRY_LIMITS[seed as usize % 3]));
+        stage.burst(60);
+        stage.power_loss(Survival::Random);
+        assert_eq!(damaged_files(&stage.disk()), [] as [PathBuf; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_that_removes_files_meanwhile_is_not_damage() {
+    for seed in 0..12 {
+        let mut stage = Stage::new(
+            seed,
+            Options { history: Some(150 << 10), ..tiny(CARRY_LIMITS[seed as usize % 3]) },
+        );
+        stage.save(60);
+        let Seat { observer, process, .. } = stage.seat();
+        let (stream, world) = (
+            parking_lot::Mutex::new((stage.store().stream(), stage.load.clone())),
+            stage.world.timeline(),
+        );
+        process.set_cores(1);
+        process.set_hook(move |call| {
+            if call.number % 5 == 0 {
+                let commit = stream.lock().1.puts();
+                stream.lock().0.submit(commit, drop);
+                world.run_for(std::time::Duration::from_millis(2));
+            }
+            Fault::None
+        });
+        let start = observer.history_start().unwrap();
+        let report = audit::verify(&observer.snapshot().unwrap(), |_| ()).unwrap();
+        assert_eq!(report.damage, [], "seed {seed}");
+        assert!(observer.history_start().unwrap() > start);
+        process.clear_hook();
+    }
+}
+
+#[test]
+fn a_proof_holds_only_as_it_was_made() {
+    let stage = Stage::new(2, tiny(150));
+    let head = stage.commit(Commit::new().put(1, "k", "v").put(4, "k", "v"));
+    stage.audit();
+    let snapshot = stage.seat().observer.snapshot().unwrap();
+    for shard in 0..SHARDS {
+        let proof = snapshot.prove(shard).unwrap();
+        assert!(proof.holds());
+        assert_eq!(
+            (proof.head, proof.shard_root),
+            (head, stage.ledger().model().shard_root(shard))
+        );
+    }
+    assert!(snapshot.prove(SHARDS).is_err());
+    let forgeries: [fn(&mut Proof); 7] = [
+        |proof| proof.shard_root = Root::default(),
+        |proof| proof.shard = 0,
+        |proof| proof.shard += SHARDS,
+        |proof| proof.shards -= 1,
+        |proof| proof.head.root.0[0] ^= 1,
+        |proof| proof.path[1].0[31] ^= 1,
+        |proof| proof.path.truncate(2),
+    ];
+    for forge in forgeries {
+        let mut proof = snapshot.prove(1).unwrap();
+        forge(&mut proof);
+        assert!(!proof.holds(), "{proof:?}");
+    }
+}

@@ -1,0 +1,138 @@
+//! The directory is swapped under an observer that outlives it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shardroot_sim::{Fault, Process, SimDisk};
+use shardroot_store::observer::{Cursor, Stale};
+use shardroot_store::{Commit, Error, Options, Store};
+
+use crate::stage::{SECOND, Stage, everything, fresh, keeping_history, stale, tiny};
+
+/// Puts `disk` in the directory's place, and runs a node there that takes a course of its own.
+fn take_over(stage: &mut Stage, disk: SimDisk, commits: u64) -> (Store, Process) {
+    stage.kill();
+    stage.machine.swap_disk(disk);
+    let process = stage.machine.process();
+    let store = Store::open_in(process.env(), stage.options.clone()).unwrap();
+    for _ in 0..commits {
+        store.commit(Commit::new().put(0, "other", "course")).unwrap();
+    }
+    (store, process)
+}
+
+#[test]
+fn an_older_copy_leaves_the_root_as_it_was_and_stale() {
+    for options in [tiny(150), keeping_history(150)] {
+        let mut stage = Stage::new(1, options);
+        stage.save(5);
+        stage.close().unwrap();
+        let older = stage.disk().copy();
+        stage.open().unwrap();
+        let (head, mut seat) = (stage.save(5), stage.seat());
+        let mut feed = seat.observer.feed(Cursor::after(head.seq), &[]).unwrap();
+        stage.close().unwrap();
+        assert_eq!(stage.read_all(&mut seat), fresh(head));
+
+        let original = stage.disk();
+        stage.machine.swap_disk(older.copy());
+        assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced));
+        let (store, process) = take_over(&mut stage, older, 0);
+        // Past the shown `seq`, and on until history has let go of it.
+        for _ in 0..60 {
+            store.commit(Commit::new().put(0, "other", "course")).unwrap();
+            stage.world.run_for(SECOND);
+            assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced));
+        }
+        store.close().unwrap();
+        process.kill();
+        assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced));
+        let error = seat.observer.get(0, b"other").unwrap_err();
+        assert!(error.to_string().contains("replaced"), "{error}");
+        assert!(matches!(feed.next(1 << 20), Err(Error::Unavailable(_))));
+
+        stage.machine.swap_disk(original);
+        stage.recover();
+        let head = stage.save(1);
+        assert_eq!(stage.read_all(&mut seat), fresh(head));
+        assert_eq!(feed.next(1 << 20).unwrap()[0].seq, head.seq);
+        stage.audit();
+    }
+}
+
+/// The copy has the same manifest, and by the next poll its node is at the same `seq` or past it.
+#[test]
+fn a_copy_that_went_its_own_way_between_two_polls_is_noticed() {
+    for commits in 0..6 {
+        let mut stage = Stage::new(2, keeping_history(150));
+        stage.save(2);
+        let older = stage.disk().copy();
+        let (head, mut seat) = (stage.save(3), stage.seat());
+        let _node = take_over(&mut stage, older, commits);
+        assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced), "after {commits} commits");
+    }
+}
+
+#[test]
+fn an_older_copy_with_the_same_manifest_and_no_node_is_not_taken_for_damage() {
+    let mut stage = Stage::new(2, keeping_history(150));
+    stage.save(2);
+    let older = stage.disk().copy();
+    let (head, mut seat) = (stage.save(3), stage.seat());
+    stage.kill();
+    assert_eq!(stage.poll(&mut seat), stale(head, Stale::NoNode));
+    stage.machine.swap_disk(older);
+    assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced));
+    assert!(matches!(seat.observer.read(&everything()), Err(Error::Unavailable(_))));
+}
+
+#[test]
+fn a_swap_in_the_middle_of_a_read_never_mixes_two_copies() {
+    for swap_at in 0.. {
+        let mut stage = Stage::new(3, keeping_history(150));
+        stage.churn();
+        let older = stage.disk().copy();
+        let (_, mut seat) = (stage.save(2), stage.seat());
+        stage.save(2);
+        stage.audit();
+        let stage = Arc::new(Mutex::new(stage));
+        let (weak, at) = (Arc::downgrade(&stage), seat.process.calls() + swap_at);
+        let node = Arc::new(Mutex::new(None));
+        let started = node.clone();
+        seat.process.set_hook(move |call| {
+            if call.number == at {
+                *started.lock() =
+                    Some(take_over(&mut weak.upgrade().unwrap().lock(), older.copy(), 4));
+            }
+            Fault::None
+        });
+        let found = seat.observer.read(&everything());
+        seat.process.clear_hook();
+        let stage = stage.lock();
+        match found {
+            Ok(found) => {
+                stage.judge(&mut seat.last, found.status);
+                let model = stage.ledger().model().clone();
+                assert_eq!(found.status.head, model.head());
+                assert!(everything().iter().map(|read| model.answer(read)).eq(found.value));
+            }
+            Err(error) => {
+                assert!(error.to_string().contains("replaced"), "call {swap_at}: {error}")
+            }
+        }
+        if node.lock().take().is_none() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn an_empty_directory_or_another_store_is_never_taken_for_this_one() {
+    let mut stage = Stage::new(4, Options { history: Some(0), ..tiny(0) });
+    let mut seat = stage.seat();
+    let head = stage.poll(&mut seat).head;
+    stage.machine.swap_disk(SimDisk::new(5));
+    assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced));
+    let _node = take_over(&mut stage, SimDisk::new(6), 3);
+    assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced));
+}
