@@ -1,15 +1,15 @@
 //! Makes a backup: copies what the place lacks, then writes the record.
 
 use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::SystemTime;
 
 use rayon::prelude::*;
 use shardroot_store::image::{Blob, BlobKind, Piece, Source};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Head, Root, ShardId};
 
-use crate::pack::{self, Chunk, Class, Packer, Stock};
-use crate::record::{self, Numbers, Record, Stored};
+use crate::pack::{self, Chunk, Class, Needs, Packer, Stock};
+use crate::record::{self, Contents, History, Numbers, Record, Stored};
 use crate::work::Meter;
 use crate::{Error, Place, Result, Work, history};
 
@@ -61,49 +61,37 @@ pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> R
     let number = numbers.newest() + 1;
     let parent = newest_readable(place, &numbers)?;
     parent.as_ref().map_or(Ok(()), |parent| check_follows(place, parent, &source))?;
-    // A prune may take any backup but the newest, at any time.
-    let parent = parent.filter(|parent| parent.number == numbers.newest());
     let stock = Stock::list(place)?;
+    // A prune may take any backup but the newest, at any time.
+    let parent = match parent.filter(|parent| parent.number == numbers.newest()) {
+        Some(record) => unless_damaged(record.contents(place, &stock))?.map(|it| (record, it)),
+        None => None,
+    };
+    // An earlier epoch has tables to share, but its history leads elsewhere.
+    let base = parent.as_ref().filter(|(record, _)| record.info == image.info());
+    if let Some((same, _)) = base.filter(|(record, _)| record.head == image.head() && !scope.full)
+        && unless_damaged(stock.meets(&same.needs))?.is_some()
+    {
+        return Ok(Made::of(same, &numbers, 0));
+    }
 
     work.run(|meter| {
-        let (mut held, mut whole) = (Held::default(), false);
+        let mut held = Held::default();
         if !scope.full {
-            whole = held.add_backup(place, &stock, parent.as_ref())?;
+            parent.iter().for_each(|(record, contents)| held.add_backup(&stock, record, contents));
             held.add_unfinished(place, &stock, number)?;
-        }
-        let parent = parent.as_ref().filter(|parent| parent.info == image.info());
-        if let Some(same) = parent.filter(|parent| whole && parent.head == image.head()) {
-            return Ok(Made::of(same, &numbers, 0));
         }
         let packer = Packer::new(place, number, held.chunks);
         let copier = Copier { source: &source, packer: &packer, meter, held: &held.blobs };
-        let blobs: Vec<Blob> = image.blobs().collect();
-        meter.expect(
-            blobs.iter().filter(|blob| copier.holds(blob).is_none()).map(|it| it.len).sum(),
-        );
-
+        let lacking = image.blobs().filter(|blob| copier.holds(blob).is_none());
+        meter.expect(lacking.map(|blob| blob.len).sum());
         // History first, since the node drops it as it ages.
+        let base = base.map(|(record, contents)| (record.number, &contents.image));
         let history = match scope.skip_history {
             true => None,
-            false => history::copy(&snapshot, parent, &packer, meter)?,
+            false => history::copy(&snapshot, base, &packer, meter)?,
         };
-        let stored: Vec<Stored> =
-            blobs.par_iter().map(|it| copier.blob(it)).collect::<Result<_>>()?;
-        let mut record = Record {
-            number,
-            info: image.info(),
-            head: image.head(),
-            time: SystemTime::now()
-                .duration_since(UNIX_EPOCH)
-                .map_or(0, |it| it.as_micros() as u64),
-            store_bytes: blobs.iter().map(|blob| blob.len).sum(),
-            image: record::store_image(&packer, image)?,
-            index: record::store_index(&packer, &stored)?,
-            needs: Default::default(),
-            history,
-        };
-        let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
-        record.needs = record.description().chain(blob_chunks).collect();
+        let record = copier.image(number, history)?;
         let copied = packer.finish()? + publish(place, &record)?;
         Ok(Made::of(&record, &numbers, copied))
     })
@@ -162,22 +150,12 @@ fn publish(place: &Place, record: &Record) -> Result<u64> {
 }
 
 impl Held {
-    /// Adds what is left of a complete backup, and says whether that is all of it.
-    fn add_backup(
-        &mut self,
-        place: &Place,
-        stock: &Stock,
-        record: Option<&Record>,
-    ) -> Result<bool> {
-        let Some(record) = record else { return Ok(false) };
-        let Some(contents) = unless_damaged(record.contents(place, stock))? else {
-            return Ok(false);
-        };
+    /// Adds what is left of a complete backup.
+    fn add_backup(&mut self, stock: &Stock, record: &Record, contents: &Contents) {
         let chunks = record.description().chain(contents.chunks());
         self.chunks.extend(chunks.filter(|chunk| stock.holds(chunk)));
-        self.blobs = contents.blobs;
+        self.blobs = contents.blobs.clone();
         self.blobs.retain(|_, blob| blob.chunks.iter().all(|chunk| stock.holds(chunk)));
-        Ok(unless_damaged(stock.meets(&record.needs))?.is_some())
     }
 
     /// Adds what earlier tries at backup `number` copied.
@@ -190,6 +168,27 @@ impl Held {
 }
 
 impl Copier<'_> {
+    /// Stores the blobs and their description, and gives the record that names them.
+    fn image(&self, number: u64, history: Option<History>) -> Result<Record> {
+        let image = self.source.image();
+        let blobs: Vec<Blob> = image.blobs().collect();
+        let stored = blobs.par_iter().map(|blob| self.blob(blob)).collect::<Result<Vec<_>>>()?;
+        let mut record = Record {
+            number,
+            info: image.info(),
+            head: image.head(),
+            time: record::micros(SystemTime::now()),
+            store_bytes: blobs.iter().map(|blob| blob.len).sum(),
+            image: record::store_image(self.packer, image)?,
+            index: record::store_index(self.packer, &stored)?,
+            needs: Needs::default(),
+            history,
+        };
+        let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
+        record.needs = record.description().chain(blob_chunks).collect();
+        Ok(record)
+    }
+
     fn holds(&self, blob: &Blob) -> Option<&Stored> {
         self.held.get(&(blob.shard, blob.id))
     }

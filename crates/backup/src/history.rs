@@ -10,41 +10,50 @@ use rayon::prelude::*;
 use shardroot_store::env::Env;
 use shardroot_store::format::batch::Batch;
 use shardroot_store::format::entry::{put_bytes, take_bytes};
+use shardroot_store::image::Image;
 use shardroot_store::observer::{Cursor, Snapshot};
 use shardroot_store::{self as store, Event, Head, LogEntry, Options, Seq, Store};
 
 use crate::pack::{self, Chunk, Class, Packer};
-use crate::record::{History, Record};
+use crate::record::History;
 use crate::work::Meter;
 use crate::{Error, Place, Result};
 
 /// Batches are gathered into runs of about this size.
 const RUN_BYTES: usize = 8 << 20;
 
-/// Copies every batch since `base`, or since the store's start. `None` if the store cannot give them
-/// all, which must not keep its present state from being backed up.
+/// Copies every batch since `base`, a backup's number and image, or else since the store's start.
+/// `None` if the store cannot give them all, which must not keep its state from being backed up.
 pub fn copy(
     snapshot: &Snapshot,
-    base: Option<&Record>,
+    base: Option<(u64, &Image)>,
     packer: &Packer,
     meter: &Meter,
 ) -> Result<Option<History>> {
-    let base_seq = base.map_or(0, |base| base.head.seq);
-    let why = match copy_runs(snapshot, base_seq, packer, meter) {
-        Ok(runs) => {
-            return Ok(Some(History { base: base.map(|base| base.number), base_seq, runs }));
-        }
+    let empty = Image::empty(snapshot.info());
+    let (base, start) = base.map_or((None, &empty), |(number, image)| (Some(number), image));
+    let base_seq = start.head().seq;
+    let copied = leads_on(snapshot, start).and_then(|leads_on| {
+        leads_on.then(|| copy_runs(snapshot, base_seq, packer, meter)).transpose()
+    });
+    let why = match copied {
+        Ok(Some(runs)) => return Ok(Some(History { base, base_seq, runs })),
+        Ok(None) => "the store has taken another course than the last backup's".into(),
         Err(Error::Store(store::Error::TooOld { .. })) if base.is_none() => return Ok(None),
-        Err(Error::Store(store::Error::TooOld { oldest })) => {
-            format!(
-                "history starts after seq {oldest}; back up more often, or keep more (--history)"
-            )
-        }
+        Err(Error::Store(store::Error::TooOld { oldest })) => format!(
+            "history starts after seq {oldest}; back up more often, or keep more (--history)"
+        ),
         Err(Error::Store(error @ store::Error::Damaged { .. })) => error.to_string(),
         Err(error) => return Err(error),
     };
     tracing::warn!("no root between seq {base_seq} and this backup can be restored: {why}");
     Ok(None)
+}
+
+/// Whether the store's history passes through `start`. One that was rolled back may not.
+fn leads_on(snapshot: &Snapshot, start: &Image) -> Result<bool> {
+    let first = snapshot.feed(Cursor::after(start.head().seq), &[])?.next_batch()?;
+    Ok(first.map_or(snapshot.head() == start.head(), |(_, batch)| start.is_followed_by(&batch)))
 }
 
 fn copy_runs(

@@ -87,7 +87,7 @@ impl Place {
     pub(crate) fn list(&self, dir: &str) -> Result<Vec<(String, u64)>> {
         let found = self.objects.list(Some(&dir.into()));
         let found = found.map_ok(|object| (object.location.to_string(), object.size));
-        self.runtime.block_on(found.try_collect()).map_err(self.failure(dir))
+        self.runtime.block_on(found.try_collect()).map_err(failure(&self.name))
     }
 
     /// Reads a whole object.

@@ -5,6 +5,7 @@
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -75,6 +76,10 @@ pub struct Numbers {
 
 pub fn name(number: u64) -> String {
     format!("{DIR}/{number:010}.backup")
+}
+
+pub fn micros(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
 }
 
 pub fn number_of(object: &str) -> Option<u64> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::SystemTime;
 
 use rayon::prelude::*;
 use shardroot_store::env::Env;
@@ -21,6 +22,29 @@ pub struct Target {
     pub backup: Option<u64>,
     /// The root at this `seq`, from the newest backup that covers it.
     pub seq: Option<Seq>,
+}
+
+impl Target {
+    /// A root that the store had reached at `time`, in the first backup made after it. It is never too
+    /// late, and too early by about a second or 2% of the time to that backup.
+    pub fn at(place: &Place, time: SystemTime) -> Result<Self> {
+        let (numbers, time) = (Numbers::list(place)?, record::micros(time));
+        numbers.expect_some(place)?;
+        let oldest = numbers.kept.first().copied().unwrap_or_default();
+        let mut closest = Record::read(place, numbers.newest())?;
+        for &number in numbers.kept.iter().rev().skip(1) {
+            match Record::read(place, number)? {
+                earlier if earlier.time >= time => closest = earlier,
+                _ => break,
+            }
+        }
+        let seq = closest.contents(place, &Stock::list(place)?)?.image.seq_at(time);
+        // The backup before was made by then, however coarse the dates are.
+        let base = closest.history.filter(|history| history.base.is_some());
+        let seq =
+            seq.max(base.filter(|_| closest.number > oldest).map_or(0, |history| history.base_seq));
+        Ok(Self { backup: Some(closest.number), seq: Some(seq) })
+    }
 }
 
 /// A store that was restored, and is closed.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use shardroot_backup::{Error, Keep, Scope, State, Target, Work, backup, list, prune, restore};
 use shardroot_store::observer::Observer;
@@ -188,4 +188,36 @@ fn a_rate_limit_holds_and_progress_ends_complete() {
     let (done, total) = reports.try_iter().last().unwrap();
     assert!(done == total && done > 800_000, "{done} of {total}");
     assert!(started.elapsed() >= Duration::from_micros(done / 2));
+}
+
+#[test]
+fn a_time_gives_a_root_from_just_before_it() {
+    let mut subject = Subject::new(8, 2);
+    let (place, mut times) = (subject.folder(), vec![SystemTime::now()]);
+    for round in 0..3 {
+        subject.work(3);
+        times.push(SystemTime::now());
+        // Dates are kept a second apart.
+        std::thread::sleep(Duration::from_millis(1100));
+        if round != 1 {
+            subject.backup(&place);
+        }
+    }
+    let targets = times.into_iter().map(|time| Target::at(&place, time).unwrap());
+    let found: Vec<_> = targets.map(|it| (it.backup.unwrap(), it.seq.unwrap())).collect();
+    assert_eq!(found, [(1, 0), (1, 3), (2, 6), (2, 9)]);
+}
+
+#[test]
+fn history_is_not_claimed_across_a_store_that_took_another_course() {
+    let first = Subject::new(9, 2);
+    let options = Options { identity: Some(first.store.info()), ..Options::creating() };
+    let [mut first, mut second] = [first, Subject::with(10, options)];
+    let place = first.folder();
+    first.work(3);
+    first.backup(&place);
+    second.work(6);
+    assert_eq!(second.backup(&place).from_seq, 6);
+    assert_invalid(second.try_restore(&place, Some(5)), "choose from 0 to 3, 6 to 6");
+    second.try_restore(&place, None).unwrap();
 }

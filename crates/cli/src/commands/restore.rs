@@ -1,6 +1,7 @@
 //! `restore`: rebuilds a store from its backups.
 
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::Result;
 use serde_json::json;
@@ -20,6 +21,10 @@ pub struct Args {
     /// Restore the root at this seq [default: the newest backup's]
     #[arg(long)]
     seq: Option<u64>,
+    /// Restore a root saved by this time in UTC, such as "2027-01-04 13:30:00"
+    #[arg(long, value_name = "TIME", conflicts_with_all = ["seq", "backup"])]
+    #[arg(value_parser = humantime::parse_rfc3339_weak)]
+    at: Option<SystemTime>,
     /// Use only this backup, by its number in `backup list`
     #[arg(long, value_name = "NUMBER")]
     backup: Option<u64>,
@@ -28,7 +33,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let (place, target) = (Place::open(&args.from)?, Target { backup: args.backup, seq: args.seq });
+    let place = Place::open(&args.from)?;
+    let target = match args.at {
+        Some(time) => Target::at(&place, time)?,
+        None => Target { backup: args.backup, seq: args.seq },
+    };
     let restored =
         shardroot_backup::restore(&place, target, &args.dir, &args.pace.work("restore"))?;
     if let Some(incomplete) = restored.incomplete {

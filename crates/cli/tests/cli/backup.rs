@@ -54,7 +54,7 @@ fn use_every_command(temp: &Path, place: &str, run: impl Fn(&[&str]) -> Call) {
     assert!(!temp.join("gone").exists());
     let checked = run(&["backup", "check", "--from", place]).run().success().last();
     assert_eq!(checked["whole"], json!([2]));
-    restore("latest", &[]).success();
+    restore("latest", &["--at=2999-01-01 00:00:00"]).success();
     assert_eq!(dump(&temp.join("latest")), dumps[1]);
 }
 
@@ -153,6 +153,8 @@ fn s3_takes_backups() {
     let place = "s3://bucket/partition 0/";
     use_every_command(temp.path(), place, |args| seaweed.call(args, "secret"));
     seaweed.call(&["backup", "list", "--from", place], "wrong").run().fails_with("403");
+    let missing = seaweed.call(&["backup", "list", "--from", "s3://absent/x"], "secret");
+    missing.run().fails_with("NoSuchBucket");
     let elsewhere = seaweed.call(&["backup", "check", "--from", "s3://bucket/partition"], "secret");
     elsewhere.run().fails_with("no complete backup");
 }

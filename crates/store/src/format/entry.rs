@@ -11,7 +11,7 @@
 use bytes::Bytes;
 
 use super::checksum;
-use crate::{Op, Seq, ShardId};
+use crate::{Op, Root, Seq, ShardId};
 
 /// Bytes before an entry's operations.
 pub const HEADER: usize = 16;
@@ -128,6 +128,11 @@ pub fn entries(mut log: &[u8]) -> impl Iterator<Item = Entry<'_>> {
         log = rest;
         Some(Entry { seq: u64::from_le_bytes(*header.last_chunk()?), ops })
     })
+}
+
+/// The shard root that the entries in `log` lead to from `root`.
+pub fn advance(root: Root, log: &[u8]) -> Root {
+    entries(log).fold(root, |root, entry| root.advance(entry.seq, entry.ops))
 }
 
 /// Checks that `log` is whole entries of `shard`, rising from above `after`. Gives the last `seq`,

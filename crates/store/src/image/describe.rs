@@ -7,9 +7,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::catalog::{Catalog, Clients, Info, Overview, Pages, ShardState};
+use crate::format::batch::Batch;
 use crate::format::{self, Name, VERSION, entry};
 use crate::roots::HashTree;
-use crate::{Error, Head, Result, Root, ShardId, limits};
+use crate::{Error, Head, Result, Root, Seq, ShardId, limits};
 
 /// A store's state at one returned record, without the bytes of its tables and logs.
 #[derive(Clone)]
@@ -78,6 +79,20 @@ impl Image {
     /// The latest replication note, with the index of its record.
     pub fn note(&self) -> Option<(u64, Bytes)> {
         self.catalog.overview.note.clone()
+    }
+
+    /// A root that the store had reached by a time. See [`Timeline`](crate::catalog::Timeline).
+    pub fn seq_at(&self, wall_micros: u64) -> Seq {
+        self.catalog.seq_at(wall_micros)
+    }
+
+    /// Whether `batch` was made on top of this root.
+    pub fn is_followed_by(&self, batch: &Batch) -> bool {
+        let mut tree = self.catalog.hash_tree();
+        tree.update(batch.parts.iter().map(|part| {
+            (part.shard, entry::advance(self.catalog.shard(part.shard).root, batch.entries(part)))
+        }));
+        tree.root() == batch.summary.head.root
     }
 
     /// Every blob, by shard.
@@ -161,8 +176,7 @@ pub(super) fn log_blob(shard: ShardId, state: &ShardState) -> Option<Blob> {
 
 /// Checks that `bytes` are the whole log of a shard in `state`.
 pub(super) fn check_log(shard: ShardId, state: &ShardState, bytes: &[u8]) -> Result<()> {
-    let entries = entry::entries(bytes);
-    let root = entries.fold(state.flushed_root, |root, entry| root.advance(entry.seq, entry.ops));
+    let root = entry::advance(state.flushed_root, bytes);
     if root == state.root && entry::check(bytes, shard, state.flushed_seq).is_ok() {
         return Ok(());
     }

@@ -99,8 +99,7 @@ impl ShardLogs {
         carried: bool,
     ) -> Appended {
         let mut log = self.slot(shard).log.lock();
-        log.root = entry::entries(entries)
-            .fold(log.root, |root, entry| root.advance(entry.seq, entry.ops));
+        log.root = entry::advance(log.root, entries);
         let tail =
             *log.tail.get_or_insert(ShardTail { first_seq: batch.start, len: 0, named: false });
         let placed = Placed {

@@ -115,8 +115,7 @@ fn check_log(bytes: &[u8], shard: ShardId, log: &LogFile, start: LogPlace) -> Re
     entry::check(bytes, shard, log.first_seq.saturating_sub(1)).map_err(|at| {
         file.damaged(format!("the entry at byte {} fails its checks", start.offset + at as u64))
     })?;
-    let root =
-        entry::entries(bytes).fold(start.root, |root, entry| root.advance(entry.seq, entry.ops));
+    let root = entry::advance(start.root, bytes);
     if root == log.root {
         Ok(())
     } else {
