@@ -79,7 +79,6 @@ impl Args {
             shards: Some(self.shards),
             memory: self.memory.0,
             history: Some(self.live.0 / 50),
-            carry_limit: 64 << 10,
             ..Options::creating()
         };
         let disk = OsDisk::new(&self.dir).with_sync_delay(self.fsync_delay);

@@ -16,8 +16,10 @@ pub struct Meter {
     at: Instant,
     seq: Seq,
     cpu_ticks: u64,
-    /// As the kernel counts them: whole pages, on their way to the disk.
+    /// Bytes given to write calls.
     written: u64,
+    /// Bytes of pages made dirty. Where the cache uses large pages, far less reaches the disk.
+    dirtied: u64,
     storage: StorageStats,
 }
 
@@ -32,12 +34,13 @@ pub fn round(number: f64) -> f64 {
 impl Meter {
     pub fn now(store: &Store) -> Result<Self> {
         let process = Process::myself()?;
-        let stat = process.stat()?;
+        let (stat, io) = (process.stat()?, process.io()?);
         Ok(Self {
             at: Instant::now(),
             seq: store.head().seq,
             cpu_ticks: stat.utime + stat.stime,
-            written: process.io()?.write_bytes,
+            written: io.wchar,
+            dirtied: io.write_bytes,
             storage: store.storage_stats(),
         })
     }
@@ -56,6 +59,7 @@ impl Meter {
             "commits_per_s": (commits / (now.at - self.at).as_secs_f64()) as u64,
             "cpu_us_per_commit": round(cpu * 1e6 / commits),
             "written": per_byte(now.written - self.written),
+            "dirtied": per_byte(now.dirtied - self.dirtied),
             "written_by_flushes": per_byte(storage.flushed_bytes - self.storage.flushed_bytes),
             "written_by_merges": per_byte(storage.merged_bytes - self.storage.merged_bytes),
             "space": round(space as f64 / live as f64),

@@ -271,7 +271,9 @@ impl Merges {
     ) -> T {
         let state = self.shards.entry(shard).or_default();
         let result = change(state);
-        let new = state.count(self.budget.upper_share(self.records), now);
+        let oldest = state.tables.runs().last().map_or(0, |run| run.seq);
+        let new =
+            state.count(policy::stagger(self.budget.upper_share(self.records), shard, oldest), now);
         let old = std::mem::replace(&mut state.counted, new);
         self.records = self.records - old.records + new.records;
         self.debt = self.debt - old.debt + new.debt;

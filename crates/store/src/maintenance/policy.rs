@@ -5,7 +5,12 @@
 //! once those no longer fit in memory, the oldest run is kept at most of the shard: it needs no
 //! filter, because a read that gets that far nearly always finds its key there.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
+
+use foldhash::quality::FixedState;
+
+use crate::{Seq, ShardId};
 
 /// A merge of tiers must make a run at least this many times its largest input.
 const GROWTH: f64 = 5.5;
@@ -61,6 +66,13 @@ impl Budget {
     pub fn upper_share(self, records: u64) -> f64 {
         (2.0 / 3.0 * self.0 as f64 / (FILTER_BYTES * records.max(1) as f64)).max(LEAST_UPPER_SHARE)
     }
+}
+
+/// `upper_share`, moved up or down by as much as a quarter. Shards grow in proportion, so with one
+/// share for all they would all merge at once, and all hold their most garbage at once.
+pub(super) fn stagger(upper_share: f64, shard: ShardId, oldest_run: Seq) -> f64 {
+    let draw = FixedState::default().hash_one((shard, oldest_run)) % 1024;
+    upper_share * (0.75 + draw as f64 / 2048.0)
 }
 
 /// Whether all of a shard's runs, with these sizes from newest to oldest, should become one.

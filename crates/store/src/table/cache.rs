@@ -9,9 +9,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use super::TableMeta;
 use super::frame::Location;
 use super::parts::{Cached, Part};
-
-/// What a block costs beyond its bytes: the cache's entry, its ghost, and the allocator's headers.
-const OVERHEAD: u64 = 256;
+use super::pins::Allowance;
 
 /// A table is named by its hash, since a restored directory can use an id again.
 type Key = (u64, u64);
@@ -19,6 +17,7 @@ type Key = (u64, u64);
 pub(crate) struct Cache {
     blocks: quick_cache::sync::Cache<Key, Cached, ByMemory, FixedState>,
     capacity: AtomicU64,
+    pub(super) pins: Allowance,
     /// Blocks that reads had to fetch from a file.
     pub misses: AtomicU64,
 }
@@ -28,7 +27,7 @@ struct ByMemory;
 
 impl Weighter<Key, Cached> for ByMemory {
     fn weight(&self, _: &Key, block: &Cached) -> u64 {
-        block.memory() as u64 + OVERHEAD
+        block.memory()
     }
 }
 
@@ -40,14 +39,19 @@ impl Cache {
     pub fn new(capacity: u64) -> Self {
         // A block that is larger than one of the cache's shards is never kept.
         let options = OptionsBuilder::new()
-            .shards((capacity >> 21).clamp(1, 128) as usize)
+            .shards((capacity >> 19).clamp(1, 256) as usize)
             .estimated_items_capacity((capacity >> 12).clamp(16, 1 << 24) as usize)
             .weight_capacity(capacity)
             .build()
             .expect("both capacities are set");
         let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
         let blocks = quick_cache::sync::Cache::with_options(options, ByMemory, hasher, lifecycle);
-        Self { blocks, capacity: capacity.into(), misses: 0.into() }
+        Self {
+            blocks,
+            capacity: capacity.into(),
+            pins: Allowance::new(capacity / 8),
+            misses: 0.into(),
+        }
     }
 
     pub(super) fn get<P: Part>(&self, table: &TableMeta, location: Location) -> Option<P> {
@@ -60,11 +64,12 @@ impl Cache {
 
     /// Bytes in use.
     pub fn memory(&self) -> u64 {
-        self.blocks.weight()
+        self.blocks.weight() + self.pins.used()
     }
 
     /// Evicts down to `capacity`, or allows growth up to it, unless it is within `slack` already.
     pub fn resize(&self, capacity: u64, slack: u64) {
+        let capacity = capacity.saturating_sub(self.pins.used());
         if self.capacity.load(Ordering::Relaxed).abs_diff(capacity) > slack {
             self.capacity.store(capacity, Ordering::Relaxed);
             self.blocks.set_capacity(capacity);

@@ -1,5 +1,6 @@
 //! Walks a run of tables in either direction.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use super::{Access, Direction, Edge, Reader, Record, Span, Step, TableMeta};
 use crate::Seq;
 
 /// How much a merge reads of each input at a time.
-const READ_AHEAD: u64 = 256 << 10;
+const READ_AHEAD: u64 = 64 << 10;
 
 /// A position in tables that are sorted and disjoint.
 pub(crate) struct Cursor<'a> {
@@ -23,7 +24,7 @@ pub(crate) struct Cursor<'a> {
     span: Span,
     /// Where to leave the current table.
     exit: Edge,
-    top: Option<Arc<Top>>,
+    top: Option<Cow<'a, Arc<Top>>>,
     partition: usize,
     index: Level,
     data: Level,
@@ -57,7 +58,7 @@ impl<'a> Cursor<'a> {
             partition: 0,
             index: Level::default(),
             data: Level::default(),
-            key: Vec::new(),
+            key: Vec::with_capacity(64),
             ahead: Default::default(),
         };
         cursor.enter_span()?;
@@ -145,7 +146,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Goes to the first key of the span in `table`, and says if there is one.
-    fn enter(&mut self, table: &TableMeta) -> Step<bool> {
+    fn enter(&mut self, table: &'a TableMeta) -> Step<bool> {
         let span = self.span.within(&table.span);
         let edge = self.direction.entry(&span);
         self.exit = self.direction.exit(&span).clone();

@@ -14,6 +14,7 @@ mod cache;
 mod cursor;
 mod frame;
 mod parts;
+mod pins;
 mod ranges;
 mod reader;
 mod span;
@@ -61,6 +62,8 @@ pub struct TableMeta {
     /// Mixed into every checksum, so that another table's block does not pass.
     pub(crate) salt: u32,
     pub(crate) top: frame::Location,
+    #[serde(skip)]
+    pub(crate) pins: pins::Pins,
 }
 
 impl TableMeta {

@@ -20,6 +20,9 @@ use super::frame::Location;
 use crate::Seq;
 use crate::format::entry::{put_varint, take_varint};
 
+/// What a block costs beyond its bytes: the cache's entry, its ghost, and the allocator's headers.
+const OVERHEAD: u64 = 256;
+
 /// One version of a key.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Record<'a> {
@@ -95,13 +98,14 @@ impl Partition {
 }
 
 impl Cached {
-    /// Bytes of memory that it points to.
-    pub fn memory(&self) -> usize {
-        match self {
+    /// Bytes of memory that keeping it costs.
+    pub fn memory(&self) -> u64 {
+        let own = match self {
             Cached::Block(block) => block.bytes().len(),
             Cached::Top(top) => top.partitions.bytes().len() + 2 * top.ranges.memory(),
             Cached::Filter(filter) => filter.fingerprints.len(),
-        }
+        };
+        own as u64 + OVERHEAD
     }
 }
 

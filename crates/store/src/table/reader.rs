@@ -1,5 +1,6 @@
 //! Reads blocks through the cache, and finds one key in a table.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -75,12 +76,20 @@ impl Reader<'_> {
     pub fn probe(&self, table: &TableMeta, key: &[u8], hash: u64, last: bool) -> Step<Probe> {
         let top = self.top(table)?;
         let mut probe = Probe { record: None, below: top.ranges.below(key) };
-        let Some(partition) = self.partition(table, &top, top.partitions.rank(key))? else {
+        let number = top.partitions.rank(key);
+        let Some(partition) = self.partition(table, &top, number)? else {
             return Ok(probe);
         };
-        let filter: Option<Arc<Xor8>> = match last {
-            true => self.cache.get(table, partition.filter),
-            false => Some(self.part(table, partition.filter)?),
+        let filter = match table.pins.filter(number) {
+            Some(pinned) => Some(Cow::Borrowed(pinned)),
+            None if last => self.cache.get(table, partition.filter).map(Cow::Owned),
+            None => {
+                let filter = self.part(table, partition.filter)?;
+                if self.access != Access::Once {
+                    table.pins.offer_filter(number, &filter, &self.cache.pins);
+                }
+                Some(Cow::Owned(filter))
+            }
         };
         if filter.as_ref().is_some_and(|filter| !filter.contains(&hash)) {
             return Ok(probe);
@@ -138,8 +147,15 @@ impl Reader<'_> {
         Ok(None)
     }
 
-    pub(super) fn top(&self, table: &TableMeta) -> Step<Arc<Top>> {
-        self.part(table, table.top)
+    pub(super) fn top<'t>(&self, table: &'t TableMeta) -> Step<Cow<'t, Arc<Top>>> {
+        if let Some(pinned) = table.pins.top() {
+            return Ok(Cow::Borrowed(pinned));
+        }
+        let top = self.part(table, table.top)?;
+        if self.access != Access::Once {
+            table.pins.offer_top(&top, &self.cache.pins);
+        }
+        Ok(Cow::Owned(top))
     }
 
     /// Partition number `at`, if there are that many.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use xorf::{Filter, Xor8};
 
 use super::block::Block;
+use super::parts::Top;
 use super::{Access, Cache, Reader, Record, Step, TableMeta, key_hash};
 use crate::disk::Files;
 use crate::{Result, Root, ShardId};
@@ -33,7 +34,7 @@ pub fn verify_table(files: &Files, shard: ShardId, table: &TableMeta) -> Result<
 }
 
 fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
-    let top = reader.top(table)?;
+    let top: Arc<Top> = reader.part(table, table.top)?;
     let (mut previous, mut records) = (None, 0);
     for number in 0.. {
         let Some(partition) = reader.partition(table, &top, number)? else { break };

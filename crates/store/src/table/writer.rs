@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::block::{self, Builder, shared_prefix};
 use super::frame::{self, Location};
 use super::parts::{Partition, encode_filter};
+use super::pins::Pins;
 use super::{Edge, Moment, Ranges, Record, Span, TableMeta, key_hash};
 use crate::disk::{Files, Handle, Mode};
 use crate::format::{Name, VERSION};
@@ -14,10 +15,10 @@ use crate::{Result, Root, ShardId};
 const MAGIC: &[u8; 8] = b"srtable\n";
 
 /// Bytes gathered for one write.
-const WRITE_BYTES: usize = 256 << 10;
+const WRITE_BYTES: usize = 128 << 10;
 
 /// Bytes written between syncs. A commit's sync can queue behind one of these, so they stay small.
-const SYNC_BYTES: u64 = 2 << 20;
+const SYNC_BYTES: u64 = 1 << 20;
 
 /// After a block that would not compress, this many are stored without trying.
 const PLAIN_STREAK: u32 = 7;
@@ -69,13 +70,14 @@ impl<'a> Writer<'a> {
             largest: 0,
             salt,
             top: Location::default(),
+            pins: Pins::default(),
         };
         let output = Output {
             files,
             name: meta.name(shard),
             file: None,
             salt,
-            pending: Vec::new(),
+            pending: Vec::with_capacity(WRITE_BYTES + 4 * block_bytes),
             written: 0,
             synced: 0,
             hasher: blake3::Hasher::new(),

@@ -42,6 +42,7 @@ impl<'a> Merged<'a> {
         span: &Span,
         direction: Direction,
     ) -> Step<Self> {
+        sources.reserve(runs.len());
         for run in runs {
             let cursor = Cursor::new(reader, &run.tables, span, direction)?;
             if cursor.key().is_some() {

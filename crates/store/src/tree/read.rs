@@ -82,6 +82,7 @@ impl View<'_> {
         let mut keys = Merged::new(log, self.reader, runs, &span, direction)?;
         let mut cover = Cover::new(self.reader, layers, runs);
         let mut dead = DeadKeys { direction, at, streak: None, found: Vec::new() };
+        page.entries.reserve(scan.limit.min(64));
         let mut bytes = 0;
         while let Some((key, source)) = keys.peek() {
             let (moment, record) = source.record()?;

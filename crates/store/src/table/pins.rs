@@ -1,0 +1,100 @@
+//! Blocks that stay with their table, outside the cache's eviction but inside its budget.
+//!
+//! A point read passes through every run of its shard, and each visit to the cache writes to lines
+//! that other cores want. Top blocks and small tables' filters are most of those visits and few of
+//! the bytes, so they are kept where reading them writes nothing. Once their share of the budget
+//! is used up, further ones go through the cache like any other block.
+
+use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use xorf::Xor8;
+
+use super::parts::{Part, Top};
+
+/// Only a table with at most this many partitions keeps its filters.
+const SMALL_TABLE: usize = 16;
+
+/// One table's pinned blocks, shared by the clones of its `TableMeta` and freed with the last.
+#[derive(Clone, Default)]
+pub(crate) struct Pins(Arc<OnceLock<Pinned<Table>>>);
+
+struct Table {
+    top: Arc<Top>,
+    filters: Box<[OnceLock<Pinned<Arc<Xor8>>>]>,
+}
+
+struct Pinned<T> {
+    value: T,
+    bytes: u64,
+    used: Arc<AtomicU64>,
+}
+
+/// The share of the budget that pins may take.
+pub(super) struct Allowance {
+    most: u64,
+    used: Arc<AtomicU64>,
+}
+
+impl Allowance {
+    pub fn new(most: u64) -> Self {
+        Self { most, used: Arc::default() }
+    }
+
+    pub fn used(&self) -> u64 {
+        self.used.load(Relaxed)
+    }
+
+    fn pin<T>(&self, slot: &OnceLock<Pinned<T>>, bytes: u64, value: impl FnOnce() -> T) {
+        if self.used() + bytes <= self.most {
+            self.used.fetch_add(bytes, Relaxed);
+            drop(slot.set(Pinned { value: value(), bytes, used: self.used.clone() }));
+        }
+    }
+}
+
+impl<T> Drop for Pinned<T> {
+    fn drop(&mut self) {
+        self.used.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Pins {
+    pub(super) fn top(&self) -> Option<&Arc<Top>> {
+        Some(&self.0.get()?.value.top)
+    }
+
+    pub(super) fn filter(&self, partition: usize) -> Option<&Arc<Xor8>> {
+        Some(&self.0.get()?.value.filters.get(partition)?.get()?.value)
+    }
+
+    pub(super) fn offer_top(&self, top: &Arc<Top>, allowance: &Allowance) {
+        let slots = Some(top.partitions.len()).filter(|&len| len <= SMALL_TABLE).unwrap_or(0);
+        let bytes =
+            top.clone().into_cached().memory() + (slots * size_of::<Pinned<Table>>()) as u64;
+        let filters = || (0..slots).map(|_| OnceLock::new()).collect();
+        allowance.pin(&self.0, bytes, || Table { top: top.clone(), filters: filters() });
+    }
+
+    pub(super) fn offer_filter(&self, partition: usize, filter: &Arc<Xor8>, allowance: &Allowance) {
+        if let Some(slot) = self.0.get().and_then(|table| table.value.filters.get(partition)) {
+            allowance.pin(slot, filter.clone().into_cached().memory(), || filter.clone());
+        }
+    }
+}
+
+/// What happens to be in memory is no part of what a table is.
+impl PartialEq for Pins {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for Pins {}
+
+impl fmt::Debug for Pins {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("..")
+    }
+}
