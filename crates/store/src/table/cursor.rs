@@ -29,6 +29,9 @@ pub(crate) struct Cursor<'a> {
     index: Level,
     data: Level,
     key: Vec<u8>,
+    has_key: bool,
+    /// Where the next key is put together.
+    next: Vec<u8>,
     /// Bytes of the current table that were read ahead, and their offset.
     ahead: (u64, Bytes),
 }
@@ -58,7 +61,13 @@ impl<'a> Cursor<'a> {
             partition: 0,
             index: Level::default(),
             data: Level::default(),
+<<<<<<< ours
             key: Vec::with_capacity(64),
+=======
+            key: Vec::new(),
+            has_key: false,
+            next: Vec::new(),
+>>>>>>> theirs
             ahead: Default::default(),
         };
         cursor.enter_span()?;
@@ -179,10 +188,19 @@ impl<'a> Cursor<'a> {
                 }
             }
         }
-        self.key.clear();
-        self.key.extend_from_slice(self.data.block.prefix());
-        self.key.extend_from_slice(self.data.block.entry(self.data.at).0);
-        Ok(self.direction.is_short_of(&self.key, &self.exit))
+        self.next.clear();
+        self.next.extend_from_slice(self.data.block.prefix());
+        self.next.extend_from_slice(self.data.block.entry(self.data.at).0);
+        if !self.direction.is_short_of(&self.next, &self.exit) {
+            return Ok(false);
+        }
+        // Keys out of order could lead a walk round in circles.
+        let has_key = std::mem::replace(&mut self.has_key, true);
+        if has_key && self.direction.order(&self.key, &self.next).is_ge() {
+            return Err(self.reader.malformed(table));
+        }
+        std::mem::swap(&mut self.key, &mut self.next);
+        Ok(true)
     }
 
     fn load_index(&mut self, table: &TableMeta) -> Step<bool> {
