@@ -61,13 +61,9 @@ impl<'a> Cursor<'a> {
             partition: 0,
             index: Level::default(),
             data: Level::default(),
-<<<<<<< ours
             key: Vec::with_capacity(64),
-=======
-            key: Vec::new(),
             has_key: false,
-            next: Vec::new(),
->>>>>>> theirs
+            next: Vec::with_capacity(64),
             ahead: Default::default(),
         };
         cursor.enter_span()?;
