@@ -36,7 +36,7 @@ fn emptied_nodes_never_start_a_partition_afresh() {
     rig.init(2, 3).run().success();
     rig.put(0, 0, "kept").run().success();
     (0..3).for_each(|machine| rig.destroy(machine));
-    (0..3).for_each(|machine| rig.start(machine));
+    rig.start_all(0..3);
     rig.init(2, 3).run().fails_with("partition 0 was created before");
     rig.put(3, 0, "new").args(["--timeout", "1s"]).run().fails_with("is blank");
     rig.status_when("status says why", |status| reports(status, "is blank"));
@@ -70,7 +70,7 @@ fn a_directory_serves_only_as_the_node_that_it_belongs_to() {
     rig.start(0);
     rig.init(1, 1).run().success();
     rig.put(0, 0, "stranger").run().success();
-    [1, 2].into_iter().for_each(|machine| rig.start(machine));
+    rig.start_all([1, 2]);
     eventually("status names the stranger", || {
         let status = rig.call_at(1, &["cluster", "status"]).run().lines().pop()?;
         reports(&status, "another node answers there").then_some(())
@@ -85,7 +85,7 @@ fn a_restored_backup_seeds_a_new_partition() {
     rig.put(0, 0, "from the backup").run().success();
     shardroot(["backup", "--to"]).args([rig.path("backup")]).dir(rig.path(leader)).run().success();
     shardroot(["restore", "--from"]).args([rig.path("backup")]).dir(rig.path(4)).run().success();
-    (3..6).for_each(|machine| rig.start(machine));
+    rig.start_all(3..6);
 
     let nodes = [3, 4, 5].map(|machine| format!("z{machine}={}", rig.addr(machine)));
     for _ in 0..2 {

@@ -34,7 +34,7 @@ fn all_three_are_killed_at_once() {
     let mut rig = Rig::three(&[]);
     let mut traffic = rig.traffic();
     (0..3).for_each(|machine| rig.kill(machine));
-    (0..3).for_each(|machine| rig.start(machine));
+    rig.start_all(0..3);
     traffic.flows();
     rig.check(traffic);
 }

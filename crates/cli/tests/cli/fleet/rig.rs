@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
@@ -14,13 +15,15 @@ use tempfile::TempDir;
 
 use crate::support::{Call, Running, Signal, eventually, shardroot, signal};
 
+/// The shards that [`Traffic`] writes.
 const SHARDS: u64 = 8;
 
 /// Machine `n` is in zone `n % 3`, and [`init`](Self::init) puts it in partition `n / replicas`.
 pub struct Rig {
     // First, so that the processes end before their directories go.
     running: BTreeMap<usize, Running>,
-    flags: Vec<String>,
+    /// For the nodes that start from now on.
+    pub flags: Vec<String>,
     base_port: u16,
     home: TempDir,
 }
@@ -40,10 +43,10 @@ impl Rig {
         let mut rig = Self {
             running: BTreeMap::new(),
             flags: flags.iter().map(|&flag| flag.to_owned()).collect(),
-            base_port: NEXT_PORT.fetch_add(16, Ordering::Relaxed),
+            base_port: NEXT_PORT.fetch_add(machines.max(16) as u16, Ordering::Relaxed),
             home: TempDir::new().unwrap(),
         };
-        (0..machines).for_each(|machine| rig.start(machine));
+        rig.start_all(0..machines);
         rig
     }
 
@@ -69,9 +72,23 @@ impl Rig {
         shardroot(["serve", "--listen", &self.addr(machine)]).args(&self.flags)
     }
 
+    /// Starts machines all at once, and waits until they listen.
+    pub fn start_all(&mut self, machines: impl IntoIterator<Item = usize> + Clone) {
+        for machine in machines.clone() {
+            let serve = self.serve(machine).dir(self.path(machine)).args(["--cluster", "test"]);
+            assert!(self.running.insert(machine, serve.spawn()).is_none(), "it was running");
+        }
+        for machine in machines {
+            eventually("a node listens", || TcpStream::connect(self.addr(machine)).ok());
+        }
+    }
+
     pub fn start(&mut self, machine: usize) {
-        let serve = self.serve(machine).dir(self.path(machine)).args(["--cluster", "test"]);
-        assert!(self.running.insert(machine, serve.spawn()).is_none(), "it was running");
+        self.start_all([machine]);
+    }
+
+    pub fn pid(&self, machine: usize) -> u32 {
+        self.running[&machine].pid()
     }
 
     pub fn take(&mut self, machine: usize) -> Running {
@@ -89,14 +106,13 @@ impl Rig {
     }
 
     pub fn signal(&self, machine: usize, with: Signal) {
-        signal(self.running[&machine].pid(), with);
+        signal(self.pid(machine), with);
     }
 
     /// `cluster init` of the first machines.
     pub fn init(&self, partitions: usize, replicas: usize) -> Call {
         let addrs: Vec<_> = (0..partitions * replicas).map(|machine| self.addr(machine)).collect();
-        let mut text =
-            format!("cluster = 'test'\nreplicas = {replicas}\nshards = {SHARDS}\n[zones]\n");
+        let mut text = format!("cluster = 'test'\nreplicas = {replicas}\n[zones]\n");
         for zone in 0..3 {
             text +=
                 &format!("z{zone} = {:?}\n", Vec::from_iter(addrs.iter().skip(zone).step_by(3)));
@@ -108,9 +124,10 @@ impl Rig {
         shardroot(["cluster", "init"]).args([self.path("topology.toml")])
     }
 
-    /// A command that knows the address of every running machine.
+    /// A command that knows the addresses of running machines.
     pub fn call(&self, args: &[&str]) -> Call {
-        let addrs: Vec<_> = self.running.keys().map(|&machine| self.addr(machine)).collect();
+        let addrs: Vec<_> =
+            self.running.keys().take(16).map(|&machine| self.addr(machine)).collect();
         shardroot(args).args(["--addr", &addrs.join(",")])
     }
 
