@@ -9,9 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::catalog::{Catalog, ShardState};
-use crate::disk::Files;
+use crate::disk::{Files, Mode};
 use crate::format::manifest::Manifest;
-use crate::format::record::{Position, Record};
+use crate::format::record::{Header, Position, Record};
 use crate::format::{Dir, Extent};
 use crate::log::{Reader, Remains};
 use crate::{Error, Map, Result, Seq, ShardId};
@@ -98,9 +98,9 @@ impl Layout {
         if let Some(generation) = Manifest::generations(files)?.pop() {
             return Ok(generation);
         }
-        // A store that was only half made has no shard files, and holds nothing.
+        // A store that was only half made has no shard files and no records, and holds nothing.
         let is_bare = files.list(Dir::Logs)?.is_empty() && files.list(Dir::Tables)?.is_empty();
-        if is_bare || crate::image::is_installing(files)? {
+        if (is_bare && !has_records(files)?) || crate::image::is_installing(files)? {
             return Err(Error::NoStore(files.disk().location().into()));
         }
         Err(Error::Damaged {
@@ -180,4 +180,16 @@ impl Layout {
     pub fn extents(&self, shard: ShardId) -> Vec<Extent> {
         self.copies.extents(shard, self.catalog.shard(shard))
     }
+}
+
+/// Whether anything was written to the commit log. It needs no manifest to tell.
+fn has_records(files: &Files) -> Result<bool> {
+    for name in files.list(Dir::Commits)? {
+        let mut start = [0; Header::SIZE];
+        files.try_open(name, Mode::Read)?.map(|file| file.read_some(&mut start, 0)).transpose()?;
+        if start != [0; Header::SIZE] {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

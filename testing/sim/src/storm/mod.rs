@@ -39,7 +39,9 @@ struct Storm {
 /// prints each disk call and answer.
 pub fn storm(seed: u64, verbose: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
-    let mut rig = Rig::new(rng.u64(..), options(rng.u32(3..14), &mut rng));
+    // A batch is written on several cores only if it has hundreds of shards.
+    let shards = if rng.u8(..200) == 0 { 450 } else { rng.u32(3..14) };
+    let mut rig = Rig::new(rng.u64(..), options(shards, &mut rng));
     rig.load.long_value_bytes = 200 << rng.u8(..7);
     rig.load.keys = 3 << rng.u8(..5);
     let mut storm = Storm { watcher: None, rig, rng, tally: Arc::default(), verbose };
@@ -52,12 +54,13 @@ pub fn storm(seed: u64, verbose: bool) -> Tally {
 
 fn options(shards: u32, rng: &mut Rng) -> Options {
     Options {
-        memory: (32 << 10) << rng.u8(..6),
+        memory: (4 << 10) << rng.u8(..9),
         history: rng.bool().then(|| rng.u64(..200_000)),
         carry_cap: 500 << rng.u8(..12),
         checkpoint_bytes: (16 << 10) << rng.u8(..6),
         idle_checkpoint: Duration::from_millis(2 << rng.u8(..11)),
-        segment_bytes: (16 << 10) << rng.u8(..4),
+        segment_bytes: (4 << 10) << rng.u8(..6),
+        pin_cap: rng.bool().then(|| rng.u64(..200_000)),
         descriptors: Some(8 << rng.u8(..4)),
         ..tiny_options(shards, CARRY_LIMITS[rng.usize(..3)])
     }
@@ -221,6 +224,9 @@ impl Storm {
     fn submit(&mut self) {
         let (near, ticket) = (self.rig.store().head().seq, self.rig.ledger().next_ticket());
         let mut commit = self.rig.load.commit(near);
+        if self.rng.u8(..50) == 0 {
+            commit = (0..self.rig.load.shards).fold(commit, |it, shard| it.put(shard, "all", "<"));
+        }
         commit.id = self.rng.bool().then(|| Identity {
             fence: Some(self.rig.store().fence()),
             ..Identity::new(format!("client-{}", self.rng.u8(..3)), ticket as u64 + 1)

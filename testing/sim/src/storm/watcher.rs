@@ -27,7 +27,7 @@ impl Storm {
 
         match watcher.snapshot.as_ref().map(|snapshot| snapshot.read(&reads)) {
             Some(Ok(found)) => self.rig.ledger().observed(reads, found),
-            // A full disk ends pins.
+            // The node ends a pin that holds too much.
             None | Some(Err(Error::Unavailable(_))) => watcher.snapshot = None,
             Some(Err(error)) => panic!("a pinned snapshot cannot be read: {error}"),
         }

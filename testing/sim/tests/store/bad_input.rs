@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use shardroot_sim::{Rig, SimDisk};
 use shardroot_store::format::Name;
-use shardroot_store::{Commit, CommitError, Error, Expect, Options, Scan, Store, limits};
+use shardroot_store::{Cause, Commit, CommitError, Error, Expect, Options, Scan, Store, limits};
 
 use crate::{put_in, roomy_options};
 
@@ -103,4 +103,40 @@ fn a_missing_or_empty_directory_is_no_store_and_stays_as_it_was() {
         assert!(matches!(Store::open(&dir, Options::default()), Err(Error::NoStore(_))));
         assert_eq!(parent.path().read_dir().unwrap().count(), 0);
     }
+}
+
+#[test]
+fn an_unknown_format_version_is_named_and_left_alone() {
+    let mut rig = used_store();
+    rig.close().unwrap();
+    let manifest = rig.disk().names().into_iter().find(|name| matches!(name, Name::Manifest(_)));
+    let path = manifest.unwrap().path();
+    let mut bytes = rig.disk().read(&path).unwrap();
+    bytes.truncate(bytes.len() - blake3::OUT_LEN);
+    bytes["shardroot".len()] = 99;
+    bytes.extend(blake3::hash(&bytes).as_bytes());
+    rig.disk().write(&path, &bytes);
+    let before = contents(&rig.disk());
+    assert!(matches!(rig.open(), Err(Error::Version { file, found: 99 }) if file == path));
+    assert!(before == contents(&rig.disk()));
+}
+
+#[test]
+fn a_full_queue_refuses_and_what_it_refused_never_appears() {
+    let mut rig = used_store();
+    let value = shardroot_store::Bytes::from(vec![1; 1 << 20]);
+    let commit = |number| match put_in([0]).put(1, "large", value.clone()) {
+        commit if number % 2 == 0 => commit.id("client", number),
+        commit => commit,
+    };
+    let tickets: Vec<_> = (0..100).map(|number| rig.submit(commit(number))).collect();
+    rig.drain();
+    for &ticket in &tickets[90..] {
+        let outcome = rig.ledger().outcome(ticket).cloned();
+        assert!(matches!(outcome, Some(Err(CommitError::Refused(Cause::Overloaded, _)))));
+        let again = rig.ledger().resend(ticket);
+        again.into_iter().for_each(|commit| rig.send(ticket, commit, |_| ()));
+    }
+    rig.await_health();
+    rig.audit();
 }

@@ -3,7 +3,7 @@
 
 use rayon::prelude::*;
 use shardroot_sim::{CARRY_LIMITS, Model, Rig, Rng, SimDisk, Survival, tiny_options};
-use shardroot_store::format::Name;
+use shardroot_store::format::{Dir, Name};
 use shardroot_store::{Error, Options, Scan, Store};
 
 use crate::Context;
@@ -86,6 +86,10 @@ fn judge(rig: &Rig, model: &Model, name: Name, harm: Harm) -> bool {
             return true;
         }
     };
+    read_everything(&store, model, name, harm)
+}
+
+fn read_everything(store: &Store, model: &Model, name: Name, harm: Harm) -> bool {
     assert_eq!(store.head(), model.head());
     let mut noticed = false;
     // Compaction must not launder damage into a table with good checksums.
@@ -155,4 +159,63 @@ fn damage_to_anything_but_the_last_record_of_a_crashed_store() {
             false => bytes.len(),
         });
     }
+}
+
+#[test]
+fn damage_under_a_running_store() {
+    for carry_limit in CARRY_LIMITS {
+        let mut rig = lived_in(carry_limit);
+        rig.kill();
+        let (disk, model, mut rng) = (rig.disk(), rig.ledger().model().clone(), rig.world.rng());
+        // These are the files that a store reads after it has opened.
+        let is_read = |name: &Name| matches!(name.dir(), Dir::Commits | Dir::Logs | Dir::Tables);
+        for name in disk.names().into_iter().filter(is_read) {
+            let bytes = disk.read(name.path()).unwrap();
+            for harm in Harm::many(&bytes, bytes.len(), &mut rng).into_iter().step_by(4) {
+                let _context = Context(format!("carry limit {carry_limit}, {harm:?} in {name:?}"));
+                let mut rig = rig.fork();
+                rig.open().unwrap();
+                harm.inflict(&rig.disk(), name);
+                read_everything(rig.store(), &model, name, harm);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_damaged_shard_does_not_stop_the_others() {
+    for carry_limit in CARRY_LIMITS {
+        let mut rig = lived_in(carry_limit);
+        rig.kill();
+        rig.options = tiny_options(6, carry_limit);
+        for name in rig.disk().names().into_iter().filter(|name| name.shard() == Some(0)) {
+            for harm in [Harm::Remove, Harm::Flip(20, 0)] {
+                let _context = Context(format!("carry limit {carry_limit}, {harm:?} in {name:?}"));
+                let mut rig = rig.fork();
+                harm.inflict(&rig.disk(), name);
+                rig.open().unwrap();
+                for number in 0..300 {
+                    let commit = crate::put_in([number % 4]).put(1, "long", vec![1; 500]);
+                    rig.commit(commit).unwrap().unwrap();
+                }
+                rig.store().checkpoint().unwrap();
+                let head = rig.store().head();
+                rig.power_loss(Survival::Nothing);
+                rig.open().unwrap();
+                assert_eq!(rig.store().head(), head);
+                assert_eq!(rig.store().get(3, "key").unwrap().unwrap().version, head.seq);
+            }
+        }
+    }
+}
+
+/// With no shard file left, only the commit log shows that this is not a half-made store.
+#[test]
+fn a_store_that_lost_its_manifest_is_never_made_afresh() {
+    let mut rig = Rig::opened(1, crate::roomy_options(6, CARRY_LIMITS[2]));
+    rig.save(3);
+    rig.power_loss(Survival::Nothing);
+    assert!(rig.disk().names().iter().all(|name| name.shard().is_none()));
+    rig.disk().remove(Name::Manifest(1).path());
+    assert_names(&rig.open().unwrap_err(), Name::Manifest(1), Harm::Remove);
 }

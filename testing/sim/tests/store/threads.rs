@@ -1,6 +1,7 @@
 //! Real threads on the simulated disk. A simulation runs each job whole, so only these tests see
 //! two jobs overlap. Their faults are seeded, but they do not replay.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -73,11 +74,21 @@ fn run(seed: u64) {
     let store = Store::open_in(Env::os_with(rig.process.env().disk), options.clone()).unwrap();
     let scenes = meddle(&rig, &ledger, seed % 2 == 1);
     let (mut reads, mut rng) = (rig.load.clone(), rig.world.rng());
+    let is_done = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| write(&store, &ledger, &mut rig.load, &mut rng));
-        while !writer.is_finished() {
-            read(&store, &ledger, &mut reads);
+        let reader = scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                read(&store, &ledger, &mut reads);
+            }
+        });
+        while !writer.is_finished() && !reader.is_finished() {
+            std::thread::sleep(Duration::from_millis(15));
+            if let Err(error) = store.compact(None) {
+                assert!(matches!(error, Error::Io { .. } | Error::Unavailable(_)), "{error}");
+            }
         }
+        is_done.store(true, Ordering::Relaxed);
     });
     rig.process.clear_hook();
     ledger.lock().audit(&store).unwrap();
