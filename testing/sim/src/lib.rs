@@ -8,6 +8,7 @@
 //! [`Model`]. A [`storm`] drives a rig through crashes and disk faults.
 
 mod disk;
+pub mod fuzz;
 mod ledger;
 mod model;
 mod rig;

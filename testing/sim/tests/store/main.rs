@@ -3,6 +3,7 @@
 mod bad_input;
 mod crashes;
 mod damage;
+mod decoders;
 mod failure_kinds;
 mod full_disk;
 mod identities;
