@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use super::pin::{Fingerprint, Pin, moved_on};
 use super::source::Source;
-use crate::catalog::{Catalog, LogFile};
+use crate::catalog::{Catalog, LogFile, ShardState};
 use crate::disk::{Files, Handle, Mode};
 use crate::format::manifest::Manifest;
 use crate::format::{Extent, entry};
@@ -38,17 +38,34 @@ pub(crate) struct LogPlace {
 }
 
 impl View {
-    /// The state at the pinned manifest. Only the pages that `old` lacks are read.
+    /// The state at the pinned manifest, or at `old`'s root if that is later. Only the pages that
+    /// `old` lacks are read.
     pub fn new(
         source: Arc<Source>,
         pin: &Pin,
         manifest: Manifest,
         old: Option<&View>,
     ) -> Result<Self> {
-        let old = old.map(|old| (&old.base.manifest, &old.base.catalog));
-        let catalog = manifest.catalog(source.files(), old)?;
-        let base = Base { fingerprint: pin.fingerprint, manifest, catalog: catalog.clone() };
+        let shared = old.map(|old| (&old.base.manifest, &old.base.catalog));
+        let checkpointed = manifest.catalog(source.files(), shared)?;
+        let later = old.filter(|old| old.catalog.position().index > checkpointed.position().index);
+        let catalog =
+            later.map_or_else(|| checkpointed.clone(), |old| old.with_tables_of(&checkpointed));
+        let base = Base { fingerprint: pin.fingerprint, manifest, catalog: checkpointed };
         Ok(Self { source, base: Arc::new(base), catalog, copies: OnceLock::new() })
+    }
+
+    /// A checkpoint is seconds old when it appears, and all that it adds to the records is which
+    /// logs became tables. Taking just that saves reading those seconds again.
+    fn with_tables_of(&self, checkpointed: &Catalog) -> Catalog {
+        let mut catalog = self.catalog.clone();
+        for (shard, saved) in checkpointed.changed_since(&self.base.catalog) {
+            let state = catalog.shard_mut(shard);
+            let mut logs = std::mem::take(&mut state.logs);
+            logs.retain(|log| log.first_seq > saved.flushed_seq);
+            *state = ShardState { root: state.root, logs, ..saved.clone() };
+        }
+        catalog
     }
 
     pub fn head(&self) -> Head {
@@ -91,7 +108,7 @@ impl View {
 
     /// `range` of a log file, as recovery would leave it.
     pub fn read_mended(&self, shard: ShardId, log: &LogFile, range: Range<u64>) -> Result<Vec<u8>> {
-        let only = crate::catalog::ShardState { logs: vec![*log], ..Default::default() };
+        let only = ShardState { logs: vec![*log], ..Default::default() };
         read_extents(self.source.files(), &self.copies()?.extents(shard, &only), range)
     }
 
