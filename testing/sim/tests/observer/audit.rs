@@ -6,7 +6,7 @@ use shardroot_sim::{CARRY_LIMITS, Fault, SimDisk, Survival, World};
 use shardroot_store::audit::{self, Damage, Proof};
 use shardroot_store::format::Name;
 use shardroot_store::observer::{Observer, ObserverOptions};
-use shardroot_store::{Commit, Options, Result, Root};
+use shardroot_store::{Commit, Error, Options, Result, Root};
 
 use crate::stage::{SHARDS, Seat, Stage, keeping_history, tiny};
 
@@ -108,6 +108,22 @@ fn every_damaged_shard_is_named_at_once() {
     tables.iter().for_each(|path| disk.flip_bit(path, 5, 0));
     assert!(tables.len() > 3);
     assert_eq!(damaged_files(&disk), tables);
+}
+
+#[test]
+fn a_log_with_good_checksums_and_another_stores_values_is_caught_by_its_root() {
+    let [ours, theirs] = ["ours", "them"].map(|value| {
+        let mut stage = Stage::new(1, tiny(150));
+        stage.commit(Commit::new().put(1, "k", value));
+        stage.close().unwrap();
+        stage.disk()
+    });
+    let log = Name::Log { shard: 1, first_seq: 1 }.path();
+    ours.write(&log, &theirs.read(&log).unwrap());
+    assert_eq!(damaged_files(&ours), [log]);
+    let world = World::new(0);
+    let seat = Seat::open(world.machine_with(ours).process());
+    assert!(matches!(seat.observer.get(1, b"k"), Err(Error::Damaged { shard: Some(1), .. })));
 }
 
 #[test]

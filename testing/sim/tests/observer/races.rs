@@ -89,11 +89,18 @@ fn an_observer_may_be_paused_before_any_of_its_calls() {
             let status = seat.observer.poll().unwrap();
             stage.lock().judge(&mut seat.last, status);
             read_all(&stage, &mut seat);
-            if stage.lock().is_up() {
-                stage.lock().save(2);
+            for commits in [2, 1] {
+                if stage.lock().is_up() {
+                    stage.lock().save(commits);
+                    stage.lock().world.run_for(SECOND + SECOND / 10);
+                }
+                let status = seat.observer.poll().unwrap();
+                stage.lock().judge(&mut seat.last, status);
+                read_all(&stage, &mut seat);
             }
-            read_all(&stage, &mut seat);
+            let snapshot = seat.observer.snapshot().unwrap();
             finish(&mut stage.lock(), &mut seat);
+            stage.lock().check_snapshot(&snapshot);
             if !paused.load(Ordering::Relaxed) {
                 assert!(pause_at > 50);
                 break;

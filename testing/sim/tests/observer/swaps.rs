@@ -5,9 +5,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shardroot_sim::{Fault, Process, SimDisk};
 use shardroot_store::observer::{Cursor, Stale};
-use shardroot_store::{Commit, Error, Options, Store};
+use shardroot_store::{Commit, Error, Head, Options, Store};
 
-use crate::stage::{SECOND, Stage, everything, fresh, keeping_history, stale, tiny};
+use crate::stage::{SECOND, Seat, Stage, everything, fresh, keeping_history, stale, tiny};
 
 /// Puts `disk` in the directory's place, and runs a node there that takes a course of its own.
 fn take_over(stage: &mut Stage, disk: SimDisk, commits: u64) -> (Store, Process) {
@@ -124,6 +124,52 @@ fn a_swap_in_the_middle_of_a_read_never_mixes_two_copies() {
             break;
         }
     }
+}
+
+/// Runs `act` with a directory swap before each of its calls in turn. The original's node goes on,
+/// and its last `seq` is one that the copy has for a commit that it never returned.
+fn sweep_swaps<T>(prepare: impl Fn(&Stage, &Process) -> T, act: impl Fn(&Stage, T, Head)) {
+    for swap_at in 0.. {
+        let mut stage = Stage::new(5, keeping_history(150));
+        stage.save(3);
+        let mut fork = stage.fork();
+        fork.open().unwrap();
+        fork.store().commit(Commit::new().put(0, "other", "course")).unwrap();
+        let copy = fork.disk().copy();
+
+        let process = stage.machine.process();
+        let prepared = prepare(&stage, &process);
+        let head = stage.save(1);
+        let (machine, at) = (stage.machine.clone(), process.calls() + swap_at);
+        process.set_hook(move |call| {
+            if call.number == at {
+                machine.swap_disk(copy.copy());
+            }
+            Fault::None
+        });
+        act(&stage, prepared, head);
+        if process.calls() <= at {
+            break;
+        }
+    }
+}
+
+#[test]
+fn one_directorys_word_never_vouches_for_anothers_records() {
+    let poll = |stage: &Stage, process, _| _ = stage.poll(&mut Seat::open(process));
+    sweep_swaps(|_, process| process.clone(), poll);
+}
+
+#[test]
+fn a_feed_never_gives_a_commit_of_a_copy_that_was_swapped_in() {
+    let feed = |_: &Stage, process: &Process| {
+        Seat::open(process.clone()).observer.feed(Cursor::after(3), &[]).unwrap()
+    };
+    sweep_swaps(feed, |_, mut feed, head| match feed.next(usize::MAX) {
+        Ok(changes) if changes.is_empty() => assert!(feed.status().stale.is_some()),
+        Ok(changes) => assert!(changes[0].ops.len() > 1 && feed.status().head == head),
+        Err(error) => assert!(error.to_string().contains("replaced"), "{error}"),
+    });
 }
 
 #[test]
