@@ -102,6 +102,8 @@ pub(crate) struct Beat {
     /// The follower is trusted once it holds the leader's log up to this index.
     pub vouch: Option<u64>,
     pub verdict: Verdict,
+    /// The answer to an ask that came in an echo.
+    pub answer: Option<Answer>,
 }
 
 /// What a leader makes of a follower's log.
@@ -130,6 +132,8 @@ pub(crate) struct Echo {
     /// The last `seq` that it knows was returned, by any leader.
     pub returned: Seq,
     pub damaged: bool,
+    /// The ticket of an ask on its observers' behalf.
+    pub ask: Option<u64>,
 }
 
 /// A confirmed leader's reply to the ask with `ticket`, and to all before it.

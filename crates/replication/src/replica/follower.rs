@@ -26,6 +26,8 @@ pub(super) struct Follower {
     /// The leader has asked again for what was already acknowledged.
     repeat: bool,
     leader_commit: u64,
+    /// When it last asked on its observers' behalf.
+    asked: Duration,
     image_asked: Option<Duration>,
 }
 
@@ -59,12 +61,18 @@ impl Replica {
             self.follower.beat = Some(*beat);
         }
         self.learn_commit(beat.commit);
+        beat.answer.into_iter().for_each(|answer| self.reads.answered(answer));
         self.send_echo(from, beat.round);
     }
 
     pub(super) fn send_echo(&mut self, to: NodeId, round: u64) {
         let (index, term) = self.raft.raft_log.commit_info();
         let (committed, last) = (Position { term, index }, self.last());
+        let due = self.trusted && self.now >= self.follower.asked + self.heartbeat() / 2;
+        let ask = due.then(|| {
+            self.follower.asked = self.now;
+            self.reads.ask(self.now)
+        });
         let (returned, damaged) = (self.log().returned(), !self.damaged.is_empty());
         self.send(
             to,
@@ -75,6 +83,7 @@ impl Replica {
                 last,
                 returned,
                 damaged,
+                ask,
             }),
         );
     }

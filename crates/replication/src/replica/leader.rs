@@ -9,6 +9,7 @@ use shardroot_store::Event;
 use super::Replica;
 use super::feed::{self, Feed};
 use super::handover::Handover;
+use super::reads::Ask;
 use crate::NodeId;
 use crate::membership::{Health, Membership};
 use crate::message::{Answer, Beat, Body, Echo, Verdict};
@@ -50,11 +51,13 @@ pub(super) struct Tracked {
     pub damaged: bool,
     pub verdict: Verdict,
     pub feed: Feed,
+    /// An answer that waits for the next heartbeat.
+    answer: Option<Answer>,
 }
 
 enum Waiter {
     Store { ticket: u64 },
-    Reader { node: NodeId, ticket: u64 },
+    Reader(Ask),
 }
 
 impl Replica {
@@ -169,9 +172,13 @@ impl Replica {
         if self.counts(from) {
             self.check_feed(from, echo);
         }
+        if let Some(ticket) = echo.ask {
+            self.receive_ask(Ask { node: from, ticket, urgent: false });
+        }
     }
 
-    pub(super) fn receive_ask(&mut self, node: NodeId, ticket: u64) {
+    pub(super) fn receive_ask(&mut self, ask: Ask) {
+        let node = ask.node;
         // An index means nothing to a node whose log has not been compared with this one.
         if self.tracked(node).is_some_and(|tracked| tracked.verdict != Verdict::Follow)
             || self.membership.seat(node).is_none()
@@ -181,9 +188,9 @@ impl Replica {
         // Both were in this term after the read began, and they often make a quorum by themselves.
         let present = |id| id == self.me() || (id == node && self.counts(id));
         if self.is_established() && self.membership.is_quorum(present) {
-            return self.answer(node, ticket);
+            return self.answer(ask);
         }
-        self.await_round(Waiter::Reader { node, ticket });
+        self.await_round(Waiter::Reader(ask));
     }
 
     pub(super) fn confirm_for_store(&mut self, ticket: u64) {
@@ -191,9 +198,9 @@ impl Replica {
     }
 
     fn await_round(&mut self, waiter: Waiter) {
-        let round = self.next_round();
         if let Some(leader) = &mut self.leader {
-            leader.waiting.push_back((round, waiter));
+            leader.hurry |= !matches!(waiter, Waiter::Reader(Ask { urgent: false, .. }));
+            leader.waiting.push_back((leader.round + 1, waiter));
         }
     }
 
@@ -204,13 +211,15 @@ impl Replica {
             .is_some_and(|leader| leader.first_index <= self.raft.raft_log.committed)
     }
 
-    fn answer(&mut self, node: NodeId, ticket: u64) {
+    fn answer(&mut self, Ask { node, ticket, urgent }: Ask) {
         let returned = self.log().last_returned();
         let answer = Answer { ticket, commit: self.raft.raft_log.committed, returned };
         if node == self.me() {
-            self.reads.answered(answer)
-        } else {
-            self.send(node, Body::Answer(answer))
+            self.reads.answered(answer);
+        } else if urgent {
+            self.send(node, Body::Answer(answer));
+        } else if let Some(tracked) = self.tracked(node) {
+            tracked.answer = Some(answer);
         }
     }
 
@@ -320,7 +329,7 @@ impl Replica {
         for (_, waiter) in leader.waiting.drain(..due).collect::<Vec<_>>() {
             match waiter {
                 Waiter::Store { ticket } => self.log().confirm(ticket),
-                Waiter::Reader { node, ticket } => self.answer(node, ticket),
+                Waiter::Reader(ask) => self.answer(ask),
             }
         }
     }
@@ -333,6 +342,9 @@ impl Replica {
         if regular {
             leader.next_beat = self.now + self.config.timing.heartbeat;
             leader.marks = [leader.marks[1], self.raft.raft_log.committed];
+            let ask =
+                Ask { node: self.config.me.id, ticket: self.reads.ask(self.now), urgent: false };
+            leader.waiting.push_back((leader.round + 1, Waiter::Reader(ask)));
         } else if !(leader.hurry && leader.confirmed == leader.round) {
             return;
         }
@@ -346,10 +358,12 @@ impl Replica {
     }
 
     pub(super) fn send_beat(&mut self, to: NodeId) {
-        let Some(leader) = &self.leader else { return };
-        let Some(&Tracked { vouch, verdict, .. }) = leader.followers.get(&to) else { return };
+        let Some(Leader { round, followers, .. }) = &mut self.leader else { return };
+        let Some(tracked) = followers.get_mut(&to) else { return };
+        let (round, vouch, verdict) = (*round, tracked.vouch, tracked.verdict);
+        let answer = tracked.answer.take();
         let (commit, returned) = (self.raft.raft_log.committed, self.log().returned());
-        self.send(to, Body::Beat(Beat { round: leader.round, commit, returned, vouch, verdict }));
+        self.send(to, Body::Beat(Beat { round, commit, returned, vouch, verdict, answer }));
     }
 
     /// Whether the membership is committed, and the next can be proposed.

@@ -4,6 +4,7 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 use shardroot_store::Bytes;
 
 use super::Replica;
+use super::reads::Ask;
 use crate::driver::News;
 use crate::log::Position;
 use crate::message::{Body, EntryHead, Envelope, Hello, Report, Round};
@@ -46,7 +47,9 @@ impl Replica {
             (Body::Echo(echo), true) => self.receive_echo(from, &echo),
             (Body::Accepted { index }, true) => self.receive_receipt(from, index, None),
             (Body::Rejected { index, hint }, true) => self.receive_receipt(from, index, Some(hint)),
-            (Body::Ask { ticket }, true) => self.receive_ask(from, ticket),
+            (Body::Ask { ticket }, true) => {
+                self.receive_ask(Ask { node: from, ticket, urgent: true })
+            }
             (Body::Beat(beat), false) => self.receive_beat(from, &beat),
             (Body::Append { previous, commit, entries }, false) => {
                 self.receive_append(from, previous, commit, entries, batches);

@@ -4,6 +4,8 @@
 //! shows what was true at some moment after the ask was sent, so it serves every read that came
 //! before the ask, and dates the observers' view by the time of sending. No clock is compared with
 //! another machine's.
+//!
+//! An ask for a read is a message of its own. One for the observers rides on the heartbeats.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,15 +22,26 @@ const ASKS_KEPT: usize = 1024;
 #[derive(Default)]
 pub(super) struct Reads {
     waiting: VecDeque<Read>,
-    /// The ticket of the last ask, when it was sent, and to whom.
+    /// The tickets of the last ask, and of the last that was answered.
     ticket: u64,
-    last_ask: Option<(Duration, NodeId)>,
+    answered: u64,
+    /// The last ask that was sent for a read: its ticket, when, and to whom.
+    urgent: Option<(u64, Duration, NodeId)>,
     /// Each unanswered ask's ticket and time.
     asks: VecDeque<(u64, Duration)>,
     /// Answers that wait for entries to be saved, each with its ask's time.
     answers: VecDeque<(Answer, Duration)>,
     /// Once observers are shown each `seq`, they are current as of its time.
     fresh: VecDeque<(Seq, Duration)>,
+}
+
+/// A request for the leader's commit index.
+#[derive(Clone, Copy)]
+pub(super) struct Ask {
+    pub node: NodeId,
+    pub ticket: u64,
+    /// A read waits for it. Otherwise the next heartbeats will do.
+    pub urgent: bool,
 }
 
 struct Read {
@@ -39,11 +52,20 @@ struct Read {
 }
 
 impl Reads {
+    /// The ticket for an ask that is sent at `now`, or later.
+    pub fn ask(&mut self, now: Duration) -> u64 {
+        self.ticket += 1;
+        self.asks.drain(..self.asks.len().saturating_sub(ASKS_KEPT));
+        self.asks.push_back((self.ticket, now));
+        self.ticket
+    }
+
     pub fn answered(&mut self, answer: Answer) {
         let covered = self.asks.partition_point(|&(ticket, _)| ticket <= answer.ticket);
         if let Some((_, sent)) = self.asks.drain(..covered).next_back()
             && self.answers.len() < ASKS_KEPT
         {
+            self.answered = answer.ticket;
             self.answers.push_back((answer, sent));
         }
     }
@@ -64,14 +86,10 @@ impl Replica {
 
     pub(super) fn advance_reads(&mut self) {
         if let Some(leader) = self.known_leader().filter(|&leader| self.should_ask(leader)) {
-            let reads = &mut self.reads;
-            reads.ticket += 1;
-            reads.last_ask = Some((self.now, leader));
-            reads.asks.drain(..reads.asks.len().saturating_sub(ASKS_KEPT));
-            reads.asks.push_back((reads.ticket, self.now));
-            let ticket = reads.ticket;
+            let ticket = self.reads.ask(self.now);
+            self.reads.urgent = Some((ticket, self.now, leader));
             if leader == self.me() {
-                self.receive_ask(leader, ticket);
+                self.receive_ask(Ask { node: leader, ticket, urgent: true });
             } else {
                 self.send(leader, Body::Ask { ticket });
             }
@@ -79,15 +97,14 @@ impl Replica {
         self.finish_reads();
     }
 
-    /// One ask is out at a time, unless it seems lost. With no read waiting, one still goes out now
-    /// and then for the observers.
+    /// One ask for reads is out at a time, unless it seems lost.
     fn should_ask(&self, leader: NodeId) -> bool {
         let reads = &self.reads;
-        let Some((sent, _)) = reads.last_ask.filter(|&(_, asked)| asked == leader) else {
-            return self.trusted;
+        let is_out = |(ticket, sent, asked)| {
+            ticket > reads.answered && asked == leader && self.now < sent + self.heartbeat()
         };
-        let wanted = reads.waiting.back().is_some_and(|read| read.ticket > reads.ticket);
-        (wanted && reads.asks.is_empty()) || self.now >= sent + self.heartbeat() * 3 / 2
+        reads.waiting.back().is_some_and(|read| read.ticket > reads.answered)
+            && !reads.urgent.is_some_and(is_out)
     }
 
     pub(super) fn finish_reads(&mut self) {
