@@ -80,6 +80,7 @@ pub struct Replica {
     announced: Option<Status>,
     started: Duration,
     now: Duration,
+    wake_at: Duration,
 }
 
 fn new_raft<S: raft::Storage>(id: NodeId, storage: S) -> Raft<S> {
@@ -159,6 +160,7 @@ impl Replica {
             announced: None,
             started: now,
             now,
+            wake_at: now,
         };
         replica.seat_voters();
         replica.campaign_after(Duration::ZERO);
@@ -212,15 +214,23 @@ impl Replica {
             self.release_messages();
         }
         self.announce();
+        self.wake_at = self.next_wake();
         std::mem::take(&mut self.outputs)
     }
 
     /// How long the driver may wait for an input before it polls again.
     pub fn wait(&self) -> Duration {
+        self.wake_at.saturating_sub(self.env.clock.monotonic())
+    }
+
+    fn next_wake(&self) -> Duration {
         let due = self.leader.as_ref().map_or(self.election.due, |leader| leader.next_beat);
-        let wait = due.saturating_sub(self.env.clock.monotonic());
+        // A follower is woken by heartbeats. It looks up once before its leader is overdue, so
+        // that it can tell its own stall from the leader's silence.
+        let beats = if self.known_leader().is_some() { 3 } else { 1 };
+        let latest = self.now + beats * self.heartbeat();
         // A timer that is due but cannot fire is waiting for an input.
-        if due <= self.now { self.heartbeat() } else { wait.min(self.heartbeat()) }
+        if due <= self.now { latest } else { latest.min(due) }
     }
 
     /// Fails what is waiting, and closes the store. It blocks.
@@ -252,9 +262,10 @@ impl Replica {
     }
 
     fn read_clock(&mut self) {
-        let before = std::mem::replace(&mut self.now, self.env.clock.monotonic());
+        self.now = self.env.clock.monotonic();
         // This node was not running, so it is not its peers that were silent. Hear them first.
-        if self.now > before + 2 * self.heartbeat() {
+        if self.now > self.wake_at + self.heartbeat() {
+            self.wake_at = self.now;
             let grace = self.now + 2 * self.heartbeat();
             self.election.due = self.election.due.max(grace);
             if let Some(leader) = &mut self.leader {

@@ -129,7 +129,7 @@ fn a_leader_whose_store_hangs_gives_way() {
 #[test]
 fn stalls_of_the_whole_machine_cause_no_election() {
     let (mut cluster, _) = loaded(4);
-    for stall in [150, 300, 450, 700, 1500, 3000] {
+    for stall in [150, 300, 350, 400, 450, 500, 550, 700, 1500, 3000] {
         (0..3).for_each(|node| cluster.pause(node));
         cluster.run_for(ms(stall));
         for node in [1, 2, 0] {
