@@ -42,7 +42,13 @@ struct Args {
     /// Old keys are overwritten, and not expired.
     #[arg(long)]
     overwrite: bool,
-    /// Commits a second in `steady`, each with five reads.
+    /// Reads for each commit in `steady`.
+    #[arg(long, default_value_t = 5.0)]
+    reads: f64,
+    /// Of those reads, the share that may be of any live key. The rest are of the latest 0.1%.
+    #[arg(long, default_value_t = 0.1)]
+    cold: f64,
+    /// Commits a second in `steady`.
     #[arg(long, default_value_t = 25_000)]
     rate: u32,
     /// The length of `steady`.

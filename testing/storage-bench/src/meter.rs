@@ -45,6 +45,10 @@ impl Meter {
         })
     }
 
+    pub fn block_reads_since(&self, store: &Store) -> u64 {
+        store.storage_stats().block_reads - self.storage.block_reads
+    }
+
     /// What has happened since, and how things stand.
     pub fn report(&self, store: &Store, traffic: &Traffic, dir: &Path) -> Result<Value> {
         let now = Self::now(store)?;
@@ -63,6 +67,7 @@ impl Meter {
             "written_by_flushes": per_byte(storage.flushed_bytes - self.storage.flushed_bytes),
             "written_by_merges": per_byte(storage.merged_bytes - self.storage.merged_bytes),
             "space": round(space as f64 / live as f64),
+            "space_in_use": round((storage.table_bytes + storage.log_bytes) as f64 / live as f64),
             "rss_mib": status.vmrss.map(|kib| kib >> 10),
             "rss_peak_mib": status.vmhwm.map(|kib| kib >> 10),
             "logs_mib": storage.log_memory >> 20,

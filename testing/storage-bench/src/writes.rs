@@ -21,7 +21,6 @@ const GROUPS_IN_FLIGHT: usize = 32;
 const MAKERS: u64 = 3;
 
 const READERS: u32 = 48;
-const READS_PER_COMMIT: u32 = 5;
 
 /// Lines that a phase prints on its way, besides its total.
 const REPORTS: u32 = 10;
@@ -85,8 +84,7 @@ fn arrivals(
     Ok(())
 }
 
-/// Commits at a fixed rate. Of the reads, nine in ten are of the latest 0.1% of the data and the
-/// rest of any of it, and one in ten is a scan of the latest 20.
+/// Commits at a fixed rate. One read in ten is a scan of the latest 20.
 pub fn steady(store: &Store, traffic: &Traffic, args: &Args) -> Result<()> {
     ensure!(store.head().seq > 0, "there is nothing to read: run `write` first");
     let end = Instant::now() + args.length;
@@ -111,19 +109,21 @@ pub fn steady(store: &Store, traffic: &Traffic, args: &Args) -> Result<()> {
         let mut threads = vec![scope.spawn(move || arrivals(args.rate.into(), end, commit))];
         for waits in &reads {
             let read = move |due, rng: &mut Rng| {
-                let share = if rng.u8(..10) == 0 { 1.0 } else { 0.001 };
+                let share = if rng.f64() < args.cold { 1.0 } else { 0.001 };
                 let message = traffic.pick(rng, store.head().seq, share);
                 if rng.u8(..10) == 0 { message.latest(store, 20) } else { message.get(store) }?;
                 record(waits, due);
                 Ok(())
             };
-            let rate = f64::from(args.rate * READS_PER_COMMIT) / f64::from(READERS);
+            let rate = f64::from(args.rate) * args.reads / f64::from(READERS);
             threads.push(scope.spawn(move || arrivals(rate, end, read)));
         }
 
         let print = |name: &str, since: &Meter, [commits, reads]: &[Waits; 2]| -> Result<()> {
             let mut line = since.report(store, traffic, &args.dir)?;
             (line["commit_ms"], line["read_ms"]) = (commits.quantiles(MS), reads.quantiles(MS));
+            let block_reads = since.block_reads_since(store) as f64;
+            line["disk_reads"] = round(block_reads / reads.len() as f64).into();
             println!("{}", json!({ name: line }));
             Ok(())
         };
