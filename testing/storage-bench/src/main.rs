@@ -22,6 +22,7 @@ use shardroot_store::{Options, Store};
 
 use crate::traffic::Traffic;
 
+#[cfg(feature = "mimalloc")]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
