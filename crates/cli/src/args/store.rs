@@ -24,7 +24,7 @@ pub struct StoreArgs {
     #[arg(long, value_name = "SIZE")]
     pub history: Option<Size>,
     /// A shard's part of a batch up to this size is copied into the commit record instead of being
-    /// synced first; 0 syncs every dirty shard
+    /// synced first; 0 syncs every dirty shard [default: 1MiB]
     #[arg(long, value_name = "SIZE")]
     pub carry_limit: Option<Size>,
     /// Added to every fsync, for test rigs

@@ -5,6 +5,8 @@ mod backup;
 mod bench;
 mod certs;
 pub mod cluster;
+mod cluster;
+mod compact;
 mod completions;
 mod demo;
 mod dump;
@@ -50,6 +52,8 @@ pub enum Command {
     Dump(dump::Args),
     /// Show the root, and how each node is doing
     Status(status::Args),
+    /// Remove deleted values from disk now, and name whatever still holds them
+    Compact(compact::Args),
 
     // Observing.
     /// Show the last root that a directory's node returned, and whether that is current
@@ -90,6 +94,7 @@ impl Command {
             Self::Get(args) => get::get(args, out),
             Self::Scan(args) => get::scan(args, out),
             Self::Dump(args) => dump::run(args, out),
+            Self::Compact(args) => compact::run(args, out),
             Self::Status(args) => status::run(args, out),
 
             // Observing.

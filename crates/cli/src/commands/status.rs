@@ -83,14 +83,16 @@ fn of_partition(remote: &Remote, out: Output) -> Result<()> {
 
 impl Node {
     fn new(NodeStatus { addr, role, head, detail, stats }: NodeStatus, furthest: Seq) -> Self {
-        let role = match role {
-            pb::Role::Leader => "leader",
-            pb::Role::Follower => "follower",
-            pb::Role::Recovering => "recovering",
-            _ => "down",
-        };
         let (seq, root) = head.map(|head| (head.seq, head.root.to_string())).unzip();
-        Self { addr, role, seq, root, lag: seq.map(|seq| furthest - seq), detail, stats }
+        Self {
+            addr,
+            role: role.name(),
+            seq,
+            root,
+            lag: seq.map(|seq| furthest - seq),
+            detail,
+            stats,
+        }
     }
 
     fn describe(&self) -> String {
@@ -102,24 +104,30 @@ impl Node {
     }
 }
 
-fn describe_stats(lag: u64, stats: &pb::Stats) -> Vec<String> {
+fn describe_stats(lag: u64, stats: &pb::Stats) -> [String; 7] {
     let pb::Stats { queued, saved, conflicts, refused, connections, pins, .. } = stats;
-    let [free, disk, memory, history, replay, pinned] = [
-        stats.free_bytes,
-        stats.disk_bytes,
-        stats.resident_bytes,
-        stats.history_bytes,
-        stats.replay_bytes,
-        stats.pinned_bytes,
-    ]
-    .map(ByteSize);
+    let [free, disk, memory] =
+        [stats.free_bytes, stats.disk_bytes, stats.resident_bytes].map(ByteSize);
+    let [tables, logs, debt] = [stats.table_bytes, stats.log_bytes, stats.debt_bytes].map(ByteSize);
+    let [history, replay, pinned] =
+        [stats.history_bytes, stats.replay_bytes, stats.pinned_bytes].map(ByteSize);
     let fsync_ms = stats.sync_latency_micros as f64 / 1e3;
-    vec![
+    let ranking = |shards: &[pb::ShardStats], figure: fn(&pb::ShardStats) -> String| {
+        let each: Vec<_> =
+            shards.iter().map(|it| format!("{} ({})", it.shard, figure(it))).collect();
+        if each.is_empty() { "none".into() } else { each.join(", ") }
+    };
+    let largest = ranking(&stats.largest, |it| ByteSize(it.bytes).to_string());
+    let busiest = ranking(&stats.busiest, |it| format!("{}/s", ByteSize(it.bytes_per_second)));
+    [
         format!(
-            "commits  lag {lag}, {queued} queued; {saved} saved, {conflicts} conflicts, {refused} refused"
+            "commits  {saved} saved, {conflicts} conflicts, {refused} refused, {queued} queued, lag {lag}"
         ),
         format!("disk     {free} free of {disk}; fsync takes {fsync_ms:.2} ms"),
+        format!("data     {tables} in tables, {logs} in logs; compaction debt {debt}"),
         format!("kept     {history} of history, {replay} to replay, {pinned} for {pins} pins"),
+        format!("largest  {largest}"),
+        format!("busiest  {busiest}"),
         format!("process  {memory} of memory, {connections} connections"),
     ]
 }

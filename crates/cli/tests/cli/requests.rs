@@ -40,6 +40,11 @@ fn session(call: impl Fn(&str) -> Call) {
         json!({"shard": 2, "key": "b", "value": "-1"}),
     ];
     assert_eq!(dump[1..], entries);
+
+    let compacted = run("compact --shard 2");
+    assert_eq!(compacted["shards"], 1);
+    assert!(compacted["held_by"].to_string().contains("history"), "{compacted}");
+    assert_eq!(call("dump").run().success().lines(), dump);
 }
 
 #[test]
