@@ -53,7 +53,8 @@ fn main() -> Result<()> {
         Command::Compare(args) => compare::run(args),
         Command::Reads(args) => reads::run(args),
         Command::Bench(Bench { peer, dir, warmup, tuning, load }) => {
-            let target = peer.start(&dir, tuning)?;
+            let rate = if load.peak { f64::INFINITY } else { load.rate };
+            let target = peer.start(&dir, tuning, rate)?;
             let report = load.run(&*target, SHARDS, Control { warmup, ..Control::default() });
             println!("{}", serde_json::to_string(&report)?);
             Ok(())

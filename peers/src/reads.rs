@@ -16,7 +16,7 @@ use shardroot_load::{
 use shardroot_store::{Options, Store};
 
 use crate::SHARDS;
-use crate::peers::{Tuning, rocks};
+use crate::peers::rocks;
 use crate::summary::ReadTrial;
 use crate::system::System;
 
@@ -97,14 +97,14 @@ impl Args {
                 let store = Store::open(&self.dir, Options { memory, ..Options::creating() })?;
                 work(&Library::new(store.clone(), 0))?;
                 if compact {
-                    store.checkpoint()?;
+                    store.compact(None)?;
                 }
                 Ok(store.close()?)
             }
             System::Rocksdb => {
                 let db =
                     rocks::open(&self.dir, rocks::Use::Reads { cache_bytes: memory as usize })?;
-                work(&rocks::start(db.clone(), Tuning::default(), 0))?;
+                work(&rocks::start(db.clone(), (16, 64), 0))?;
                 if compact {
                     db.compact_range::<&[u8], &[u8]>(None, None);
                 }

@@ -78,6 +78,10 @@ impl Rig {
     pub fn reads<T: DeserializeOwned>(&self, system: System, flags: &[String]) -> Result<Vec<T>> {
         let dir = tempfile::tempdir_in(&self.scratch)?;
         let mut reads = Command::new(std::env::current_exe()?);
+        if system == System::Shardroot {
+            // As in the `shardroot` binary.
+            reads.env("MIMALLOC_ALLOW_THP", "0");
+        }
         let lines = json_lines(
             reads.args(["reads", &system.to_string(), "--dir"]).arg(dir.path()).args(flags),
         );

@@ -14,7 +14,7 @@ use tonic::transport::{Channel, Endpoint};
 
 use super::grouped::{Grouped, answer};
 use super::servers::{Process, free_addrs, patiently};
-use super::{Tuning, gets, puts};
+use super::{gets, puts};
 use crate::SYNC_DELAY;
 
 const SETTINGS: &str = "--max-txn-ops=100000 --max-request-bytes=10000000 \
@@ -26,7 +26,7 @@ struct Member {
     channel: Channel,
 }
 
-pub fn start(dir: &Path, tuning: Tuning) -> Result<Grouped> {
+pub fn start(dir: &Path, (writers, group): (usize, usize)) -> Result<Grouped> {
     let urls: Vec<_> = free_addrs(6)?.iter().map(|addr| format!("http://{addr}")).collect();
     let (clients, peers) = urls.split_at(3);
     let cluster: Vec<_> = peers.iter().zip(0..).map(|(url, n)| format!("m{n}={url}")).collect();
@@ -58,8 +58,7 @@ pub fn start(dir: &Path, tuning: Tuning) -> Result<Grouped> {
 
     let reader = leader.clone();
     let read = move |reads: &[Read]| gets(reads, |key| reader.get(key));
-    let (writers, group) = tuning.or(16, 64);
-    let mut grouped = Grouped::new(group, Readers::new(8, read), servers);
+    let mut grouped = Grouped::new(group, Readers::new(64, read), servers);
     for leader in std::iter::repeat_n(leader, writers) {
         grouped.add_writer(move |commits, replies| answer(replies, leader.write(&commits)));
     }

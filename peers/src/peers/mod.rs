@@ -44,15 +44,18 @@ pub struct Tuning {
 struct Nothing;
 
 impl Peer {
-    pub fn start(self, dir: &Path, tuning: Tuning) -> Result<Box<dyn Target>> {
+    /// Starts it, tuned for `rate` commits a second. At the peak that is infinite.
+    pub fn start(self, dir: &Path, tuning: Tuning, rate: f64) -> Result<Box<dyn Target>> {
         Ok(match self {
-            Self::Rocksdb => Box::new(rocks::start(
-                rocks::open(dir, rocks::Use::Commits { unordered: tuning.unordered })?,
-                tuning,
-                8,
-            )),
-            Self::Valkey => Box::new(valkey::start(dir, tuning)?),
-            Self::Etcd => Box::new(etcd::start(dir, tuning)?),
+            Self::Rocksdb => {
+                let db =
+                    rocks::open(dir, rocks::Use::Commits { rate, unordered: tuning.unordered })?;
+                Box::new(rocks::start(db, tuning.or(writers_for(rate, 8), 64), 8))
+            }
+            Self::Valkey => Box::new(valkey::start(dir, tuning.or(writers_for(rate, 16), 2048))?),
+            Self::Etcd => {
+                Box::new(etcd::start(dir, tuning.or(if rate > 2500.0 { 16 } else { 4 }, 64))?)
+            }
             Self::Nothing => Box::new(Nothing),
         })
     }
@@ -62,6 +65,11 @@ impl Tuning {
     fn or(self, writers: usize, group: usize) -> (usize, usize) {
         (self.writers.unwrap_or(writers), self.group.unwrap_or(group))
     }
+}
+
+/// More writers raise the peak, and cost CPU below it.
+fn writers_for(rate: f64, fewest: usize) -> usize {
+    ((rate / 12_500.0) as usize).clamp(fewest, 64)
 }
 
 fn flat_key(shard: ShardId, key: &[u8]) -> Vec<u8> {

@@ -15,15 +15,18 @@ use shardroot_load::{Readers, Reply};
 use shardroot_store::{Answer, Bytes, Item, Page, Read, Scan};
 
 use super::grouped::{Grouped, answer};
-use super::{Tuning, flat_key, found, puts};
+use super::{flat_key, found, puts};
 
 /// The shard, the conversation and the kind of key: what a scan stays within.
 const PREFIX_BYTES: usize = 2 + 17;
 
+/// Above this rate a cap on background writes would stall commits.
+const PACED_RATE: f64 = 200_000.0;
+
 /// What to tune for. Shardroot gets one configuration for both.
 #[derive(Clone, Copy)]
 pub enum Use {
-    Commits { unordered: bool },
+    Commits { rate: f64, unordered: bool },
     Reads { cache_bytes: usize },
 }
 
@@ -31,7 +34,7 @@ pub fn open(dir: &Path, tuned_for: Use) -> Result<Arc<DB>> {
     let mut options = Options::default();
     options.create_if_missing(true);
     options.increase_parallelism(std::thread::available_parallelism()?.get().div_ceil(2) as i32);
-    let unordered = matches!(tuned_for, Use::Commits { unordered: true });
+    let unordered = matches!(tuned_for, Use::Commits { unordered: true, .. });
     options.set_unordered_write(unordered);
     options.set_enable_pipelined_write(!unordered);
     options.set_allow_concurrent_memtable_write(true);
@@ -43,7 +46,9 @@ pub fn open(dir: &Path, tuned_for: Use) -> Result<Arc<DB>> {
     options.set_compression_type(DBCompressionType::None);
     // Small, steady background writes keep the log's syncs from queueing behind large ones.
     options.set_bytes_per_sync(1 << 20);
-    options.set_ratelimiter(400 << 20, 10_000, 10);
+    if matches!(tuned_for, Use::Commits { rate, .. } if rate <= PACED_RATE) {
+        options.set_ratelimiter(400 << 20, 10_000, 10);
+    }
 
     if let Use::Reads { cache_bytes } = tuned_for {
         let mut tables = BlockBasedOptions::default();
@@ -56,8 +61,7 @@ pub fn open(dir: &Path, tuned_for: Use) -> Result<Arc<DB>> {
     Ok(Arc::new(DB::open(&options, dir)?))
 }
 
-pub fn start(db: Arc<DB>, tuning: Tuning, readers: usize) -> Grouped {
-    let (writers, group) = tuning.or(16, 64);
+pub fn start(db: Arc<DB>, (writers, group): (usize, usize), readers: usize) -> Grouped {
     let reader = db.clone();
     let read_all = move |reads: &[Read]| {
         reads.iter().map(|it| read(&reader, it).map_err(|error| error.to_string())).collect()

@@ -1,11 +1,10 @@
 //! A Valkey primary and two replicas, each syncing every write.
 //!
-//! A commit is one `MSET`. A group of them is pipelined, and followed by one `WAITAOF 1 1`, which
-//! returns once the primary and one replica have synced them all.
+//! A group of commits is one `MSET`, pipelined with one `WAITAOF 1 1`, which returns once the
+//! primary and one replica have synced it.
 
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 use redis::{Commands, Connection};
@@ -15,14 +14,15 @@ use shardroot_store::{Commit, Read};
 
 use super::grouped::{Grouped, answer};
 use super::servers::{Process, free_addrs, patiently};
-use super::{Tuning, gets, puts};
+use super::{gets, puts};
 
+const READERS: usize = 64;
 /// The log is never rewritten, and replicas are never dropped for being slow: both favour Valkey.
 const SETTINGS: &str = "--bind 127.0.0.1 --appendonly yes --appendfsync always \
     --auto-aof-rewrite-percentage 0 --repl-diskless-sync-delay 0 --hz 500 \
     --client-output-buffer-limit replica 0 0 0";
 
-pub fn start(dir: &Path, tuning: Tuning) -> Result<Grouped> {
+pub fn start(dir: &Path, (writers, group): (usize, usize)) -> Result<Grouped> {
     let addrs = free_addrs(3)?;
     let mut servers = Vec::new();
     for (index, addr) in addrs.iter().enumerate() {
@@ -36,20 +36,28 @@ pub fn start(dir: &Path, tuning: Tuning) -> Result<Grouped> {
         servers.push(Process::start(server.current_dir(dir).stdout(Stdio::null()), Signal::KILL)?);
     }
     let client = redis::Client::open(format!("redis://{}", addrs[0]))?;
-    let reader = Mutex::new(patiently(|| {
-        let mut connection = client.get_connection()?;
-        let mut first = redis::pipe();
-        synced(first.set("ready", 1).ignore(), 2, 200, &mut connection).map(|()| connection)
-    })?);
-    let read = move |reads: &[Read]| gets(reads, |key| Ok(reader.lock().unwrap().get(key)?));
+    patiently(|| {
+        synced(redis::pipe().set("ready", 1).ignore(), 2, 200, &mut client.get_connection()?)
+    })?;
+
+    let (give_back, idle) = crossbeam_channel::unbounded();
+    for _ in 0..READERS {
+        give_back.send(client.get_connection()?)?;
+    }
+    let get = move |key| {
+        let mut connection = idle.recv()?;
+        let value = connection.get(key);
+        give_back.send(connection)?;
+        Ok(value?)
+    };
+    let read = move |reads: &[Read]| gets(reads, &get);
 
     // A replica reports a sync only when it is next asked, or a second later. A wait that can never
     // end keeps the primary asking. It stops when the servers do.
     let mut asker = client.get_connection()?;
     std::thread::spawn(move || while redis::cmd("WAIT").arg(3).arg(1).exec(&mut asker).is_ok() {});
 
-    let (writers, group) = tuning.or(16, 512);
-    let mut grouped = Grouped::new(group, Readers::new(1, read), servers);
+    let mut grouped = Grouped::new(group, Readers::new(READERS, read), servers);
     for _ in 0..writers {
         let mut connection = client.get_connection()?;
         grouped
@@ -60,12 +68,9 @@ pub fn start(dir: &Path, tuning: Tuning) -> Result<Grouped> {
 
 fn write(commits: &[Commit], connection: &mut Connection) -> Result<()> {
     let mut pipeline = redis::pipe();
-    for commit in commits {
-        pipeline.cmd("MSET");
-        for (key, value) in puts(commit) {
-            pipeline.arg(key).arg(&value[..]);
-        }
-        pipeline.ignore();
+    pipeline.cmd("MSET").ignore();
+    for (key, value) in commits.iter().flat_map(puts) {
+        pipeline.arg(key).arg(&value[..]);
     }
     synced(&mut pipeline, 1, 30_000, connection)
 }
