@@ -5,7 +5,6 @@ mod backup;
 mod bench;
 mod certs;
 pub mod cluster;
-mod cluster;
 mod compact;
 mod completions;
 mod demo;
