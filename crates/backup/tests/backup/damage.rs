@@ -43,16 +43,19 @@ fn damage_to_any_object_is_named_and_never_restored() {
             let checked = check(&place, &Work::default()).unwrap();
             let named: Vec<_> = checked.damage.iter().map(|it| Path::new(&it.object)).collect();
             assert_eq!(named, [object]);
-            // Each backup's own root, and one that needs its history and the backup before.
-            for (number, seq) in [(1, 3), (1, 6), (2, 9), (2, 12), (3, 15), (3, 18)] {
-                match subject.try_restore(&place, Some(seq)) {
-                    Ok(_) => {}
-                    Err(Error::Damaged { object: named, .. }) if Path::new(&named) == object => {
-                        let needs = if seq % 6 == 0 { number..=3 } else { number - 1..=3 };
-                        assert!(checked.damage[0].backups.range(needs).next().is_some());
-                    }
-                    Err(error) => panic!("{object:?} at seq {seq}: {error}"),
-                }
+            // A backup that the check blames is refused by name, at its own root or just before.
+            for &number in &checked.damage[0].backups {
+                let refusal = [6 * number, 6 * number - 1]
+                    .into_iter()
+                    .find_map(|seq| subject.try_restore(&place, Some(seq)).err());
+                let Some(Error::Damaged { object: named, .. }) = refusal else {
+                    panic!("{object:?} in backup {number}: {refusal:?}");
+                };
+                assert_eq!(Path::new(&named), object);
+            }
+            // One that it does not blame is right, unless a newer record hides it.
+            if let Some(number) = checked.whole.last().filter(|_| !records.contains(&file)) {
+                subject.try_restore(&place, Some(6 * number)).unwrap();
             }
         }
         fs::write(&file, good).unwrap();
