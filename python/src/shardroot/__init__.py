@@ -1,0 +1,66 @@
+"""A client for Shardroot.
+
+with shardroot.Client("127.0.0.1:7400") as client:
+    client.commit(shardroot.Commit().put(17, "greeting", "hi").add(3, "unread", 1))
+    print(client.get(17, "greeting"))
+"""
+
+from shardroot._asyncio import AsyncClient
+from shardroot._blocking import Client
+from shardroot._errors import (
+    Conflict,
+    Denied,
+    Error,
+    Invalid,
+    Refused,
+    TooOld,
+    Unavailable,
+    Unknown,
+)
+from shardroot._requests import Commit, Get, Identity, Scan, appended_key
+from shardroot._results import (
+    Change,
+    Changes,
+    Delete,
+    DeleteRange,
+    Entry,
+    Head,
+    Info,
+    Page,
+    Put,
+    Reads,
+    Receipt,
+    Versioned,
+)
+from shardroot._transport import Tls
+
+__all__ = [
+    "AsyncClient",
+    "Change",
+    "Changes",
+    "Client",
+    "Commit",
+    "Conflict",
+    "Delete",
+    "DeleteRange",
+    "Denied",
+    "Entry",
+    "Error",
+    "Get",
+    "Head",
+    "Identity",
+    "Info",
+    "Invalid",
+    "Page",
+    "Put",
+    "Reads",
+    "Receipt",
+    "Refused",
+    "Scan",
+    "Tls",
+    "TooOld",
+    "Unavailable",
+    "Unknown",
+    "Versioned",
+    "appended_key",
+]

@@ -1,0 +1,118 @@
+"""The asyncio client."""
+
+import asyncio
+import copy
+from collections.abc import AsyncGenerator, Sequence
+from contextlib import closing
+from typing import Any, Self, TypeVar
+
+import grpc
+
+from shardroot._operations import Partition
+from shardroot._requests import Commit, Data, Get, Identity, Scan
+from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
+from shardroot._transport import (
+    Call,
+    Channels,
+    Done,
+    Failure,
+    Operation,
+    Receive,
+    Sleep,
+    Step,
+    Tls,
+    advance,
+)
+
+T = TypeVar("T")
+
+
+class AsyncClient:
+    """`Client` for asyncio, which the tasks of one event loop may share.
+
+    A commit that is cancelled may still be saved. To be able to find out, give it an identity.
+    """
+
+    def __init__(
+        self,
+        addrs: str | Sequence[str],
+        *,
+        partition: int = 0,
+        timeout: float = 30,
+        tls: Tls | None = None,
+    ) -> None:
+        self._partition = Partition(addrs, partition, timeout)
+        self._channels: Channels[grpc.aio.Channel] = Channels(grpc.aio, tls)
+
+    def partition(self, partition: int) -> Self:
+        """See `Client.partition`."""
+        sibling = copy.copy(self)
+        sibling._partition = self._partition.sibling(partition)
+        return sibling
+
+    async def commit(self, commit: Commit, identity: Identity | None = None) -> Receipt:
+        """See `Client.commit`."""
+        return await self._run(self._partition.commit(commit, identity))
+
+    async def get(self, shard: int, key: Data) -> Versioned | None:
+        """See `Client.get`."""
+        return await self._run(self._partition.get(shard, key))
+
+    async def scan(self, scan: Scan) -> Page:
+        """See `Client.scan`."""
+        return await self._run(self._partition.scan(scan))
+
+    async def read(self, reads: Sequence[Get | Scan]) -> Reads:
+        """See `Client.read`."""
+        return await self._run(self._partition.read(reads))
+
+    async def seq_at(self, time: float) -> int:
+        """See `Client.seq_at`."""
+        return await self._run(self._partition.seq_at(time))
+
+    async def info(self) -> Info:
+        """See `Client.info`."""
+        return await self._run(self._partition.info())
+
+    async def partitions(self) -> list[int]:
+        """See `Client.partitions`."""
+        return await self._run(self._partition.partitions())
+
+    async def watch(
+        self, after: int | str, shards: Sequence[int] = ()
+    ) -> AsyncGenerator[Changes, None]:
+        """See `Client.watch`."""
+        with closing(self._partition.watch(after, shards)) as feed:
+            while True:
+                yield await self._run(feed.next())
+
+    async def close(self) -> None:
+        """See `Client.close`."""
+        for channel in self._channels.retire():
+            await channel.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def _run(self, operation: Operation[T]) -> T:
+        outcome = None
+        while not isinstance(step := advance(operation, outcome), Done):
+            try:
+                outcome = await self._perform(step)
+            except grpc.RpcError as error:
+                outcome = Failure(error)
+        return step.value
+
+    async def _perform(self, step: Step) -> Any:
+        match step:
+            case Call():
+                call = step.start(self._channels.to(step.addr))
+                return call if step.timeout is None else await call
+            case Receive():
+                reply = await step.stream.read()
+                return None if reply is grpc.aio.EOF else reply
+            case Sleep():
+                return await asyncio.sleep(step.seconds)

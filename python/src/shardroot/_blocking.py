@@ -1,0 +1,118 @@
+"""The blocking client."""
+
+import copy
+import time
+from collections.abc import Generator, Sequence
+from contextlib import closing
+from typing import Any, Self, TypeVar
+
+import grpc
+
+from shardroot._operations import Partition
+from shardroot._requests import Commit, Data, Get, Identity, Scan
+from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
+from shardroot._transport import (
+    Call,
+    Channels,
+    Done,
+    Failure,
+    Operation,
+    Receive,
+    Sleep,
+    Step,
+    Tls,
+    advance,
+)
+
+T = TypeVar("T")
+
+
+class Client:
+    """A client of one partition, which threads may share.
+
+    `addrs` are any of the cluster's nodes, as HOST:PORT, in a list or joined by commas. `timeout`
+    is the seconds that one request may take, with all its retries.
+    """
+
+    def __init__(
+        self,
+        addrs: str | Sequence[str],
+        *,
+        partition: int = 0,
+        timeout: float = 30,
+        tls: Tls | None = None,
+    ) -> None:
+        self._partition = Partition(addrs, partition, timeout)
+        self._channels: Channels[grpc.Channel] = Channels(grpc, tls)
+
+    def partition(self, partition: int) -> Self:
+        """A client of another partition. It shares this one's connections, and closes with it."""
+        sibling = copy.copy(self)
+        sibling._partition = self._partition.sibling(partition)
+        return sibling
+
+    def commit(self, commit: Commit, identity: Identity | None = None) -> Receipt:
+        """Saves `commit` exactly once, or raises `Conflict`, `Refused` or `Unknown`."""
+        return self._run(self._partition.commit(commit, identity))
+
+    def get(self, shard: int, key: Data) -> Versioned | None:
+        """One key's value, or None if it is absent."""
+        return self._run(self._partition.get(shard, key))
+
+    def scan(self, scan: Scan) -> Page:
+        """`scan.limit` entries, unless the range ends first. A long scan spans several roots."""
+        return self._run(self._partition.scan(scan))
+
+    def read(self, reads: Sequence[Get | Scan]) -> Reads:
+        """Reads any shards at one root. Here a scan ends at 1 MiB, with a cursor."""
+        return self._run(self._partition.read(reads))
+
+    def seq_at(self, time: float) -> int:
+        """The `seq` that the partition had reached at `time`, in seconds since 1970."""
+        return self._run(self._partition.seq_at(time))
+
+    def info(self) -> Info:
+        """The partition's root, shard count and leader."""
+        return self._run(self._partition.info())
+
+    def partitions(self) -> list[int]:
+        """The numbers of the cluster's partitions."""
+        return self._run(self._partition.partitions())
+
+    def watch(self, after: int | str, shards: Sequence[int] = ()) -> Generator[Changes, None, None]:
+        """Follows the commits after a `seq` or a cursor, without end, on `shards` or on all.
+
+        While nothing changes, it yields an empty batch a few times a second.
+        """
+        with closing(self._partition.watch(after, shards)) as feed:
+            while True:
+                yield self._run(feed.next())
+
+    def close(self) -> None:
+        """Closes the connections."""
+        for channel in self._channels.retire():
+            channel.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _run(self, operation: Operation[T]) -> T:
+        outcome = None
+        while not isinstance(step := advance(operation, outcome), Done):
+            try:
+                outcome = self._perform(step)
+            except grpc.RpcError as error:
+                outcome = Failure(error)
+        return step.value
+
+    def _perform(self, step: Step) -> Any:
+        match step:
+            case Call():
+                return step.start(self._channels.to(step.addr))
+            case Receive():
+                return next(step.stream, None)
+            case Sleep():
+                return time.sleep(step.seconds)

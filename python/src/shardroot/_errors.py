@@ -1,0 +1,50 @@
+"""Errors, sorted by what the caller should do next."""
+
+from shardroot._requests import Identity
+
+
+class Error(Exception):
+    """Anything that a request can fail with. Raised as itself when a node fails, as on damage."""
+
+
+class Invalid(Error):
+    """The request breaks a limit, or is meant for another store. Correct it."""
+
+
+class Denied(Error):
+    """The client's certificate does not allow the request."""
+
+
+class TooOld(Error):
+    """The history asked for is gone. Start again from a dump."""
+
+
+class Unavailable(Error):
+    """No node answered a read in time. Try again."""
+
+
+class Conflict(Error):
+    """A condition failed, and nothing was applied."""
+
+
+class Refused(Error):
+    """The commit is not applied and never will be. A new one may succeed."""
+
+    def __init__(self, message: str, cause: str) -> None:
+        super().__init__(message, cause)
+        self.cause = cause
+        """Such as `disk_full` or `overloaded`."""
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class Unknown(Error):
+    """The commit may or may not be applied. Send it again under `identity` to find out."""
+
+    def __init__(self, message: str, identity: Identity) -> None:
+        super().__init__(message, identity)
+        self.identity = identity
+
+    def __str__(self) -> str:
+        return str(self.args[0])

@@ -1,0 +1,135 @@
+"""Everything that a client can ask of a partition, as steps for a driver to perform."""
+
+import copy
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from typing import Any, Self
+
+from google.protobuf.message import Message
+
+from shardroot import _results
+from shardroot._commits import Identities, Saving
+from shardroot._requests import Commit, Data, Get, Identity, Scan, read_message
+from shardroot._results import Changes, Head, Info, Page, Reads, Receipt, Versioned
+from shardroot._routing import Cluster, Route, Router
+from shardroot._transport import Call, Failure, Operation, Receive
+from shardroot.v1 import node_pb2, read_pb2, store_pb2
+
+
+class Partition:
+    """The operations on one partition."""
+
+    def __init__(self, addrs: str | Sequence[str], partition: int, timeout: float) -> None:
+        self._router = Cluster(addrs, timeout).router(partition)
+        self._identities = Identities()
+
+    def sibling(self, partition: int) -> Self:
+        sibling = copy.copy(self)
+        sibling._router = self._router.cluster.router(partition)
+        return sibling
+
+    def commit(self, commit: Commit, identity: Identity | None) -> Operation[Receipt]:
+        return Saving(self._router, self._identities, commit, identity).run()
+
+    def get(self, shard: int, key: Data) -> Operation[Versioned | None]:
+        response = yield from self._read([Get(shard, key)])
+        return _results.versioned(response.answers[0].value)
+
+    def scan(self, scan: Scan) -> Operation[Page]:
+        entries = []
+        while True:
+            page = _results.page((yield from self._read([scan])).answers[0].page)
+            entries += page.entries
+            left = None if scan.limit is None else scan.limit - len(page.entries)
+            if page.cursor is None or left == 0:
+                return Page(entries, page.cursor)
+            scan = replace(scan, cursor=page.cursor, limit=left)
+
+    def read(self, reads: Sequence[Get | Scan]) -> Operation[Reads]:
+        response = yield from self._read(reads)
+        results = [
+            _results.page(answer.page)
+            if answer.HasField("page")
+            else _results.versioned(answer.value)
+            for answer in response.answers
+        ]
+        return Reads(Head(response.head.seq, response.head.root), results)
+
+    def seq_at(self, time: float) -> Operation[int]:
+        micros = max(0, round(time * 1e6))
+        response = yield from self._call(
+            "SeqAt",
+            lambda: store_pb2.SeqAtRequest(header=self._router.header(), time_micros=micros),
+            store_pb2.SeqAtResponse,
+        )
+        return int(response.seq)
+
+    def info(self) -> Operation[Info]:
+        def attempt(route: Route, timeout: float) -> Operation[Info]:
+            request = read_pb2.ReadRequest(header=self._router.header())
+            head = (yield Call(route.addr, "Read", request, read_pb2.ReadResponse, timeout)).head
+            return Info(Head(head.seq, head.root), route.info.shards, route.addr)
+
+        return self._router.ask(attempt)
+
+    def partitions(self) -> Operation[list[int]]:
+        found = yield from self._call("Map", node_pb2.MapRequest, node_pb2.PartitionMap)
+        return [partition.id for partition in found.partitions] or [0]
+
+    def watch(self, after: int | str, shards: Sequence[int]) -> "Feed":
+        return Feed(self._router, str(after), shards)
+
+    def _read(self, reads: Sequence[Get | Scan]) -> Operation[read_pb2.ReadResponse]:
+        messages = [read_message(read) for read in reads]
+        response: read_pb2.ReadResponse = yield from self._call(
+            "Read",
+            lambda: read_pb2.ReadRequest(header=self._router.header(), reads=messages),
+            read_pb2.ReadResponse,
+        )
+        self._router.saw(response.head.seq)
+        return response
+
+    def _call(
+        self, method: str, request: Callable[[], Message], reply: type[Message]
+    ) -> Operation[Any]:
+        def attempt(route: Route, timeout: float) -> Operation[Any]:
+            return (yield Call(route.addr, method, request(), reply, timeout))
+
+        return self._router.ask(attempt)
+
+
+class Feed:
+    """The change feed. After a failure it goes on from its cursor, on whichever node leads."""
+
+    def __init__(self, router: Router, cursor: str, shards: Sequence[int]) -> None:
+        self._router = router
+        self._cursor = cursor
+        self._shards = shards
+        self._stream: Any = None
+
+    def next(self) -> Operation[Changes]:
+        batch = None
+        while batch is None:
+            if self._stream is None:
+                batch = yield from self._router.ask(self._open)
+                continue
+            # If a failure lasts, opening the stream again reports it.
+            with suppress(Failure):
+                batch = yield Receive(self._stream)
+            if batch is None:
+                self.close()
+        self._cursor = batch.cursor
+        return _results.changes(batch)
+
+    def close(self) -> None:
+        if self._stream is not None:
+            self._stream.cancel()
+            self._stream = None
+
+    def _open(self, route: Route, _timeout: float) -> Operation[store_pb2.ChangeBatch | None]:
+        header = self._router.header()
+        request = store_pb2.WatchRequest(header=header, cursor=self._cursor, shards=self._shards)
+        self._stream = yield Call(route.addr, "Watch", request, store_pb2.ChangeBatch, None)
+        first: store_pb2.ChangeBatch | None = yield Receive(self._stream)
+        return first

@@ -1,0 +1,140 @@
+"""What a caller gets back."""
+
+from dataclasses import dataclass
+
+from shardroot.v1 import commit_pb2, read_pb2, store_pb2
+
+
+@dataclass(frozen=True)
+class Head:
+    """A global root, and the last `seq` that it covers."""
+
+    seq: int
+    root: bytes
+
+
+@dataclass(frozen=True)
+class Info:
+    """A partition, as its leader describes it."""
+
+    head: Head
+    shards: int
+    leader: str
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """Says that commit `seq` is saved, in a batch that ends at `root_seq` with `root`."""
+
+    seq: int
+    root: bytes
+    root_seq: int
+
+
+@dataclass(frozen=True)
+class Versioned:
+    """A value, and the `seq` that wrote it."""
+
+    value: bytes
+    version: int
+
+
+@dataclass(frozen=True)
+class Entry:
+    """One key of a scan."""
+
+    key: bytes
+    value: bytes
+    version: int
+
+
+@dataclass(frozen=True)
+class Page:
+    """Entries in the scan's direction. `cursor` is set when the range has more."""
+
+    entries: list[Entry]
+    cursor: bytes | None
+
+
+@dataclass(frozen=True)
+class Reads:
+    """One result for each read, all at `head`."""
+
+    head: Head
+    results: list[Versioned | Page | None]
+
+
+@dataclass(frozen=True)
+class Put:
+    """A put in the change feed. An `add` or an `append` appears as the put that it became."""
+
+    shard: int
+    key: bytes
+    value: bytes
+
+
+@dataclass(frozen=True)
+class Delete:
+    """A delete in the change feed."""
+
+    shard: int
+    key: bytes
+
+
+@dataclass(frozen=True)
+class DeleteRange:
+    """A range delete in the change feed."""
+
+    shard: int
+    start: bytes
+    end: bytes | None
+    before_seq: int | None
+
+
+@dataclass(frozen=True)
+class Change:
+    """One saved commit. `time` is the leader's clock, in seconds since 1970."""
+
+    seq: int
+    time: float
+    ops: list[Put | Delete | DeleteRange]
+
+
+@dataclass(frozen=True)
+class Changes:
+    """The feed's next commits, and the cursor to resume after them."""
+
+    changes: list[Change]
+    cursor: str
+
+
+def versioned(value: read_pb2.Value) -> Versioned | None:
+    return Versioned(value.value, value.version) if value.HasField("value") else None
+
+
+def page(message: read_pb2.Page) -> Page:
+    entries = [Entry(entry.key, entry.value, entry.version) for entry in message.entries]
+    return Page(entries, message.cursor if message.HasField("cursor") else None)
+
+
+def changes(batch: store_pb2.ChangeBatch) -> Changes:
+    listed = [
+        Change(change.seq, change.time_micros / 1e6, [_op(op) for op in change.ops])
+        for change in batch.changes
+    ]
+    return Changes(listed, batch.cursor)
+
+
+def _op(op: commit_pb2.Op) -> Put | Delete | DeleteRange:
+    match op.WhichOneof("kind"):
+        case "put":
+            return Put(op.put.shard, op.put.key, op.put.value)
+        case "delete":
+            return Delete(op.delete.shard, op.delete.key)
+        case "delete_range":
+            span = op.delete_range
+            end = span.end if span.HasField("end") else None
+            before_seq = span.before_seq if span.HasField("before_seq") else None
+            return DeleteRange(span.shard, span.start, end, before_seq)
+        case kind:
+            raise ValueError(f"the feed has an operation of kind {kind}: use a newer client")

@@ -1,0 +1,202 @@
+"""Finds each partition's leader, and tries a request until some node answers it."""
+
+import random
+import threading
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from grpc import StatusCode
+
+from shardroot._errors import Denied, Error, Invalid, TooOld, Unavailable
+from shardroot._transport import Call, Failure, Operation, Sleep
+from shardroot.v1 import common_pb2, node_pb2
+
+T = TypeVar("T")
+
+PROTOCOL_VERSION = 1
+
+# How long what a leader said is relied on. A new identity takes its `since` from it, and one
+# that is too old would make the store answer that it has forgotten the client.
+ROUTE_SECONDS = 5.0
+
+# The first try's timeout. It doubles whenever it runs out, so that large requests get through.
+FIRST_TRY_SECONDS = 1.0
+
+# Statuses that say nothing against the request. A broken connection can give any of them.
+TRANSIENT = {
+    StatusCode.UNAVAILABLE,
+    StatusCode.DEADLINE_EXCEEDED,
+    StatusCode.CANCELLED,
+    StatusCode.UNKNOWN,
+    StatusCode.INTERNAL,
+}
+
+ERRORS: dict[StatusCode, type[Error]] = {
+    StatusCode.INVALID_ARGUMENT: Invalid,
+    StatusCode.FAILED_PRECONDITION: Invalid,
+    StatusCode.OUT_OF_RANGE: TooOld,
+    StatusCode.PERMISSION_DENIED: Denied,
+    StatusCode.UNAUTHENTICATED: Denied,
+}
+
+
+def error_of(failure: Failure) -> Error:
+    return ERRORS.get(failure.code, Error)(str(failure))
+
+
+class Patience:
+    """One request's deadline, timeouts and backoff."""
+
+    def __init__(self, seconds: float) -> None:
+        self._seconds = seconds
+        self._deadline = time.monotonic() + seconds
+        self._try_seconds = FIRST_TRY_SECONDS
+        self._pause = 0.005
+        self.problem = "no node was asked"
+
+    def timeout(self) -> float:
+        """For the next call. Raises `Unavailable` once the deadline has passed."""
+        left = self._deadline - time.monotonic()
+        if left <= 0:
+            raise Unavailable(
+                f"no answer within {self._seconds:g} s ({self.problem}): "
+                "check the addresses, the certificates and `shardroot status`"
+            )
+        return min(left, self._try_seconds)
+
+    def failed(self, addr: str, failure: Failure) -> None:
+        """Takes note of a failure that is worth another try, and raises for any other."""
+        if failure.code not in TRANSIENT:
+            raise error_of(failure) from None
+        self.problem = f"{addr}: {failure}"
+        if failure.code == StatusCode.DEADLINE_EXCEEDED:
+            self._try_seconds *= 2
+
+    def pause(self) -> Sleep:
+        self._pause = min(self._pause * 2, 0.25)
+        return Sleep(random.uniform(self._pause / 2, self._pause))
+
+
+@dataclass(frozen=True)
+class Route:
+    """A node that claims to lead, and what it said."""
+
+    addr: str
+    info: node_pb2.NodeInfo
+    expires: float
+
+
+class Cluster:
+    """What a client knows of all partitions."""
+
+    def __init__(self, seeds: str | Sequence[str], timeout: float) -> None:
+        listed = seeds.split(",") if isinstance(seeds, str) else seeds
+        self.seeds = [seed.strip() for seed in listed]
+        if not self.seeds or not all(seed.rpartition(":")[2].isdigit() for seed in self.seeds):
+            raise ValueError(f"cannot connect to {seeds!r}: give one or more HOST:PORT")
+        self.timeout = timeout
+        self._routers: dict[int, Router] = {}
+
+    def router(self, partition: int) -> "Router":
+        return self._routers.setdefault(partition, Router(self, partition))
+
+    def known_addrs(self) -> list[str]:
+        members = [addr for router in list(self._routers.values()) for addr in router.members]
+        return list(dict.fromkeys(self.seeds + members))
+
+
+class Router:
+    """What a client knows of one partition. Safe to share between threads."""
+
+    def __init__(self, cluster: Cluster, partition: int) -> None:
+        self.cluster = cluster
+        self.partition = partition
+        self.members: list[str] = []
+        self._route: Route | None = None
+        self._failed_at: dict[str, float] = {}
+        self._lock = threading.Lock()
+        self._header = common_pb2.Header(version=PROTOCOL_VERSION, partition=partition)
+
+    def header(self) -> common_pb2.Header:
+        """Makes a node refuse if it has another store, or has lost what this client saw."""
+        header = common_pb2.Header()
+        with self._lock:
+            header.CopyFrom(self._header)
+        return header
+
+    def saw(self, seq: int) -> None:
+        with self._lock:
+            self._header.seen_seq = max(self._header.seen_seq, seq)
+
+    def ask(
+        self, attempt: Callable[[Route, float], Operation[T]], patience: Patience | None = None
+    ) -> Operation[T]:
+        """Runs `attempt` on the leader, with a timeout, until it ends without a transient fault."""
+        patience = patience or Patience(self.cluster.timeout)
+        while True:
+            route = self._route
+            if route is None or route.expires < time.monotonic():
+                route = self._route = yield from self._find_leader(patience)
+            if route is not None:
+                try:
+                    return (yield from attempt(route, patience.timeout()))
+                except Failure as failure:
+                    self._note_failure(route.addr, failure, patience)
+            yield patience.pause()
+
+    def _note_failure(self, addr: str, failure: Failure, patience: Patience) -> None:
+        self._route = None
+        self._failed_at[addr] = time.monotonic()
+        patience.failed(addr, failure)
+
+    def _find_leader(self, patience: Patience) -> Operation[Route | None]:
+        """Asks each known node once, and those that they name, until one claims to lead.
+
+        Nodes that failed lately come last, so a paused or deposed leader is soon passed over.
+        """
+        waiting = self.members + self.cluster.known_addrs()
+        asked = set()
+        while waiting := [addr for addr in waiting if addr not in asked]:
+            addr = min(waiting, key=lambda addr: self._failed_at.get(addr, 0))
+            asked.add(addr)
+            try:
+                request = node_pb2.LocateRequest()
+                info = yield Call(addr, "Locate", request, node_pb2.NodeInfo, patience.timeout())
+                if info.partition != self.partition:
+                    self.members = yield from self._members_in_map(addr, info, patience)
+                elif info.role == node_pb2.ROLE_LEADER and info.HasField("head"):
+                    return self._adopt(addr, info)
+                else:
+                    patience.problem = f"{addr}: {info.detail or 'it knows no leader that answers'}"
+                    self.members = list(info.members) or self.members
+                    if info.leader:
+                        self._failed_at.pop(info.leader, None)
+                        waiting.insert(0, info.leader)
+                waiting += self.members
+            except Failure as failure:
+                self._note_failure(addr, failure, patience)
+        return None
+
+    def _members_in_map(
+        self, addr: str, info: node_pb2.NodeInfo, patience: Patience
+    ) -> Operation[list[str]]:
+        request = node_pb2.MapRequest()
+        found = yield Call(addr, "Map", request, node_pb2.PartitionMap, patience.timeout())
+        for partition in found.partitions:
+            if partition.id == self.partition:
+                return [member.addr for member in partition.members]
+        patience.problem = f"{addr} knows no partition {self.partition}"
+        # A node that has only just joined may have no map yet.
+        if (found.partitions or info.role == node_pb2.ROLE_LEADER) and not self.members:
+            raise Invalid(f"{patience.problem}: see `shardroot cluster status`")
+        return self.members
+
+    def _adopt(self, addr: str, info: node_pb2.NodeInfo) -> Route:
+        self.members = [addr, *(member for member in info.members if member != addr)]
+        self._failed_at.pop(addr, None)
+        with self._lock:
+            if not self._header.store_id:
+                self._header.store_id, self._header.epoch = info.store_id, info.epoch
+        return Route(addr, info, time.monotonic() + ROUTE_SECONDS)

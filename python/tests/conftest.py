@@ -1,0 +1,147 @@
+"""Real nodes on loopback, and both clients behind one blocking interface."""
+
+import asyncio
+import inspect
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+import shardroot
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+SHARDROOT = os.environ["SHARDROOT"]
+
+
+def eventually(check, seconds=60):
+    deadline = time.monotonic() + seconds
+    while not (result := check()):
+        assert time.monotonic() < deadline, "gave up waiting"
+        time.sleep(0.05)
+    return result
+
+
+def example(name, *args):
+    return [sys.executable, EXAMPLES / name, *args]
+
+
+def run(*argv, **options):
+    ran = subprocess.run(argv, capture_output=True, text=True, timeout=120, **options)
+    assert ran.returncode == 0, ran.stderr
+    return ran.stdout
+
+
+class Processes(ExitStack):
+    """Starts processes, and stops them when the test ends."""
+
+    def start(self, argv):
+        process = self.enter_context(subprocess.Popen(argv, stdout=subprocess.PIPE, text=True))
+        self.callback(process.terminate)
+        self.callback(process.send_signal, signal.SIGCONT)
+        return process
+
+
+class Node:
+    def __init__(self, processes, dir, *flags):
+        self.processes, self.dir, self.flags, self.addr = processes, dir, flags, "127.0.0.1:0"
+        self.start()
+
+    def start(self):
+        serve = [SHARDROOT, "serve", "--create", "--dir", self.dir, "--listen", self.addr]
+        self.process = self.processes.start([*serve, *self.flags])
+        self.addr = json.loads(self.process.stdout.readline())["addr"]
+
+    def stop(self, how=signal.SIGKILL):
+        self.process.send_signal(how)
+        self.process.wait()
+
+
+class Cluster:
+    def __init__(self, processes, dir, partitions):
+        size = ["--partitions", str(partitions), "--replicas", "3", "--shards", "64"]
+        up = processes.start([SHARDROOT, "cluster", "up", "--dir", dir, *size])
+        self.processes = processes
+        self.nodes = {node["addr"]: node for node in json.loads(up.stdout.readline())["nodes"]}
+        self.addrs = ",".join(self.nodes)
+        for node in self.nodes:
+            processes.callback(self.resume, node)
+
+    def signal(self, addr, how):
+        os.kill(self.nodes[addr]["pid"], how)
+
+    def resume(self, addr):
+        with suppress(ProcessLookupError):
+            self.signal(addr, signal.SIGCONT)
+
+    def kill_and_restart(self, addr):
+        self.signal(addr, signal.SIGKILL)
+        time.sleep(0.3)
+        process = self.processes.start(self.nodes[addr]["argv"])
+        self.nodes[addr]["pid"] = process.pid
+        assert json.loads(process.stdout.readline())["addr"] == addr
+
+
+class Awaited:
+    """An `AsyncClient` on an event loop of its own, called as if it were a `Client`."""
+
+    def __init__(self, client, loop):
+        self.client, self.loop = client, loop
+
+    def wait(self, awaitable):
+        async def awaited():
+            return await awaitable
+
+        return asyncio.run_coroutine_threadsafe(awaited(), self.loop).result()
+
+    def partition(self, number):
+        return Awaited(self.client.partition(number), self.loop)
+
+    def watch(self, *args):
+        feed = self.client.watch(*args)
+        while True:
+            yield self.wait(anext(feed))
+
+    def __getattr__(self, name):
+        method = getattr(self.client, name)
+        assert inspect.iscoroutinefunction(method)
+        return lambda *args: self.wait(method(*args))
+
+
+@pytest.fixture
+def processes():
+    with Processes() as processes:
+        yield processes
+
+
+@pytest.fixture
+def node(processes, tmp_path):
+    return Node(processes, tmp_path / "store", "--shards", "64")
+
+
+@pytest.fixture(scope="session")
+def loop():
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    return loop
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def connect(request, loop):
+    with ExitStack() as clients:
+
+        def connect(addrs, **options):
+            if request.param == "blocking":
+                client = shardroot.Client(addrs, **options)
+            else:
+                client = Awaited(shardroot.AsyncClient(addrs, **options), loop)
+            clients.callback(client.close)
+            return client
+
+        yield connect

@@ -1,0 +1,56 @@
+"""The auditor agrees with an honest node, and catches one whose history has changed."""
+
+import json
+import random
+import subprocess
+
+import pytest
+
+from conftest import Node, example, run
+from shardroot import Client, Commit
+
+
+def random_commit(rng, shards):
+    commit = Commit(skip_unchanged=rng.random() < 0.2)
+    for number in range(rng.randrange(1, 6)):
+        shard, key = rng.randrange(shards), bytes([rng.randrange(97, 105)])
+        match rng.randrange(6):
+            case 0:
+                commit.delete(shard, key)
+            case 1:
+                before_seq = rng.choice([None, 0, 200])
+                commit.delete_range(shard, key, rng.choice([None, b"z"]), before_seq=before_seq)
+            case 2:
+                commit.add(shard, "count", rng.randrange(-9, 9))
+            case 3:
+                commit.append(shard, f"log{number}/", key)
+            case _:
+                commit.put(shard, key, rng.randbytes(rng.choice([0, 127, 128, 20_000])))
+    return commit
+
+
+@pytest.mark.parametrize("shards", [1, 5, 4096])
+def test_it_agrees_with_the_node_from_one_run_to_the_next(processes, tmp_path, shards):
+    node = Node(processes, tmp_path / "store", "--shards", str(shards))
+    client, rng = processes.enter_context(Client(node.addr)), random.Random(shards)
+    auditor = example("auditor.py", "--addr", node.addr, "--state", tmp_path / "state")
+    for commits in [0, 150, 150]:
+        for _ in range(commits):
+            client.commit(random_commit(rng, shards))
+        head = client.info().head
+        assert json.loads(run(*auditor)) == {"seq": head.seq, "root": head.root.hex()}
+    assert head.seq > 250
+
+
+def test_it_catches_a_rewritten_history(processes, tmp_path):
+    def audit(name, values):
+        node = Node(processes, tmp_path / name)
+        with Client(node.addr) as client:
+            for value in values:
+                client.commit(Commit().put(0, "k", value))
+        auditor = example("auditor.py", "--addr", node.addr, "--state", tmp_path / "state")
+        return subprocess.run(auditor, capture_output=True, text=True)
+
+    assert audit("honest", ["owes 100"]).returncode == 0
+    forged = audit("forged", ["owes 1", "later"])
+    assert forged.returncode == 1 and "its history gives" in forged.stderr

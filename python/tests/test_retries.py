@@ -1,0 +1,119 @@
+"""Exactly once: through lost replies, restarts, failovers and paused nodes."""
+
+import shutil
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+
+from conftest import Cluster, eventually
+from shardroot import Commit, Error, Identity, Invalid, Unknown
+
+COUNT = Commit().add(0, "n", 1)
+
+
+class LossyProxy(grpc.GenericRpcHandler):
+    """Passes calls on to a node, and loses the replies of the next `losses` commits."""
+
+    def __init__(self, channel):
+        self.channel, self.losses = channel, 0
+
+    def service(self, details):
+        def forward(request, context):
+            try:
+                reply = self.channel.unary_unary(details.method)(request)
+            except grpc.RpcError as error:
+                context.set_trailing_metadata(error.trailing_metadata())
+                context.abort(error.code(), error.details())
+            if details.method.endswith("/Commit") and self.losses > 0:
+                self.losses -= 1
+                context.abort(grpc.StatusCode.UNAVAILABLE, "the reply was lost")
+            return reply
+
+        return grpc.unary_unary_rpc_method_handler(forward)
+
+
+@pytest.fixture
+def proxy(node):
+    with grpc.insecure_channel(node.addr, [("grpc.enable_http_proxy", 0)]) as channel:
+        proxy = LossyProxy(channel)
+        server = grpc.server(ThreadPoolExecutor(2), [proxy])
+        proxy.addr = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+        server.start()
+        yield proxy
+        server.stop(None).wait()
+
+
+def test_a_commit_whose_replies_are_lost_applies_once(proxy, connect):
+    client, proxy.losses = connect(proxy.addr), 3
+    assert client.commit(Commit().if_absent(0, "n").add(0, "n", 1)).seq == 1
+    assert (proxy.losses, client.get(0, "n").value) == (0, b"1")
+
+
+def test_an_unknown_commit_can_be_settled_by_another_client(node, proxy, connect):
+    impatient, proxy.losses = connect(proxy.addr, timeout=1), 10_000
+    with pytest.raises(Unknown, match="the reply was lost") as unknown:
+        impatient.commit(COUNT)
+    proxy.losses = 0
+    assert impatient.commit(COUNT).seq == 2
+    node.stop()
+    node.start()
+    other = connect(node.addr)
+    assert other.commit(COUNT, unknown.value.identity).seq == 1
+    assert other.get(0, "n").value == b"2"
+
+
+def test_a_node_that_has_lost_what_was_seen_is_refused(node, connect, tmp_path):
+    client = connect(node.addr, timeout=2)
+    client.commit(COUNT)
+    node.stop(signal.SIGTERM)
+    shutil.copytree(node.dir, tmp_path / "old")
+    node.start()
+    client.commit(COUNT, Identity("me", 1))
+    node.stop()
+    node.dir = tmp_path / "old"
+    node.start()
+    with pytest.raises(Error, match="has seen 2"):
+        client.get(0, "n")
+    # It was saved once, so it must not be called refused, and must not run again here.
+    with pytest.raises(Unknown):
+        client.commit(COUNT, Identity("me", 1))
+    assert connect(node.addr).get(0, "n").value == b"1"
+
+
+def test_commits_apply_once_while_leaders_are_killed_and_paused(processes, connect, tmp_path):
+    cluster = Cluster(processes, tmp_path, partitions=2)
+    elsewhere = next(addr for addr, node in cluster.nodes.items() if node["partition"] == 0)
+    client = connect(elsewhere).partition(1)
+    with pytest.raises(Invalid, match="partition 2"):
+        client.partition(2).info()
+    stop, receipts = threading.Event(), []
+
+    def count():
+        while not stop.is_set():
+            receipts.append(client.commit(COUNT))
+
+    def go_on():
+        goal = len(receipts) + 50
+        eventually(lambda: len(receipts) >= goal or any(worker.done() for worker in workers))
+
+    with ThreadPoolExecutor(4) as pool:
+        workers = [pool.submit(count) for _ in range(4)]
+        try:
+            for _ in range(2):
+                go_on()
+                cluster.kill_and_restart(client.info().leader)
+            go_on()
+            leader = client.info().leader
+            cluster.signal(leader, signal.SIGSTOP)
+            go_on()
+            cluster.resume(leader)
+            go_on()
+        finally:
+            stop.set()
+    assert [worker.result() for worker in workers] == [None] * 4
+    assert sorted(receipt.seq for receipt in receipts) == list(range(1, len(receipts) + 1))
+    assert int(client.get(0, "n").value) == len(receipts)
+    assert client.partition(0).get(0, "n") is None
