@@ -1,22 +1,24 @@
 //! Long readers, stuck readers and hostile ones.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use shardroot_sim::{CARRY_LIMITS, Survival};
+use parking_lot::Mutex;
+use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Survival};
 use shardroot_store::audit;
 use shardroot_store::disk::{File, Lock, Mode};
 use shardroot_store::format::Name;
 use shardroot_store::observer::{Cursor, ObserverOptions, Snapshot};
 use shardroot_store::{Commit, Error, Item, Options, Result, Scan};
 
-use crate::stage::{SECOND, SHARDS, Stage, everything, fresh, tiny};
+use crate::stage::{SECOND, SHARDS, Stage, everything, fresh, keeping_history, tiny};
 
 fn shard_files(stage: &Stage) -> BTreeSet<Name> {
     stage.disk().names().into_iter().filter(|name| name.shard().is_some()).collect()
 }
 
 #[test]
-fn a_snapshot_survives_hours_of_compaction_and_restarts_and_then_its_files_go() {
+fn a_snapshot_survives_compaction_and_restarts_and_then_its_files_go() {
     for carry_limit in CARRY_LIMITS {
         let mut stage = Stage::new(1, tiny(carry_limit));
         stage.churn();
@@ -24,10 +26,10 @@ fn a_snapshot_survives_hours_of_compaction_and_restarts_and_then_its_files_go() 
         stage.save(4);
         let snapshot = stage.seat().observer.snapshot().unwrap();
         let held = shard_files(&stage);
-        for hour in 0..3 {
+        for round in 0..3 {
             stage.churn();
-            stage.world.run_for(3600 * SECOND / 100);
-            if hour == 1 {
+            stage.world.run_for(600 * SECOND);
+            if round == 1 {
                 stage.kill();
                 stage.recover();
             }
@@ -45,6 +47,26 @@ fn a_snapshot_survives_hours_of_compaction_and_restarts_and_then_its_files_go() 
             "an idle node removes what a pin let go"
         );
     }
+}
+
+/// With history kept, nothing but the pin's own check shows that its manifest went meanwhile.
+#[test]
+fn a_pin_that_comes_too_late_for_its_manifest_takes_the_next() {
+    let stage = Arc::new(Mutex::new(Stage::new(7, keeping_history(150))));
+    stage.lock().churn();
+    let mut seat = stage.lock().seat();
+    stage.lock().read_all(&mut seat);
+    let late = Mutex::new(Some(stage.clone()));
+    seat.process.set_hook(move |call| {
+        late.lock()
+            .take_if(|_| call.kind == CallKind::Lock)
+            .inspect(|stage| _ = stage.lock().churn());
+        Fault::None
+    });
+    let snapshot = seat.observer.snapshot().unwrap();
+    assert_eq!(snapshot.head().seq, 24);
+    stage.lock().churn();
+    stage.lock().check_snapshot(&snapshot);
 }
 
 /// The snapshot needs the commit log's copies, and the node that repairs the logs must keep them.
