@@ -20,7 +20,7 @@ const LONGEST_CLOSING: Duration = Duration::from_secs(10);
 const WAIT_PER_WORKER: Duration = Duration::from_millis(500);
 
 /// Commits slow down as merges fall behind: by a shard's runs, and by seconds of waiting.
-const TOO_DEEP: std::ops::Range<u64> = 24..48;
+const TOO_DEEP: std::ops::Range<u64> = 26..52;
 const TOO_LATE_MS: std::ops::Range<u64> = 10_000..40_000;
 
 /// Under load, a review is followed by this many times its length of rest.

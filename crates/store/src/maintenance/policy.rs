@@ -1,6 +1,6 @@
 //! Which runs to merge, and every size that follows from the memory budget.
 //!
-//! Runs merge in tiers, which writes each byte about once for every six-fold growth. Tiers alone
+//! Runs merge in tiers, which writes each byte about once for every seven-fold growth. Tiers alone
 //! would leave several runs of about the same size, and a read would need all their filters. So
 //! once those no longer fit in memory, the oldest run is kept at most of the shard: it needs no
 //! filter, because a read that gets that far nearly always finds its key there.
@@ -13,10 +13,10 @@ use foldhash::quality::FixedState;
 use crate::{Seq, ShardId};
 
 /// A merge of tiers must make a run at least this many times its largest input.
-const GROWTH: f64 = 5.5;
+const GROWTH: f64 = 6.5;
 
 /// Beyond this many runs, the cheapest few merge even if they would grow less.
-const DEEP: usize = 16;
+const DEEP: usize = 18;
 const FEW: usize = 4;
 
 /// The newer runs may always reach this share of a shard. Less would cost too many writes.
@@ -120,9 +120,9 @@ mod tests {
     #[test]
     fn writes_and_depth_stay_low_as_a_shard_grows() {
         let (writes, depth) = grow(std::iter::repeat_n(100, 200), 1.0);
-        assert!(writes < 1.0 + 200f64.log(6.0) && depth <= 15, "{writes} {depth}");
+        assert!(writes < 1.0 + 200f64.log(GROWTH) && depth < DEEP, "{writes} {depth}");
         let (writes, depth) = grow(std::iter::repeat_n(100, 300), LEAST_UPPER_SHARE);
-        assert!(writes < 5.0 && depth <= 14, "{writes} {depth}");
+        assert!(writes < 5.0 && depth < DEEP, "{writes} {depth}");
     }
 
     #[test]
