@@ -23,7 +23,8 @@ pub struct Options {
     pub carry_limit: u64,
     /// The most bytes of such copies in one record. Parts beyond it are synced.
     pub carry_cap: u64,
-    /// Commit-log bytes between checkpoints. It bounds what a restart replays.
+    /// Commit-log bytes between checkpoints. It bounds what a restart replays. Above 16 MiB, it
+    /// is also held to half of `memory`.
     pub checkpoint_bytes: u64,
     /// How long after the last commit a checkpoint starts.
     pub idle_checkpoint: Duration,

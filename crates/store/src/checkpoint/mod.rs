@@ -206,7 +206,8 @@ impl Core {
     }
 
     fn checkpoint_bytes(&self) -> u64 {
-        self.options.checkpoint_bytes.max(1)
+        // A crash undoes the flushes since the last checkpoint, and their logs must fit in memory.
+        self.options.checkpoint_bytes.clamp(1, (self.options.memory / 2).max(16 << 20))
     }
 
     fn checkpoint(self: &Arc<Self>, closed: bool) {
