@@ -66,10 +66,7 @@ impl Core {
         // Reused segments hold old records, which the next open would have to clear.
         let blanked = match untouched || stuck {
             true => Ok(()),
-            false => self
-                .segments
-                .drop_reusable()
-                .and_then(|()| self.pipeline.writer.lock().blank_spares()),
+            false => self.segments.drop_reusable().and_then(|()| self.blank_spares()),
         };
         let clean = blanked.is_ok() && !stuck && all_saved && self.ledger.lock().all_returned();
         let core = self.clone();

@@ -164,11 +164,13 @@ impl Rig {
         ticket
     }
 
-    /// As [`submit_then`](Self::submit_then), but outside the stream.
-    pub fn submit_loose(&self, commit: Commit, then: impl Listener) {
+    /// As [`submit_then`](Self::submit_then), but outside the stream and after `delay`, so that it
+    /// can arrive during a blocking call.
+    pub fn submit_later(&self, delay: Duration, commit: Commit, then: impl Listener) {
         let (ticket, commit) = self.ledger().enter(commit);
         self.ledger().loosen(ticket);
-        self.store().submit(commit, self.callback(ticket, then));
+        let (store, callback) = (self.store().clone(), self.callback(ticket, then));
+        self.world.after(delay, move || store.submit(commit, callback));
     }
 
     /// Sends an attempt of a commit that the ledger already has.

@@ -104,6 +104,12 @@ impl Core {
         Ok(())
     }
 
+    /// Blanks the old records that reused segments still have past the end of the log.
+    pub fn blank_spares(&self) -> Result<()> {
+        let saved_index = self.ledger.lock().saved().index;
+        self.pipeline.writer.lock().blank_spares(saved_index)
+    }
+
     /// `None` if the segment's first record cannot be read.
     fn start_of(
         &self,

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
@@ -28,6 +29,8 @@ pub(crate) struct Segments {
     live: Mutex<VecDeque<Name>>,
     /// Held while a segment is made. It holds an expired one that is waiting to be reused.
     making: Mutex<Option<Name>>,
+    /// The names found at open are durable. A writer that died may have left one only in the cache.
+    named: AtomicBool,
 }
 
 /// Makes the blank segments that a new log starts with, from `first` on, and makes them durable.
@@ -69,10 +72,8 @@ impl Segments {
         listed.retain(|name| matches!(name, Name::Segment { .. }));
         let numbered = &listed[listed.partition_point(|name| name.segment_number() == 0)..];
         let live = listed.split_off(listed.len() - unbroken_end(numbered).len());
-        Ok((
-            Self { files, largest, live: Mutex::new(live.into()), making: Mutex::default() },
-            listed,
-        ))
+        let (live, named) = (Mutex::new(live.into()), AtomicBool::new(false));
+        Ok((Self { files, largest, live, making: Mutex::default(), named }, listed))
     }
 
     pub fn all(&self) -> Vec<Name> {
@@ -86,6 +87,10 @@ impl Segments {
 
     /// Makes sure that a segment follows `number`, so that `number` may be used.
     pub fn ensure_successor(&self, number: u64) -> Result<()> {
+        if !self.named.load(Ordering::SeqCst) {
+            self.files.sync_dir(Dir::Commits)?;
+            self.named.store(true, Ordering::SeqCst);
+        }
         if self.name(number + 1).is_some() { Ok(()) } else { self.extend(number + 1, SMALL, false) }
     }
 

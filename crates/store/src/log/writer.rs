@@ -120,9 +120,14 @@ impl Writer {
     }
 
     /// Blanks all that follows the last record, what is left in reused segments included.
-    pub fn blank_spares(&mut self) -> Result<()> {
+    ///
+    /// A record after `saved_index` may be waiting for its sync, and an error is reported only to
+    /// the first sync of a file. So that record's segment is left as it is.
+    pub fn blank_spares(&mut self, saved_index: u64) -> Result<()> {
+        let next = Place { segment: self.last.end.segment + 1, offset: 0 };
+        let from = if self.last.index > saved_index { next } else { self.last.end };
         let through = self.segments.all().last().map_or(0, |name| name.segment_number());
-        self.blank(self.last.end, through)
+        self.blank(from, through)
     }
 
     fn blank(&mut self, from: Place, through: u64) -> Result<()> {

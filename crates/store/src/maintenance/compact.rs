@@ -67,7 +67,7 @@ impl Store {
         self.checkpoint()?;
         // Segments that wait to be reused still have their old records.
         core.segments.drop_reusable()?;
-        core.pipeline.writer.lock().blank_spares()?;
+        core.blank_spares()?;
 
         let total = |sizes: &[(ShardId, Seq, u64)]| sizes.iter().map(|size| size.2).sum();
         Ok(Compacted {

@@ -198,9 +198,13 @@ impl Storm {
                 .world
                 .run_for(Duration::from_millis(self.rng.u64(..4000) >> self.rng.u8(..8))),
             31..33 => self.resend_recent(),
-            33 | 34 => drop(self.tolerate(self.rig.store().checkpoint())),
+            33 => {
+                self.drizzle();
+                self.tolerate(self.rig.store().checkpoint());
+            }
             // Compaction returns the last root with an empty commit, and the ledger must hear of it.
-            35 if self.rig.commit(Commit::new()).is_some_and(|outcome| outcome.is_ok()) => {
+            34 | 35 if self.rig.commit(Commit::new()).is_some_and(|outcome| outcome.is_ok()) => {
+                self.drizzle();
                 self.tolerate(self.rig.store().compact(None));
             }
             36 if self.rng.bool() => self.rig.disk().set_free(self.rng.u64(..8) * 4096),
@@ -232,11 +236,22 @@ impl Storm {
             ..Identity::new(format!("client-{}", self.rng.u8(..3)), ticket as u64 + 1)
         });
         if self.rng.u8(..5) == 0 {
-            self.rig.submit_loose(commit, self.listener(ticket));
+            self.rig.submit_later(Duration::ZERO, commit, self.listener(ticket));
         } else {
             self.rig.submit_then(commit, self.listener(ticket));
         }
         self.rig.world.run_for(Duration::from_micros(self.rng.u64(..600) >> self.rng.u8(..6)));
+    }
+
+    /// Has some commits arrive during the next blocking call.
+    fn drizzle(&mut self) {
+        let span = 500 << self.rng.u8(..6);
+        for _ in 0..self.rng.u8(..30) {
+            let (delay, commit) =
+                (Duration::from_micros(self.rng.u64(..span)), self.rig.load.puts());
+            let listener = self.listener(self.rig.ledger().next_ticket());
+            self.rig.submit_later(delay, commit, listener);
+        }
     }
 
     /// Only with hundreds waiting does the store put several batches in its pipeline at once.
@@ -288,6 +303,7 @@ impl Storm {
         }
         if self.rig.is_up() && self.rng.u8(..4) == 0 {
             self.note("closes");
+            self.drizzle();
             self.tolerate(self.rig.store().close());
         }
         if self.rng.bool() {

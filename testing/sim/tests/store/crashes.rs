@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Rig, Survival};
+use shardroot_store::env::Pool;
 use shardroot_store::format::{Dir, Name};
-use shardroot_store::{Cause, CommitError};
+use shardroot_store::{Cause, CommitError, Options};
 
 use crate::{on_commit_log, on_log, put_in, roomy_options, strike_once};
 
@@ -191,4 +192,55 @@ fn a_record_that_was_voided_only_in_the_cache_does_not_come_back() {
         rig.recover();
         assert_eq!(rig.store().head().seq, 3);
     }
+}
+
+/// Found on real threads. Compaction blanked the end of the commit log and synced it, while a record
+/// there waited for its own sync. Compaction heard the error, and the record's sync succeeded.
+#[test]
+fn no_other_sync_takes_an_error_that_a_record_is_owed() {
+    let mut struck = 0;
+    for seed in 0..40 {
+        let mut rig = Rig::opened(seed, roomy_options(7, CARRY_LIMITS[2]));
+        rig.save(3);
+        for number in 0..100 {
+            rig.submit_later(Duration::from_micros(number * 100), put_in([0]), |_| ());
+        }
+        let previous = Mutex::new(CallKind::Open);
+        let has_struck = strike_once(&rig.process, Fault::Fail, move |call| {
+            let previous = std::mem::replace(&mut *previous.lock(), call.kind);
+            previous == CallKind::Punch && on_commit_log(call, CallKind::Sync)
+        });
+        let _ = rig.store().compact(None);
+        struck += usize::from(has_struck());
+        rig.drain();
+        rig.power_loss(Survival::Nothing);
+        rig.recover();
+    }
+    assert_eq!(struck, 40);
+}
+
+/// Found by a storm. A writer died after naming a new commit-log file and before syncing the name.
+/// It had written no record, so the next one took the store for closed, and relied on that name.
+#[test]
+fn a_commit_log_file_that_a_dead_writer_named_is_not_relied_on() {
+    let mut rig = Rig::new(1, Options { segment_bytes: 4096, ..roomy_options(7, 0) });
+    // With no time to make spare files ahead, each record makes the next file itself.
+    let open = |rig: &mut Rig| {
+        rig.process.set_job_delay(Pool::Checkpoint, Duration::from_secs(1));
+        rig.recover();
+    };
+    open(&mut rig);
+    rig.save(5);
+    rig.close().unwrap();
+    open(&mut rig);
+    let renamed = Mutex::new(false);
+    let struck = strike_once(&rig.process, Fault::Kill, move |call| {
+        std::mem::replace(&mut *renamed.lock(), on_commit_log(call, CallKind::Rename))
+    });
+    assert_eq!((rig.commit(put_in([0])), struck()), (None, true));
+    rig.kill();
+    open(&mut rig);
+    rig.save(1);
+    rig.power_loss(Survival::Nothing);
+    rig.recover();
 }

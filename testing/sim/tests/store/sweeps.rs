@@ -3,12 +3,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use shardroot_sim::{CARRY_LIMITS, Call, CallKind, Fault, Rig, Scene, Survival, tiny_options};
 use shardroot_store::format::Dir;
-use shardroot_store::{Options, Result};
+use shardroot_store::{Error, Options, Result};
 
 use crate::Context;
 
@@ -30,7 +31,11 @@ fn life(rig: &mut Rig) -> Result<()> {
     rig.open()?;
     let mut results = Vec::new();
     for round in 0..3 {
-        rig.burst(12);
+        rig.burst(9);
+        for millis in 1..5 {
+            let commit = rig.load.puts();
+            rig.submit_later(Duration::from_millis(millis), commit, |_| ());
+        }
         results.push(match round {
             0 => rig.store().checkpoint(),
             _ => rig.store().compact(None).map(drop),
@@ -147,7 +152,7 @@ fn fail_each_call(fresh: impl Fn() -> Rig + Sync, action: impl Fn(&mut Rig) -> R
                 if is_struck && !failures(call).is_empty() { fault } else { Fault::None }
             });
             if let Err(error) = action(&mut rig) {
-                assert!(error.to_string().contains("Input/output error"), "{error}");
+                assert!(matches!(error, Error::Io { .. } | Error::Unavailable(_)), "{error}");
             }
             let mut crashed = rig.fork();
             crashed.power_loss(Survival::Random);
