@@ -43,6 +43,7 @@ impl Default for Config {
 /// A node's ports. Callers wait until it serves.
 pub struct Listener {
     tls: Option<Tls>,
+    max_connections: usize,
     port: Port,
     metrics: Option<Port>,
 }
@@ -75,7 +76,8 @@ impl Listener {
             Some(addr) => Some(Port::bind(resolve(addr).await?)?),
             None => None,
         };
-        Ok(Self { tls: config.tls, port: Port::bind(addr)?, metrics })
+        let max_connections = net::connection_limit();
+        Ok(Self { tls: config.tls, max_connections, port: Port::bind(addr)?, metrics })
     }
 
     /// The address that it listens on.
@@ -83,12 +85,22 @@ impl Listener {
         self.port.addr
     }
 
+    /// Sets how many clients may be connected. By default it is half of the process's descriptors,
+    /// and at most 20,000.
+    pub fn max_connections(self, max_connections: usize) -> Self {
+        Self { max_connections, ..self }
+    }
+
     /// Starts serving `replica`, on the current runtime.
     pub fn serve(self, replica: Arc<dyn Replica>) -> Node {
         let service = Service::new(replica, self.tls);
         let (connections, cut) = (TaskTracker::new(), CancellationToken::new());
         let front = net::Front::new(&service, cut.clone());
-        connections.spawn(front.accept(self.port.socket, connections.clone()));
+        connections.spawn(front.accept(
+            self.port.socket,
+            self.max_connections,
+            connections.clone(),
+        ));
         let metrics_addr = self.metrics.map(|Port { socket, addr }| {
             let monitor = monitor::serve(socket, service.clone());
             tokio::spawn(cut.clone().run_until_cancelled_owned(monitor));

@@ -78,9 +78,9 @@ async fn run(case: &str, node: &Node) {
             node.measure("8 MiB commits", |tally| closed(clients(2), 2, tally, large_commit)).await;
         }
         "crowd" => {
-            let crowd: Vec<_> = clients(9_900).collect();
+            let crowd: Vec<_> = clients(10_000).collect();
             join_all(crowd.iter().map(|client| client.commit(message()))).await;
-            node.measure("9,900 clients", |tally| paced(crowd.into_iter(), 25_000, tally)).await;
+            node.measure("10,000 clients", |tally| paced(crowd.into_iter(), 25_000, tally)).await;
         }
         _ => {
             node.measure("500 x 8 MiB", |tally| closed(clients(500), 1, tally, large_conflict))

@@ -132,15 +132,17 @@ async fn compaction_and_status_show_where_the_bytes_are() {
     let rig = Rig::start().await;
     let client = rig.client();
     client.commit(Commit::new().put(2, "k", vec![1; 100_000]).put(3, "k", "v")).await.unwrap();
-    client.commit(Commit::new().delete(2, "k")).await.unwrap();
     let stats = async || client.status().await.unwrap().nodes.remove(0).stats.unwrap();
     // The store answers a commit before it does its own accounts.
     eventually("shards are ranked", async || !stats().await.busiest.is_empty()).await;
     let stats = stats().await;
-    assert_eq!((stats.saved, stats.largest[0].shard, stats.busiest[0].shard), (2, 2, 2));
+    assert_eq!((stats.saved, stats.largest[0].shard, stats.busiest[0].shard), (1, 2, 2));
+    assert!(stats.largest[0].bytes > 100_000);
 
+    client.commit(Commit::new().delete(2, "k")).await.unwrap();
     let (_, compacted) = client.compact(Some(2)).await.unwrap().remove(0);
-    assert!(compacted.bytes_before > 100_000 && compacted.bytes_after < 1000, "{compacted:?}");
+    assert!(compacted.bytes_after < 1000, "{compacted:?}");
+    assert!(rig.store.storage_stats().largest[0].bytes < 1000);
 }
 
 #[tokio::test]

@@ -7,12 +7,16 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use shardroot_client::{Bytes, Cause, Client, Commit, CommitError, Config};
+use shardroot_server::{Listener, Lone};
 use shardroot_store::limits;
+use shardroot_wire::pb::store_client::StoreClient;
 use shardroot_wire::{pb, trailers};
 use tokio::time::sleep;
+use tonic::body::Body;
+use tower::ServiceExt;
 
 use crate::proxy::Flow;
-use crate::support::{Rig, assert_numbered, eventually, numbered, request};
+use crate::support::{Rig, assert_numbered, assert_says, eventually, loopback, numbered, request};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_largest_commits_travel_beside_small_ones() {
@@ -57,6 +61,28 @@ async fn hundreds_of_clients_each_get_their_own_answers() {
     try_join_all(clients.iter().enumerate().map(talk)).await.unwrap();
     let stats = clients[0].status().await.unwrap().nodes.remove(0).stats.unwrap();
     assert_eq!(stats.connections, 300);
+}
+
+#[tokio::test]
+async fn a_crowd_of_clients_does_not_keep_peers_out() {
+    let rig = Rig::start().await;
+    let listener = Listener::bind(loopback()).await.unwrap().max_connections(2);
+    let node = listener.serve(Arc::new(Lone::new(rig.store.clone())));
+    let addr = node.addr().to_string();
+    let connect = || Client::connect([&addr], Config::default());
+    let (first, second) = (connect().await.unwrap(), connect().await.unwrap());
+    assert_says(connect().await.err(), "too many");
+
+    let peer = shardroot_wire::dial(&addr, None).unwrap();
+    let call = hyper::Request::post("/shardroot.v1.Peer/Anything").body(Body::empty());
+    peer.clone().oneshot(call.unwrap()).await.unwrap();
+    sleep(Duration::from_millis(400)).await;
+    // A new connection would be turned away, so this one has been kept.
+    StoreClient::new(peer).locate(pb::LocateRequest {}).await.unwrap();
+
+    drop(first);
+    eventually("there is room again", async || connect().await.is_ok()).await;
+    second.commit(numbered(0)).await.unwrap();
 }
 
 #[tokio::test]

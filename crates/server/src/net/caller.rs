@@ -1,0 +1,88 @@
+//! The terms of one connection.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use hyper::server::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW};
+use tonic::Status;
+
+use super::Access;
+use crate::monitor::Metrics;
+
+/// The most calls that one connection may have open.
+const MAX_CALLS: u32 = 1024;
+/// A connection may send this much ahead of the node, divided by the number open when it came.
+const SHARED_WINDOW: usize = 128 << 20;
+/// HTTP/2 allows no smaller window for a connection.
+const SMALLEST_WINDOW: usize = 64 << 10;
+const PING_AFTER: Duration = Duration::from_secs(30);
+/// How long a connection beyond the limit has to show that it is a peer's.
+const GRACE: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub(super) struct Caller {
+    /// Its certificate's role. Without TLS there is nothing to check.
+    pub access: Option<Access>,
+    /// How many connections were open when it came.
+    pub open: usize,
+    /// For one beyond the limit: whether it has made a peer's call. A crowd of clients must not
+    /// keep a partition's nodes from each other.
+    pub spare: Option<Arc<AtomicBool>>,
+}
+
+impl Caller {
+    /// Whether it may make the call at `path`.
+    pub fn admit(&self, path: &str, metrics: &Metrics) -> Result<(), Status> {
+        if let Some(access) = self.access {
+            access.check(path).inspect_err(|_| _ = metrics.denied.inc())?;
+        }
+        let Some(is_peer) = &self.spare else { return Ok(()) };
+        match Access::needed_for(path) {
+            Access::Peer => is_peer.store(true, Relaxed),
+            Access::Read | Access::Write if !is_peer.load(Relaxed) => {
+                metrics.turned_away.inc();
+                return Err(Status::unavailable(format!(
+                    "the node has {} connections, which is too many: share clients, or raise its \
+                     limit on open files",
+                    self.open
+                )));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Ends if the connection has to go, and otherwise never.
+    pub async fn outstays(&self) {
+        if let Some(is_peer) = &self.spare {
+            tokio::time::sleep(GRACE).await;
+            if !is_peer.load(Relaxed) {
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// What a caller may send ahead is memory that the node holds while it pushes back, so the
+    /// windows shrink as connections multiply.
+    pub fn settings(&self) -> http2::Builder<TokioExecutor> {
+        let maybe_peer = self.access.map_or(self.spare.is_some(), |role| role == Access::Peer);
+        let share = SHARED_WINDOW / if maybe_peer { 1 } else { self.open + 1 };
+        let window = share.clamp(SMALLEST_WINDOW, CONNECTION_WINDOW as usize) as u32;
+        let mut settings = http2::Builder::new(TokioExecutor::new());
+        settings
+            .timer(TokioTimer::new())
+            .keep_alive_interval(PING_AFTER)
+            .max_concurrent_streams(MAX_CALLS)
+            // A caller may cancel all of its calls at once.
+            .max_pending_accept_reset_streams(MAX_CALLS as usize)
+            .initial_connection_window_size(window)
+            .initial_stream_window_size(STREAM_WINDOW.min(window / 2))
+            .max_frame_size(FRAME_BYTES.min(window / 4))
+            .auto_date_header(false);
+        settings
+    }
+}
