@@ -13,7 +13,13 @@ pub struct LogArgs {
     #[arg(long, global = true, env = "SHARDROOT_LOG", value_name = "FILTER")]
     log: Option<String>,
     /// How to write logs
-    #[arg(long, global = true, env = "SHARDROOT_LOG_FORMAT", default_value = "text")]
+    #[arg(
+        long,
+        global = true,
+        env = "SHARDROOT_LOG_FORMAT",
+        default_value = "text",
+        value_name = "FORMAT"
+    )]
     log_format: Format,
 }
 

@@ -86,18 +86,22 @@ fn write_error(error: io::Error) -> anyhow::Error {
     }
 }
 
-/// Fields on one line, and each object of a list on an indented line of its own.
+/// Fields on one line, and below it each object of a list on a line of its own.
 fn text(value: &Value) -> String {
-    let join = |parts: Vec<String>, separator| parts.join(separator);
+    let is_table = |value: &Value| value.get(0).is_some_and(Value::is_object);
     match value {
-        Value::Object(fields) => join(
-            fields.iter().map(|(name, value)| format!("{name}: {}", text(value))).collect(),
-            "  ",
-        ),
-        Value::Array(items) if items.iter().any(Value::is_object) => {
-            items.iter().flat_map(|item| ["\n  ".into(), text(item)]).collect()
+        Value::Object(fields) => {
+            let mut fields: Vec<_> = fields.iter().collect();
+            fields.sort_by_key(|(_, value)| is_table(value));
+            let field = |(name, value)| format!("{name}: {}", text(value));
+            fields.into_iter().map(field).collect::<Vec<_>>().join("  ")
         }
-        Value::Array(items) => format!("[{}]", join(items.iter().map(text).collect(), ", ")),
+        Value::Array(rows) if is_table(value) => {
+            rows.iter().flat_map(|row| ["\n  ".into(), text(row)]).collect()
+        }
+        Value::Array(items) => {
+            format!("[{}]", items.iter().map(text).collect::<Vec<_>>().join(", "))
+        }
         // Stored text must not be able to send escape sequences to a terminal.
         Value::String(string) if !string.contains(char::is_control) => string.clone(),
         other => other.to_string(),

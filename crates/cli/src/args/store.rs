@@ -27,6 +27,10 @@ pub struct StoreArgs {
     /// synced first; 0 syncs every dirty shard [default: 1MiB]
     #[arg(long, value_name = "SIZE")]
     pub carry_limit: Option<Size>,
+    /// The most space in dead files that readers may hold before their pins are ended [default: 10%
+    /// of the disk]
+    #[arg(long, value_name = "SIZE")]
+    pub pin_cap: Option<Size>,
     /// Added to every fsync, for test rigs
     #[arg(long, value_name = "DURATION")]
     pub fsync_delay: Option<Span>,
@@ -50,6 +54,7 @@ impl StoreArgs {
             memory: self.memory.map_or(defaults.memory, |size| size.0),
             history: self.history.map(|size| size.0),
             carry_limit: self.carry_limit.map_or(defaults.carry_limit, |size| size.0),
+            pin_cap: self.pin_cap.map(|size| size.0),
             ..defaults
         }
     }
@@ -75,6 +80,7 @@ impl StoreArgs {
             flag("--memory", self.memory),
             flag("--history", self.history),
             flag("--carry-limit", self.carry_limit),
+            flag("--pin-cap", self.pin_cap),
             flag("--fsync-delay", self.fsync_delay),
         ]
         .concat()

@@ -17,7 +17,7 @@ pub struct PutArgs {
     #[command(flatten)]
     change: Change,
     /// The value; without it, all of standard input
-    #[arg(allow_negative_numbers = true)]
+    #[arg(allow_negative_numbers = true, help_heading = None)]
     value: Option<OsString>,
     /// Only if the key has no value
     #[arg(long, conflicts_with = "if_version", help_heading = None)]

@@ -4,6 +4,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Deserializer};
+use serde_path_to_error::Segment;
 use shardroot_store::{
     Bytes, Commit, CommitError, Condition, Expect, Identity, Op, Read, Scan, Seq, ShardId,
 };
@@ -138,10 +139,7 @@ impl Line {
         if !text.trim_start().starts_with('{') {
             return Err("not a request: each line must be one whole JSON object".into());
         }
-        let raw: RawLine = serde_json::from_str(text).map_err(|error| match error.is_eof() {
-            true => "the JSON ends early: each request must be on one line".into(),
-            false => error.to_string().replace(" at line 1 column ", " at column "),
-        })?;
+        let raw: RawLine = serde_json::from_str(text).map_err(|error| explain(text, &error))?;
         Ok(Self { at_us: raw.at_us, asked: raw.asked()? })
     }
 }
@@ -185,6 +183,31 @@ impl RawLine {
                     .into())
             }
         }
+    }
+}
+
+/// Puts a parser's error in the user's terms. Only a line that failed pays for finding the field.
+fn explain(text: &str, error: &serde_json::Error) -> String {
+    if error.is_eof() {
+        return "the JSON ends early: each request must be on one line".into();
+    }
+    let message = [
+        (" at line 1 column ", " at column "),
+        ("trailing characters", "more after the request, where LF or CRLF should end the line,"),
+        ("expected u32", "expected a shard's number"),
+        ("expected u64", "expected a whole number, 0 or more,"),
+        ("expected usize", "expected a whole number, 0 or more,"),
+        ("expected i64", "expected a whole number"),
+        ("expected f64", "expected a number"),
+    ]
+    .iter()
+    .fold(error.to_string(), |message, (jargon, words)| message.replace(jargon, words));
+    let again = &mut serde_json::Deserializer::from_str(text);
+    match serde_path_to_error::deserialize::<_, RawLine>(again) {
+        Err(at) if at.path().iter().any(|step| matches!(step, Segment::Map { .. })) => {
+            format!("{}: {message}", at.path())
+        }
+        _ => message,
     }
 }
 

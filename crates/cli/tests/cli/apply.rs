@@ -106,7 +106,7 @@ fn a_mistake_names_its_line_and_cause_and_changes_nothing() {
         (json!({"get": {"shard": 32, "key": "k"}}), "shard 32 is out of range"),
         (op(json!({"op": "move", "shard": 0})), "unknown variant `move`"),
         (op(json!({"op": "put", "shard": 0, "key": "k"})), "ops[1]: missing field `value`"),
-        (op(json!({"op": "put", "shard": -1, "key": "k", "value": ""})), "-1"),
+        (op(json!({"op": "put", "shard": -1, "key": "k", "value": ""})), "ops[1].shard: invalid"),
         (op(json!({"op": "delete", "shard": 0, "key": "k", "value": ""})), "takes no `value`"),
         (op(json!({"op": "delete", "shard": 0, "key_base64": "!"})), "not base64"),
         (op(json!({"op": "delete_range", "shard": 0, "start": ""})), "missing field `end`"),

@@ -7,6 +7,7 @@ mod backup;
 mod bench;
 mod certs;
 mod fleet;
+mod local_cluster;
 mod observe;
 mod requests;
 mod serve;

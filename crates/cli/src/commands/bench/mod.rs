@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use shardroot_load::{Control, Library, LoadArgs, Report, Second, Target};
 
@@ -59,6 +59,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     runtime::get().spawn(async move {
         signal.await;
         stopping.store(true, Ordering::Relaxed);
+        // The first signal ends the run with a report. A second does not wait for answers.
+        if let Ok(second) = runtime::stop_signal() {
+            second.await;
+            std::process::exit(1);
+        }
     });
 
     let report = args.writer.with(|writer| {
@@ -89,6 +94,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         bail!("{} answers were wrong. One of them: {fault}", report.wrong);
     }
     if let Some(error) = report.first_error {
+        ensure!(report.commits + report.reads > 0, "every request failed. One of them: {error}");
         tracing::warn!("{} requests failed. One of them: {error}", report.errors);
     }
     Ok(())
