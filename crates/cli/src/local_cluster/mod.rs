@@ -1,5 +1,6 @@
 //! A cluster on this machine, each node a child process.
 
+mod cores;
 mod layout;
 mod node;
 
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, anyhow};
 use futures_util::future::{join_all, try_join_all};
 
+use self::cores::Cores;
 use self::layout::Layout;
 pub use self::layout::Shape;
 pub use self::node::{Node, end_with_parent};
@@ -44,12 +46,14 @@ impl LocalCluster {
     /// Starts every node, and waits until all can serve.
     pub async fn start(&mut self) -> Result<()> {
         let count: usize = self.layout.partitions.iter().map(Vec::len).sum();
+        let cores = Cores::share_among(count)?;
         for (partition, addrs) in self.layout.partitions.iter().enumerate() {
             for (replica, addr) in addrs.iter().enumerate() {
                 let dir = self.dir.join(format!("p{partition}-r{replica}"));
                 let mut flags = self.store.argv();
                 flags.extend(["--cluster".into(), self.layout.name.clone()]);
-                self.nodes.push(Node::start(partition, addr, dir, flags)?);
+                let start = || Node::start(partition, addr, dir, flags);
+                self.nodes.push(cores.lend(self.nodes.len(), start)?);
             }
         }
         let bar = progress::items("nodes", count as u64);
