@@ -138,6 +138,11 @@ impl Op {
         }
     }
 
+    /// Bytes of keys and values.
+    pub(crate) fn bytes(&self) -> usize {
+        self.lengths().iter().sum()
+    }
+
     /// The lengths of its key, of a range's end key, and of its value.
     pub(crate) fn lengths(&self) -> [usize; 3] {
         match self {

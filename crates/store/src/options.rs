@@ -23,8 +23,9 @@ pub struct Options {
     pub carry_limit: u64,
     /// The most bytes of such copies in one record. Parts beyond it are synced.
     pub carry_cap: u64,
-    /// Commit-log bytes between checkpoints. It bounds what a restart replays. Above 16 MiB, it
-    /// is also held to half of `memory`.
+    /// The most commit-log bytes between checkpoints, which bounds what a restart replays. Above
+    /// 16 MiB, it is also held to half of `memory`. A quarter of it starts a checkpoint if the
+    /// last was some seconds ago.
     pub checkpoint_bytes: u64,
     /// How long after the last commit a checkpoint starts.
     pub idle_checkpoint: Duration,
@@ -56,7 +57,7 @@ impl Default for Options {
             history: None,
             carry_limit: 1 << 20,
             carry_cap: 8 << 20,
-            checkpoint_bytes: 192 << 20,
+            checkpoint_bytes: 512 << 20,
             idle_checkpoint: Duration::from_secs(2),
             segment_bytes: 32 << 20,
             descriptors: None,

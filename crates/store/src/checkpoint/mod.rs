@@ -23,6 +23,9 @@ use crate::{Error, Result, ShardId};
 
 /// Under steady light load, this bounds how long dead files wait.
 const LONGEST_GAP: Duration = Duration::from_secs(60);
+/// A checkpoint costs a sync for each dirty shard, however little it covers. One that comes sooner
+/// than this must be forced by the full `checkpoint_bytes`.
+const SHORTEST_EASY_GAP: Duration = Duration::from_secs(6);
 /// Shard logs synced together while commits go on. A record's sync may queue behind all of them.
 const SYNC_GROUP: usize = 8;
 /// The same when nothing waits on the disk, or the checkpoint is late.
@@ -147,7 +150,8 @@ impl Core {
             (now.saturating_sub(schedule.last_commit), now.saturating_sub(schedule.last_start));
         let idle = self.options.idle_checkpoint;
         let bytes = self.replay_bytes().max(self.ledger.lock().retired_bytes / 2);
-        let due = (bytes >= self.checkpoint_bytes() && !schedule.last_failed)
+        let enough = self.checkpoint_bytes() / if gap >= SHORTEST_EASY_GAP { 4 } else { 1 };
+        let due = (bytes >= enough.max(1) && !schedule.last_failed)
             || (gap >= idle && (quiet >= idle || schedule.last_failed))
             || gap >= LONGEST_GAP;
         if !schedule.requests.is_empty() || (due && self.needs_checkpoint()) {
@@ -321,6 +325,9 @@ impl Run {
                     .published(manifest.generation, std::mem::take(&mut self.retired));
                 let Run { catalog, version, log_bytes, .. } = self;
                 let index = catalog.position().index;
+                core.segments.uncache(
+                    self.base.catalog.position().end.segment..catalog.position().end.segment,
+                );
                 *core.checkpointer.published.lock() =
                     Arc::new(Published { manifest, catalog, version, log_bytes });
                 let moved =

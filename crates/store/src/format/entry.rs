@@ -111,6 +111,11 @@ pub fn begin(log: &mut Vec<u8>, seq: Seq) {
     log.extend_from_slice(&seq.to_le_bytes());
 }
 
+/// Changes the `seq` of an entry that is not yet finished.
+pub fn set_seq(entry: &mut [u8], seq: Seq) {
+    entry[8..HEADER].copy_from_slice(&seq.to_le_bytes());
+}
+
 /// Fills in the length and checksum of `entry`, which starts where [`begin`] wrote.
 pub fn finish(entry: &mut [u8], shard: ShardId) {
     let length = (entry.len() - HEADER) as u32;

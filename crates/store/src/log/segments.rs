@@ -4,6 +4,7 @@
 //! has no metadata to save. So spare segments are filled with zeros, or are old ones renamed.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -83,6 +84,14 @@ impl Segments {
     pub fn name(&self, number: u64) -> Option<Name> {
         let live = self.live.lock();
         live.get(number.checked_sub(live.front()?.segment_number())? as usize).copied()
+    }
+
+    /// Leaves the page cache to the tables, now that these segments are only history.
+    pub fn uncache(&self, numbers: Range<u64>) {
+        let names = numbers.filter_map(|number| self.name(number));
+        names
+            .filter_map(|name| self.files.open(name, Mode::Read).ok())
+            .for_each(|file| file.uncache());
     }
 
     /// Makes sure that a segment follows `number`, so that `number` may be used.

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use super::encoded::Encoded;
+use super::resolve::keys_read;
 use crate::core::Core;
 use crate::{Cause, Commit, CommitError, Identity, Outcome, limits};
 
@@ -28,11 +30,17 @@ pub(crate) struct Reply {
 
 /// A commit that waits to be ordered. Its identity has moved to `reply`.
 pub(crate) struct Pending {
-    pub(super) commit: Commit,
+    pub(super) body: Body,
     pub(super) reply: Reply,
     pub(super) weight: usize,
+}
+
+pub(super) enum Body {
+    Encoded(Encoded),
+    /// Its operations depend on its `seq` or on what it reads.
+    Unresolved(Commit),
     /// It found the queue full, and stays only to learn whether an earlier attempt was saved.
-    pub(super) overflowed: bool,
+    Overflowed,
 }
 
 #[derive(Default)]
@@ -101,7 +109,14 @@ impl Core {
         }
         let weight =
             commit.bytes() + OP_OVERHEAD * (1 + commit.ops.len() + commit.conditions.len());
-        let mut pending = Pending { commit, reply, weight, overflowed: false };
+        let is_plain =
+            keys_read(&commit).next().is_none() && commit.ops.iter().all(Encoded::is_early);
+        let body = if is_plain {
+            Body::Encoded(Encoded::new(&commit.ops))
+        } else {
+            Body::Unresolved(commit)
+        };
+        let mut pending = Pending { body, reply, weight };
         let most_weight = (self.options.memory as usize / 8).max(2 * limits::COMMIT_BYTES);
 
         let mut state = self.pipeline.state.lock();
@@ -115,7 +130,7 @@ impl Core {
                 drop(state);
                 return pending.reply.turn_away(Cause::Overloaded, OVERLOADED);
             }
-            pending = Pending { commit: Commit::new(), weight: 0, overflowed: true, ..pending };
+            (pending.body, pending.weight) = (Body::Overflowed, 0);
         }
         state.queue.weight += pending.weight;
         state.queue.commits.push_back(pending);

@@ -19,6 +19,7 @@
 
 mod admit;
 mod draft;
+mod encoded;
 mod finish;
 mod order;
 mod resolve;

@@ -10,8 +10,9 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 
 use super::Flight;
-use super::admit::{OVERLOADED, Pending, Reply};
+use super::admit::{Body, OVERLOADED, Pending, Reply};
 use super::draft::Draft;
+use super::encoded::Encoded;
 use super::finish::{Replies, Verdict};
 use super::resolve::{Stop, keys_read, resolve};
 use super::state::{Role, Stage, Task};
@@ -21,9 +22,7 @@ use crate::format::batch::{Batch, Summary};
 use crate::format::record::Position;
 use crate::replica::{Event, LogEntry};
 use crate::tree::{Lookup, Reach};
-use crate::{
-    Cause, Commit, CommitError, Error, Identity, Op, Result, Seq, ShardId, Versioned, ledger,
-};
+use crate::{Cause, CommitError, Error, Identity, Result, Seq, ShardId, Versioned, ledger};
 
 const BATCH_COMMITS: usize = 4096;
 const BATCH_BYTES: usize = 4 << 20;
@@ -270,8 +269,13 @@ impl Core {
     }
 
     /// Reads a commit's keys into memory on another thread, and gives a flag that says when.
-    fn warm(self: &Arc<Self>, commit: &Commit) -> Arc<AtomicBool> {
-        let keys: Vec<_> = keys_read(commit).map(|(shard, key)| (shard, key.clone())).collect();
+    fn warm(self: &Arc<Self>, body: &Body) -> Arc<AtomicBool> {
+        let commit = if let Body::Unresolved(commit) = body { Some(commit) } else { None };
+        let keys: Vec<_> = commit
+            .into_iter()
+            .flat_map(keys_read)
+            .map(|(shard, key)| (shard, key.clone()))
+            .collect();
         let done = Arc::new(AtomicBool::new(keys.is_empty()));
         if !keys.is_empty() {
             let (core, done) = (self.clone(), done.clone());
@@ -316,7 +320,7 @@ impl Round<'_> {
             self.sequencer.parked_by.extend(line.clone().map(|line| (line, number)));
             Parking { line, commits: VecDeque::new() }
         });
-        let warm = self.core.warm(&pending.commit);
+        let warm = self.core.warm(&pending.body);
         parking.commits.push_back((pending, warm));
     }
 
@@ -346,7 +350,7 @@ impl Round<'_> {
     }
 
     /// Decides a commit, or gives it back if that needs a read beyond `reach`.
-    fn judge(&mut self, pending: Pending, reach: Reach) -> Option<Pending> {
+    fn judge(&mut self, mut pending: Pending, reach: Reach) -> Option<Pending> {
         let id = pending.reply.id.as_ref();
         if pending.reply.lane_is_broken()
             || id.and_then(|id| id.fence).is_some_and(|fence| fence != self.fence)
@@ -360,7 +364,7 @@ impl Round<'_> {
         let verdict = match id.and_then(|id| self.recognize(id)) {
             Some(verdict) => verdict,
             None => {
-                let verdict = match self.apply(&pending, reach) {
+                let verdict = match self.apply(&mut pending.body, reach) {
                     Ok(verdict) => verdict,
                     Err(Stop::Failed(error)) => Verdict::Failed(error),
                     Err(Stop::Cold) => return Some(pending),
@@ -414,35 +418,31 @@ impl Round<'_> {
         }
     }
 
-    fn apply(&mut self, pending: &Pending, reach: Reach) -> Result<Verdict, Stop> {
+    /// Puts a commit into the draft. If it stops at a cold read, `body` is left as it was.
+    fn apply(&mut self, body: &mut Body, reach: Reach) -> Result<Verdict, Stop> {
         let refuse =
             |cause, message: &str| Err(Stop::Failed(CommitError::Refused(cause, message.into())));
-        if pending.overflowed {
-            return refuse(Cause::Overloaded, OVERLOADED);
-        }
         let (core, sequencer) = (self.core, &mut *self.sequencer);
-        let resolved;
-        let mut ops = &pending.commit.ops;
-        if keys_read(&pending.commit).next().is_some() {
-            keys_read(&pending.commit).for_each(|(shard, _)| sequencer.show(core, shard));
-            resolved = resolve(&pending.commit, sequencer.draft.seq() + 1, |shard, key| {
-                core.latest(shard, key, reach)
-            })?;
-            ops = &resolved;
+        if let Body::Unresolved(commit) = body {
+            let seq = sequencer.draft.seq() + 1;
+            keys_read(commit).for_each(|(shard, _)| sequencer.show(core, shard));
+            let ops = resolve(commit, seq, |shard, key| core.latest(shard, key, reach))?;
+            *body = Body::Encoded(Encoded::new(&ops));
         }
-        if ops.is_empty() {
+        let Body::Encoded(encoded) = std::mem::replace(body, Body::Overflowed) else {
+            return refuse(Cause::Overloaded, OVERLOADED);
+        };
+        if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
         }
-        let only_deletes =
-            || ops.iter().all(|op| matches!(op, Op::Delete { .. } | Op::DeleteRange { .. }));
         let is_full = || core.space.is_full().then(|| core.emit(Event::Full)).is_some();
-        if *self.disk_full.get_or_insert_with(is_full) && !only_deletes() {
+        if *self.disk_full.get_or_insert_with(is_full) && !encoded.only_deletes {
             return refuse(
                 Cause::DiskFull,
                 "the disk is full; delete data or free space, and commits resume",
             );
         }
-        Ok(Verdict::Applied(sequencer.draft.add(ops)))
+        Ok(Verdict::Applied(sequencer.draft.add(encoded)))
     }
 }
 

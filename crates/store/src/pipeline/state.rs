@@ -12,7 +12,8 @@ use crate::{Cause, Error};
 
 /// The most batches between order and finish.
 const DEPTH: u64 = 16;
-/// So many waiting commits are worth a batch of their own, even while a sync is under way.
+/// So many waiting commits are worth a batch while another is on its way to the disk. The bar rises
+/// with each more that is, since larger batches share more of their appends.
 const EAGER_COMMITS: usize = 64;
 /// While the disk is free and batches only wait for followers, this many may be on their way.
 const EAGER_DEPTH: u64 = 3;
@@ -302,8 +303,9 @@ impl State {
         }
         // A batch cut while the disk is busy would only wait for it, and cost a record of its own.
         let depth = self.ordered_index - self.saved_index;
-        let disk_is_free = self.ordered_index == self.durable_index && depth < EAGER_DEPTH;
-        let worth_it = disk_is_free || (self.queue.len() >= EAGER_COMMITS && depth < DEPTH);
+        let unsynced = (self.ordered_index - self.durable_index) as usize;
+        let worth_it = (unsynced == 0 && depth < EAGER_DEPTH)
+            || (self.queue.len() >= EAGER_COMMITS * unsynced.pow(2).clamp(1, 16) && depth < DEPTH);
         !self.notes.is_empty() || (has_commits && worth_it)
     }
 }
