@@ -1,0 +1,42 @@
+# Remembering commits, in bounded space
+
+## The problem
+
+A retry must return its original receipt, *refused* must be final, and a request delayed in the network
+must not apply after its retry was answered. At 25,000 commits a second, and with a new client for each
+`shardroot put`, the store cannot remember everything, and an empty commit or a conflict may write nothing.
+
+## Options
+
+These were compared on paper. The sizes are arithmetic, not measurements.
+
+| Where receipts live | Trouble |
+|---|---|
+| In the commit log's history, found by search | A replica built from an image has no history, and may then lead. `--history 0` would break retries |
+| The last 262,144 commits, by `seq` | Ten seconds at full load, so a client cut off for a minute loses its answers. With one commit to a batch, 12 MB in each checkpoint |
+| For each client, until it says they are settled | Chosen. A client that settles costs only what it has in flight, for as long as it is away |
+
+Clients lie in 256 copy-on-write pages of the manifest. Limits drop the longest silent first.
+
+## Forgetting safely
+
+A store that drops a client cannot tell its retry from a new client's first commit. Running it may apply
+it twice; answering *unknown* to every stranger shuts new clients out. So an attempt may carry `since`, a
+`seq` that it knew of before it was first sent. If no dropped client saved anything after that, the commit
+is new. Clients that send `since` have their own limit, so that passing processes never push out a
+long-lived name such as `api-7`, which cannot send one when a file is replayed.
+
+## Deciding once
+
+Conflicts and refusals are not on disk, so they are kept in memory, and a *fence* that changes with each
+run and each term stands in for them afterward. The order stage needs only each client's highest number.
+Any number at or below it is not judged at all: it waits with the batch, and is looked up once everything
+before it is saved. That one rule covers a retry of a commit that is still in flight, a retry across a
+rollback, and a full queue, which must not say *refused* to a commit whose first attempt was saved.
+
+The price is that an identity is spent by a conflict or a refusal. We first expected users to resend a
+refused commit under the same number, but then a delayed copy of the first attempt could not be told from
+it, and *refused* would not be final.
+
+A new leader orders nothing until what it inherited is saved. That costs one round trip in each term, and
+spares the order stage from looking through unsaved records of other terms.
