@@ -70,6 +70,8 @@ the last record.
 - After a crash, the first commit made observers fresh only at the next tick, so `put` and then `dump` could fail.
 - A feed discarded its work whenever the node restarted during a call, and random faults starved it. It is enough
   that the root is still in the directory afterwards.
+- `observe --follow` exited with "damaged" while a real replica's directory was being emptied for a replacement. An
+  observer that has a root now keeps it and says `unreadable`.
 
 To see whether the tests can fail, I removed 18 guards one at a time. Thirteen removals were caught. The five that
 were not were all races of a few system calls, or the root check above; each now has a test that catches it.

@@ -27,8 +27,8 @@ pub(super) struct Sight {
     pub head: Head,
     /// Everything returned before this time is in `head`.
     pub as_of: Result<Duration, Stale>,
-    /// Where to read `head`, and its place in that log. `None` if the directory does not hold it.
-    pub source: Option<(Arc<Source>, Position)>,
+    /// Where to read `head`, and its place in that log; or why it cannot be read.
+    source: Result<(Arc<Source>, Position)>,
 }
 
 pub(super) struct Follower {
@@ -88,8 +88,7 @@ impl Sight {
     }
 
     pub fn source(&self) -> Result<&(Arc<Source>, Position)> {
-        let why = self.as_of.err().unwrap_or(Stale::Behind);
-        self.source.as_ref().ok_or_else(|| Error::Unavailable(why.to_string()))
+        self.source.as_ref().map_err(Error::clone)
     }
 }
 
@@ -106,6 +105,10 @@ impl Follower {
         match (look_again(&files, || self.look()), self.shown) {
             (Err(Error::NoStore(_)), Some(_)) => Ok(self.blind(Stale::Replaced)),
             (Err(Error::Unavailable(_)), Some(_)) => Ok(self.blind(Stale::Behind)),
+            // It may be half way through being removed or copied, so the observer lives on.
+            (Err(error @ (Error::Damaged { .. } | Error::Io { .. })), Some(_)) => {
+                Ok(Sight { source: Err(error), ..self.blind(Stale::Unreadable) })
+            }
             (found, _) => found,
         }
     }
@@ -143,7 +146,7 @@ impl Follower {
         let sight = if trail.tie == Tie::Holds {
             (self.shown, self.needs_proof) = (Some((overview.info, trail.at.head)), false);
             let as_of = trail.as_of(mark, asked, self.context.env.clock.monotonic());
-            Sight { head: trail.at.head, as_of, source: Some((trail.source.clone(), trail.at)) }
+            Sight { head: trail.at.head, as_of, source: Ok((trail.source.clone(), trail.at)) }
         } else {
             self.needs_proof |= trail.tie == Tie::Differs || !overview.replicated;
             self.blind(Stale::Replaced)
@@ -154,7 +157,7 @@ impl Follower {
 
     fn blind(&self, why: Stale) -> Sight {
         let (_, head) = self.shown.expect("with nothing shown yet, any directory will do");
-        Sight { head, as_of: Err(why), source: None }
+        Sight { head, as_of: Err(why), source: Err(Error::Unavailable(why.to_string())) }
     }
 
     fn keeper(&self) -> Result<(Keeper, Option<Mark>)> {

@@ -31,6 +31,8 @@ pub enum Stale {
     Behind,
     /// The directory is gone, or no longer holds the root that was last shown.
     Replaced,
+    /// The directory's log or manifest cannot be read. Any read gives the cause.
+    Unreadable,
 }
 
 /// An answer, with the root that it holds at.
@@ -57,6 +59,7 @@ impl Stale {
             Stale::Silent => "silent",
             Stale::Behind => "behind",
             Stale::Replaced => "replaced",
+            Stale::Unreadable => "unreadable",
         }
     }
 }
@@ -73,6 +76,7 @@ impl fmt::Display for Stale {
             }
             Stale::Silent => "the node is paused, overloaded or cut off from its partition",
             Stale::Behind => "this reader took too long; try again",
+            Stale::Unreadable => "the directory is damaged or half removed; `verify` says how",
             Stale::Replaced => {
                 "the directory is gone, or was replaced by another or an older copy; open it again \
                  to see what it holds now"

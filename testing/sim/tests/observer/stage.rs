@@ -126,6 +126,7 @@ impl Stage {
     #[track_caller]
     pub fn judge(&self, last: &mut Head, Status { head, stale }: Status) {
         self.judge_root(last, head);
+        assert_ne!(stale, Some(Stale::Unreadable), "the node's own work looked like damage");
         let returned = self.returned.lock();
         if let (None, Some((seq, &(_, at)))) = (stale, returned.range(head.seq + 1..).next()) {
             let lag = self.world.now() - at;

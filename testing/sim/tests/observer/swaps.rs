@@ -173,6 +173,27 @@ fn a_feed_never_gives_a_commit_of_a_copy_that_was_swapped_in() {
 }
 
 #[test]
+fn an_observer_outlives_its_directory_being_removed_file_by_file_and_put_back() {
+    let mut stage = Stage::new(6, tiny(150));
+    let (head, mut seat) = (stage.save(3), stage.seat());
+    stage.close().unwrap();
+    let (disk, whole) = (stage.disk(), stage.disk().copy());
+    let mut reasons = Vec::new();
+    for name in disk.names() {
+        disk.remove(name.path());
+        let status = seat.observer.poll().unwrap();
+        assert_eq!(status.head, head);
+        reasons.extend(status.stale);
+        if status.stale == Some(Stale::Unreadable) {
+            assert!(matches!(seat.observer.get(0, b"k"), Err(Error::Damaged { .. })));
+        }
+    }
+    assert!(reasons.contains(&Stale::Unreadable) && reasons.ends_with(&[Stale::Replaced]));
+    stage.machine.swap_disk(whole);
+    assert_eq!(stage.read_all(&mut seat), fresh(head));
+}
+
+#[test]
 fn an_empty_directory_or_another_store_is_never_taken_for_this_one() {
     let mut stage = Stage::new(4, Options { history: Some(0), ..tiny(0) });
     let mut seat = stage.seat();
