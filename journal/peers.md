@@ -1,0 +1,57 @@
+# Giving the peers their best form
+
+## The problem
+
+A win over a badly set up peer is worth nothing, and the first setup of each peer was bad in some way that
+its own output did not show. All figures are single 3 s runs of the standard load with 1 ms added to each
+fsync, on an idle 32-core EPYC VM unless they say otherwise. They served to choose settings, not to compare
+systems: they see almost no compaction.
+
+## RocksDB 11.8
+
+The `rocksdb` crate's default build has no SSE4.2, so RocksDB checksums in software. I found that in its build
+script, not in a figure. `peers/run` builds it for the machine's own CPU.
+
+| Writers, groups of 64 | Peak commits/s | p99 at 200,000/s | CPU µs a commit there |
+|---|---|---|---|
+| 8 | 353,000 | 5.4 ms | 16.6 |
+| 16 | 573,000 | 5.3 ms | 17.8 |
+| 16, groups of 256 | 647,000 | | |
+| 32 | 739,000 | 5.6 ms | 18.4 |
+| 64 | 808,000 | | |
+| 8, `unordered_write` | 974,000 | 4.8 ms | 15.2 |
+| 16, `unordered_write` | 748,000, with a 1.2 s stall | 5.2 ms | 15.8 |
+
+No one setting is best, so the number of writers follows the rate that is asked for. Those runs capped
+background writes at 400 MiB/s, which is the likely cause of the stall; the cap now applies only up to
+200,000 commits a second.
+
+`unordered_write` is faster still, but it lets a reader see part of a commit, which is the very thing that
+this store exists to prevent. It is off, and `shardroot-peers bench rocksdb --unordered` turns it on.
+
+I expected RocksDB to hold about 75,000 a second at a p99 of 10 ms, as an earlier trial of 20 s runs had. In
+these short runs it holds 200,000 with room to spare.
+
+## Valkey 9.1
+
+The last `WAITAOF` of every run took a second. A replica seems to report a sync only when it is next asked,
+or on a one-second timer, so a group's wait ended only once a later group asked again. One more connection now
+repeats a `WAIT` that cannot succeed, which keeps the primary asking. On a busy machine at 5,000/s, that took
+p99 from 60 to 13 ms with two writers, and changed nothing with 16.
+
+| Writers, groups of up to 2,048 | Peak commits/s | p99 at 10,000/s |
+|---|---|---|
+| 2 | 26,000 | 20 ms |
+| 4 | 45,000 | 20 ms |
+| 16 | 72,000 | 15 ms |
+
+Those runs sent one `MSET` per commit. One `MSET` per group is as atomic, and on the busy machine took the
+servers' CPU at the peak from about 26 to 16 µs a commit. Even at 2,500/s its p99 was 10.7 ms: the primary
+syncs before it sends, so the two syncs are in series.
+
+## etcd 3.4
+
+Go makes its own system calls, so the preloaded delay does not reach it. strace with a seccomp filter stops
+only the syncs, at the price of a little more than the 1 ms. With many commits in one transaction it peaks at
+19,000 a second, whether groups hold 64 or 512. At 1,000 a second its p99 was 9.1 ms with four writers and
+10.8 ms with 16.
