@@ -45,8 +45,8 @@ p99 from 60 to 13 ms with two writers, and changed nothing with 16.
 | 4 | 45,000 | 20 ms |
 | 16 | 72,000 | 15 ms |
 
-Those runs sent one `MSET` per commit. One `MSET` per group is as atomic, and on the busy machine took the
-servers' CPU at the peak from about 26 to 16 µs a commit. Even at 2,500/s its p99 was 10.7 ms: the primary
+Those runs sent one `MSET` per commit. One `MSET` per group is as atomic, and is now used: the
+servers' CPU at the peak was 16 µs a commit with it, on the busy machine, against 23 without. Even at 2,500/s its p99 was 10.7 ms: the primary
 syncs before it sends, so the two syncs are in series.
 
 ## etcd 3.4

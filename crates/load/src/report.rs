@@ -29,6 +29,13 @@ pub(crate) struct Tally {
     first_wrong: Option<String>,
 }
 
+/// What a run used: in this process, in the servers, and in whichever of them keeps the data.
+pub(crate) struct Used {
+    pub own: Option<Usage>,
+    pub servers: Option<Usage>,
+    pub store: Option<Usage>,
+}
+
 /// The responses of one second.
 #[derive(Clone, Debug, Serialize)]
 #[expect(missing_docs, reason = "these are as in `Report`")]
@@ -182,14 +189,12 @@ impl Tally {
         self,
         started: SystemTime,
         elapsed: Duration,
-        own: Option<Usage>,
-        servers: Option<Usage>,
+        Used { own, servers, store }: Used,
     ) -> Report {
         let ratio = |amount: f64, of: f64| (of > 0.0).then(|| (amount / of * 10.0).round() / 10.0);
         let per_s = |count: u64| ratio(count as f64, elapsed.as_secs_f64()).unwrap_or(0.0);
         let per_commit = |amount: u64| ratio(amount as f64, self.commits as f64);
         let cpu = |usage: Option<Usage>| per_commit(usage?.cpu.as_micros() as u64);
-        let store = servers.or(own);
         Report {
             commits_per_s: per_s(self.commits),
             p50_ms: self.commit_waits.quantile_ms(0.5),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 
 use crate::lane::{Course, Lane, Traffic};
-use crate::report::Tally;
+use crate::report::{Tally, Used};
 use crate::{Report, Second, Target, Usage};
 
 /// How a run starts, stops and shows its progress.
@@ -76,5 +76,6 @@ pub(crate) fn run(
     });
     let after = usage();
     let [own, servers] = [0, 1].map(|which| after[which]?.since(before[which]?));
-    total.report(timed_from_wall, elapsed, own, servers)
+    let store = if target.has_servers() { servers } else { own };
+    total.report(timed_from_wall, elapsed, Used { own, servers, store })
 }

@@ -19,7 +19,12 @@ pub trait Target: Sync {
         true
     }
 
-    /// What its servers have used so far, if they are other processes and can say.
+    /// Whether its data is kept by other processes.
+    fn has_servers(&self) -> bool {
+        false
+    }
+
+    /// What those have used so far, if all of them can say.
     fn server_usage(&self) -> Option<Usage> {
         None
     }

@@ -81,6 +81,10 @@ impl Target for Grouped {
         false
     }
 
+    fn has_servers(&self) -> bool {
+        !self.servers.is_empty()
+    }
+
     fn server_usage(&self) -> Option<Usage> {
         self.servers.first()?;
         self.servers.iter().map(Process::usage).sum()

@@ -12,7 +12,7 @@ use shardroot_store::{Commit, Op, Read};
 
 const SHARDS: u32 = 512;
 
-fn drive(model: &Model, workload: Workload, requests: u64) -> Report {
+fn drive(model: &dyn Target, workload: Workload, requests: u64) -> Report {
     let plan = Plan { lanes: 2, conversations: 32, ..Plan::new(workload, SHARDS, 7) };
     let mix = Mix { reads_per_commit: 2.0, recent: 0.5, ..workload.mix() };
     let phase = Phase { pace: Pace::InFlight(16), length: Length::Requests(requests), mix };
@@ -88,6 +88,22 @@ fn the_standard_load_has_its_stated_shape() {
     // Zipf(0.99) gives the first of 4,096 shards 10.8% of draws: 33% of commits of 3.5 keys.
     assert!((6200..7000).contains(&touches[0]), "{}", touches[0]);
     assert!((650..900).contains(&touches[9]), "{}", touches[9]);
+}
+
+#[test]
+fn servers_that_cannot_say_what_they_used_get_no_figures() {
+    struct Silent(Model);
+    impl Target for Silent {
+        fn session(&self) -> Box<dyn Session> {
+            self.0.session()
+        }
+        fn has_servers(&self) -> bool {
+            true
+        }
+    }
+    let report = drive(&Silent(Model::new(None)), Workload::Standard, 100);
+    assert_eq!((report.disk_bytes_per_commit, report.memory_bytes), (None, None));
+    assert!(drive(&Model::new(None), Workload::Standard, 100).memory_bytes > Some(0));
 }
 
 #[test]

@@ -18,6 +18,10 @@ impl Target for Remote {
         Box::new(Remote(client))
     }
 
+    fn has_servers(&self) -> bool {
+        true
+    }
+
     fn server_usage(&self) -> Option<Usage> {
         let status = runtime::block_on(self.0.status()).ok()?;
         let usages = status.nodes.into_iter().map(|node| {
