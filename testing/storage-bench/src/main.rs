@@ -4,6 +4,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark uses real time, threads and files")]
 
+mod corners;
 mod meter;
 mod reads;
 mod traffic;
@@ -71,8 +72,8 @@ enum Phase {
     Steady,
     /// Point reads and scans, spread over all the data and then over a few keys.
     Read,
-    /// Read the head of a queue that has a million deleted entries behind it.
-    Queue,
+    /// Read a queue behind a million deletes, a hot counter, and keys among many range deletes.
+    Corners,
     /// Kill a writer at full load, and time the reopen up to its first saved commit.
     Restart,
     /// Commit until killed, for `restart`.
@@ -104,7 +105,7 @@ fn main() -> Result<()> {
             Phase::Victim => writes::flat_out(&store, &traffic, &args, u64::MAX / 2)?,
             Phase::Steady => writes::steady(&store, &traffic, &args)?,
             Phase::Read => reads::all(&store, &traffic)?,
-            Phase::Queue => reads::queue(&args)?,
+            Phase::Corners => corners::all(&args)?,
             Phase::Restart => {
                 store.close()?;
                 writes::restart(&traffic, &args)?;
