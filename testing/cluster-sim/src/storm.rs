@@ -16,7 +16,7 @@ use crate::{Cluster, ms};
 type Blow = fn(&mut Storm, usize);
 
 /// Each run draws some of these. All at once would hide what a few do together.
-const BLOWS: [(&str, Blow); 20] = [
+const BLOWS: [(&str, Blow); 21] = [
     ("kills", Storm::kill),
     ("clean restarts", Storm::restart),
     ("pauses", Storm::pause),
@@ -31,6 +31,7 @@ const BLOWS: [(&str, Blow); 20] = [
     ("spells in which heartbeats pass and entries do not", Storm::starve),
     ("replays of old messages", Storm::replay),
     ("ambushes", Storm::ambush),
+    ("power losses of all that also take the leader's disk", Storm::catastrophe),
     ("clock jumps", Storm::jump_clock),
     ("slow disks", Storm::slow_disk),
     ("full disks", Storm::full_disk),
@@ -144,6 +145,17 @@ impl Storm {
 
     fn blackout(&mut self, _: usize) {
         (0..self.cluster.nodes.len()).for_each(|node| self.power_loss(node));
+    }
+
+    /// Strikes just after a commit has returned, while a follower may still be syncing it.
+    fn catastrophe(&mut self, node: usize) {
+        let returns = self.cluster.history.returns();
+        let leader = self.cluster.leader().unwrap_or(node);
+        let others = (0..self.cluster.nodes.len()).filter(|&other| other != leader);
+        others.for_each(|other| self.cluster.slow_down(other, ms(3)));
+        self.cluster.run_until(ms(300), |cluster| cluster.history.returns() > returns);
+        self.blackout(node);
+        self.empty_disk(leader);
     }
 
     fn old_disk(&mut self, node: usize) {

@@ -1,5 +1,5 @@
-//! Shows that the fault tests can fail: plants each bug of `bugs.toml` in a scratch copy of the
-//! workspace, and requires that its tests, which pass without it, then fail.
+//! Shows that the fault tests can fail: plants each bug of `bugs.toml` and `replication.toml` in a
+//! scratch copy of the workspace, and requires that its tests, which pass without it, then fail.
 //!
 //! `cargo run -p shardroot-planted` tries all of them. Name some to try only those.
 
@@ -35,7 +35,8 @@ fn store_suite() -> Suite {
 }
 
 fn bugs() -> Result<BTreeMap<String, Bug>> {
-    Ok(toml::from_str(include_str!("../bugs.toml"))?)
+    let lists = [include_str!("../bugs.toml"), include_str!("../replication.toml")];
+    Ok(toml::from_str(&lists.join("\n"))?)
 }
 
 fn workspace() -> PathBuf {

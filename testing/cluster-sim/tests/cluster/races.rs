@@ -105,19 +105,24 @@ fn a_change_of_members_that_is_overwritten_is_undone() {
 
 #[test]
 fn entries_that_were_replaced_after_a_restart_do_not_come_back() {
-    let (mut cluster, [deposed, ..]) = loaded(9);
+    let mut cluster = Cluster::created(9);
+    let deposed = cluster.await_health();
     cluster.network.isolate(deposed);
-    cluster.run_for(ms(800));
-    cluster.stop_clients();
-    cluster.kill(deposed);
+    for _ in 0..3 {
+        cluster.nodes[deposed].store().unwrap().submit(Commit::new().put(0, "lost", ""), drop);
+        cluster.run_for(ms(300));
+    }
+    let restart = |cluster: &mut Cluster| {
+        cluster.kill(deposed);
+        cluster.start(deposed);
+        cluster.nodes[deposed].status().unwrap().last_index
+    };
+    let with_its_own = restart(&mut cluster);
     cluster.network.heal();
-    cluster.start(deposed);
     cluster.await_health();
-    cluster.run_for(ms(20));
-    let last_index = cluster.nodes[deposed].status().unwrap().last_index;
-    cluster.kill(deposed);
-    cluster.start(deposed);
-    assert_eq!(cluster.nodes[deposed].status().unwrap().last_index, last_index);
+    let with_the_leaders = cluster.status().unwrap().last_index;
+    assert!(with_the_leaders < with_its_own);
+    assert_eq!(restart(&mut cluster), with_the_leaders);
     cluster.finish();
 }
 
