@@ -34,8 +34,10 @@ impl Core {
         }
 
         let mut state = self.pipeline.state.lock();
+        // Also if they could not be voided: a replica must not take them for their replacements.
+        state.durable_index = keep;
         match &voided {
-            Ok(()) => (state.ordered_index, state.durable_index) = (keep, keep),
+            Ok(()) => state.ordered_index = keep,
             Err(error) => state.fail(error, true),
         }
         if state.truncate_to == truncate_to {
