@@ -40,6 +40,8 @@ impl Cluster {
             status.head.seq >= watcher.shown,
             "the observer of node {node} went back to {status:?}"
         );
+        let readable = status.stale != Some(Stale::Unreadable) || self.nodes[node].damage.is_some();
+        assert!(readable, "the observer of node {node} cannot read an undamaged directory");
         watcher.shown = status.head.seq;
         self.history.observed(node, status, self.world.now());
         self.history.read(0, reads, Reads { head: status.head, answers });

@@ -2,6 +2,7 @@
 
 use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::{Input, Request};
+use shardroot_sim::{Call, CallKind, Fault};
 use shardroot_store::Commit;
 
 use crate::{assert_stopped, await_commit, id, loaded};
@@ -103,15 +104,22 @@ fn a_change_of_members_that_is_overwritten_is_undone() {
     assert_eq!(cluster.nodes[leader].status().unwrap().members.len(), 3);
 }
 
-#[test]
-fn entries_that_were_replaced_after_a_restart_do_not_come_back() {
-    let mut cluster = Cluster::created(9);
+/// A partition whose first leader is cut off, with three entries that nobody else has.
+fn with_a_stray_tail(seed: u64) -> (Cluster, usize) {
+    let mut cluster = Cluster::created(seed);
+    cluster.run_for(ms(50));
     let deposed = cluster.await_health();
     cluster.network.isolate(deposed);
     for _ in 0..3 {
         cluster.nodes[deposed].store().unwrap().submit(Commit::new().put(0, "lost", ""), drop);
         cluster.run_for(ms(300));
     }
+    (cluster, deposed)
+}
+
+#[test]
+fn entries_that_were_replaced_after_a_restart_do_not_come_back() {
+    let (mut cluster, deposed) = with_a_stray_tail(9);
     let restart = |cluster: &mut Cluster| {
         cluster.kill(deposed);
         cluster.start(deposed);
@@ -124,6 +132,24 @@ fn entries_that_were_replaced_after_a_restart_do_not_come_back() {
     assert!(with_the_leaders < with_its_own);
     assert_eq!(restart(&mut cluster), with_the_leaders);
     cluster.finish();
+}
+
+#[test]
+fn entries_that_cannot_be_voided_are_not_saved_in_place_of_the_leaders() {
+    for seed in 0..8 {
+        let (mut cluster, deposed) = with_a_stray_tail(seed);
+        let store = cluster.nodes[deposed].store().unwrap().clone();
+        let voids = |call: &Call| call.kind == CallKind::Punch;
+        cluster.nodes[deposed]
+            .process
+            .set_hook(move |call| if voids(call) { Fault::Fail } else { Fault::None });
+        cluster.network.heal();
+        cluster.wait_for("the failure", |it| it.counts.contains_key("restarts after a disk error"));
+        cluster.run_for(ms(100));
+        assert_eq!(store.head().seq, 0, "it saved a commit that the partition does not have");
+        cluster.nodes[deposed].process.clear_hook();
+        cluster.finish();
+    }
 }
 
 #[test]
