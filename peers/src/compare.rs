@@ -17,8 +17,9 @@ use crate::{plot, reads};
 const LADDER: &str = "1000,2500,5000,10000,25000,50000,75000,100000,150000,200000,250000,300000,\
     400000,500000,650000,800000,1000000";
 const SHORT_LADDER: &str = "5000,25000,50000,75000,100000,150000,200000,300000,400000,600000";
-/// A system leaves the ladder after this many rates in a row at which no round met the target.
-const MISSES: usize = 2;
+/// A system leaves the ladder when no round keeps up, or after two rates in a row at which every
+/// round's p99 is above this. Stopping at the target would let one noisy trial end a curve.
+const HOPELESS_MS: f64 = 3.0 * summary::TARGET_MS;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -102,10 +103,9 @@ impl Comparison {
             self.rounds(&climbing, Some(rate))?;
             climbing.retain(|&system| {
                 let at = |rate| summary::at(&self.trials, system, Some(rate));
-                let met_lately =
-                    rates[..=rung].iter().rev().take(MISSES).flat_map(|&rate| at(rate));
+                let hopeful = |rate| at(rate).any(|it| it.p99_ms <= HOPELESS_MS);
                 let keeps_up = at(rate).any(|it| it.commits_per_s > 0.8 * f64::from(rate));
-                keeps_up && (rung + 1 < MISSES || met_lately.into_iter().any(Figures::meets_target))
+                keeps_up && (rung == 0 || hopeful(rate) || hopeful(rates[rung - 1]))
             });
         }
         Ok(())

@@ -46,10 +46,6 @@ pub struct ReadTrial {
 }
 
 impl Figures {
-    pub fn meets_target(&self) -> bool {
-        self.p99_ms <= TARGET_MS
-    }
-
     /// The servers', or for a library the whole process's.
     fn cpu_us(&self) -> f64 {
         self.server_cpu_us_per_commit.or(self.cpu_us_per_commit).unwrap_or(f64::NAN)
