@@ -3,6 +3,7 @@
 mod access;
 mod caller;
 mod intake;
+mod outflow;
 mod streams;
 
 use std::convert::Infallible;
@@ -12,7 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{Either, ready};
+use futures_util::future::{Either, TryFutureExt, ready};
 use hyper::body::Incoming;
 use hyper::{Request, service::service_fn};
 use hyper_util::rt::TokioIo;
@@ -30,6 +31,7 @@ pub(crate) use streams::Requests;
 use crate::service::Service;
 use caller::Caller;
 use intake::Intake;
+use outflow::Outflow;
 
 /// The most connections to keep, if half of the process's descriptors is more.
 const MAX_CONNECTIONS: usize = 20_000;
@@ -42,13 +44,14 @@ pub(crate) struct Front {
     service: Arc<Service>,
     routes: Routes,
     intake: Intake,
+    outflow: Outflow,
     cut: CancellationToken,
 }
 
 impl Front {
     pub fn new(service: &Arc<Service>, cut: CancellationToken) -> Arc<Self> {
         let (service, routes) = (service.clone(), service.routes());
-        Arc::new(Self { service, routes, intake: Intake::new(), cut })
+        Arc::new(Self { service, routes, intake: Intake::new(), outflow: Outflow::new(), cut })
     }
 
     /// Accepts connections until the node stops.
@@ -131,16 +134,27 @@ impl Front {
             "/shardroot.v1.Store/ReadStream" => {
                 streams::respond(self.service.read_stream(streams::requests(meter(request))))
             }
-            _ => return Either::Right(self.routes.clone().call(self.metered(request))),
+            _ => return Either::Right(self.route(request)),
         })))
     }
 
-    fn metered(&self, request: Request<Incoming>) -> Request<Body> {
-        match Access::needed_for(request.uri().path()) {
+    /// Hands a call to the generated services.
+    fn route(
+        &self,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<> {
+        let path = request.uri().path();
+        let call = path.strip_prefix("/shardroot.v1.Store/");
+        let outflow = matches!(call, Some("Get" | "Scan" | "Read")).then(|| self.outflow.clone());
+        let request = match Access::needed_for(path) {
             // Replication must not wait behind clients: they are waiting for it.
             Access::Peer => request.map(Body::new),
             _ => request.map(|body| self.intake.meter(body).into_body()),
-        }
+        };
+        self.routes.clone().call(request).map_ok(|response| match outflow {
+            Some(outflow) => response.map(|body| outflow.meter(body)),
+            None => response,
+        })
     }
 }
 

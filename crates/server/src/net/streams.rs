@@ -53,7 +53,7 @@ fn frame(message: &impl Message) -> Bytes {
     frame.into()
 }
 
-fn trailers(status: &Status) -> Frame<Bytes> {
+pub(super) fn trailers(status: &Status) -> Frame<Bytes> {
     let mut trailers = HeaderMap::new();
     // It fails only on binary details, which no status here has.
     status.add_header(&mut trailers).ok();

@@ -13,14 +13,10 @@ use tokio::net::TcpStream;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use crate::support::{Rig, SHARDS, assert_says, loopback, request};
+use crate::support::{Rig, SHARDS, assert_says, framed, loopback, request};
 
 async fn assert_unharmed(rig: &Rig) {
     assert_eq!(rig.client().commit(Commit::new().put(0, "k", "v")).await.unwrap().seq, 1);
-}
-
-fn framed(message: &[u8]) -> Vec<u8> {
-    [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat()
 }
 
 /// Sends `body` as it is, a few bytes to a frame at first, and gives the call's status.

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
+use http_body_util::Full;
+use prost::Message;
 use shardroot_client::{Bytes, Cause, Client, Commit, CommitError, Config};
 use shardroot_server::{Listener, Lone};
 use shardroot_store::limits;
@@ -16,7 +18,9 @@ use tonic::body::Body;
 use tower::ServiceExt;
 
 use crate::proxy::Flow;
-use crate::support::{Rig, assert_numbered, assert_says, eventually, loopback, numbered, request};
+use crate::support::{
+    Rig, assert_numbered, assert_says, eventually, framed, loopback, numbered, request,
+};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_largest_commits_travel_beside_small_ones() {
@@ -83,6 +87,30 @@ async fn a_crowd_of_clients_does_not_keep_peers_out() {
     drop(first);
     eventually("there is room again", async || connect().await.is_ok()).await;
     second.commit(numbered(0)).await.unwrap();
+}
+
+#[tokio::test]
+async fn unread_answers_hold_back_only_other_large_ones() {
+    let rig = Rig::start().await;
+    let values = Commit::new().put(0, "large", vec![0; limits::VALUE_BYTES]).put(0, "small", "v");
+    rig.store.commit(values).unwrap();
+    let get = |key: &'static str| pb::GetRequest {
+        header: None,
+        get: Some(pb::Get { shard: 0, key: key.into() }),
+    };
+
+    let (channel, mut unread) = (rig.channel(), Vec::new());
+    for _ in 0..40 {
+        let body = Full::new(Bytes::from(framed(&get("large").encode_to_vec())));
+        let call = hyper::Request::post("/shardroot.v1.Store/Get").body(Body::new(body));
+        unread.push(channel.clone().oneshot(call.unwrap()).await.unwrap());
+    }
+    let mut rpc = rig.rpc().max_decoding_message_size(usize::MAX);
+    assert_says(rpc.get(get("large")).await.err(), "too many large answers");
+    rpc.get(get("small")).await.unwrap();
+
+    drop(unread);
+    eventually("there is room again", async || rpc.get(get("large")).await.is_ok()).await;
 }
 
 #[tokio::test]

@@ -101,6 +101,11 @@ pub fn request(commit: Commit) -> pb::CommitRequest {
     pb::CommitRequest { commit: Some(commit.into()), ..Default::default() }
 }
 
+/// A message with gRPC's prefix.
+pub fn framed(message: &[u8]) -> Vec<u8> {
+    [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat()
+}
+
 /// A commit that shows in [`assert_numbered`] if it applies twice, never, or out of order.
 pub fn numbered(number: u64) -> Commit {
     Commit::new().append(0, "log/", number.to_string()).add(1, "count", 1)
