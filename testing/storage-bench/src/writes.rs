@@ -20,6 +20,7 @@ const GROUP: u64 = 256;
 const GROUPS_IN_FLIGHT: usize = 32;
 const MAKERS: u64 = 3;
 
+const MOST_QUEUED: u64 = 20_000;
 const READERS: u32 = 48;
 
 /// Lines that a phase prints on its way, besides its total.
@@ -99,6 +100,10 @@ pub fn steady(store: &Store, traffic: &Traffic, args: &Args) -> Result<()> {
         let commits = &commits;
         let commit = move |due, _: &mut Rng| {
             seq += 1;
+            // A refusal would leave a hole in the data. This wait counts against the commit.
+            while seq - store.head().seq > MOST_QUEUED {
+                thread::sleep(MS);
+            }
             let commits = commits.clone();
             store.submit(traffic.commit(seq), move |outcome| {
                 expect_seq(outcome, seq);

@@ -41,7 +41,7 @@ impl Core {
                 if has_ranges {
                     self.drop_expired(&mut planner, shard);
                 }
-                planner.flush_ended(shard, tree.status().weight, self.now());
+                planner.flush_ended(shard, tree.status(&self.forest).weight, self.now());
             }
             Err(error) => {
                 planner.tally.failures += 1;

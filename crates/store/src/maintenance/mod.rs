@@ -98,7 +98,7 @@ impl Core {
         self.adopt_shards(&mut planner, now);
 
         for shard in self.forest.take_notices() {
-            planner.noticed(shard, self.tree(shard).status(), now);
+            planner.noticed(shard, self.tree(shard).status(&self.forest), now);
         }
 
         let limit = planner.budget.logs(self.forest.cache_memory());
@@ -122,7 +122,13 @@ impl Core {
             let catalog = self.ledger.lock().catalog.clone();
             for (shard, _) in catalog.written() {
                 let tree = self.tree(shard);
-                planner.adopt(shard, tree.tables(), tree.status().weight, review_at, now);
+                planner.adopt(
+                    shard,
+                    tree.tables(),
+                    tree.status(&self.forest).weight,
+                    review_at,
+                    now,
+                );
             }
         }
     }
@@ -136,7 +142,9 @@ impl Core {
             let tree = self.tree(log.shard);
             match self.flushable(log.shard) {
                 Some(seq) if seq > tree.tables().1 => planner.closed.push_back((log.shard, seq)),
-                _ if tree.status().weight == 0 => planner.flush_ended(log.shard, 0, now),
+                _ if tree.status(&self.forest).weight == 0 => {
+                    planner.flush_ended(log.shard, 0, now)
+                }
                 // Either its batches are still in the pipeline, or they had not reached the file.
                 waiting => planner.keep_closing(log, waiting.is_none(), now),
             }

@@ -23,6 +23,7 @@ mod survey;
 mod tests;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
@@ -86,26 +87,63 @@ struct State {
     cold: Vec<Extent>,
     /// Replaced whenever entries leave it, so that a reader's copy only ever grows.
     memtable: Arc<RwLock<Memtable>>,
+    /// Entries that found the memtable locked. Whoever uses it next moves them in.
+    waiting: Mutex<Vec<u8>>,
+    has_waiting: AtomicBool,
+}
+
+impl State {
+    /// The memtable, with every entry that was appended before this call.
+    fn memtable(&self, forest: &Forest, shard: ShardId) -> &Arc<RwLock<Memtable>> {
+        if self.has_waiting.load(Ordering::Acquire) {
+            self.admit_waiting(&mut self.memtable.write(), forest, shard);
+        }
+        &self.memtable
+    }
+
+    fn admit_waiting(&self, memtable: &mut Memtable, forest: &Forest, shard: ShardId) {
+        if self.has_waiting.load(Ordering::Acquire) {
+            let mut waiting = self.waiting.lock();
+            memtable.append(forest, shard, &std::mem::take(&mut *waiting));
+            self.has_waiting.store(false, Ordering::Release);
+        }
+    }
 }
 
 impl Tree {
     /// A shard whose `tables` hold everything up to `flushed_seq`, and `cold_log` the rest. Each
     /// extent is whole entries, and is read on first use.
     pub fn new(shard: ShardId, tables: TableSet, flushed_seq: Seq, cold_log: Vec<Extent>) -> Self {
-        let state =
-            State { tables, flushed: flushed_seq, cold: cold_log, memtable: Arc::default() };
+        let state = State {
+            tables,
+            flushed: flushed_seq,
+            cold: cold_log,
+            memtable: Arc::default(),
+            waiting: Mutex::default(),
+            has_waiting: false.into(),
+        };
         Self { shard, state: RwLock::new(state), loading: Mutex::new(()) }
     }
 
-    /// Adds whole log entries, with rising `seq`. It only copies them.
+    /// Adds whole log entries, with rising `seq`. It only copies them, and waits for no read: on a
+    /// busy machine, a reader can lose its core while it holds the memtable.
     pub fn append(&self, forest: &Forest, entries: &[u8]) {
-        self.state.read().memtable.write().append(forest, self.shard, entries);
+        let state = self.state.read();
+        if let Some(mut memtable) = state.memtable.try_write() {
+            state.admit_waiting(&mut memtable, forest, self.shard);
+            return memtable.append(forest, self.shard, entries);
+        }
+        let mut waiting = state.waiting.lock();
+        waiting.extend_from_slice(entries);
+        if !state.has_waiting.swap(true, Ordering::AcqRel) {
+            forest.notice(self.shard);
+        }
     }
 
     /// Forgets appended entries above `last_seq`.
     pub fn truncate(&self, forest: &Forest, last_seq: Seq) {
         let mut state = self.state.write();
-        let kept = state.memtable.read().up_to(last_seq);
+        let kept = state.memtable(forest, self.shard).read().up_to(last_seq);
         if let Some(kept) = kept {
             state.memtable = kept.share(forest, self.shard);
         }
@@ -148,9 +186,9 @@ impl Tree {
         (state.tables.clone(), state.flushed)
     }
 
-    pub(crate) fn status(&self) -> Status {
+    pub(crate) fn status(&self, forest: &Forest) -> Status {
         let state = self.state.read();
-        let memtable = state.memtable.read();
+        let memtable = state.memtable(forest, self.shard).read();
         let cold: u64 = state.cold.iter().map(|extent| extent.len).sum();
         Status { weight: cold + memtable.weight(), is_changed: memtable.is_changed }
     }
@@ -204,7 +242,7 @@ impl Tree {
                     reader: forest.reader(self.shard, access),
                     tables: state.tables.clone(),
                     flushed: state.flushed,
-                    memtable: state.memtable.clone(),
+                    memtable: state.memtable(forest, self.shard).clone(),
                 }));
             }
             drop(state);

@@ -488,6 +488,29 @@ fn a_damaged_cold_log_names_its_file_and_shard() {
 }
 
 #[test]
+fn an_append_does_not_wait_for_a_reader() {
+    let mut rig = Rig::new(1 << 20, 1000);
+    let uses: [fn(&mut Rig); 4] = [
+        |_| {},
+        |rig| rig.commit(&put(3..9)),
+        |rig| rig.flush(rig.last() - 1),
+        |rig| {
+            rig.tree.truncate(&rig.forest, rig.last() - 1);
+            rig.history.pop();
+        },
+    ];
+    for next_use in uses {
+        let memtable = rig.tree.state.read().memtable.clone();
+        let reading = memtable.read();
+        rig.commit(&put(0..5));
+        rig.commit(&put(4..7));
+        drop(reading);
+        next_use(&mut rig);
+        rig.check_all();
+    }
+}
+
+#[test]
 fn memory_is_given_back() {
     let mut rig = Rig::new(1 << 20, 1000);
     rig.commit(&put(0..100));
