@@ -14,6 +14,7 @@ from shardroot import (
     Denied,
     Get,
     Head,
+    Identity,
     Invalid,
     Put,
     Refused,
@@ -89,6 +90,8 @@ def test_the_largest_value_passes_and_bad_requests_are_named(node, connect):
     ]:
         with pytest.raises(Invalid, match=words):
             client.commit(commit)
+    with pytest.raises(Invalid, match="shard 64"):
+        client.commit(Commit().put(64, "k", "v"), Identity("me", 1))
     with pytest.raises(Invalid, match="shard 64"):
         client.get(64, "k")
     with pytest.raises(Invalid, match="partition 3"):

@@ -102,6 +102,9 @@ class Saving:
             case "refused":
                 self._decided(identity)
                 return Refused(str(failure), cause)
+            case "invalid":
+                # The commit itself is at fault, so no try of it can have been saved.
+                self._in_doubt = False
             case _ if cause == "forgotten":
                 return Unknown(str(failure), identity)
             case _:
