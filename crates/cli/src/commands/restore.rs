@@ -23,13 +23,17 @@ pub struct Args {
     seq: Option<u64>,
     /// Restore a root saved by this time in UTC, such as "2027-01-04 13:30:00"
     #[arg(long, value_name = "TIME", conflicts_with_all = ["seq", "backup"])]
-    #[arg(value_parser = humantime::parse_rfc3339_weak)]
+    #[arg(value_parser = parse_time)]
     at: Option<SystemTime>,
     /// Use only this backup, by its number in `backup list`
     #[arg(long, value_name = "NUMBER")]
     backup: Option<u64>,
     #[command(flatten)]
     pace: Pace,
+}
+
+fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+    humantime::parse_rfc3339_weak(text).map_err(|_| "write a time in UTC, like 2027-01-04T13:30:00")
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {

@@ -1,0 +1,64 @@
+# Backups: packs, history, and pruning without locks
+
+Figures here are from a 32-core VM with ext4 that other work kept busy (load 60 to 200). They are good for ratios
+only. `docs/backup.md` has the current ones.
+
+## Packs
+
+Under load all 4,096 shards change between any two backups. One object for each file is the simple design, and makes
+pruning exact. Both were run, three times each, on a store of 500,000 standard commits (229 MB). The first is the
+second with `ALONE_BYTES` set to 0 in `pack.rs`.
+
+| Design | Objects | Backup, folder | Backup, SeaweedFS | Restore, folder | Restore, SeaweedFS |
+|---|---|---|---|---|---|
+| An object for each file | 5,219 | 7.6–7.8 s | 6.8–8.0 s | 2.9–3.6 s | 7.0–7.7 s |
+| Small chunks share packs | 31 | 0.6–1.0 s | 1.3–1.4 s | 2.9–6.3 s | 4.3–6.2 s |
+
+Packs won, and a real S3 charges by the request as well. The price is slack: a pack stays while any chunk in it is
+needed. Chunks of 2 MiB or more get their own pack, and tables, logs and history never share one, which bounds it.
+
+Restore did not gain. It is bound by one sync and one rename for each file: 16.7 s with one job, 5.0–5.1 s with 8,
+and 5.2–5.7 s with 32.
+
+A whole description is about 1 MB at 4,096 shards, which would have been most of a small backup. It is stored in the
+catalog's own pages, so a backup after one put writes 9 to 23 kB.
+
+## Restoring between backups
+
+The first idea was to keep each shard's log entries and cut them at the wanted `seq`. It copies no byte twice. But an
+hour of a hot shard is gigabytes of log that the restored store must load whole, and receipts and times would be lost.
+
+So a backup keeps the batches that a leader sends to followers, and a restore opens the store as a follower and feeds
+them in. Roots are checked, tables are flushed on the way, and retries stay exact, all by code that is tested anyway.
+New data is copied twice; `--skip-history` opts out.
+
+The first replay of 1.5 million commits took 77 s, slower than the traffic it repeats. It had taken the store's
+default of the day, and synced every dirty shard of every batch. With every part carried, and the next run fetched
+meanwhile, it took 5.5 s.
+
+Listing history that cannot be replayed would be a lie found at the worst time. A store that was rolled back and went
+on can pass the last backup's `seq` on another course, so the first batch is checked against that backup's shard roots.
+
+## Pruning beside a backup
+
+The usual answer is lease objects. They need a clock, a dead backup blocks pruning until its lease runs out, and a
+process that is paused past its lease breaks them. That design was sketched and dropped.
+
+Backups are numbered instead. Backup `n + 1` uses only the packs of `n` and packs named for `n + 1`, and its record is
+written only if that number is free. A prune keeps the newest backup and all packs named for later ones. If a slow
+backup's base is pruned, then a newer one has taken its number, and it cannot publish.
+
+That fails if the prune also frees the number. So a pruned record is overwritten with a stub, and removed only 100
+backups later. The stub fixed a second problem: `object_store` syncs nothing by default, and even with `with_fsync` it
+does not sync deletes. After a power loss, a removed record could have come back without its packs. It also leaves a
+`NAME#1` file when a put is killed, and hides it from listings; `prune` removes those itself.
+
+## Tests
+
+Each command is cut off at each of its requests, and a prune, a backup, or two backups and a prune, are run before each
+request of another. Every object is flipped, cut and removed. Once, with real processes under 10,000 commits a second,
+62 backups and 38 restores were killed at random moments, and prunes likewise. Every check passed, and every restore
+that was then run again verified at the node's root.
+
+What cannot be noticed: a place that has lost its oldest record looks pruned, and one that has lost its newest looks
+interrupted. A restore warns in the second case.
