@@ -18,6 +18,7 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 use crate::commands::Command;
+pub use crate::local_cluster::Cores;
 use crate::output::{Output, ReaderGone};
 
 /// A storage engine that commits thousands of shards as one state.

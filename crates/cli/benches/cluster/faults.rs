@@ -48,7 +48,7 @@ const SCENARIOS: [(&str, Scenario); 11] = [
     }),
     ("rebuild", |rig, [_, follower, _], seconds| {
         rig.destroy(follower);
-        timed_under_load(rig, seconds, |rig| rig.start(follower))
+        timed_under_load(rig, 4 * seconds, |rig| rig.start(follower))
     }),
     ("peak", |rig, _, seconds| {
         let bench = rig.call(&["bench", "--peak", "--duration", &format!("{}s", seconds / 2)]);
@@ -79,7 +79,7 @@ fn under_load(rig: &mut Rig, seconds: u64, fault: impl FnOnce(&mut Rig)) -> Valu
     figures(&lines.find(|line| line["second"].is_null()).unwrap())
 }
 
-/// Also says how long it took until the partition was healthy again.
+/// Also says how long it took until the partition was healthy again, and whether the load lasted.
 fn timed_under_load(rig: &mut Rig, seconds: u64, fault: impl FnOnce(&mut Rig)) -> Value {
     let mut took = Duration::ZERO;
     let mut figures = under_load(rig, seconds, |rig| {
@@ -89,6 +89,7 @@ fn timed_under_load(rig: &mut Rig, seconds: u64, fault: impl FnOnce(&mut Rig)) -
         took = started.elapsed();
     });
     figures["healthy_after_ms"] = json!(took.as_millis());
+    figures["all_under_load"] = json!(took.as_secs() + 1 < seconds);
     figures
 }
 

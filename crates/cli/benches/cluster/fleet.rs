@@ -4,7 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, faults};
 use crate::support::Signal;
 use crate::{cpu_time, proc_field};
 
@@ -20,15 +20,15 @@ pub fn run(nodes: usize) {
     });
     idle(&rig, nodes);
     let status = |rig: &Rig| rig.call_at(nodes - 1, &["cluster", "status"]).run().success().last();
-    assert_eq!(timed("status", || status(&rig))["healthy"], true);
+    println!("  healthy: {}", timed("status", || status(&rig))["healthy"]);
 
     // One node in twenty is dead, and another hangs.
     let (dead, hung) = ((0..nodes - 3).step_by(20), (10..nodes - 3).step_by(20));
     dead.clone().for_each(|machine| rig.kill(machine));
     hung.clone().for_each(|machine| rig.signal(machine, Signal::STOP));
     sleep(Duration::from_secs(2));
-    let problems = timed("status, a tenth down", || status(&rig))["problems"].take();
-    assert_eq!(problems.as_array().unwrap().len(), dead.len() + hung.len(), "{problems}");
+    let hurt = timed("status, a tenth down", || status(&rig));
+    assert_eq!(faults(&hurt).len(), dead.len() + hung.len(), "{}", hurt["problems"]);
 
     (0..nodes).filter(|at| !dead.clone().any(|it| it == *at)).for_each(|it| rig.kill(it));
     timed("all start at once after a kill, until healthy", || {

@@ -8,6 +8,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const EACH: usize = 2;
 
+/// Which cores each node of this machine gets.
 pub struct Cores {
     all: CpuSet,
     /// The cores to hand out in turn. Empty if every node may use them all.
@@ -15,6 +16,7 @@ pub struct Cores {
 }
 
 impl Cores {
+    /// Shares the cores that this thread may use.
     pub fn share_among(nodes: usize) -> Result<Self> {
         let all = sched_getaffinity(None)?;
         let crowded = nodes > all.count() as usize;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, anyhow};
 use futures_util::future::{join_all, try_join_all};
 
-use self::cores::Cores;
+pub use self::cores::Cores;
 use self::layout::Layout;
 pub use self::layout::Shape;
 pub use self::node::{Node, end_with_parent};

@@ -7,7 +7,8 @@ use serde_json::Value;
 
 use crate::support::{Node, shardroot};
 
-fn flags<'a>(made: &'a [Value], role: &str) -> Vec<&'a str> {
+/// The flags that present the certificate of `role`.
+pub fn flags<'a>(made: &'a [Value], role: &str) -> Vec<&'a str> {
     let line = made.iter().find(|line| line["role"] == role).unwrap();
     let file = |name| line[name].as_str().unwrap();
     vec!["--tls-ca", file("ca"), "--tls-cert", file("cert"), "--tls-key", file("key")]

@@ -7,7 +7,7 @@ use serde::Serialize;
 use shardroot_wire::pb::Placement;
 
 use super::fleet::{Report, Seeds};
-use super::health::{self, Problem};
+use super::health::{self, Problem, Severity};
 use crate::output::Output;
 
 /// How long a node has to answer. All are asked at once, so dead ones cost this much in all.
@@ -20,7 +20,7 @@ pub struct Args {
     /// List every node, even in a large cluster. JSON always does
     #[arg(long)]
     all: bool,
-    /// Fail if there is any problem
+    /// Fail if there is any problem worse than a warning
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -30,6 +30,7 @@ pub struct Args {
 #[derive(Serialize)]
 struct Status {
     cluster: String,
+    /// Every node serves and counts. There may be warnings.
     healthy: bool,
     problems: Vec<Problem>,
     partitions: Vec<Partition>,
@@ -75,7 +76,8 @@ async fn gather(seeds: &Seeds) -> Result<Status> {
     }
     problems.sort_by_key(|problem| (problem.severity, problem.partition));
     let cluster = map.cluster.unwrap_or_default().name;
-    Ok(Status { cluster, healthy: problems.is_empty(), problems, partitions })
+    let healthy = problems.iter().all(|problem| problem.severity == Severity::Warning);
+    Ok(Status { cluster, healthy, problems, partitions })
 }
 
 impl From<Report> for Node {

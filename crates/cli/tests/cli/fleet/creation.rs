@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
-use super::rig::{Rig, reports};
+use super::rig::{Rig, faults, reports};
 use crate::support::{Signal, eventually, shardroot};
 
 #[test]
@@ -21,9 +21,9 @@ fn any_node_leads_a_client_to_any_partition_while_others_are_down() {
     assert_eq!((rig.get(6, 1), rig.get(4, 2)), (json!("one"), json!("two")));
 
     let status = rig.call(&["cluster", "status", "--check"]).run().fails_with("problems").last();
-    let problems = status["problems"].as_array().unwrap();
+    let problems = faults(&status);
     assert_eq!(
-        problems[0],
+        *problems[0],
         json!({"severity": "critical", "partition": 0, "message": "no leader"})
     );
     assert_eq!(problems[4]["severity"], "degraded");
@@ -45,7 +45,7 @@ fn emptied_nodes_never_start_a_partition_afresh() {
 #[test]
 fn init_changes_nothing_until_every_node_is_right() {
     let mut rig = Rig::blank(2, &[]);
-    rig.init(1, 3).args(["--timeout", "1s"]).run().fails_with(&format!("{} (line 7)", rig.addr(2)));
+    rig.init(1, 3).args(["--timeout", "1s"]).run().fails_with(&format!("{} (line 6)", rig.addr(2)));
     let stranger = rig.serve(2).dir(rig.path(2)).args(["--cluster", "other"]).spawn();
     rig.init(1, 3).run().fails_with("--cluster other, not test");
     assert!(!rig.path(0).exists());
@@ -76,6 +76,30 @@ fn a_directory_serves_only_as_the_node_that_it_belongs_to() {
         reports(&status, "another node answers there").then_some(())
     });
     assert_eq!(rig.get(0, 0), "stranger");
+}
+
+#[test]
+fn with_tls_a_node_rejoins_and_only_an_admin_creates() {
+    let mut rig = Rig::blank(0, &[]);
+    let host = rig.addr(0).split(':').next().unwrap().to_owned();
+    let made =
+        shardroot(["certs", "--hosts", &host]).dir(rig.path("certs")).run().success().lines();
+    let role = |role| crate::certs::flags(&made, role);
+    let start_as = |rig: &mut Rig, machine, role: Vec<&str>| {
+        rig.flags = role.into_iter().map(String::from).collect();
+        rig.start(machine);
+    };
+    (0..3).for_each(|machine| start_as(&mut rig, machine, role("peer")));
+    rig.init(1, 3).args(role("write")).run().fails_with("admin role");
+    rig.init(1, 3).args(role("admin")).run().success();
+    rig.put(1, 0, "kept").args(role("write")).run().success();
+
+    rig.destroy(0);
+    start_as(&mut rig, 0, role("peer"));
+    eventually("the emptied node has rejoined", || {
+        let status = rig.call_at(0, &["cluster", "status", "--check"]).args(role("admin")).run();
+        status.status.success().then_some(())
+    });
 }
 
 #[test]

@@ -41,8 +41,7 @@ fn all_three_are_killed_at_once() {
 
 #[test]
 fn each_disk_is_emptied_in_turn() {
-    // So little history that a peer's image is the only way back.
-    let mut rig = Rig::three(&["--history", "0"]);
+    let mut rig = Rig::three(&[]);
     let mut traffic = rig.traffic();
     for machine in rig.roles() {
         rig.destroy(machine);
@@ -51,6 +50,49 @@ fn each_disk_is_emptied_in_turn() {
         rig.healthy();
     }
     rig.check(traffic);
+}
+
+/// The MiB done and the MiB in all, while a node is fetching.
+fn fetch_progress(rig: &Rig) -> Option<(u64, u64)> {
+    let status = rig.call(&["cluster", "status"]).run().success().stdout;
+    let (before, after) = status.split_once(" MiB")?.0.rsplit_once(" of ")?;
+    Some((before.rsplit(' ').next()?.parse().ok()?, after.parse().ok()?))
+}
+
+#[test]
+fn an_interrupted_fetch_goes_on_where_it_stopped_while_commits_continue() {
+    let mut rig = Rig::three(&["--history", "0", "--fetch-rate", "2MiB"]);
+    let [leader, follower, _] = rig.roles();
+    rig.call(&[
+        "bench",
+        "--workload=even",
+        "--use-shards=64",
+        "--preload=40000",
+        "--duration=100ms",
+        "--rate=100",
+    ])
+    .run()
+    .success();
+    rig.destroy(follower);
+    eventually("the leader's log no longer starts at the beginning", || {
+        let mut names = fs::read_dir(rig.path(leader).join("commits")).unwrap().flatten();
+        names.all(|it| !it.file_name().to_str().unwrap().starts_with("0000000001-")).then_some(())
+    });
+    rig.start(follower);
+    let (_, all) = eventually("some is fetched", || fetch_progress(&rig).filter(|it| it.0 >= 5));
+    rig.put(leader, 0, "meanwhile").run().success();
+    rig.kill(follower);
+
+    rig.start(follower);
+    let (_, rest) = eventually("it fetches again", || fetch_progress(&rig));
+    assert!(rest + 3 <= all, "{rest} of {all} MiB were left");
+    rig.kill(follower);
+    rig.flags.truncate(2);
+    rig.start(follower);
+    rig.healthy();
+    rig.destroy(leader);
+    assert_eq!(rig.get(follower, 0), "meanwhile");
+    shardroot(["verify"]).dir(rig.path(follower)).run().success();
 }
 
 #[test]

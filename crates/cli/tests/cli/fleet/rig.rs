@@ -11,6 +11,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use shardroot_cli::Cores;
 use tempfile::TempDir;
 
 use crate::support::{Call, Running, Signal, eventually, shardroot, signal};
@@ -74,9 +75,11 @@ impl Rig {
 
     /// Starts machines all at once, and waits until they listen.
     pub fn start_all(&mut self, machines: impl IntoIterator<Item = usize> + Clone) {
+        let cores = Cores::share_among(machines.clone().into_iter().count()).unwrap();
         for machine in machines.clone() {
             let serve = self.serve(machine).dir(self.path(machine)).args(["--cluster", "test"]);
-            assert!(self.running.insert(machine, serve.spawn()).is_none(), "it was running");
+            let process = cores.lend(machine, || Ok(serve.spawn())).unwrap();
+            assert!(self.running.insert(machine, process).is_none(), "it was running");
         }
         for machine in machines {
             eventually("a node listens", || TcpStream::connect(self.addr(machine)).ok());
@@ -226,6 +229,11 @@ fn dump_at(dir: &Path, seq: u64) -> Vec<Value> {
         let lines = shardroot(["dump"]).dir(dir).run().lines();
         (lines.first()?["seq"] == seq).then_some(lines)
     })
+}
+
+/// The problems in a `cluster status`, short of warnings about how full this machine's disk is.
+pub fn faults(status: &Value) -> Vec<&Value> {
+    status["problems"].as_array().unwrap().iter().filter(|it| it["severity"] != "warning").collect()
 }
 
 /// Whether any problem in a `cluster status` has `words`.
