@@ -16,7 +16,7 @@ use crate::{Cluster, ms};
 type Blow = fn(&mut Storm, usize);
 
 /// Each run draws some of these. All at once would hide what a few do together.
-const BLOWS: [(&str, Blow); 21] = [
+const BLOWS: [(&str, Blow); 23] = [
     ("kills", Storm::kill),
     ("clean restarts", Storm::restart),
     ("pauses", Storm::pause),
@@ -36,6 +36,8 @@ const BLOWS: [(&str, Blow); 21] = [
     ("slow disks", Storm::slow_disk),
     ("full disks", Storm::full_disk),
     ("failing disks", Storm::failing_disk),
+    ("failing disks during a start", Storm::failing_start),
+    ("failing disks during a rollback", Storm::failing_rollback),
     ("handovers asked for", Storm::hand_over),
     ("replacements asked for", Storm::replace),
 ];
@@ -253,27 +255,46 @@ impl Storm {
         self.later(move |_| disk.set_capacity(CAPACITY));
     }
 
-    /// Fails some disk calls, or dies in the middle of one.
+    /// Fails some disk calls, or dies in the middle of one. Aiming at one kind of call gives the
+    /// rare kinds their share.
     fn failing_disk(&mut self, node: usize) {
+        use CallKind::*;
         let rng = &mut self.cluster.rng;
-        let faults = [
-            Fault::Fail,
-            Fault::FailAfter,
-            Fault::Full,
-            Fault::Torn(rng.usize(..5000)),
-            Fault::Kill,
-        ];
-        let (fault, odds, dice) =
-            (faults[rng.usize(..5)], 1 + (200 >> rng.u8(..8)), Mutex::new(rng.fork()));
+        let torn = Fault::Torn(rng.usize(..5000));
+        let fault = [Fault::Fail, Fault::FailAfter, Fault::Full, torn, Fault::Kill][rng.usize(..5)];
+        let aim = [Sync, Sync, Punch, Punch, SetSize, Rename, Remove, SyncDir]
+            .get(rng.usize(..14))
+            .copied();
+        let odds = 1 + ([6, 200][usize::from(aim.is_none())] >> rng.u8(..8));
+        let dice = Mutex::new(rng.fork());
         let process = self.cluster.nodes[node].process.clone();
         process.set_hook(move |call| {
-            let reaches_disk = !matches!(call.kind, CallKind::Lock | CallKind::QueryLock);
-            if reaches_disk && dice.lock().u32(..odds) == 0 { fault } else { Fault::None }
+            let aimed = aim.map_or(!matches!(call.kind, Lock | QueryLock), |aim| aim == call.kind);
+            if aimed && dice.lock().u32(..odds) == 0 { fault } else { Fault::None }
         });
+        let survival = self.cluster.rng.bool().then(|| self.survival());
         self.later(move |cluster| {
             process.clear_hook();
+            // A failed sync shows its harm only once the cache is gone.
+            survival.into_iter().for_each(|survival| cluster.power_loss(node, survival));
             cluster.start(node);
         });
+    }
+
+    fn failing_start(&mut self, node: usize) {
+        self.cluster.kill(node);
+        self.cluster.nodes[node].process = self.cluster.nodes[node].machine.process();
+        self.failing_disk(node);
+        self.cluster.reopen_after(node, ms(1));
+    }
+
+    /// A leader is deposed with entries of its own, and its disk fails as it takes them back.
+    fn failing_rollback(&mut self, node: usize) {
+        let leader = self.cluster.leader().unwrap_or(node);
+        self.cluster.network.isolate(leader);
+        self.cluster.run_for(ms(800));
+        self.cluster.network.rejoin(leader);
+        if self.cluster.rng.bool() { self.failing_disk(leader) } else { self.failing_start(leader) }
     }
 
     fn tell_leader(&mut self, request: Request) {
