@@ -12,15 +12,16 @@ mod mail;
 mod reads;
 mod report;
 mod requests;
+mod rounds;
+mod steps;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raft::storage::MemStorage;
-use raft::{Raft, StateRole};
+use raft::Raft;
 use shardroot_store::env::Env;
-use shardroot_store::{Error, Event, Options, ReplicaLog, Result, ShardId, Store};
+use shardroot_store::{Event, Options, ReplicaLog, Result, ShardId, Store};
 
 use self::election::Election;
 use self::follower::Follower;
@@ -28,6 +29,7 @@ use self::handover::DiskWatch;
 use self::leader::Leader;
 use self::reads::Reads;
 use self::requests::Pending;
+use self::steps::{new_raft, read_membership};
 use crate::driver::{Events, News};
 use crate::log::{self, Log, Position};
 use crate::membership::Membership;
@@ -81,19 +83,6 @@ pub struct Replica {
     started: Duration,
     now: Duration,
     wake_at: Duration,
-}
-
-fn new_raft<S: raft::Storage>(id: NodeId, storage: S) -> Raft<S> {
-    let config = raft::Config {
-        pre_vote: true,
-        // Commits ride on the next entry, heartbeat or answer, which halves the messages.
-        skip_bcast_commit: true,
-        max_size_per_msg: feed::MESSAGE_BYTES,
-        max_inflight_msgs: feed::MESSAGES_IN_FLIGHT,
-        ..raft::Config::new(id)
-    };
-    let quiet = slog::Logger::root(slog::Discard, slog::o!());
-    Raft::new(&config, storage, &quiet).expect("the settings and the membership are sound")
 }
 
 impl Replica {
@@ -305,85 +294,6 @@ impl Replica {
         self.raft.mut_store().trim(bounds.saved_index, bounds.first_index);
     }
 
-    /// Lets Raft act on `message`, and carries out what it decides.
-    fn step(&mut self, message: raft::eraftpb::Message) {
-        if message.term > self.raft.term && !election::is_poll(&message) {
-            self.stand_down(message.term);
-        }
-        if let Err(error) = self.raft.step(message) {
-            tracing::debug!(%error, "Raft dropped a message");
-        }
-        self.after_raft();
-    }
-
-    fn after_raft(&mut self) {
-        if self.raft.state == StateRole::Leader && self.leader.is_none() {
-            self.take_office();
-        }
-        let entries = self.settle_entries();
-        if !entries.is_empty() {
-            self.log().append(entries.iter().map(log::to_store).collect());
-            self.reread_membership(&entries);
-        }
-        self.send_raft_messages();
-    }
-
-    /// Moves Raft's new entries to the log's memory, and gives them.
-    fn settle_entries(&mut self) -> Vec<raft::eraftpb::Entry> {
-        let entries = self.raft.raft_log.unstable_entries().to_vec();
-        if let Some(last) = entries.last() {
-            self.raft.mut_store().extend(&entries);
-            self.raft.raft_log.stable_entries(last.index, last.term);
-        }
-        entries
-    }
-
-    /// Obeys the last membership in the log, after `entries` were added or took others' place.
-    fn reread_membership(&mut self, entries: &[raft::eraftpb::Entry]) {
-        let replaced = entries[0].index <= self.membership_index;
-        if !replaced && entries.iter().all(|entry| entry.context.is_empty()) {
-            return;
-        }
-        match read_membership(self.raft.store()) {
-            Ok(found) => (self.membership_index, self.membership) = found,
-            Err(error) => return self.fail(error.to_string()),
-        }
-        self.seat_voters();
-    }
-
-    /// Tells Raft who votes. It can only step from one configuration to the next, and a log can
-    /// also lose one, so a new tracker is built and the known progress moved into it.
-    fn seat_voters(&mut self) {
-        let membership = self.electorate().clone();
-        let model = new_raft(self.me(), MemStorage::new_with_conf_state(membership.conf_state()));
-        let mut tracker = model.prs().clone();
-        for (&id, progress) in tracker.iter_mut() {
-            match self.raft.prs().get(id) {
-                Some(known) => progress.clone_from(known),
-                None => feed::hold(progress),
-            }
-        }
-        *self.raft.mut_prs() = tracker;
-        for seat in &membership.seats {
-            self.peers.add(&seat.member, &*self.env.random).member = seat.member.clone();
-        }
-        self.track_members();
-        self.raft.post_conf_change();
-    }
-
-    /// Stops leading or bidding, and follows whoever leads `term`.
-    fn stand_down(&mut self, term: u64) {
-        if self.leader.is_some() {
-            self.stop_serving();
-            self.leader = None;
-            self.campaign_after(self.config.timing.election);
-        }
-        if term > self.raft.term {
-            self.follower = Follower::default();
-        }
-        self.raft.become_follower(term, raft::INVALID_ID);
-    }
-
     /// Stops for good. What the disk now holds is unknown, so only a new start can go on.
     fn fail(&mut self, reason: String) {
         if self.failure.replace(reason.clone()).is_some() {
@@ -402,10 +312,4 @@ impl Replica {
         self.reads.refuse_all(&refusal);
         self.requests.drain(..).for_each(|pending| (pending.reply)(Err(refusal.clone())));
     }
-}
-
-fn read_membership(log: &Log) -> Result<(u64, Membership)> {
-    let Some((index, note)) = log.note() else { return Ok(Default::default()) };
-    let unknown = "the log names its members in a form that this release cannot read: upgrade it";
-    Ok((index, Membership::decode(&note).ok_or_else(|| Error::Invalid(unknown.into()))?))
 }
