@@ -26,6 +26,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_shardroot");
 
+/// A new store spends its first seconds making files, which would drown out all else.
+const WARMUP: Duration = Duration::from_secs(5);
+
 /// When each `seq` was returned, or shown. Both rise.
 type Moments = Vec<(Seq, Instant)>;
 
@@ -193,7 +196,11 @@ fn main() -> Result<()> {
     let (start, stop) = (Instant::now(), AtomicBool::new(!args.backup));
     let (report, backups) = thread::scope(|scope| {
         let backups = scope.spawn(|| back_up_until(&stop, &dir));
-        let report = args.load.run(&target, store.shards(), Control::default());
+        let report = args.load.run(
+            &target,
+            store.shards(),
+            Control { warmup: WARMUP, ..Control::default() },
+        );
         stop.store(true, Ordering::Relaxed);
         (report, backups.join().expect("it does not panic"))
     });
