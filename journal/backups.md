@@ -21,7 +21,7 @@ Restore did not gain. It is bound by one sync and one rename for each file: 16.7
 and 5.2–5.7 s with 32.
 
 A whole description is about 1 MB at 4,096 shards, which would have been most of a small backup. It is stored in the
-catalog's own pages, so a backup after one put writes 9 to 23 kB.
+catalog's own pages, so a backup after one put writes 23 kB.
 
 ## Restoring between backups
 
