@@ -19,6 +19,16 @@ What is ours, and why:
 A follower's ask for a read index is answered at once when the follower and the leader make a quorum, as they do
 among three. So a follower's read costs one round trip, the same as the leader's.
 
+The crate's build runs a `protoc` that it bundles for Linux on x86-64 and ARM64, so none need be installed. Its
+`protobuf` 2 parser has an advisory, and never sees a byte: messages and memberships have our own encoding.
+
+## The cost of an idle partition
+
+At first a follower asked for its observers' sake in a message of its own, and the leader confirmed itself with an
+extra round: 80 messages a second, and 0.84%, 0.59% and 0.46% of a core on the three nodes. Now the ask rides on
+an echo and the answer on the next heartbeat. That is 40 messages, and 0.42%, 0.35% and 0.43%, against 0.08% for a
+lone node (10 s each, on a very busy machine). Observers' word is one heartbeat older for it.
+
 ## What the simulation found
 
 The stories and storms of `testing/cluster-sim` found these, all fixed:
@@ -27,6 +37,9 @@ The stories and storms of `testing/cluster-sim` found these, all fixed:
   open lay past a replica's unsaved records. They were then never voided, and the new leader's were written behind
   them, where a restart could not find them. No test of a lone store could see it, since a lone store never rolls
   back what it found at open. An observer in the storms did, within minutes of the change.
+- **A failed rollback saved what it could not void.** The store's durable index stayed past the replaced records,
+  so the follower took them for the leader's entries at the same indexes. This was 2 runs in 100,000, and showed
+  only as a node that the leader refused for having diverged. The storms now aim disk faults at rollbacks and starts.
 - **Three damaged nodes waited for each other.** A follower could be spared only while the leader was healthy, and
   the leader would hand over only to an undamaged follower.
 - **Drain believed a dead node**, twice: first through the 500 ms in which it still looked healthy, then through a

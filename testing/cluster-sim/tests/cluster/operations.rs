@@ -321,3 +321,30 @@ fn damaged_nodes_are_repaired_one_at_a_time() {
     assert!(cluster.history.longest_gap(start, cluster.world.now()) < ms(50));
     cluster.finish();
 }
+
+#[test]
+fn a_damaged_replica_file_costs_no_more_than_an_old_disk() {
+    let (mut cluster, [leader, ..]) = loaded(15);
+    cluster.stop(leader);
+    let disk = cluster.nodes[leader].machine.disk();
+    [0, 4096].into_iter().for_each(|slot| disk.flip_bit("replica", slot, 0));
+    cluster.start(leader);
+    cluster.finish();
+}
+
+#[test]
+fn a_partition_of_one_leads_itself_after_each_restart() {
+    let mut cluster = Cluster::new(16);
+    cluster.start(0);
+    assert_eq!(cluster.request(0, Request::Create(cluster.members()[..1].to_vec())), Ok(()));
+    cluster.add_client(ms(10));
+    for _ in 0..3 {
+        await_commit(&mut cluster);
+        assert_eq!(cluster.ask(0, Input::Read), Ok(()));
+        assert_says(cluster.request(0, Request::Drain(1)).unwrap_err(), &["no other copy"]);
+        cluster.power_loss(0, shardroot_sim::Survival::Random);
+        cluster.start(0);
+    }
+    cluster.stop_clients();
+    cluster.history.check();
+}
