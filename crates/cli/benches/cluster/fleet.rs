@@ -53,7 +53,8 @@ fn idle(rig: &Rig, nodes: usize) {
     let written = || pids().map(|pid| proc_field(pid, "io", "\nwrite_bytes:")).sum::<u64>();
     let (cpu, before, packets) = (pids().map(cpu_time).collect::<Vec<_>>(), written(), segments());
     sleep(IDLE);
-    let percent = |(pid, before)| (cpu_time(pid) - before).div_duration_f64(IDLE) * 100.0;
+    let percent =
+        |(pid, before): (u32, Duration)| (cpu_time(pid) - before).div_duration_f64(IDLE) * 100.0;
     spread("% of a core", pids().zip(cpu).map(percent));
     let each = (segments() - packets) as f64 / nodes as f64 / IDLE.as_secs_f64();
     println!(
