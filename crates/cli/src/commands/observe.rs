@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
+use serde::Serialize;
 use shardroot_store::observer::{Observer, POLL_INTERVAL};
 
 use crate::json::HeadLine;
@@ -23,13 +24,24 @@ pub struct Args {
     follow: bool,
 }
 
+#[derive(Serialize)]
+struct Line {
+    #[serde(flatten)]
+    head: HeadLine,
+    /// When following: when the poll began, in seconds since 1970.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    at: Option<f64>,
+}
+
 pub fn run(args: Args, out: Output) -> Result<()> {
     let observer = Observer::open(args.dir)?;
     let mut shown = None;
     loop {
+        let asked = SystemTime::now().duration_since(UNIX_EPOCH)?;
         let status = observer.poll()?;
         if shown.is_none_or(|(last, at): (_, Instant)| last != status || at.elapsed() >= REPEAT) {
-            out.line(&HeadLine::from(status))?;
+            let at = args.follow.then(|| asked.as_millis() as f64 / 1000.0);
+            out.line(&Line { head: status.into(), at })?;
             shown = Some((status, Instant::now()));
         }
         if !args.follow {

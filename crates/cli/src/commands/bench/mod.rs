@@ -1,8 +1,10 @@
 //! `shardroot bench`
 
 mod remote;
+mod roots;
 mod trace;
 
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,6 +14,7 @@ use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use shardroot_load::{Control, Library, LoadArgs, Report, Second, Target};
 
+use self::roots::Roots;
 use self::trace::Trace;
 use crate::output::Output;
 use crate::writer::{Writer, WriterArgs};
@@ -34,6 +37,9 @@ pub struct Args {
     /// Start at this many seconds since 1970, so that the output of many generators lines up
     #[arg(long, value_name = "SECONDS", value_parser = LoadArgs::duration)]
     start_at: Option<Duration>,
+    /// Also print one in N of the roots that were returned: those whose first two bytes N divides
+    #[arg(long, value_name = "N", requires = "addr")]
+    print_roots: Option<NonZeroU16>,
     #[command(flatten)]
     writer: WriterArgs,
     #[command(flatten)]
@@ -66,17 +72,20 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         }
     });
 
+    let roots = Arc::new(Roots::new(args.print_roots));
     let report = args.writer.with(|writer| {
         let target: Box<dyn Target> = match writer {
             Writer::Store(store, _) => {
                 let readers = if args.load.reads_inline() { 0 } else { READERS };
                 Box::new(Library::new(store.clone(), readers))
             }
-            Writer::Client { client, .. } => Box::new(remote::Remote(client.clone())),
+            Writer::Client { client, .. } => {
+                Box::new(remote::Remote(client.clone(), roots.clone()))
+            }
         };
         let spinner = progress::spinner("bench");
         let mut each_second = |second: &Second| {
-            if spinner.suspend(|| out.line(second)).is_err() {
+            if spinner.suspend(|| roots.print(out).and_then(|()| out.line(second))).is_err() {
                 stop.store(true, Ordering::Relaxed);
             }
         };
@@ -88,6 +97,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         }
     })?;
 
+    roots.print(out)?;
     let seed = args.trace.is_none().then_some(args.load.seed);
     out.line_as(&LastLine { report: &report, seed }, || summary(&report))?;
     if let Some(fault) = report.first_wrong {

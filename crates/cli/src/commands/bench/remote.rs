@@ -1,21 +1,23 @@
 //! A running cluster, as a target.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_client::Client;
 use shardroot_load::{Reply, Session, Target, Usage};
 use shardroot_store::{Commit, Read};
 
+use super::roots::Roots;
 use crate::runtime;
 
-pub struct Remote(pub Client);
+pub struct Remote(pub Client, pub Arc<Roots>);
 
 impl Target for Remote {
     fn session(&self) -> Box<dyn Session> {
         let client = self.0.fork();
         // Connecting is not part of the first commit's wait. If this fails, the run will say why.
-        runtime::block_on(client.commit(Commit::new())).ok();
-        Box::new(Remote(client))
+        self.1.note(&runtime::block_on(client.commit(Commit::new())));
+        Box::new(Remote(client, self.1.clone()))
     }
 
     fn has_servers(&self) -> bool {
@@ -37,7 +39,11 @@ impl Target for Remote {
 
 impl Session for Remote {
     fn commit(&mut self, commit: Commit, reply: Reply) {
-        self.0.submit(commit, move |outcome| reply.commit(outcome));
+        let roots = self.1.clone();
+        self.0.submit(commit, move |outcome| {
+            roots.note(&outcome);
+            reply.commit(outcome);
+        });
     }
 
     fn read(&mut self, reads: Vec<Read>, reply: Reply) {

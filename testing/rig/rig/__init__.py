@@ -1,0 +1,1 @@
+"""Runs a fleet under load and faults, checks what it promised, and reports."""
