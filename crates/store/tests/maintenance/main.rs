@@ -349,3 +349,26 @@ fn closing_answers_a_compaction_with_an_error() {
     node.reopen();
     node.check();
 }
+
+#[test]
+fn a_read_whose_table_is_removed_under_it_starts_again() {
+    let mut node = Node::new(11, 32 << 10);
+    node.fill(1, 0..500);
+    node.store.compact(None).unwrap();
+    node.commit(Commit::new().delete_range(1, key(1), key(499)));
+    node.store.close().unwrap();
+    node.reopen();
+
+    // The read has got to its first block when the store gets the time to compact the table away.
+    let (timeline, reads) = (node.world.timeline(), Arc::new(AtomicU64::new(0)));
+    let (counter, tables) = (reads.clone(), node.files(&[Dir::Tables]));
+    node.process.set_hook(move |call| {
+        let is_table = matches!(call.name(), Some(Name::Table { .. }));
+        if is_table && call.kind == CallKind::Read && counter.fetch_add(1, Relaxed) == 0 {
+            timeline.run_for(Duration::from_secs(30) + SETTLE);
+        }
+        Fault::None
+    });
+    assert_eq!(node.store.get(1, key(0)).unwrap(), node.model.get(1, key(0).as_bytes()));
+    assert!(node.files(&[Dir::Tables]).iter().all(|name| !tables.contains(name)));
+}
