@@ -33,8 +33,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_replication::NodeId;
+use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
-use shardroot_store::{Head, Options, Result, ShardId, Store};
+use shardroot_store::{Head, Options, Result, ShardId, Store, watermark};
 use shardroot_wire::pb::cluster_server::ClusterServer;
 use shardroot_wire::pb::peer_server::PeerServer;
 use shardroot_wire::pb::{self, Hello, Role, Seat};
@@ -143,12 +144,17 @@ impl Member {
     /// Waits until the node can serve, and gives its root.
     pub async fn ready(&self) -> Head {
         let mut views = self.0.view.subscribe();
-        loop {
-            if let Some(store) = views.borrow_and_update().serving() {
-                return store.head();
+        let serving = views.wait_for(|view| view.serving().is_some()).await;
+        let store = serving.ok().and_then(|view| view.store.clone()).expect("it serves");
+        // Observers turn fresh with a heartbeat, unless a crash left a root that nobody returned.
+        let files = Files::new(self.0.env.disk.clone(), 1);
+        let fresh = async {
+            while !matches!(watermark::read(&files), Ok(Some(mark)) if mark.as_of.is_some()) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
             }
-            let _ = views.changed().await;
-        }
+        };
+        let _ = tokio::time::timeout(Duration::from_secs(1), fresh).await;
+        store.head()
     }
 }
 

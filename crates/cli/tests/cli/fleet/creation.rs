@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::json;
 
 use super::rig::{Rig, faults, reports};
-use crate::support::{Signal, eventually, shardroot};
+use crate::support::{Cluster, Signal, eventually, shardroot};
 
 #[test]
 fn any_node_leads_a_client_to_any_partition_while_others_are_down() {
@@ -28,6 +28,16 @@ fn any_node_leads_a_client_to_any_partition_while_others_are_down() {
     );
     assert_eq!(problems[4]["severity"], "degraded");
     assert!(problems.len() == 5 && reports(&status, &rig.addr(8)), "{status}");
+}
+
+#[test]
+fn observers_are_fresh_as_soon_as_the_nodes_say_that_they_can_serve() {
+    let home = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(&home, 1, 3, &[]);
+    for node in &cluster.nodes {
+        let observed = shardroot(["observe"]).dir(node["dir"].as_str().unwrap()).run().last();
+        assert_eq!(observed["stale"], false, "{observed}");
+    }
 }
 
 #[test]

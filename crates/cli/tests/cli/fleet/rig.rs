@@ -51,10 +51,11 @@ impl Rig {
         rig
     }
 
-    /// Starts one partition of three.
+    /// Starts one partition of three, and waits until each says that it can serve.
     pub fn three(flags: &[&str]) -> Self {
         let rig = Self::blank(3, flags);
         rig.init(1, 3).run().success();
+        rig.running.values().for_each(|node| drop(node.line()));
         rig
     }
 
