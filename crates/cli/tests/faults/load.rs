@@ -103,6 +103,10 @@ impl Load {
     pub fn audit(&mut self, dir: &Path) {
         let store = Store::open(dir, Options::default()).unwrap();
         self.ledger.audit_reopened(&store).unwrap();
+        // Where a carried part never reached the disk, ext4 can show what an earlier power loss left
+        // past the file's end. A checkpoint writes those parts again, and cuts nothing.
+        store.commit(Commit::new()).unwrap();
+        store.checkpoint().unwrap();
         for log in dir.join("logs").read_dir().unwrap() {
             // The store's own work may remove a file meanwhile.
             let bytes = std::fs::read(log.unwrap().path()).unwrap_or_default();

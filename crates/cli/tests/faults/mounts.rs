@@ -92,6 +92,11 @@ impl Mount {
         // A child that another test is starting may briefly share a descriptor.
         let unmount = || run(Command::new("umount").arg(self.path())).ok();
         crate::support::eventually("the file system is unmounted", unmount);
+        // A mount namespace that another test made may keep the dead file system a little longer.
+        crate::support::eventually("its loop device is free", || {
+            let devices = Command::new("losetup").arg("--associated").arg(self.image()).output();
+            devices.unwrap().stdout.is_empty().then_some(())
+        });
         self.mount_image().unwrap();
     }
 

@@ -124,8 +124,8 @@ fn adopt(files: &Files, layout: &Layout) -> Result<()> {
 }
 
 /// Cuts each file back to its length, or removes it if that is 0. The records that could name those
-/// bytes must be durably gone. The cuts are synced, or another power loss could show the old bytes
-/// again, in place of carried parts that were written over them.
+/// bytes must be durably gone. The bytes are blanked durably first, or another power loss could
+/// show them again in place of carried parts, and an open that died here would hide them from the next.
 fn cut(env: &Env, files: &Arc<Files>, width: usize, cuts: Vec<(Name, u64)>) -> Result<()> {
     let (count, removes) = (cuts.len(), cuts.iter().any(|&(_, len)| len == 0));
     let (worker, (sender, receiver)) = (files.clone(), oneshot::channel());
@@ -133,7 +133,9 @@ fn cut(env: &Env, files: &Arc<Files>, width: usize, cuts: Vec<(Name, u64)>) -> R
         (name, 0) => worker.remove(name),
         (name, len) => {
             let file = worker.open(name, Mode::Write)?;
-            file.set_size(len).and_then(|()| file.sync())
+            file.punch(len..file.size()?.max(len + 1))?;
+            file.sync()?;
+            file.set_size(len)
         }
     };
     // A simulation opens stores inside its jobs, where nothing may wait.
