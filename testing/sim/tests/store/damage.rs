@@ -2,11 +2,11 @@
 //! wrong value or a panic.
 
 use rayon::prelude::*;
-use shardroot_sim::{CARRY_LIMITS, Model, Rig, Rng, SimDisk, Survival, tiny_options};
+use shardroot_sim::{CARRY_LIMITS, CallKind, Model, Rig, Rng, SimDisk, Survival, tiny_options};
 use shardroot_store::format::{Dir, Name};
 use shardroot_store::{Error, Options, Scan, Store};
 
-use crate::Context;
+use crate::{Context, on_commit_log, put_in, roomy_options};
 
 #[derive(Clone, Copy, Debug)]
 enum Harm {
@@ -150,7 +150,7 @@ fn damage_to_anything_but_the_last_record_of_a_crashed_store() {
     for carry_limit in CARRY_LIMITS {
         let mut rig = lived_in(carry_limit);
         let ((), calls) = rig.process.clone().trace(|| rig.save(1));
-        let is_record = |call: &&_| crate::on_commit_log(call, shardroot_sim::CallKind::Write);
+        let is_record = |call: &&_| on_commit_log(call, CallKind::Write);
         let last = calls.iter().rfind(is_record).unwrap();
         rig.audit();
         rig.power_loss(Survival::Everything);
@@ -195,7 +195,7 @@ fn a_damaged_shard_does_not_stop_the_others() {
                 harm.inflict(&rig.disk(), name);
                 rig.open().unwrap();
                 for number in 0..300 {
-                    let commit = crate::put_in([number % 4]).put(1, "long", vec![1; 500]);
+                    let commit = put_in([number % 4]).put(1, "long", vec![1; 500]);
                     rig.commit(commit).unwrap().unwrap();
                 }
                 rig.store().checkpoint().unwrap();
@@ -212,10 +212,24 @@ fn a_damaged_shard_does_not_stop_the_others() {
 /// With no shard file left, only the commit log shows that this is not a half-made store.
 #[test]
 fn a_store_that_lost_its_manifest_is_never_made_afresh() {
-    let mut rig = Rig::opened(1, crate::roomy_options(6, CARRY_LIMITS[2]));
+    let mut rig = Rig::opened(1, roomy_options(6, CARRY_LIMITS[2]));
     rig.save(3);
     rig.power_loss(Survival::Nothing);
     assert!(rig.disk().names().iter().all(|name| name.shard().is_none()));
     rig.disk().remove(Name::Manifest(1).path());
     assert_names(&rig.open().unwrap_err(), Name::Manifest(1), Harm::Remove);
+}
+
+/// The one case that a lone node cannot tell from a torn tail.
+#[test]
+fn a_crash_with_damage_to_the_last_record_drops_it_and_says_so() {
+    let mut rig = lived_in(0);
+    let before = rig.store().head();
+    let ((), calls) = rig.process.clone().trace(|| rig.save(1));
+    let last = calls.iter().rfind(|call| on_commit_log(call, CallKind::Write)).unwrap();
+    rig.power_loss(Survival::Nothing);
+    rig.disk().flip_bit(&last.path, last.range.start + 60, 0);
+    let store = Store::open_in(rig.process.env(), rig.options.clone()).unwrap();
+    assert_eq!((store.head(), store.recovery().dropped_records), (before, 1));
+    assert!(store.recovery().dropped_bytes > 0);
 }

@@ -93,6 +93,7 @@ fn must_recover(rig: &mut Rig) {
 fn crash_at_every_call() {
     for carry_limit in CARRY_LIMITS {
         let scenes = scenes_of_a_life(carry_limit);
+        println!("limit {carry_limit}: {} calls change the disk", scenes.len());
         let removed = scenes.iter().filter(|scene| scene.before.kind == CallKind::Remove);
         let dirs: BTreeSet<_> = removed.filter_map(|it| Some(it.before.name()?.dir())).collect();
         assert!(dirs.is_superset(&[Dir::Manifests, Dir::Logs, Dir::Tables].into()), "{dirs:?}");
