@@ -46,3 +46,17 @@ the new node at all.
 - **Staging an image needs the store closed.** The plan was to keep voting while fetching. A node that
   needs an image is behind or damaged, so little is lost: the leader lets a damaged one go only when
   the other two are healthy, and a fetch that fails reopens the store.
+- **A backup straight after a start was refused as stale.** Seen once, on two cores. Observers turn
+  fresh with a heartbeat, and the node said "ready" up to 100 ms sooner. A read barrier at start did
+  not close the gap, so the node now waits for its own watermark.
+- **999 idle nodes wrote 109 pages in 20 s**, and 30 nodes none. That fits the 33 nodes whose first
+  scrub falls in such a window, since a read updates access times. On one node I saw the scrub change
+  an access time, and a later pass write nothing. I did not repeat the fleet with `noatime`.
+
+## Where three copies spend their time
+
+At 25,000 commits/s the p99 sits on the 10 ms target, a little above as often as below. In a profile
+the network threads, which run the links and Raft, take 15% of a follower's CPU, and the store's
+commit threads 83%, with `pwrite` to shard logs alone at 36%. An entry carries its root, so the leader
+sends it only after its own appends, and a commit waits for two rounds of appends in a row. Sending
+before the leader appends, and the root after, is the next thing to try.
