@@ -35,8 +35,9 @@ impl Core {
 
     /// Takes the entries after `last_seq` out of the shard's tree.
     pub(super) fn unshow(&self, shard: ShardId, last_seq: Seq) {
-        let mut shown = self.pipeline.shown.0[shard as usize].lock();
-        *shown = last_seq.min(*shown);
+        // Not `last_seq`: a later rollback may go further back without touching this shard. Every
+        // batch that stays has been written, so nothing is left to skip.
+        *self.pipeline.shown.0[shard as usize].lock() = 0;
         self.tree(shard).truncate(&self.forest, last_seq);
     }
 }
