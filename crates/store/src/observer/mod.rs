@@ -191,8 +191,13 @@ impl Observer {
     fn with_snapshot<T>(&self, read: impl Fn(Snapshot) -> Result<T>) -> Result<Observed<T>> {
         self.fresh_if_possible(|| {
             look_again(self.files(), || {
-                let (snapshot, sight) = self.pin_latest()?;
-                Ok((read(snapshot)?, sight))
+                let found = self.pin_latest().and_then(|(it, sight)| Ok((read(it)?, sight)));
+                // A replica may have held the shown root in unsaved records, and replaced them.
+                found.inspect_err(|error| {
+                    if matches!(error, crate::Error::Damaged { .. }) {
+                        self.0.follower.lock().forget_trail();
+                    }
+                })
             })
         })
     }
