@@ -309,7 +309,7 @@ impl ReplicaLog {
     }
 
     /// Starts to take commits in `term`, once every entry now in the log is saved. Append the
-    /// term's first entry before this.
+    /// term's first entry before this, and call it once in a term.
     pub fn lead(&self, term: u64) {
         let mut ledger = self.0.ledger.lock();
         ledger.forget_verdicts();

@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Handover {
     to: NodeId,
-    /// The leader takes commits again if nobody has taken over by then.
+    /// The leader bids for a new term if nobody has taken over by then.
     until: Duration,
     /// The heir has been told.
     told: bool,
@@ -137,7 +137,12 @@ impl Replica {
 
     fn advance_handover(&mut self) {
         let Some(leader) = &mut self.leader else { return };
-        leader.handover.take_if(|handover| self.now >= handover.until);
+        if leader.handover.as_ref().is_some_and(|handover| self.now >= handover.until) {
+            // The store leads once in a term: batches that it gave up must not pass for new ones.
+            self.stand_down(self.raft.term);
+            self.election.take_over = Some(self.raft.term);
+            return self.campaign_if_due();
+        }
         let Some(handover) = leader.handover.as_mut().filter(|handover| !handover.told) else {
             return;
         };
