@@ -3,6 +3,7 @@
 mod operations;
 mod pace;
 mod races;
+mod rollbacks;
 mod storms;
 
 use shardroot_cluster_sim::{Cluster, ms};

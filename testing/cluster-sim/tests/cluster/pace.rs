@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardroot_cluster_sim::{Cluster, ms};
-use shardroot_replication::Request;
+use shardroot_replication::{Input, Request};
 
 use crate::{await_commit, id, loaded};
 
@@ -123,6 +123,19 @@ fn a_leader_whose_store_hangs_gives_way() {
     assert!(took < ms(3500), "{took:?}");
     await_commit(&mut cluster);
     cluster.nodes[leader].process.resume();
+    cluster.finish();
+}
+
+#[test]
+fn a_handover_that_fails_ends_in_a_new_term() {
+    let (mut cluster, [leader, heir, _]) = loaded(8);
+    let term = cluster.status().unwrap().term;
+    cluster.pause(heir);
+    let request = Input::Request(Request::HandOver(Some(id(heir))), Box::new(drop));
+    let pause = pause_after(&mut cluster, |cluster| cluster.deliver(leader, request));
+    assert!(pause < ms(1000), "{pause:?}");
+    assert!(cluster.status().unwrap().term > term);
+    cluster.resume(heir);
     cluster.finish();
 }
 
