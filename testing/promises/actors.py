@@ -1,0 +1,151 @@
+"""The clients and observers that run beside the faults, and record what they get."""
+
+import json
+import threading
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from itertools import count
+from time import monotonic, sleep
+
+from machine import Node, Process, Rig, end, lines
+from record import Call, Feed, Json, Sighting
+from workload import Workload
+
+
+class Client:
+    """Feeds `apply`, starts it again when it dies, and retries what it has no answer for."""
+
+    def __init__(
+        self, rig: Rig, work: Workload, window: int, rate: float, flags: Callable[[], list[str]]
+    ) -> None:
+        self.rig, self.work, self.window, self.rate, self.flags = rig, work, window, rate, flags
+        self.process: Process | None = None
+        self.again: deque[Call] = deque()
+        self.waiting: deque[Call] = deque()
+        self.finishing = threading.Event()
+        self.thread = rig.background(self.run)
+
+    def is_done(self) -> bool:
+        settled = self.finishing.is_set() and not self.waiting and not self.again
+        return settled or self.rig.stopping.is_set()
+
+    def run(self) -> None:
+        for run in count():
+            self.session(f"{self.work.name}/{run}")
+            self.again.extend(call for call in self.waiting if "id" in call.request)
+            self.waiting.clear()
+            if self.is_done():
+                return
+            sleep(0.2)
+
+    def session(self, stream: str) -> None:
+        self.process = process = self.rig.spawn(self.work.name, "apply", *self.flags())
+        assert process.stdin
+        reader = self.rig.background(lambda: self.listen(process))
+        self.again = deque(sorted(self.again, key=lambda call: call.request["id"]["n"]))
+        with suppress(BrokenPipeError), process.stdin:
+            while process.poll() is None and not self.is_done():
+                burst = self.window - len(self.waiting)
+                for _ in range(burst):
+                    if self.again:
+                        tag, request = self.again[0].tag, self.again.popleft().request
+                    elif self.finishing.is_set():
+                        break
+                    else:
+                        tag, request = self.work.next()
+                    call = Call(stream, tag, request, monotonic())
+                    self.waiting.append(call)
+                    self.rig.record.calls.append(call)
+                    process.stdin.write(json.dumps(request).encode() + b"\n")
+                sleep(max(1, burst) / self.rate)
+        reader.join()
+
+    def listen(self, process: Process) -> None:
+        for _, received, result in lines(process):
+            call = self.waiting[0]
+            call.received, call.result = received, result
+            self.work.learn(call)
+            if call.outcome not in ("ok", "conflict"):
+                self.rig.complaints[f"apply: {result}"] += 1
+            if call.outcome == "unknown" and "id" in call.request:
+                self.again.append(call)
+            self.waiting.popleft()
+
+
+def observe(rig: Rig, node: Node) -> None:
+    """Starts every kind of observer on a node's directory."""
+    rig.background(lambda: follow(rig, node))
+    rig.background(lambda: watch(rig, node))
+    rig.background(lambda: probe(rig, node))
+
+
+def is_wanted(rig: Rig, node: Node | None) -> bool:
+    return not rig.stopping.wait(0.3) and (node is None or node in rig.nodes)
+
+
+def start_observer(rig: Rig, node: Node, command: str, *args: object) -> Process:
+    with node.present:
+        process = rig.spawn(f"{node.name}-{command}", command, "--dir", node.dir, *args)
+        node.observers.append(process)
+    return process
+
+
+def follow(rig: Rig, node: Node) -> None:
+    while is_wanted(rig, node):
+        after = monotonic()
+        process = start_observer(rig, node, "observe", "--follow")
+        source = f"{node.name} {process.pid}"
+        for written_after, before, line in lines(process):
+            rig.record.sightings.append(Sighting("follow", source, after, before, line))
+            # A line is judged after the one before it was written, however long it then waits.
+            after = max(after, written_after)
+
+
+def watch(rig: Rig, node: Node | None) -> None:
+    """Follows the feed of a directory, or of the whole partition."""
+    start = 0
+    while is_wanted(rig, node):
+        feed = Feed(start)
+        rig.record.feeds.append(feed)
+        if node:
+            process = start_observer(rig, node, "watch", "--from", start)
+        else:
+            process = rig.spawn("watch", "watch", *rig.target(), "--from", start)
+        for _, received, line in lines(process):
+            if "ops" in line:
+                feed.lines.append((received, line))
+                start = line["seq"]
+        if not feed.lines:  # Perhaps `too_old`, so skip ahead.
+            start = max([start, *(seen.line["seq"] for seen in rig.record.sightings[-1:])])
+        end(process)
+
+
+def probe(rig: Rig, node: Node) -> None:
+    tables: set[str] = set()
+    for turn in count():
+        if rig.stopping.wait(1.0) or node not in rig.nodes:
+            return
+        with node.present:
+            rig.look("observe", "observe", "--dir", node.dir)
+            if turn % 8 == 1:
+                rig.look("dump", "dump", "--dir", node.dir, "--allow-stale")
+            if turn % 8 == 3 and node is rig.nodes[0]:
+                place = rig.home / "backups"
+                rig.look("backup", "backup", "--dir", node.dir, "--to", place, "--allow-stale")
+            if turn % 8 == 5:
+                verify(rig, node)
+            with suppress(FileNotFoundError):
+                before, tables = tables, {path.name for path in node.dir.glob("tables/*.table")}
+                rig.tally.checked["Faults: tables written"] += len(tables - before)
+                rig.tally.checked["Faults: tables removed"] += len(before - tables)
+        if turn % 8 == 7 and node is rig.nodes[0] and node.process:
+            rig.look("served dump", "dump", *rig.target(), "--timeout", "2s")
+
+
+def verify(rig: Rig, node: Node) -> None:
+    after = monotonic()
+    _, output = rig.attempt("verify", "--dir", node.dir)
+    damage: list[Json] = [line for line in output if line.get("error") or line.get("damaged")]
+    if output and rig.tally.check("Whole: verify finds no damage", not damage, node.name, damage):
+        rig.record.sightings.append(Sighting("verify", node.name, after, monotonic(), output[-1]))

@@ -1,0 +1,153 @@
+"""Falsifies a good record, one way at a time. The judge must reject each, for the right reason."""
+
+import pickle
+from collections.abc import Callable
+from dataclasses import replace
+
+from judge import judge
+from record import TAGS, Call, Record, Sighting, Tally
+
+
+def saved(record: Record) -> list[Call]:
+    """The first attempts that were saved, by `seq`."""
+    first = {call.tag: call for call in reversed(record.calls) if call.tag}
+    return sorted((c for c in first.values() if c.outcome == "ok"), key=lambda c: c.result["seq"])
+
+
+def answered(record: Record, request: str, field: str) -> Call:
+    calls = reversed(record.calls)
+    return next(call for call in calls if request in call.request and call.result.get(field))
+
+
+def last_seen(record: Record, kind: str) -> Sighting:
+    return [seen for seen in record.sightings if seen.kind == kind][-1]
+
+
+def lose_a_commit(record: Record) -> None:
+    tag = saved(record)[-1].tag
+    record.final = [entry for entry in record.final if entry[2] != tag]
+
+
+def apply_twice(record: Record) -> None:
+    record.final_seq += 1
+    record.final.append((0, f"{TAGS}{record.final_seq:020}", saved(record)[0].tag))
+
+
+def tear_a_commit(record: Record) -> None:
+    record.final.remove(next(entry for entry in record.final if entry[1].startswith("k/")))
+
+
+def refuse_a_saved_commit(record: Record) -> None:
+    saved(record)[0].result = {"error": "refused", "message": ""}
+
+
+def change_a_retry(record: Record) -> None:
+    call = saved(record)[-1]
+    result = {**call.result, "root": "0" * 64}
+    record.calls.append(replace(call, stream="forged", sent=call.received, result=result))
+
+
+def overtake(record: Record) -> None:
+    saved(record)[0].sent = saved(record)[-1].received + 0.001
+
+
+def ignore_a_condition(record: Record) -> None:
+    saved(record)[0].request["if"] = [{"shard": 0, "key": "never", "version": 1}]
+
+
+def invent_a_conflict(record: Record) -> None:
+    next(call for call in record.calls if call.outcome == "conflict").request["if"] = []
+
+
+def read_the_past(record: Record) -> None:
+    """Gives a counter's first answer again, after the last commit."""
+    gets = [call for call in record.calls if call.request.get("get") == {"shard": 0, "key": "n/0"}]
+    old, now = next(call for call in gets if call.outcome == "ok"), record.calls[-1].received
+    record.calls.append(replace(old, stream="forged", sent=now, received=now + 1))
+
+
+def skip_a_key(record: Record) -> None:
+    answered(record, "scan", "entries").result["entries"].pop(0)
+
+
+def mix_two_roots(record: Record) -> None:
+    """Claims that what was read at a late root was read at the first."""
+    answered(record, "reads", "results").result["seq"] = 0
+
+
+def change_a_root(record: Record) -> None:
+    seq = saved(record)[0].result["root_seq"]
+    for line in [call.result for call in record.calls] + [seen.line for seen in record.sightings]:
+        if line.get("root_seq", line.get("seq")) == seq:
+            line["root"] = "0" * 64
+
+
+def observe_inside_a_batch(record: Record) -> None:
+    inside = next(c.result for c in saved(record) if c.result["seq"] < c.result["root_seq"])
+    last_seen(record, "observe").line.update(seq=inside["seq"], stale=True)
+
+
+def observe_before_the_sync(record: Record) -> None:
+    call, seen = saved(record)[-1], last_seen(record, "observe")
+    seen.before, seen.line["seq"] = call.sent + record.fsync_delay / 2, call.result["root_seq"]
+
+
+def observe_backward(record: Record) -> None:
+    last_seen(record, "follow").line.update(seq=0, stale=True)
+
+
+def lag_in_silence(record: Record) -> None:
+    seen = last_seen(record, "observe")
+    due = max(c.result["root_seq"] for c in saved(record) if c.received < seen.after - 1.001)
+    seen.line.update(seq=due - 1, stale=False)
+
+
+def restart_behind(record: Record) -> None:
+    last_seen(record, "lone start").line["seq"] = 0
+
+
+def change_a_dump(record: Record) -> None:
+    last_seen(record, "dump").contents = "forged"
+
+
+def change_a_restore(record: Record) -> None:
+    last_seen(record, "restore").contents = "forged"
+
+
+def skip_in_the_feed(record: Record) -> None:
+    max(record.feeds, key=lambda feed: len(feed.lines)).lines.pop(1)
+
+
+CAUGHT_BY: dict[Callable[[Record], None], str] = {
+    lose_a_commit: "Saved: receipts hold",
+    apply_twice: "Once: applied once",
+    tear_a_commit: "Whole: final contents",
+    refuse_a_saved_commit: "Refused: never appears",
+    change_a_retry: "Once: a retry gets its receipt",
+    overtake: "Commits: real-time order",
+    ignore_a_condition: "Commits: conditions held",
+    invent_a_conflict: "Commits: a conflict had a cause",
+    read_the_past: "Reads: linearizable `get`",
+    skip_a_key: "Reads: linearizable `scan`",
+    mix_two_roots: "Reads: linearizable `reads`",
+    change_a_root: "Roots: recomputed",
+    observe_inside_a_batch: "Observed: only returned roots",
+    observe_before_the_sync: "Observed: only returned roots",
+    observe_backward: "Observed: never backward",
+    lag_in_silence: "Observed: fresh within 1 s",
+    restart_behind: "Saved: a restart is not behind",
+    change_a_dump: "Whole: dumps match their root",
+    change_a_restore: "Backup: restores match their root",
+    skip_in_the_feed: "Feed: each commit, in order",
+}
+FORGERIES = {forge.__name__.replace("_", " "): forge for forge in CAUGHT_BY}
+
+
+def check_forgeries(record: Record) -> Tally:
+    tally, original = Tally(), pickle.dumps(record)
+    for name, forge in FORGERIES.items():
+        forged = pickle.loads(original)
+        forge(forged)
+        objections = {check for check, _ in judge(forged).violations}
+        tally.check(f"Forgeries: {name}", CAUGHT_BY[forge] in objections, objections)
+    return tally

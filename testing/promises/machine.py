@@ -1,0 +1,229 @@
+"""The processes, nodes and disks of one scenario. It ends and unmounts whatever it made."""
+
+import fcntl
+import json
+import os
+import select
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from itertools import count
+from pathlib import Path
+from random import Random
+from time import monotonic, sleep
+
+from record import Json, Record, Sighting, Tally, digest
+
+Process = subprocess.Popen[bytes]
+PATIENCE = 90.0
+EXT4_IOC_SHUTDOWN = 0x8004587D
+NO_LOG_FLUSH = 2
+
+
+class Stuck(Exception):
+    """Something that had to happen did not."""
+
+
+def wait_until(what: str, condition: Callable[[], object]) -> None:
+    deadline = monotonic() + PATIENCE
+    while not condition():
+        if monotonic() > deadline:
+            raise Stuck(f"waited {PATIENCE:.0f} s for {what}")
+        sleep(0.1)
+
+
+def end(process: Process | None, how: signal.Signals = signal.SIGKILL) -> None:
+    if process:
+        process.send_signal(how)
+        process.wait(PATIENCE)
+
+
+def lines(process: Process) -> Iterator[tuple[float, float, Json]]:
+    """Each line of output, with a time before it was written and a time after."""
+    assert process.stdout
+    pipe, rest, drained = process.stdout.fileno(), b"", 0.0
+    with process.stdout:
+        while True:
+            looked = monotonic()
+            if select.select([pipe], [], [], 0.05)[0]:
+                looked = monotonic()
+                chunk = os.read(pipe, 1 << 20)  # More than a pipe holds, so this empties it.
+                if not chunk:
+                    return
+                arrived = monotonic()
+                *whole, rest = (rest + chunk).split(b"\n")
+                yield from ((drained, arrived, json.loads(line)) for line in whole)
+            drained = drained if rest else looked
+
+
+class Rig:
+    def __init__(self, binary: Path, home: Path, seed: str, record: Record) -> None:
+        self.binary, self.home, self.seed, self.record = binary, home, seed, record
+        self.random = Random(seed)
+        self.tally = Tally()
+        self.complaints: Counter[str] = Counter()
+        self.cleanup = ExitStack()
+        self.stopping = threading.Event()
+        self.threads: list[threading.Thread] = []
+        self.processes: list[Process] = []
+        self.nodes: list[Node] = []
+        # An address of its own, so that a dead node's port never leads to another program.
+        self.host = "127.77.{}.{}".format(*divmod(os.getpid() % 62_500 + 1, 250))
+        self.ports = count(17_400)
+        home.mkdir(parents=True)
+
+    def close(self) -> None:
+        self.stopping.set()
+        for thread in [*self.threads, None]:
+            for process in list(self.processes):
+                process.kill()
+                process.wait()
+            if thread:
+                thread.join(5)
+        self.cleanup.close()
+
+    def note(self, event: str) -> None:
+        self.record.events.append((monotonic(), event))
+
+    def background(self, work: Callable[[], None]) -> threading.Thread:
+        def guarded() -> None:
+            try:
+                work()
+            except Exception as error:
+                self.tally.check("Run: scenarios finish", False, repr(error))
+
+        thread = threading.Thread(target=guarded, daemon=True)
+        self.threads.append(thread)
+        thread.start()
+        return thread
+
+    def spawn(self, log: str, *args: object) -> Process:
+        with (self.home / f"{log}.log").open("ab") as errors:
+            argv = [str(self.binary), *map(str, args)]
+            pipe = subprocess.PIPE
+            process = subprocess.Popen(argv, stdin=pipe, stdout=pipe, stderr=errors, bufsize=0)
+        self.processes.append(process)
+        return process
+
+    def attempt(self, *args: object, given: list[Json] | None = None) -> tuple[str, list[Json]]:
+        """Runs a command to its end. Gives its complaint, which is empty on success, and output."""
+        done = subprocess.run(
+            [str(self.binary), *map(str, args)],
+            input="\n".join(map(json.dumps, given or [])),
+            capture_output=True,
+            text=True,
+            timeout=2 * PATIENCE,
+        )
+        complaint = f"exit {done.returncode}: {done.stderr.strip()}" if done.returncode else ""
+        self.tally.check("Run: no command panics", "panicked" not in done.stderr, args, complaint)
+        if complaint:
+            self.complaints[f"{args[0]}: {complaint}"] += 1
+        return complaint, [json.loads(line) for line in done.stdout.splitlines()]
+
+    def run(self, *args: object, given: list[Json] | None = None) -> list[Json]:
+        complaint, output = self.attempt(*args, given=given)
+        if complaint:
+            raise Stuck(f"{' '.join(map(str, args))}: {complaint} {output[-1:]}")
+        return output
+
+    def look(self, kind: str, *args: object, must: bool = False) -> list[Json]:
+        """Runs a command that prints a root, and records it. A failure gives no lines."""
+        after = monotonic()
+        complaint, output = ("", self.run(*args)) if must else self.attempt(*args)
+        if complaint:
+            return []
+        seen = Sighting(kind, " ".join(map(str, args)), after, monotonic(), output[0])
+        if args[0] == "dump":
+            seen.contents = digest((e["shard"], e["key"], e["value"]) for e in output[1:])
+        self.record.sightings.append(seen)
+        return output
+
+    def target(self) -> list[str]:
+        return ["--addr", ",".join(node.addr for node in self.nodes)]
+
+
+class Node:
+    """One store's directory, on a plain folder, `tmpfs` or `ext4`, and the process serving it."""
+
+    def __init__(self, rig: Rig, disk: str, flags: list[str]) -> None:
+        port = next(rig.ports)
+        socket.create_server((rig.host, port)).close()  # Fails if the address is in use.
+        self.rig, self.flags, self.name = rig, flags, f"node-{port}"
+        self.addr = f"{rig.host}:{port}"
+        self.disk = rig.home / self.name
+        self.dir = self.disk / "store"
+        self.image = rig.home / f"{self.name}.img"
+        self.process: Process | None = None
+        self.ready = threading.Event()
+        # Observers start and probe under this lock, and the rig holds it to take the disk away.
+        self.present = threading.RLock()
+        self.observers: list[Process] = []
+        self.disk.mkdir()
+        if disk == "tmpfs":
+            system("mount", "-t", "tmpfs", "-o", "size=192m", "tmpfs", self.disk)
+        elif disk == "ext4":
+            system("mkfs.ext4", "-q", "-b", "4096", self.image, "512M")
+            system("mount", "-o", "loop", self.image, self.disk)
+        rig.cleanup.callback(self.release)
+
+    def release(self) -> None:
+        if self.disk.is_mount():
+            system("umount", "--lazy", self.disk)
+
+    def start(self, *extra: str) -> None:
+        after, self.ready = monotonic(), threading.Event()
+        where = ["--dir", self.dir, "--listen", self.addr]
+        self.process = self.rig.spawn(self.name, "serve", *where, *self.flags, *extra)
+        process, ready = self.process, self.ready
+        kind = "replica start" if "--cluster" in self.flags else "lone start"
+
+        def listen() -> None:
+            for _, before, line in lines(process):
+                self.rig.record.sightings.append(Sighting(kind, self.name, after, before, line))
+                ready.set()
+
+        self.rig.note(f"start {self.name}")
+        self.rig.background(listen)
+
+    def send(self, how: signal.Signals) -> None:
+        assert self.process
+        self.rig.note(f"{how.name} {self.name}")
+        self.process.send_signal(how)
+
+    def stop(self, how: signal.Signals = signal.SIGKILL) -> None:
+        self.rig.note(f"{how.name} {self.name}")
+        end(self.process, how)
+
+    def drop_unsynced(self) -> None:
+        """Shuts the file system down with no flush. Every later call on it fails."""
+        self.rig.note(f"shut down the disk of {self.name}")
+        descriptor = os.open(self.disk, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+        os.close(descriptor)
+
+    def remount(self) -> None:
+        for observer in self.observers:
+            end(observer)
+        wait_until(
+            "the unmount", lambda: not subprocess.run(["umount", "-q", self.disk]).returncode
+        )
+        system("mount", "-o", "loop", self.image, self.disk)
+
+    def swap_dir(self, copy: Path | None) -> None:
+        """Puts an older copy, or an empty directory, in the place of a stopped node's."""
+        self.rig.note(f"give {self.name} {copy or 'an empty directory'}")
+        with self.present:
+            shutil.rmtree(self.dir.rename(self.disk / "gone"))
+            if copy:
+                copy.rename(self.dir)
+            self.dir.mkdir(exist_ok=True)
+
+
+def system(*args: object) -> None:
+    subprocess.run(list(map(str, args)), check=True, stdout=subprocess.DEVNULL)

@@ -1,0 +1,140 @@
+"""What gets written: traces the system calls of idle nodes, of commits and of observers."""
+
+import re
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from signal import SIGINT, SIGTERM
+from time import monotonic, sleep
+
+from machine import Rig, end, wait_until
+from record import Json
+from scenarios import PLAIN, Plan, Scenario
+
+PLANS = {
+    "quiet-lone": Plan(1, "folder", 4096, "", []),
+    "quiet-plain": Plan(1, "folder", 4096, PLAIN, []),
+    "quiet-three": Plan(3, "folder", 4096, "", []),
+}
+CALLS = (
+    "trace=/write|sync|trunc|fallocate|rename|link|mkdir|rmdir|creat|chmod|utime"
+    "|copy_file_range|io_uring_enter,openat"
+)
+# A checkpoint is due within 10 s of the last commit.
+SETTLED = 11
+
+
+def fingerprint(rig: Rig) -> set[tuple[str, int, int]]:
+    """Also catches a write that no traced call shows, such as one through a mapping."""
+    paths = [path for node in rig.nodes for path in node.dir.rglob("*")]
+    try:
+        return {(str(path), path.stat().st_size, path.stat().st_ctime_ns) for path in paths}
+    except FileNotFoundError:
+        return fingerprint(rig)
+
+
+def settle(rig: Rig) -> None:
+    last, since = fingerprint(rig), monotonic()
+
+    def is_still() -> bool:
+        nonlocal last, since
+        if last != (now := fingerprint(rig)):
+            last, since = now, monotonic()
+        return monotonic() - since > SETTLED
+
+    wait_until("the nodes to stop writing", is_still)
+
+
+class Trace:
+    """Runs `strace`, and tells which of the stores' files were changed or synced."""
+
+    def __init__(self, rig: Rig, *what: object) -> None:
+        self.rig, self.before, self.log = rig, fingerprint(rig), rig.home / "trace"
+        argv = ["strace", "-f", "-y", "-s", "0", "-e", CALLS, "-o", self.log, *what]
+        nothing = subprocess.DEVNULL
+        with (rig.home / "strace.log").open("wb") as errors:
+            self.process = subprocess.Popen(
+                list(map(str, argv)), stdin=nothing, stdout=nothing, stderr=errors
+            )
+        rig.processes.append(self.process)
+
+    def touched(self) -> set[str]:
+        found = {path for path, _, _ in self.before ^ fingerprint(self.rig)}
+        for line in self.log.read_text().splitlines():
+            if re.search(r" (sync|syncfs|msync|io_uring_enter)\(", line):
+                found.add(line)
+            elif "openat" not in line or "O_TRUNC" in line:
+                found.update(re.findall(re.escape(str(self.rig.home)) + r'/\S+?/store[^>"]*', line))
+        return {path.partition("/store")[2].lstrip("/") or path for path in found}
+
+
+def touched_by_nodes(rig: Rig, during: Callable[[], object]) -> set[str]:
+    pids = [node.process.pid for node in rig.nodes if node.process]
+    trace = Trace(rig, *(f"-p{pid}" for pid in pids))
+    said = rig.home / "strace.log"
+    wait_until("strace", lambda: all(f"{pid} attached" in said.read_text() for pid in pids))
+    during()
+    end(trace.process, SIGINT)
+    return trace.touched()
+
+
+def check_writes_nothing(rig: Rig, name: str, *args: object) -> None:
+    trace = Trace(rig, rig.binary, *args)
+    status = trace.process.wait()
+    rig.tally.check(name, not status and not trace.touched(), args, status, trace.touched())
+
+
+def puts(shards: list[int]) -> Json:
+    return {"ops": [{"op": "put", "shard": shard, "key": "k", "value": "v"} for shard in shards]}
+
+
+def shards_of(paths: set[str]) -> set[int]:
+    named = (re.search(r"(logs|tables)/(\d+)-", path) for path in paths)
+    return {int(match[2]) for match in named if match}
+
+
+def run(rig: Rig, plan: Plan) -> None:
+    check, store = rig.tally.check, rig.nodes
+    Scenario(rig, plan).create()
+    *written, new = rig.random.sample(range(plan.shards), 41)
+    saved = {"id": {"client": "quiet", "n": 1}, **puts(written)}
+    rig.run("apply", *rig.target(), given=[saved])
+    settle(rig)
+    files = shards_of({path for path, _, _ in fingerprint(rig)})
+    check("Dirty only: an unwritten shard has no file", files == set(written), files)
+
+    touched = touched_by_nodes(rig, lambda: sleep(3))
+    check("Dirty only: an idle node writes nothing", not touched, touched)
+
+    taken = {"shard": written[0], "key": "k", "absent": True}
+    same = {"skip_unchanged": True, **puts(written)}
+    empty = [{"ops": []}, saved, same, {"if": [taken], **puts([new])}] * 25
+    results: list[Json] = []
+
+    def send_empty() -> None:
+        results.extend(rig.attempt("apply", *rig.target(), given=empty)[1])
+        sleep(3)
+
+    touched = touched_by_nodes(rig, send_empty)
+    for result, expected in zip(results, [1, 1, 1, "conflict"] * 25, strict=True):
+        right = result.get("seq", result.get("error")) == expected
+        check("Dirty only: empty commits write nothing", right and not touched, result, touched)
+
+    def send_one() -> None:
+        rig.run("apply", *rig.target(), given=[puts([*written[:2], new])])
+        settle(rig)
+
+    touched = touched_by_nodes(rig, send_one)
+    others = {Path(path).parts[0] for path in touched} - {"logs", "tables", "commits", "manifests"}
+    right = shards_of(touched) == {*written[:2], new} and not others
+    check("Dirty only: a commit touches only its shards", right, touched)
+
+    reads = ["observe", "status", "dump", "verify", "prove --shard 1", "get --shard 1 k"]
+    reads += ["scan --shard 1", "watch --from 0 --no-follow", f"backup --to {rig.home}/backups"]
+    for command in reads:
+        name = "Observed: observers write nothing"
+        check_writes_nothing(rig, name, *command.split(), "--dir", store[-1].dir)
+    if plan.replicas == 1:
+        store[0].stop(SIGTERM)
+        name = "Dirty only: open and close write nothing"
+        check_writes_nothing(rig, name, "apply", "--dir", store[0].dir)

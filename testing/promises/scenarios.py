@@ -1,0 +1,358 @@
+"""The faults, and the stores that suffer them."""
+
+import shutil
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from signal import SIGCONT, SIGSTOP, SIGTERM
+from time import monotonic, sleep
+
+from actors import Client, observe, verify, watch
+from machine import Node, Rig, end, system, wait_until
+from record import Call, Json
+from workload import Workload
+
+
+@dataclass
+class Plan:
+    replicas: int
+    disk: str
+    shards: int
+    flags: str
+    faults: list[Callable[["Scenario"], None]]
+    fsync_delay: float = 0.001
+
+    def store_flags(self) -> list[str]:
+        delay = f"{round(self.fsync_delay * 1000)}ms"
+        return ["--history", "16MiB", "--fsync-delay", delay, *self.flags.split()]
+
+
+class Scenario:
+    """A partition under load. With no replicas, one `apply --dir` is the store's writer."""
+
+    def __init__(self, rig: Rig, plan: Plan) -> None:
+        self.rig, self.plan, self.random, self.nodes = rig, plan, rig.random, rig.nodes
+        self.clients: list[Client] = []
+
+    def run(self, seconds: float) -> None:
+        """Does each fault once, and goes on in shuffled rounds until the time is up."""
+        deadline = monotonic() + seconds
+        self.create()
+        self.load()
+        faults = self.random.sample(self.plan.faults, len(self.plan.faults))
+        done = 0
+        while done < len(faults) or monotonic() < deadline:
+            if done % len(faults) == 0:
+                self.random.shuffle(faults)
+            fault = faults[done % len(faults)]
+            self.progress()
+            sleep(self.random.uniform(0.2, 3))
+            self.rig.note(fault.__name__)
+            fault(self)
+            self.heal()
+            self.rig.tally.checked[self.plan_name(self.plan, fault)] += 1
+            done += 1
+        self.finish()
+
+    @staticmethod
+    def plan_name(plan: Plan, fault: Callable[["Scenario"], None]) -> str:
+        kind = {0: "library", 1: "lone node", 3: "three copies"}[plan.replicas]
+        return f"Faults: {kind}, {fault.__name__.replace('_', ' ')}"
+
+    def new_node(self) -> Node:
+        cluster = ["--cluster", "promises"] if self.plan.replicas == 3 else []
+        return Node(self.rig, self.plan.disk, [*self.plan.store_flags(), *cluster])
+
+    def create(self) -> None:
+        self.nodes += [self.new_node() for _ in range(max(1, self.plan.replicas))]
+        create = ["--create", "--shards", str(self.plan.shards)]
+        if self.plan.replicas == 0:
+            self.rig.run("apply", "--dir", self.nodes[0].dir, *create)
+        elif self.plan.replicas == 1:
+            self.nodes[0].start(*create)
+        else:
+            self.start(self.nodes)
+            zones = "".join(f'{node.name} = ["{node.addr}"]\n' for node in self.nodes)
+            topology = self.rig.home / "topology.toml"
+            topology.write_text(
+                f'cluster = "promises"\nreplicas = 3\nshards = {self.plan.shards}\n[zones]\n{zones}'
+            )
+            wait_until("init", lambda: not self.rig.attempt("cluster", "init", topology)[0])
+        self.heal()
+
+    def load(self) -> None:
+        rig = self.rig
+
+        def client(name: str, window: int, rate: int, flags: Callable[[], list[str]]) -> None:
+            work = Workload(name, rig.seed, self.plan.shards, identities=name != "anonymous")
+            self.clients.append(Client(rig, work, window, rate, flags))
+
+        for node in self.nodes:
+            observe(rig, node)
+        if self.plan.replicas == 0:
+            flags = ["--dir", str(self.nodes[0].dir), *self.plan.store_flags()]
+            client("writer", 64, 400, lambda: flags)
+            return
+        client("serial", 1, 100, rig.target)
+        client("bursts", 48, 150, rig.target)
+        client("hasty", 6, 60, lambda: [*rig.target(), "--timeout", "700ms"])
+        client("anonymous", 12, 80, lambda: [*rig.target(), "--timeout", "3s"])
+        rig.background(lambda: watch(rig, None))
+
+    def answered(self, outcome: str, since: float) -> bool:
+        recent = self.rig.record.calls[-500:]
+        return any(call.tag and call.sent > since and call.outcome == outcome for call in recent)
+
+    def progress(self) -> None:
+        since = monotonic()
+        wait_until("commits to resume", lambda: self.answered("ok", since))
+
+    def heal(self) -> None:
+        """Waits until every node serves, so that only one disk is ever lost at a time."""
+        if self.plan.replicas:
+            wait_until("every node to serve", lambda: all(n.ready.is_set() for n in self.nodes))
+        if self.plan.replicas == 3:
+            status = ["cluster", "status", "--check", *self.rig.target()]
+            wait_until("a healthy partition", lambda: not self.rig.attempt(*status)[0])
+
+    def finish(self) -> None:
+        rig = self.rig
+        self.progress()
+        for client in self.clients:
+            client.finishing.set()
+        wait_until("every answer", lambda: not any(c.thread.is_alive() for c in self.clients))
+        target = rig.target() if self.plan.replicas else ["--dir", str(self.nodes[0].dir)]
+        self.ask(target, {"ops": []})
+        head, *entries = rig.look("served dump", "dump", *target, must=True)
+        rig.record.final_seq = head["seq"]
+        rig.record.final = [(entry["shard"], entry["key"], entry["value"]) for entry in entries]
+        sleep(1.1)  # An observer may lag by a second.
+        for node in self.nodes:
+            kind = "copy" if self.plan.replicas == 3 else "dump"
+            wait_until("a fresh copy", partial(rig.look, kind, "dump", "--dir", node.dir))
+            verify(rig, node)
+        with self.nodes[0].present:
+            self.check_backups()
+
+    def ask(self, target: list[str], request: Json) -> Call:
+        name = f"rig#{len(self.rig.record.calls)}"
+        call = Call(name, name if request.get("ops") else "", request, monotonic())
+        self.rig.record.calls.append(call)
+        call.result = self.rig.attempt("apply", *target, given=[call.request])[1][0]
+        call.received = monotonic()
+        return call
+
+    def restore(self, kind: str, place: Path, *which: object) -> int:
+        scratch = self.rig.home / f"restored-{kind}"
+        self.rig.run("restore", "--from", place, "--dir", scratch, *which)
+        seq: int = self.rig.look(kind, "dump", "--dir", scratch, must=True)[0]["seq"]
+        shutil.rmtree(scratch)
+        return seq
+
+    def check_backups(self) -> None:
+        """Restores the last backup, and roots from within the history that others cover."""
+        rig, place = self.rig, self.rig.home / "backups"
+        rig.look("backup", "backup", "--dir", self.nodes[0].dir, "--to", place, must=True)
+        rig.run("backup", "check", "--from", place)
+        backups = [seen.line for seen in rig.record.sightings if seen.kind == "backup"]
+        roots = {call.result["root_seq"] for call in rig.record.calls if "root_seq" in call.result}
+        covered = [s for s in sorted(roots) if any(b["from_seq"] <= s <= b["seq"] for b in backups)]
+        for seq in [None, *self.random.sample(covered, min(3, len(covered)))]:
+            found = self.restore("restore", place, *([] if seq is None else ["--seq", seq]))
+            asked = rig.record.final_seq if seq is None else seq
+            rig.tally.check("Backup: restores the seq asked for", found == asked, found, asked)
+
+    def start(self, nodes: list[Node]) -> None:
+        for node in self.random.sample(nodes, len(nodes)):
+            node.start()
+
+    def by_role(self) -> list[Node]:
+        """The leader first, if there is one."""
+        status = self.rig.run("status", *self.rig.target())[0]
+        leaders = {node["addr"] for node in status["nodes"] if node["role"] == "leader"}
+        shuffled = self.random.sample(self.nodes, len(self.nodes))
+        return sorted(shuffled, key=lambda node: node.addr not in leaders)
+
+    def victim(self) -> Node:
+        return self.by_role()[0 if self.random.random() < 0.6 else -1]
+
+    def outage(self) -> None:
+        """The longest is past the time after which a voter becomes a learner."""
+        sleep(self.random.choice([0, 0.3, 1.5, 2.5, 6.5 if self.plan.replicas == 3 else 1]))
+
+    def kill_one(self) -> None:
+        node = self.victim()
+        node.stop()
+        self.outage()
+        node.start()
+
+    def kill_all(self) -> None:
+        for node in self.nodes:
+            node.stop()
+        self.start(self.nodes)
+
+    def kill_in_recovery(self) -> None:
+        node = self.victim()
+        for _ in range(5):
+            node.stop()
+            node.start()
+            sleep(self.random.uniform(0.01, 0.3))
+
+    def kill_client(self) -> None:
+        end(self.random.choice(self.clients).process)
+
+    def clean_restart(self) -> None:
+        node = self.victim()
+        node.stop(SIGTERM)
+        self.outage()
+        node.start()
+
+    def pause(self) -> None:
+        node = self.victim()
+        node.send(SIGSTOP)
+        sleep(1.5)
+        self.outage()
+        node.send(SIGCONT)
+
+    def compact(self) -> None:
+        self.rig.run("compact", *self.rig.target())
+
+    def old_copy(self, node: Node) -> Path:
+        node.stop()
+        system("cp", "-a", node.dir, node.disk / "old")
+        node.start()
+        self.heal()
+        self.progress()
+        return node.disk / "old"
+
+    def old_disk(self) -> None:
+        node = self.victim()
+        copy = self.old_copy(node)
+        self.outage()
+        node.stop()
+        node.swap_dir(copy)
+        node.start()
+
+    def emptied_disk(self) -> None:
+        node = self.victim()
+        node.stop()
+        node.swap_dir(None)
+        node.start()
+
+    def forgetful_majority(self) -> None:
+        """Saves commits on two nodes. One dies, and the other forgets and meets the third."""
+        forgetful = self.by_role()[-1]
+        copy = self.old_copy(forgetful) if self.random.random() < 0.6 else None
+        holder, behind = (node for node in self.by_role() if node is not forgetful)
+        behind.send(SIGSTOP)
+        sleep(self.random.uniform(1, 3))
+        holder.stop()
+        forgetful.stop()
+        forgetful.swap_dir(copy)
+        forgetful.start()
+        behind.send(SIGCONT)
+        sleep(4)
+        holder.start()
+
+    def replacement(self) -> None:
+        old, new = self.victim(), self.new_node()
+        if self.random.random() < 0.5:
+            old.stop()
+        new.start()
+        replace = ["cluster", "replace", old.addr, new.addr, *self.rig.target()]
+        wait_until("the replacement", lambda: not self.rig.attempt(*replace)[0])
+        with old.present:
+            self.nodes[self.nodes.index(old)] = new
+            old.stop()
+            for observer in old.observers:
+                end(observer)
+            shutil.rmtree(old.dir)
+        observe(self.rig, new)
+
+    @contextmanager
+    def filled(self, nodes: list[Node]) -> Iterator[None]:
+        """Takes the space that is free now, and so never the reserve that a node then gives up."""
+        for node in nodes:
+            self.rig.note(f"fill the disk of {node.name}")
+            with suppress(OSError), (node.disk / "filler").open("wb", buffering=0) as filler:
+                filler.write(bytes(shutil.disk_usage(node.disk).free))
+        yield
+        for node in nodes:
+            self.rig.note(f"free the disk of {node.name}")
+            (node.disk / "filler").unlink()
+
+    def one_full_disk(self) -> None:
+        with self.filled([self.victim()]):
+            sleep(4)
+
+    def full_disk(self) -> None:
+        """Commits must be refused, while reads, deletes and a restart still work."""
+        since, rig = monotonic(), self.rig
+        with self.filled(self.nodes):
+            wait_until("a refusal", lambda: self.answered("refused", since))
+            if self.random.random() < 0.5:
+                self.kill_one()
+                self.heal()
+            for _ in range(2):
+                scans = [{"scan": {"shard": s, "limit": 300}} for s in range(self.plan.shards)]
+                read = self.ask(rig.target(), {"reads": scans})
+                rig.tally.check("Refused: a full disk gives reads", read.outcome == "ok", read)
+                ops = [{"op": "delete", "shard": 0, "key": "k/000"}]
+                gone = self.ask(rig.target(), {"ops": ops})
+                rig.tally.check("Refused: a full disk takes deletes", gone.outcome == "ok", gone)
+                sleep(1)
+            # The manual lets a full disk end a dump's pin.
+            rig.look("served dump", "dump", *rig.target())
+
+    def lose_unsynced(self, nodes: list[Node], running: bool) -> None:
+        with ExitStack() as held:
+            for node in nodes:
+                held.enter_context(node.present)
+            for node in [] if running else nodes:
+                node.send(SIGSTOP)
+            for node in nodes:
+                node.drop_unsynced()
+            sleep(1.5 if running else 0)
+            for node in nodes:
+                node.stop()
+            for node in nodes:
+                node.remount()
+                self.rig.look("dump", "dump", "--dir", node.dir, "--allow-stale", must=True)
+                verify(self.rig, node)
+            if self.plan.replicas == 1:
+                place = self.rig.home / "durable"
+                self.rig.run("backup", "--dir", nodes[0].dir, "--to", place, "--durable")
+                self.restore("durable", place)
+                shutil.rmtree(place)
+        self.start(nodes)
+
+    def power_loss(self) -> None:
+        self.lose_unsynced(self.nodes, running=False)
+
+    def power_loss_of_one(self) -> None:
+        self.lose_unsynced([self.victim()], running=False)
+
+    def disk_error(self) -> None:
+        self.lose_unsynced([self.victim()], running=True)
+
+
+S = Scenario
+SMALL = "--memory 4MiB"
+PLAIN = "--carry-limit 0"
+MIXED = "--carry-limit 1KiB"
+KILLS = [S.kill_one, S.kill_in_recovery, S.kill_client, S.pause, S.clean_restart]
+PLANS = {
+    "library": Plan(0, "folder", 5, SMALL, [S.kill_client]),
+    "lone": Plan(1, "folder", 4096, SMALL, [*KILLS, S.compact]),
+    "lone-slow": Plan(1, "folder", 8, "", [S.kill_one, S.kill_client], fsync_delay=0.06),
+    "lone-full": Plan(1, "tmpfs", 12, f"{SMALL} {MIXED}", [S.full_disk, S.kill_one]),
+    "lone-power": Plan(1, "ext4", 24, SMALL, [S.power_loss, S.disk_error, S.kill_one]),
+    "lone-power-plain": Plan(1, "ext4", 24, PLAIN, [S.power_loss, S.disk_error]),
+    "three": Plan(3, "folder", 64, SMALL, [*KILLS, S.kill_all]),
+    "three-old": Plan(3, "folder", 16, MIXED, [S.old_disk, S.forgetful_majority]),
+    "three-new": Plan(3, "folder", 16, SMALL, [S.emptied_disk, S.replacement, S.compact]),
+    "three-full": Plan(3, "tmpfs", 12, SMALL, [S.full_disk, S.one_full_disk]),
+    "three-power": Plan(3, "ext4", 24, SMALL, [S.power_loss, S.power_loss_of_one, S.disk_error]),
+}

@@ -1,0 +1,76 @@
+"""The checks that a run must have made, and its verdict on each promise."""
+
+from collections import Counter
+
+from forgeries import FORGERIES
+from record import Tally
+from scenarios import PLANS, Scenario
+
+REQUIRED = {
+    "Saved": [
+        "receipts hold",
+        "a batch has one root",
+        "not before its sync",
+        "a restart is not behind",
+        "a crashed directory is not behind",
+    ],
+    "Whole": ["final contents", "dumps match their root", "verify finds no damage"],
+    "Observed": [
+        "only returned roots",
+        "never backward",
+        "fresh within 1 s",
+        "answers that said stale",
+        "observers write nothing",
+    ],
+    "Dirty only": [
+        "an idle node writes nothing",
+        "empty commits write nothing",
+        "a commit touches only its shards",
+        "an unwritten shard has no file",
+        "open and close write nothing",
+    ],
+    "Refused": ["never appears", "a full disk gives reads", "a full disk takes deletes"],
+    "Replicated": ["caught up before serving", "every copy ends the same"],
+    "Once": ["applied once", "a retry gets its receipt", "unknowns settled by a retry"],
+    "Commits": [
+        "real-time order",
+        "apply in line order",
+        "conditions held",
+        "a conflict had a cause",
+    ],
+    "Reads": [
+        "linearizable `get`",
+        "linearizable `scan`",
+        "linearizable `reads`",
+        "empty commits are current",
+        "dumps are current",
+    ],
+    "Roots": ["one for each seq", "recomputed"],
+    "Feed": ["each commit, in order"],
+    "Backup": ["restores match their root", "restores the seq asked for"],
+    "Faults": ["tables written", "tables removed"],
+    "Forgeries": list(FORGERIES),
+    "Run": ["scenarios finish"],
+}
+
+
+def report(tally: Tally) -> bool:
+    """Prints the verdicts, and says whether every promise was exercised and kept."""
+    names = {f"{promise}: {check}" for promise, checks in REQUIRED.items() for check in checks}
+    names |= {Scenario.plan_name(plan, fault) for plan in PLANS.values() for fault in plan.faults}
+    names |= tally.checked.keys()
+    broken = Counter(name for name, _ in tally.violations)
+    for promise in REQUIRED:
+        own = sorted(name for name in names if name.startswith(f"{promise}: "))
+        verdict = "ok" if all(tally.checked[name] for name in own) else "NOT EXERCISED"
+        print(f"{promise}: {'VIOLATED' if any(broken[name] for name in own) else verdict}")
+        for name in own:
+            failed = f"  ({broken[name]} FAILED)" if broken[name] else ""
+            print(f"{tally.checked[name]:10,}  {name.partition(': ')[2]}{failed}")
+    shown: Counter[tuple[str, str]] = Counter()
+    for name, evidence in tally.violations:
+        place = name, evidence.partition(":")[0]
+        shown[place] += 1
+        if shown[place] <= 2:
+            print(f"\nFAILED {name}\n  {evidence}")
+    return not broken and all(tally.checked[name] for name in names)
