@@ -29,4 +29,5 @@ def test_three_nodes_keep_every_promise_through_faults(tmp_path):
     figures = json.loads(report.stdout)
     assert sum(figures["faults"].values()) == 2
     assert figures["witnessed requests"] > 100 and figures["observed roots checked"] > 10
-    assert (tmp_path / "report/out.svg").read_text().count("faults") == 1
+    # Each of the two panels names the faults once in its legend.
+    assert (tmp_path / "report/out.svg").read_text().count("faults") == 2
