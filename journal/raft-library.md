@@ -27,7 +27,23 @@ The crate's build runs a `protoc` that it bundles for Linux on x86-64 and ARM64,
 At first a follower asked for its observers' sake in a message of its own, and the leader confirmed itself with an
 extra round: 80 messages a second, and 0.84%, 0.59% and 0.46% of a core on the three nodes. Now the ask rides on
 an echo and the answer on the next heartbeat. That is 40 messages, and 0.42%, 0.35% and 0.43%, against 0.08% for a
-lone node (10 s each, on a very busy machine). Observers' word is one heartbeat older for it.
+lone node (10 s each, on a very busy machine). Observers' word is one heartbeat older for it. With followers
+also sleeping until their leader is late, a quiet 32-core machine gave 0.42 to 0.53% on the leader and 0.19 to 0.29%
+on each follower (three runs).
+
+## Throughput
+
+A batch's bytes are shared, not copied, between the store, Raft's entry and the outgoing message. Three nodes and
+the load generator on one 32-core machine and one disk, with 1 ms added per fsync, three runs of 10 s:
+
+| Offered | Saved a second | p50 | p99 |
+|---|---|---|---|
+| 25,000 | 25,000 | 5.4 to 6.2 ms | 8.6 to 16 ms |
+| 200,000 | 200,000 | 15 to 20 ms | 31 to 56 ms |
+| Closed loop, straight after | 135,000 to 170,000 | 33 to 49 ms | 193 to 231 ms |
+
+The closed loop is slower than the open one before it; why was not looked into. None of these runs changed its
+leader, and nor did 30 s with all four processes on one core.
 
 ## What the simulation found
 
@@ -40,11 +56,18 @@ The stories and storms of `testing/cluster-sim` found these, all fixed:
 - **A failed rollback saved what it could not void.** The store's durable index stayed past the replaced records,
   so the follower took them for the leader's entries at the same indexes. This was 2 runs in 100,000, and showed
   only as a node that the leader refused for having diverged. The storms now aim disk faults at rollbacks and starts.
+- **The right root and a missing key.** A rollback set a shard's mark of what its tree had been given to the `seq`
+  that it went back to. A second rollback went further without touching that shard, and the tree then skipped a new
+  entry. Roots come from the logs, so only the comparison of contents saw it: 1 run in 100,000.
+- **Leading twice in one term.** After a handover timed out, the leader told its store to lead again. A batch that
+  the store had given up was still in the pipeline, had the right term, and was proposed. A failed handover now ends
+  in a new term.
 - **Three damaged nodes waited for each other.** A follower could be spared only while the leader was healthy, and
   the leader would hand over only to an undamaged follower.
 - **Drain believed a dead node**, twice: first through the 500 ms in which it still looked healthy, then through a
   message that it had sent just before it died. Drain now needs the answer to a new round.
-- **An observer called an older copy of its directory damaged**, when that had the same manifest.
+- **An observer called an older copy of its directory damaged**, when that had the same manifest, and again
+  when it held the shown root only in records that a leader then replaced.
 
 Reading the code again found two more. A leader whose disk hung *before* it proposed anything went on sending
 heartbeats for ever, because slowness was judged only by comparing its disk with its followers'. And a node that
