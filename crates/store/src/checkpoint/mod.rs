@@ -1,24 +1,24 @@
 //! Checkpoints: sync the shard logs that changed, then publish a manifest, so that the commit log
-//! before it is needed only as history.
+//! before it is needed only as history. This file decides when one is due, and `run` carries it out.
 
 mod history;
 mod mend;
 mod reclaim;
+mod run;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
 pub(crate) use reclaim::{Garbage, Held, Reclaimer};
 
-use self::mend::Mender;
+use self::run::Run;
 use crate::catalog::Catalog;
 use crate::core::Core;
 use crate::env::Pool;
 use crate::format::manifest::Manifest;
-use crate::format::{Dir, Extent, Name};
+use crate::format::{Extent, Name};
 use crate::{Error, Result, ShardId};
 
 /// Under steady light load, this bounds how long dead files wait.
@@ -26,12 +26,6 @@ const LONGEST_GAP: Duration = Duration::from_secs(60);
 /// A checkpoint costs a sync for each dirty shard, however little it covers. One that comes sooner
 /// than this must be forced by the full `checkpoint_bytes`.
 const SHORTEST_EASY_GAP: Duration = Duration::from_secs(6);
-/// Shard logs synced together while commits go on. A record's sync may queue behind all of them.
-const SYNC_GROUP: usize = 8;
-/// The same when nothing waits on the disk, or the checkpoint is late.
-const HURRIED_GROUP: usize = 64;
-/// Groups grow if there would be more than this.
-const MOST_GROUPS: usize = 1024;
 /// The longest that one checkpoint's syncs are spread over.
 const LONGEST_SPREAD: Duration = Duration::from_secs(4);
 /// How often pins and history are looked at.
@@ -70,22 +64,6 @@ struct Schedule {
     last_failed: bool,
     last_reclaim: Duration,
     last_roll: Duration,
-}
-
-/// One checkpoint.
-struct Run {
-    core: Arc<Core>,
-    base: Arc<Published>,
-    catalog: Catalog,
-    vouched: u64,
-    closed: bool,
-    version: u64,
-    log_bytes: u64,
-    retired: Vec<Garbage>,
-    requests: Vec<Done>,
-    mender: Arc<Mender>,
-    /// The time to spread the syncs over; zero to hurry.
-    spread: Duration,
 }
 
 impl Checkpointer {
@@ -225,141 +203,6 @@ impl Core {
             Duration::ZERO
         };
         drop(schedule);
-
-        let base = self.checkpointer.published();
-        let mut ledger = self.ledger.lock();
-        let catalog = ledger.catalog.clone();
-        let (vouched, version, log_bytes) =
-            (ledger.saved().index, ledger.version, ledger.log_bytes);
-        let retired = std::mem::take(&mut ledger.retired);
-        ledger.retired_bytes = 0;
-        drop(ledger);
-
-        let mender = Arc::new(Mender::new(self.clone(), &base.catalog, &catalog));
-        let core = self.clone();
-        Run {
-            core,
-            base,
-            catalog,
-            vouched,
-            closed,
-            version,
-            log_bytes,
-            retired,
-            requests,
-            mender,
-            spread,
-        }
-        .sync_from(0);
-    }
-}
-
-impl Run {
-    /// Syncs the changed logs a group at a time, so that the disk always has room for records.
-    fn sync_from(self, first: usize) {
-        let (core, all) = (self.core.clone(), self.mender.count());
-        let late = core.replay_bytes() > 2 * core.checkpoint_bytes();
-        let hurry = self.spread.is_zero() || late || core.is_closing();
-        let group = if hurry { HURRIED_GROUP } else { SYNC_GROUP.max(all / MOST_GROUPS) };
-        let count = all.saturating_sub(first).min(group);
-        if count == 0 {
-            let result = self.publish();
-            return self.end(result);
-        }
-        let share =
-            if hurry { Duration::ZERO } else { self.spread.mul_f64(count as f64 / all as f64) };
-        let (mender, until) = (self.mender.clone(), core.now() + share);
-        let work = move |at| mender.make_durable(first + at);
-        core.env.fan_out(Pool::Checkpoint, core.sync_width, count, work, move |results| {
-            if let Err(error) = results.into_iter().collect::<Result<()>>() {
-                return self.end(Err(error));
-            }
-            let core = self.core.clone();
-            let pause = until.saturating_sub(core.now());
-            core.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_from(first + count));
-        });
-    }
-
-    fn publish(&self) -> Result<Option<Manifest>> {
-        let (core, base) = (&self.core, &self.base);
-        let unchanged = self.version == base.version && self.vouched <= base.manifest.vouched;
-        if unchanged && (base.manifest.closed || !self.closed) {
-            return Ok(None);
-        }
-        let (mut new_logs, mut new_tables) = (false, false);
-        for (shard, state) in self.catalog.changed_since(&base.catalog) {
-            let old = base.catalog.shard(shard);
-            new_logs |= state.logs.iter().any(|log| old.log(log.first_seq).is_none());
-            new_tables |= state.tables != old.tables;
-        }
-        for (dir, changed) in [(Dir::Logs, new_logs), (Dir::Tables, new_tables)] {
-            if changed {
-                core.files.sync_dir(dir)?;
-            }
-        }
-
-        // A publish that fails may still take effect, so its number is never used again.
-        let mut schedule = core.checkpointer.schedule.lock();
-        let generation = schedule.next_generation;
-        schedule.next_generation += 1;
-        drop(schedule);
-        let (mut manifest, pages) =
-            Manifest::of(&self.catalog, generation, Some((&base.manifest, &base.catalog)));
-        manifest.closed = self.closed;
-        manifest.vouched = self.vouched.max(base.manifest.vouched);
-        manifest.next_table = core.next_table.load(Ordering::SeqCst);
-        core.checkpointer.reclaimer.lock().add_manifest(&manifest);
-        manifest.publish(&core.files, &pages)?;
-        Ok(Some(manifest))
-    }
-
-    fn end(mut self, result: Result<Option<Manifest>>) {
-        let core = self.core.clone();
-        let failure = match result {
-            Ok(None) => None,
-            Ok(Some(manifest)) => {
-                core.counters.checkpointed();
-                core.checkpointer
-                    .reclaimer
-                    .lock()
-                    .published(manifest.generation, std::mem::take(&mut self.retired));
-                let Run { catalog, version, log_bytes, .. } = self;
-                let index = catalog.position().index;
-                core.segments.uncache(
-                    self.base.catalog.position().end.segment..catalog.position().end.segment,
-                );
-                *core.checkpointer.published.lock() =
-                    Arc::new(Published { manifest, catalog, version, log_bytes });
-                let moved =
-                    core.checkpointer.relocations.lock().take_if(|(needed, _)| *needed <= index);
-                for (shard, extents) in moved.into_iter().flat_map(|(_, shards)| shards) {
-                    core.tree(shard).relocate(extents);
-                }
-                core.space
-                    .restore_reserve()
-                    .unwrap_or_else(|error| tracing::warn!(%error, "the store has no reserve"));
-                None
-            }
-            Err(error) => {
-                tracing::warn!(%error, "a checkpoint failed, and will be tried again");
-                if error.is_disk_full() {
-                    core.space.give_up_reserve();
-                }
-                core.report(&error);
-                core.ledger.lock().retired.append(&mut self.retired);
-                Some(error)
-            }
-        };
-        core.reclaim();
-        let mut schedule = core.checkpointer.schedule.lock();
-        (schedule.running, schedule.last_failed) = (false, failure.is_some());
-        let more = !schedule.requests.is_empty();
-        drop(schedule);
-        for done in self.requests {
-            done(failure.clone().map_or(Ok(()), Err));
-        }
-        if more {
-            core.tick_checkpoints();
-        }
+        Run::start(self.clone(), closed, requests, spread);
     }
 }

@@ -1,0 +1,176 @@
+//! One checkpoint, from the first sync of a shard's log to the manifest being in force.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use super::mend::Mender;
+use super::{Done, Garbage, Published};
+use crate::Result;
+use crate::catalog::Catalog;
+use crate::core::Core;
+use crate::env::Pool;
+use crate::format::Dir;
+use crate::format::manifest::Manifest;
+
+/// Shard logs synced together while commits go on. A record's sync may queue behind all of them.
+const SYNC_GROUP: usize = 8;
+/// The same when nothing waits on the disk, or the checkpoint is late.
+const HURRIED_GROUP: usize = 64;
+/// Groups grow if there would be more than this.
+const MOST_GROUPS: usize = 1024;
+
+pub(super) struct Run {
+    core: Arc<Core>,
+    base: Arc<Published>,
+    catalog: Catalog,
+    vouched: u64,
+    closed: bool,
+    version: u64,
+    log_bytes: u64,
+    retired: Vec<Garbage>,
+    requests: Vec<Done>,
+    mender: Arc<Mender>,
+    /// The time to spread the syncs over; zero to hurry.
+    spread: Duration,
+}
+
+impl Run {
+    /// Checkpoints all that has been returned, and then answers `requests`.
+    pub fn start(core: Arc<Core>, closed: bool, requests: Vec<Done>, spread: Duration) {
+        let base = core.checkpointer.published();
+        let mut ledger = core.ledger.lock();
+        let catalog = ledger.catalog.clone();
+        let (vouched, version, log_bytes) =
+            (ledger.saved().index, ledger.version, ledger.log_bytes);
+        let retired = std::mem::take(&mut ledger.retired);
+        ledger.retired_bytes = 0;
+        drop(ledger);
+
+        let mender = Arc::new(Mender::new(core.clone(), &base.catalog, &catalog));
+        let run = Self {
+            core,
+            base,
+            catalog,
+            vouched,
+            closed,
+            version,
+            log_bytes,
+            retired,
+            requests,
+            mender,
+            spread,
+        };
+        run.sync_from(0);
+    }
+
+    /// Syncs the changed logs a group at a time, so that the disk always has room for records.
+    fn sync_from(self, first: usize) {
+        let (core, all) = (self.core.clone(), self.mender.count());
+        let late = core.replay_bytes() > 2 * core.checkpoint_bytes();
+        let hurry = self.spread.is_zero() || late || core.is_closing();
+        let group = if hurry { HURRIED_GROUP } else { SYNC_GROUP.max(all / MOST_GROUPS) };
+        let count = all.saturating_sub(first).min(group);
+        if count == 0 {
+            let result = self.publish();
+            return self.end(result);
+        }
+        let share =
+            if hurry { Duration::ZERO } else { self.spread.mul_f64(count as f64 / all as f64) };
+        let (mender, until) = (self.mender.clone(), core.now() + share);
+        let work = move |at| mender.make_durable(first + at);
+        core.env.fan_out(Pool::Checkpoint, core.sync_width, count, work, move |results| {
+            if let Err(error) = results.into_iter().collect::<Result<()>>() {
+                return self.end(Err(error));
+            }
+            let core = self.core.clone();
+            let pause = until.saturating_sub(core.now());
+            core.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_from(first + count));
+        });
+    }
+
+    fn publish(&self) -> Result<Option<Manifest>> {
+        let (core, base) = (&self.core, &self.base);
+        let unchanged = self.version == base.version && self.vouched <= base.manifest.vouched;
+        if unchanged && (base.manifest.closed || !self.closed) {
+            return Ok(None);
+        }
+        let (mut new_logs, mut new_tables) = (false, false);
+        for (shard, state) in self.catalog.changed_since(&base.catalog) {
+            let old = base.catalog.shard(shard);
+            new_logs |= state.logs.iter().any(|log| old.log(log.first_seq).is_none());
+            new_tables |= state.tables != old.tables;
+        }
+        for (dir, changed) in [(Dir::Logs, new_logs), (Dir::Tables, new_tables)] {
+            if changed {
+                core.files.sync_dir(dir)?;
+            }
+        }
+
+        // A publish that fails may still take effect, so its number is never used again.
+        let mut schedule = core.checkpointer.schedule.lock();
+        let generation = schedule.next_generation;
+        schedule.next_generation += 1;
+        drop(schedule);
+        let (mut manifest, pages) =
+            Manifest::of(&self.catalog, generation, Some((&base.manifest, &base.catalog)));
+        manifest.closed = self.closed;
+        manifest.vouched = self.vouched.max(base.manifest.vouched);
+        manifest.next_table = core.next_table.load(Ordering::SeqCst);
+        core.checkpointer.reclaimer.lock().add_manifest(&manifest);
+        manifest.publish(&core.files, &pages)?;
+        Ok(Some(manifest))
+    }
+
+    fn end(mut self, result: Result<Option<Manifest>>) {
+        let core = self.core.clone();
+        let failure = match result {
+            Ok(None) => None,
+            Ok(Some(manifest)) => {
+                let Run { catalog, version, log_bytes, retired, .. } = self;
+                let published = Published { manifest, catalog, version, log_bytes };
+                core.put_in_force(published, &self.base, retired);
+                None
+            }
+            Err(error) => {
+                tracing::warn!(%error, "a checkpoint failed, and will be tried again");
+                if error.is_disk_full() {
+                    core.space.give_up_reserve();
+                }
+                core.report(&error);
+                core.ledger.lock().retired.append(&mut self.retired);
+                Some(error)
+            }
+        };
+        core.reclaim();
+        let mut schedule = core.checkpointer.schedule.lock();
+        (schedule.running, schedule.last_failed) = (false, failure.is_some());
+        let more = !schedule.requests.is_empty();
+        drop(schedule);
+        for done in self.requests {
+            done(failure.clone().map_or(Ok(()), Err));
+        }
+        if more {
+            core.tick_checkpoints();
+        }
+    }
+}
+
+impl Core {
+    /// Moves on from `base` to a manifest that is now durable.
+    fn put_in_force(&self, published: Published, base: &Published, retired: Vec<Garbage>) {
+        let (checkpointer, position) = (&self.checkpointer, *published.catalog.position());
+        self.counters.checkpointed();
+        checkpointer.reclaimer.lock().published(published.manifest.generation, retired);
+        self.segments.uncache(base.catalog.position().end.segment..position.end.segment);
+        *checkpointer.published.lock() = Arc::new(published);
+        let moved =
+            checkpointer.relocations.lock().take_if(|(needed, _)| *needed <= position.index);
+        for (shard, extents) in moved.into_iter().flat_map(|(_, shards)| shards) {
+            self.tree(shard).relocate(extents);
+        }
+        self.space
+            .restore_reserve()
+            .unwrap_or_else(|error| tracing::warn!(%error, "the store has no reserve"));
+    }
+}
