@@ -2,6 +2,7 @@
 
 mod create;
 mod repair;
+mod resume;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
@@ -9,22 +10,23 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 
+use self::resume::{Tail, resume_logs};
 use crate::catalog::Catalog;
 use crate::checkpoint::{Checkpointer, Garbage, Reclaimer};
 use crate::core::{Core, Events};
 use crate::disk::{Files, Handle};
 use crate::env::{Env, raise_descriptor_limit};
-use crate::format::record::{Place, Record};
+use crate::format::record::Place;
 use crate::format::{Dir, Name};
-use crate::layout::{Copies, Layout};
+use crate::layout::Layout;
 use crate::ledger::Ledger;
-use crate::log::{Segments, ShardLogs, ShardTail, Writer, batch_of};
+use crate::log::{Segments, ShardLogs, Writer};
 use crate::maintenance::Maintenance;
-use crate::pipeline::{Flight, Pipeline, Role, State};
+use crate::pipeline::{Pipeline, Role, State};
 use crate::replica::Recent;
 use crate::space::SpaceGuard;
 use crate::stats::Counters;
-use crate::tree::{Forest, Tree};
+use crate::tree::Forest;
 use crate::watermark::Watermark;
 use crate::{Error, Options, Result, image};
 
@@ -95,52 +97,21 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
     // A reader that pinned a root before an image was installed may need copies in them.
     orphans.extend(stale.into_iter().map(|name| Garbage::new(name, name.segment_size(), 0)));
     let segments = Arc::new(segments);
-    let oldest = Place {
-        segment: segments.all().first().map_or(0, |name| name.segment_number()),
-        offset: 0,
-    };
-    let after_manifest = layout.checkpointed.position().index + 1;
-    let first_index =
-        layout.reader.header(oldest).ok().flatten().map_or(after_manifest, |header| header.index);
+    let first_index = first_index(&segments, &mut layout);
 
     // A lone store has saved all that is durable. A replica waits for a leader's word on the rest.
     let last = layout.last();
     let saved_index =
         if replicated { layout.vouched().max(layout.catalog.position().index) } else { last.index };
-    let Layout { manifest, checkpointed, catalog, unreturned, mut copies, .. } = layout;
+    let Layout { manifest, checkpointed, catalog, unreturned, copies, .. } = layout;
     let recent = Recent::new(&catalog.overview, unreturned.iter().map(|(record, _)| record));
-    let (mut saved, mut ledger) =
-        (catalog.clone(), Ledger::new(catalog, last.head.seq, recovery.replayed_bytes));
-    let mut unsaved = Vec::new();
-    for (record, carried) in unreturned {
-        if record.header.index > saved_index {
-            unsaved.push((batch_of(&files, &record, &carried)?, record));
-            continue;
-        }
-        saved.apply(&record);
-        copies.add(&record);
-        ledger.save(record);
-    }
-    ledger.absorb();
+    let mut ledger = Ledger::new(catalog.clone(), last.head.seq, recovery.replayed_bytes);
+    let tail = Tail::replay(&files, catalog, copies, unreturned, saved_index, &mut ledger)?;
 
-    let info = saved.overview.info;
+    let durable = tail.durable();
+    let info = durable.overview.info;
     let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers);
-    let mut durable = saved.clone();
-    unsaved.iter().for_each(|(_, record)| durable.apply(record));
-    for (shard, state) in durable.written() {
-        let tail = state.logs.last().map(|log| ShardTail {
-            first_seq: log.first_seq,
-            len: log.len,
-            named: checkpointed.shard(shard).log(log.first_seq).is_some(),
-        });
-        logs.reset(
-            shard,
-            state.root,
-            tail,
-            state.logs.iter().rev().nth(1).map_or(0, |log| log.last_seq),
-            last.head.seq,
-        );
-    }
+    resume_logs(&logs, &durable, &checkpointed, last.head.seq);
     let hash_tree = durable.hash_tree();
     if hash_tree.root() != last.head.root {
         return Err(Name::Manifest(manifest.generation)
@@ -148,9 +119,7 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
     }
 
     let role = if replicated { Role::Following } else { Role::Alone };
-    let flights =
-        unsaved.iter().map(|(_, record)| Flight::recovered(Record::clone(record))).collect();
-    let state = State::new(role, (env.random)(), saved_index, flights, recent);
+    let state = State::new(role, (env.random)(), saved_index, tail.flights(), recent);
     let writer = Writer::new(files.clone(), segments.clone(), manifest.overview.salt, last);
     let reclaimer = Reclaimer::open(&files, &manifest, orphans)?;
     let watermark = Watermark::take(&files, ledger.returned(), (env.random)())?;
@@ -160,7 +129,7 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
         info,
         recovery,
         segments,
-        first_index: AtomicU64::new(first_index.min(after_manifest)),
+        first_index: AtomicU64::new(first_index),
         logs,
         space,
         sync_width: descriptors.syncs,
@@ -189,31 +158,18 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
         options,
         env,
     });
-    plant_trees(&core, &saved, &copies);
-    for (batch, _) in &unsaved {
-        batch
-            .parts
-            .iter()
-            .for_each(|part| core.tree(part.shard).append(&core.forest, batch.entries(part)));
-    }
+    tail.plant_trees(&core);
     core.recovery.damaged.iter().for_each(|error| core.report(error));
     core.tick();
     Ok(core)
 }
 
-/// Gives each written shard its tree. None reads anything until it is first used.
-fn plant_trees(core: &Core, saved: &Catalog, copies: &Copies) {
-    let mut relocations = Vec::new();
-    for (shard, state) in saved.written() {
-        let tree =
-            Tree::new(shard, state.tables.clone(), state.flushed_seq, copies.extents(shard, state));
-        core.trees[shard as usize].get_or_init(|| Box::new(tree));
-        if !copies.of(shard).is_empty() {
-            relocations.push((shard, Copies::default().extents(shard, state)));
-        }
-    }
-    *core.checkpointer.relocations.lock() =
-        (!relocations.is_empty()).then(|| (saved.position().index, relocations));
+/// The oldest record that history still has.
+fn first_index(segments: &Segments, layout: &mut Layout) -> u64 {
+    let segment = segments.all().first().map_or(0, |name| name.segment_number());
+    let oldest = layout.reader.header(Place { segment, offset: 0 }).ok().flatten();
+    let after_manifest = layout.checkpointed.position().index + 1;
+    oldest.map_or(after_manifest, |header| header.index.min(after_manifest))
 }
 
 /// Becomes the directory's one writer, and makes the store if it is missing and that was asked for.
