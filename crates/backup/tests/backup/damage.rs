@@ -26,6 +26,17 @@ fn scene(seed: u64) -> Subject {
     subject
 }
 
+/// Restores each backup's own root, and two that need its history and the backup before. Each must
+/// come back right, or be refused by the name of `object`. Gives those that are refused.
+fn refused_roots(subject: &Subject, object: &Path) -> Vec<u64> {
+    let is_refused = |&seq: &u64| match subject.try_restore(&subject.folder(), Some(seq)) {
+        Ok(_) => false,
+        Err(Error::Damaged { object: named, .. }) if Path::new(&named) == object => true,
+        Err(error) => panic!("{object:?} at seq {seq}: {error}"),
+    };
+    [3, 5, 6, 9, 11, 12, 15, 17, 18].into_iter().filter(is_refused).collect()
+}
+
 #[test]
 fn damage_to_any_object_is_named_and_never_restored() {
     let (subject, mut rng) = (scene(1), Rng::with_seed(1));
@@ -43,19 +54,19 @@ fn damage_to_any_object_is_named_and_never_restored() {
             let checked = check(&place, &Work::default()).unwrap();
             let named: Vec<_> = checked.damage.iter().map(|it| Path::new(&it.object)).collect();
             assert_eq!(named, [object]);
-            // A backup that the check blames is refused by name, at its own root or just before.
-            for &number in &checked.damage[0].backups {
-                let refusal = [6 * number, 6 * number - 1]
-                    .into_iter()
-                    .find_map(|seq| subject.try_restore(&place, Some(seq)).err());
-                let Some(Error::Damaged { object: named, .. }) = refusal else {
-                    panic!("{object:?} in backup {number}: {refusal:?}");
-                };
-                assert_eq!(Path::new(&named), object);
+            let refused = refused_roots(&subject, object);
+            let blamed = &checked.damage[0].backups;
+            // A backup that the check blames is refused, at its own root or just before.
+            for &number in blamed {
+                let roots = [6 * number, 6 * number - 1];
+                assert!(roots.iter().any(|seq| refused.contains(seq)), "{object:?} in {number}");
             }
-            // One that it does not blame is right, unless a newer record hides it.
-            if let Some(number) = checked.whole.last().filter(|_| !records.contains(&file)) {
-                subject.try_restore(&place, Some(6 * number)).unwrap();
+            // No root is refused unless the check blames a backup on the way to it.
+            for seq in refused {
+                assert!(blamed.range(seq / 6..=3).next().is_some(), "{object:?} at seq {seq}");
+                let is_hidden = records.contains(&file);
+                let is_whole = seq % 6 == 0 && checked.whole.contains(&(seq / 6));
+                assert!(is_hidden || !is_whole, "{object:?} at seq {seq}");
             }
         }
         fs::write(&file, good).unwrap();
