@@ -8,6 +8,7 @@ import sys
 import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 from time import monotonic
 
@@ -47,6 +48,8 @@ def play(name: str, args: argparse.Namespace, work: Path) -> Tally:
     if args.verbose:
         kinds = Counter(re.sub(r"\d+", "N", text)[:260] for text in rig.complaints.elements())
         print(*(f"  {name}: {n} x {text}" for text, n in kinds.most_common(12)), sep="\n")
+        gaps = [(round(b[0] - a[0]), a[1], b[1]) for a, b in pairwise(record.events)]
+        print(f"  {name}: longest wait between events: {max(gaps, default=None)}")
     if tally.violations:
         (rig.home / "record.pickle").write_bytes(pickle.dumps(record))
     else:
@@ -64,7 +67,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 testing/promises", description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("target/release/shardroot"))
     parser.add_argument("--seed", type=int, default=1, help="picks the requests and the faults")
-    parser.add_argument("--seconds", type=float, default=180, help="of faults, in each scenario")
+    parser.add_argument("--seconds", type=float, default=170, help="of faults, in each scenario")
     parser.add_argument(
         "--quick", dest="seconds", action="store_const", const=30, help="about a minute in all"
     )

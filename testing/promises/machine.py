@@ -166,11 +166,15 @@ class Node:
         self.observers: list[Process] = []
         self.disk.mkdir()
         if disk == "tmpfs":
-            system("mount", "-t", "tmpfs", "-o", "size=192m", "tmpfs", self.disk)
+            system("mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", self.disk)
         elif disk == "ext4":
             system("mkfs.ext4", "-q", "-b", "4096", self.image, "512M")
-            system("mount", "-o", "loop", self.image, self.disk)
+            self.mount()
         rig.cleanup.callback(self.release)
+
+    def mount(self) -> None:
+        system("mount", "-o", "loop", self.image, self.disk)
+        system("fstrim", self.disk)  # Keeps the image sparse.
 
     def release(self) -> None:
         if self.disk.is_mount():
@@ -213,7 +217,7 @@ class Node:
         wait_until(
             "the unmount", lambda: not subprocess.run(["umount", "-q", self.disk]).returncode
         )
-        system("mount", "-o", "loop", self.image, self.disk)
+        self.mount()
 
     def swap_dir(self, copy: Path | None) -> None:
         """Puts an older copy, or an empty directory, in the place of a stopped node's."""

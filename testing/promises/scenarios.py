@@ -23,6 +23,7 @@ class Plan:
     flags: str
     faults: list[Callable[["Scenario"], None]]
     fsync_delay: float = 0.001
+    share: float = 1  # Of the run's time. Each fault happens at least once.
 
     def store_flags(self) -> list[str]:
         delay = f"{round(self.fsync_delay * 1000)}ms"
@@ -38,20 +39,21 @@ class Scenario:
 
     def run(self, seconds: float) -> None:
         """Does each fault once, and goes on in shuffled rounds until the time is up."""
-        deadline = monotonic() + seconds
+        deadline = monotonic() + seconds * self.plan.share
         self.create()
         self.load()
+        self.progress()
         faults = self.random.sample(self.plan.faults, len(self.plan.faults))
         done = 0
         while done < len(faults) or monotonic() < deadline:
             if done % len(faults) == 0:
                 self.random.shuffle(faults)
             fault = faults[done % len(faults)]
-            self.progress()
             sleep(self.random.uniform(0.2, 3))
             self.rig.note(fault.__name__)
             fault(self)
             self.heal()
+            self.progress()
             self.rig.tally.checked[self.plan_name(self.plan, fault)] += 1
             done += 1
         self.finish()
@@ -119,7 +121,6 @@ class Scenario:
 
     def finish(self) -> None:
         rig = self.rig
-        self.progress()
         for client in self.clients:
             client.finishing.set()
         wait_until("every answer", lambda: not any(c.thread.is_alive() for c in self.clients))
@@ -257,8 +258,20 @@ class Scenario:
         holder.start()
 
     def replacement(self) -> None:
-        old, new = self.victim(), self.new_node()
-        if self.random.random() < 0.5:
+        self.replace(self.victim(), dead=self.random.random() < 0.5)
+
+    def replacement_of_all(self) -> None:
+        """The leader goes last, so the clients never had cause to ask who the members are."""
+        leader, *followers = self.by_role()
+        for follower in followers:
+            self.replace(follower, dead=False)
+            self.heal()
+        sleep(12)  # Time enough for a client to refresh its map.
+        self.replace(leader, dead=True)
+
+    def replace(self, old: Node, dead: bool) -> None:
+        new = self.new_node()
+        if dead:
             old.stop()
         new.start()
         replace = ["cluster", "replace", old.addr, new.addr, *self.rig.target()]
@@ -346,13 +359,14 @@ KILLS = [S.kill_one, S.kill_in_recovery, S.kill_client, S.pause, S.clean_restart
 PLANS = {
     "library": Plan(0, "folder", 5, SMALL, [S.kill_client]),
     "lone": Plan(1, "folder", 4096, SMALL, [*KILLS, S.compact]),
-    "lone-slow": Plan(1, "folder", 8, "", [S.kill_one, S.kill_client], fsync_delay=0.06),
+    "lone-slow": Plan(1, "folder", 8, "", [S.kill_one, S.kill_client], fsync_delay=0.06, share=0.5),
     "lone-full": Plan(1, "tmpfs", 12, f"{SMALL} {MIXED}", [S.full_disk, S.kill_one]),
     "lone-power": Plan(1, "ext4", 24, SMALL, [S.power_loss, S.disk_error, S.kill_one]),
     "lone-power-plain": Plan(1, "ext4", 24, PLAIN, [S.power_loss, S.disk_error]),
     "three": Plan(3, "folder", 64, SMALL, [*KILLS, S.kill_all]),
     "three-old": Plan(3, "folder", 16, MIXED, [S.old_disk, S.forgetful_majority]),
     "three-new": Plan(3, "folder", 16, SMALL, [S.emptied_disk, S.replacement, S.compact]),
+    "three-moved": Plan(3, "folder", 8, SMALL, [S.replacement_of_all], share=0),
     "three-full": Plan(3, "tmpfs", 12, SMALL, [S.full_disk, S.one_full_disk]),
     "three-power": Plan(3, "ext4", 24, SMALL, [S.power_loss, S.power_loss_of_one, S.disk_error]),
 }
