@@ -43,6 +43,13 @@ pub(super) enum Body {
     Overflowed,
 }
 
+/// An amount of commits.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Load {
+    pub commits: usize,
+    pub weight: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
     commits: VecDeque<Pending>,
@@ -70,6 +77,22 @@ impl Reply {
     }
 }
 
+impl Load {
+    pub fn add(&mut self, pending: &Pending) {
+        self.commits += 1;
+        self.weight += pending.weight;
+    }
+
+    pub fn remove(&mut self, part: Load) {
+        self.commits -= part.commits;
+        self.weight -= part.weight;
+    }
+
+    pub fn is_below(self, most: Load) -> bool {
+        self.commits < most.commits && self.weight < most.weight
+    }
+}
+
 impl Queue {
     pub fn len(&self) -> usize {
         self.commits.len()
@@ -79,17 +102,21 @@ impl Queue {
         self.commits.is_empty()
     }
 
-    /// Takes at most `count` commits, stopping once they weigh `weight`.
-    pub fn take(&mut self, count: usize, weight: usize) -> Vec<Pending> {
-        let mut taken = 0;
-        let fits = |pending: &&Pending| (taken < weight).then(|| taken += pending.weight).is_some();
-        let count = self.commits.iter().take(count).take_while(fits).count();
-        self.weight -= taken;
-        self.commits.drain(..count).collect()
+    /// Takes commits until they reach `most`.
+    pub fn take(&mut self, most: Load) -> Vec<Pending> {
+        let mut taken = Load::default();
+        for pending in &self.commits {
+            if !taken.is_below(most) {
+                break;
+            }
+            taken.add(pending);
+        }
+        self.weight -= taken.weight;
+        self.commits.drain(..taken.commits).collect()
     }
 
     pub fn take_all(&mut self) -> Vec<Pending> {
-        self.take(usize::MAX, usize::MAX)
+        self.take(Load { commits: usize::MAX, weight: usize::MAX })
     }
 }
 
@@ -125,7 +152,7 @@ impl Core {
             return pending.reply.turn_away(Cause::Closed, "the store is closed");
         }
         let queued = state.queued();
-        if queued >= QUEUE_COMMITS || state.queue.weight + weight > most_weight {
+        if queued >= QUEUE_COMMITS || state.queue.weight + state.parked.weight + weight > most_weight {
             if pending.reply.id.is_none() || queued >= QUEUE_COMMITS / 2 * 3 {
                 drop(state);
                 return pending.reply.turn_away(Cause::Overloaded, OVERLOADED);

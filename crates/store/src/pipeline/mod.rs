@@ -22,6 +22,7 @@ mod draft;
 mod encoded;
 mod finish;
 mod order;
+mod parking;
 mod resolve;
 mod rollback;
 mod show;

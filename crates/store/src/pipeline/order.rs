@@ -3,17 +3,18 @@
 //! Nothing is answered here. Even a conflict waits until the commits that it was judged against
 //! are saved, so that no answer reveals state that may yet be rolled back.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 
 use super::Flight;
-use super::admit::{Body, OVERLOADED, Pending, Reply};
+use super::admit::{Body, Load, OVERLOADED, Pending, Reply};
 use super::draft::Draft;
 use super::encoded::Encoded;
 use super::finish::{Replies, Verdict};
+use super::parking::Parked;
 use super::resolve::{Stop, keys_read, resolve};
 use super::state::{Role, Stage, Task};
 use crate::core::Core;
@@ -24,8 +25,8 @@ use crate::replica::{Event, LogEntry};
 use crate::tree::{Lookup, Reach};
 use crate::{Cause, CommitError, Error, Identity, Result, Seq, ShardId, Versioned, ledger};
 
-const BATCH_COMMITS: usize = 4096;
-const BATCH_BYTES: usize = 4 << 20;
+/// A batch takes up to this much from the queue, and as much again of parked commits.
+const BATCH: Load = Load { commits: 4096, weight: 4 << 20 };
 /// Clients that the sequencer keeps in mind before it prunes them.
 const CLIENTS_KEPT: usize = 1 << 17;
 
@@ -43,11 +44,7 @@ pub(super) struct Sequencer {
     /// What `clients` is true for.
     role: Option<Role>,
     clients: HashMap<Bytes, Decided, foldhash::fast::RandomState>,
-    /// Commits that wait for a cold read, and those that must not pass them.
-    parked: BTreeMap<u64, Parking>,
-    parkings: u64,
-    /// The parking of each stream, and of each client that has no stream.
-    parked_by: HashMap<Line, u64>,
+    parked: Parked,
 }
 
 /// The highest number that a client has had judged. No number up to it runs again.
@@ -58,19 +55,6 @@ struct Decided {
     saved_by: Option<u64>,
     /// The last draft that lists the client, and where.
     slot: Option<(u64, usize)>,
-}
-
-/// What keeps commits in order.
-#[derive(Clone, PartialEq, Eq, Hash)]
-enum Line {
-    Stream(usize),
-    Client(Bytes),
-}
-
-struct Parking {
-    line: Option<Line>,
-    /// Each with a flag that is set once its keys have been read.
-    commits: VecDeque<(Pending, Arc<AtomicBool>)>,
 }
 
 /// One run of the stage.
@@ -93,9 +77,7 @@ impl Sequencer {
             round: 0,
             role: None,
             clients: HashMap::default(),
-            parked: BTreeMap::new(),
-            parkings: 0,
-            parked_by: HashMap::new(),
+            parked: Parked::default(),
         }
     }
 
@@ -134,18 +116,6 @@ impl Sequencer {
         Batch { summary, ..Batch::default() }
     }
 
-    fn parked_count(&self) -> usize {
-        self.parked.values().map(|parking| parking.commits.len()).sum()
-    }
-
-    fn take_parked(&mut self) -> impl Iterator<Item = Pending> + use<> {
-        self.parked_by.clear();
-        std::mem::take(&mut self.parked)
-            .into_values()
-            .flat_map(|parking| parking.commits)
-            .map(|(pending, _)| pending)
-    }
-
     /// Forgets clients, if there are too many. Says whether the fence must move, because a
     /// decision that only this table knew of is gone.
     fn prune(&mut self, saved_index: u64) -> bool {
@@ -180,7 +150,7 @@ impl Core {
             state.warmed = false;
             drop(state);
             sequencer
-                .take_parked()
+                .parked.take_all()
                 .chain(queued)
                 .for_each(|pending| pending.reply.turn_away(cause, &message));
         } else if state.truncate_to.is_some() || state.failure.is_some() {
@@ -202,7 +172,7 @@ impl Core {
             } else if sequencer.prune(state.saved_index) {
                 state.fence = state.fence.wrapping_add(1);
             }
-            let (queued, fence) = (state.queue.take(BATCH_COMMITS, BATCH_BYTES), state.fence);
+            let (queued, fence) = (state.queue.take(BATCH), state.fence);
             state.warmed = false;
             drop(state);
             let round = Round {
@@ -220,7 +190,7 @@ impl Core {
         }
 
         let mut state = self.pipeline.state.lock();
-        (state.ordered_index, state.parked) = (sequencer.index, sequencer.parked_count());
+        (state.ordered_index, state.parked) = (sequencer.index, sequencer.parked.load);
         drop(sequencer);
         if let Some(error) = failed {
             state.fail(&error, false);
@@ -301,52 +271,28 @@ impl Round<'_> {
         self.verdicts.reserve(queued.len());
         self.unpark();
         for pending in queued {
-            if !self.sequencer.parked_by.is_empty()
-                && let Some(&parking) =
-                    line_of(&pending.reply).and_then(|line| self.sequencer.parked_by.get(&line))
-            {
-                self.park(parking, pending);
-            } else if let Some(cold) = self.judge(pending, Reach::Memory) {
-                self.sequencer.parkings += 1;
-                self.park(self.sequencer.parkings, cold);
+            let waiting = match self.sequencer.parked.blocks(&pending) {
+                true => Some(pending),
+                false => self.judge(pending, Reach::Memory),
+            };
+            if let Some(pending) = waiting {
+                let is_warm = self.core.warm(&pending.body);
+                self.sequencer.parked.park(pending, is_warm);
             }
         }
         self.verdicts
     }
 
-    fn park(&mut self, number: u64, pending: Pending) {
-        let parking = self.sequencer.parked.entry(number).or_insert_with(|| {
-            let line = line_of(&pending.reply);
-            self.sequencer.parked_by.extend(line.clone().map(|line| (line, number)));
-            Parking { line, commits: VecDeque::new() }
-        });
-        let warm = self.core.warm(&pending.body);
-        parking.commits.push_back((pending, warm));
-    }
-
     fn unpark(&mut self) {
-        let mut parked = std::mem::take(&mut self.sequencer.parked);
-        parked.retain(|_, parking| {
-            while let Some((pending, _)) =
-                parking.commits.pop_front_if(|(_, warm)| warm.load(Ordering::SeqCst))
-            {
-                // Its keys were just read, so this waits for the disk only if the cache is tiny.
-                let cold = self.judge(pending, Reach::Disk);
-                assert!(
-                    cold.is_none(),
-                    "a read of the latest state that may use the disk always ends"
-                );
-                if self.sequencer.draft.size() > BATCH_BYTES {
-                    self.core.pipeline.state.lock().warmed = true;
-                    break;
-                }
-            }
-            if let (true, Some(line)) = (parking.commits.is_empty(), &parking.line) {
-                self.sequencer.parked_by.remove(line);
-            }
-            !parking.commits.is_empty()
-        });
-        self.sequencer.parked = parked;
+        let (warm, is_full) = self.sequencer.parked.take_warm(BATCH);
+        if is_full {
+            self.core.pipeline.state.lock().warmed = true;
+        }
+        for pending in warm {
+            // Its keys were just read, so this waits for the disk only if they outgrow the cache.
+            let cold = self.judge(pending, Reach::Disk);
+            assert!(cold.is_none(), "a read of the latest state that may use the disk always ends");
+        }
     }
 
     /// Decides a commit, or gives it back if that needs a read beyond `reach`.
@@ -444,9 +390,4 @@ impl Round<'_> {
         }
         Ok(Verdict::Applied(sequencer.draft.add(encoded)))
     }
-}
-
-fn line_of(reply: &Reply) -> Option<Line> {
-    let stream = reply.lane.as_ref().map(|lane| Line::Stream(Arc::as_ptr(lane).addr()));
-    stream.or_else(|| reply.id.as_ref().map(|id| Line::Client(id.client.clone())))
 }

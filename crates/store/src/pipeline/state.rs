@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::Flight;
-use super::admit::{Pending, Queue};
+use super::admit::{Load, Pending, Queue};
 use super::finish::Replies;
 use crate::replica::{LogEntry, Recent};
 use crate::{Cause, Error};
@@ -77,7 +77,7 @@ pub(crate) struct State {
     /// A cold read has finished, so a parked commit can go on.
     pub(super) warmed: bool,
     /// Commits that wait for cold reads, or behind one that does.
-    pub(super) parked: usize,
+    pub(super) parked: Load,
     pub(super) held: bool,
     pub(super) abandoned: bool,
 
@@ -121,7 +121,7 @@ impl State {
             appends: VecDeque::new(),
             notes: VecDeque::new(),
             warmed: false,
-            parked: 0,
+            parked: Load::default(),
             held: false,
             abandoned: false,
             busy: [false; 8],
@@ -233,7 +233,7 @@ impl State {
 
     /// Whether nothing runs, and nothing will unless it is asked to.
     pub fn is_quiet(&self) -> bool {
-        !self.busy.contains(&true) && self.queue.is_empty() && self.parked == 0
+        !self.busy.contains(&true) && self.queue.is_empty() && self.parked.commits == 0
     }
 
     /// Whether the commit log may hold a record that could not be voided.
@@ -243,7 +243,7 @@ impl State {
 
     /// Commits that wait to be ordered.
     pub fn queued(&self) -> usize {
-        self.queue.len() + self.parked
+        self.queue.len() + self.parked.commits
     }
 
     /// Stops every stage for good, and gives the commits that were queued.
