@@ -17,6 +17,9 @@ pub mod limits {
     pub const COMMIT_BYTES: usize = 32 << 20;
     /// Operations in a commit, and separately its conditions.
     pub const COMMIT_OPS: usize = 100_000;
+    /// Bytes of stored values that a commit's conditions, `add`s and `skip_unchanged` read. Other
+    /// commits wait for those reads.
+    pub const COMMIT_READ_BYTES: usize = 1 << 30;
     /// Bytes of keys and values in the answers to one list of reads.
     pub const READ_BYTES: usize = 64 << 20;
     /// Bytes in a client's name.

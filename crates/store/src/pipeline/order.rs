@@ -15,7 +15,7 @@ use super::draft::Draft;
 use super::encoded::Encoded;
 use super::finish::{Replies, Verdict};
 use super::parking::Parked;
-use super::resolve::{Stop, keys_read, resolve};
+use super::resolve::{Stop, keys_read, metered, resolve};
 use super::state::{Role, Stage, Task};
 use crate::core::Core;
 use crate::env::Pool;
@@ -251,9 +251,8 @@ impl Core {
             let (core, done) = (self.clone(), done.clone());
             self.env.spawn(Pool::Wait, move || {
                 // The order stage meets any error again, and answers with it.
-                let _ = keys
-                    .iter()
-                    .try_for_each(|(shard, key)| core.latest(*shard, key, Reach::Disk).map(drop));
+                let read = metered(|shard, key| core.latest(shard, key, Reach::Disk));
+                let _ = keys.iter().try_for_each(|(shard, key)| read(*shard, key).map(drop));
                 done.store(true, Ordering::SeqCst);
                 let mut state = core.pipeline.state.lock();
                 state.warmed = true;

@@ -1,11 +1,14 @@
 //! The part of a commit that reads: its conditions, its `add`s and `skip_unchanged`.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use crate::table::Moment;
+use crate::tree::Deletes;
 use crate::{
-    Cause, Commit, CommitError, Condition, Error, Expect, Op, Seq, ShardId, Versioned, appended_key,
+    limits,    Cause, Commit, CommitError, Condition, Error, Expect, Op, Seq, ShardId, Versioned, appended_key,
 };
 
 /// Why a commit could not be resolved.
@@ -33,6 +36,23 @@ pub(super) fn keys_read(commit: &Commit) -> impl Iterator<Item = (ShardId, &Byte
     commit.conditions.iter().map(|condition| (condition.shard, &condition.key)).chain(by_ops)
 }
 
+/// Wraps a way to read stored keys, so that it fails once one commit has read too much.
+pub(super) fn metered(
+    stored: impl Fn(ShardId, &[u8]) -> Result<Option<Versioned>, Stop>,
+) -> impl Fn(ShardId, &[u8]) -> Result<Option<Versioned>, Stop> {
+    let (bytes, limit) = (Cell::new(0), limits::COMMIT_READ_BYTES);
+    move |shard, key| {
+        let found = stored(shard, key)?;
+        bytes.update(|bytes| bytes + found.as_ref().map_or(0, |found| found.value.len()));
+        if bytes.get() > limit {
+            return Err(Stop::Failed(CommitError::Invalid(format!(
+                "commit too large: the values that it reads pass the limit of {limit} bytes; split it"
+            ))));
+        }
+        Ok(found)
+    }
+}
+
 /// Checks the conditions, and gives the operations to log if the commit becomes `seq`. `stored`
 /// reads a key as all earlier commits leave it.
 pub(super) fn resolve(
@@ -40,6 +60,7 @@ pub(super) fn resolve(
     seq: Seq,
     stored: impl Fn(ShardId, &[u8]) -> Result<Option<Versioned>, Stop>,
 ) -> Result<Vec<Op>, Stop> {
+    let stored = metered(stored);
     for (at, condition) in commit.conditions.iter().enumerate() {
         check(at, condition, stored(condition.shard, &condition.key)?)?;
     }
@@ -119,10 +140,11 @@ fn add(shard: ShardId, key: &[u8], counter: Option<&[u8]>, by: i64) -> Result<By
 struct OwnWrites {
     seq: Seq,
     ops: Vec<Op>,
-    /// How many of `ops` are in the two indexes below, which hold places in `ops`.
+    /// How many of `ops` are in the two indexes below.
     indexed: usize,
+    /// Places in `ops`.
     last_write: BTreeMap<(ShardId, Bytes), usize>,
-    range_deletes: BTreeMap<ShardId, Vec<usize>>,
+    range_deletes: BTreeMap<ShardId, Deletes>,
 }
 
 impl OwnWrites {
@@ -134,18 +156,13 @@ impl OwnWrites {
     ) -> Result<Option<Bytes>, Stop> {
         self.index();
         let written = self.last_write.get(&(shard, key.clone())).copied();
-        let found = match written.map(|at| &self.ops[at]) {
-            Some(Op::Put { value, .. }) => {
-                Some(Versioned { value: value.clone(), version: self.seq })
-            }
+        let found = match written.map(|at| (at, &self.ops[at])) {
+            Some((at, Op::Put { value, .. })) => Some((moment(self.seq, at), value.clone())),
             Some(_) => None,
-            None => stored(shard, key)?,
+            None => stored(shard, key)?.map(|found| (Moment::of(found.version), found.value)),
         };
-        let ranges = self.range_deletes.get(&shard).into_iter().flatten().rev();
-        let mut later = ranges.take_while(|&&at| Some(at) > written).map(|&at| &self.ops[at]);
-        Ok(found
-            .filter(|found| !later.any(|range| covers(range, key, found.version)))
-            .map(|found| found.value))
+        let below = self.range_deletes.get(&shard).map(|deletes| deletes.below(key, self.seq));
+        Ok(found.filter(|&(moment, _)| Some(moment) >= below).map(|(_, value)| value))
     }
 
     fn index(&mut self) {
@@ -154,14 +171,18 @@ impl OwnWrites {
                 Op::Put { shard, key, .. } | Op::Delete { shard, key } => {
                     self.last_write.insert((*shard, key.clone()), at);
                 }
-                _ => self.range_deletes.entry(op.shard()).or_default().push(at),
+                Op::DeleteRange { shard, start, end, before_seq } => {
+                    let (moment, before_seq) = (moment(self.seq, at), before_seq.unwrap_or(Seq::MAX));
+                    let deletes = self.range_deletes.entry(*shard).or_default();
+                    deletes.push(moment, start, end.as_deref(), before_seq);
+                }
+                Op::Add { .. } | Op::Append { .. } => unreachable!("these have become puts"),
             }
         }
         self.indexed = self.ops.len();
     }
 }
 
-fn covers(range: &Op, key: &Bytes, version: Seq) -> bool {
-    matches!(range, Op::DeleteRange { start, end, before_seq, .. }
-        if start <= key && end.as_ref().is_none_or(|end| key < end) && before_seq.is_none_or(|seq| version < seq))
+fn moment(seq: Seq, at: usize) -> Moment {
+    Moment { seq, op: at as u32 }
 }

@@ -13,7 +13,7 @@ const GROUP: usize = 16;
 const LEVELS: usize = 4;
 
 #[derive(Default)]
-pub(super) struct Deletes {
+pub(crate) struct Deletes {
     seqs: Vec<Seq>,
     /// Single deletes, then ever larger groups.
     levels: Vec<Vec<Arc<Ranges>>>,
@@ -39,6 +39,11 @@ impl Deletes {
             }
             ranges = Ranges::union(&level[level.len() - GROUP..]);
         }
+    }
+
+    /// As of `at`, versions of `key` below this are deleted.
+    pub fn below(&self, key: &[u8], at: Seq) -> Moment {
+        self.layers(at).map(|layer| layer.below(key)).max().unwrap_or_default()
     }
 
     /// Layers that together delete what was deleted as of `at`.

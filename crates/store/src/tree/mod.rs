@@ -27,6 +27,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
+pub(crate) use deletes::Deletes;
 pub use forest::Forest;
 pub(crate) use merge::Merge;
 pub(crate) use output::Output;

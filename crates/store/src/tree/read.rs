@@ -34,7 +34,7 @@ impl View<'_> {
         let memtable = self.indexed(at, Need::Points)?;
         if let Some(index) = memtable.index() {
             let log = &memtable.log;
-            below = index.deletes.layers(at).map(|layer| layer.below(key)).max().unwrap_or(below);
+            below = index.deletes.below(key, at);
             if let Some(place) =
                 index.find(log, key, hash).and_then(|id| index.version(log, id, at))
             {
