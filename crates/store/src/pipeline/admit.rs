@@ -1,8 +1,10 @@
 //! The door of the pipeline: limits, and a bounded queue.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
 
 use super::encoded::Encoded;
 use super::resolve::keys_read;
@@ -19,6 +21,9 @@ const OP_OVERHEAD: usize = 128;
 pub(crate) struct Lane {
     /// One of them ended unknown. It may yet be retried, so no later one may run before it.
     broken: AtomicBool,
+    /// The first client that had an attempt refused, and whether another has had one since.
+    refused: OnceLock<Bytes>,
+    several_refused: AtomicBool,
 }
 
 /// The way back to a commit's caller.
@@ -70,6 +75,25 @@ impl Reply {
     pub fn turn_away(self, cause: Cause, message: &str) {
         let error = if self.id.is_some() { CommitError::Unknown } else { CommitError::Refused };
         self.send(Err(error(cause, message.into())));
+    }
+
+    /// Notes that this attempt is refused. A refusal is not on disk, so if the answer is lost in a
+    /// restart, the commit is sent again and runs, unless a later one of its client was saved.
+    /// Only an attempt with a fence can outlive its store like that.
+    pub(super) fn note_refusal(&self) {
+        if let (Some(lane), Some(id @ Identity { fence: Some(_), .. })) = (&self.lane, &self.id)
+            && *lane.refused.get_or_init(|| Bytes::copy_from_slice(&id.client)) != id.client
+        {
+            lane.several_refused.store(true, Ordering::SeqCst);
+        }
+    }
+
+    /// Whether a refused commit of another client could run behind this one. If so, this one must
+    /// come again on a new stream, which its caller opens once it has heard of the refusal.
+    pub(super) fn follows_refusal(&self) -> bool {
+        let (Some(lane), Some(id)) = (&self.lane, &self.id) else { return false };
+        let several = || lane.several_refused.load(Ordering::SeqCst);
+        lane.refused.get().is_some_and(|client| *client != id.client || several())
     }
 
     pub(super) fn lane_is_broken(&self) -> bool {

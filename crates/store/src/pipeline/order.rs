@@ -30,6 +30,8 @@ const BATCH: Load = Load { commits: 4096, weight: 4 << 20 };
 /// Clients that the sequencer keeps in mind before it prunes them.
 const CLIENTS_KEPT: usize = 1 << 17;
 
+const UNSETTLED: &str = "an earlier attempt must be settled first; retry on a new stream";
+
 pub(super) struct Sequencer {
     /// The last batch that was ordered.
     index: u64,
@@ -300,26 +302,41 @@ impl Round<'_> {
         if pending.reply.lane_is_broken()
             || id.and_then(|id| id.fence).is_some_and(|fence| fence != self.fence)
         {
-            pending.reply.turn_away(
-                Cause::Fenced,
-                "an earlier attempt must be settled first; retry on a new stream",
-            );
+            pending.reply.turn_away(Cause::Fenced, UNSETTLED);
             return None;
         }
         let verdict = match id.and_then(|id| self.recognize(id)) {
             Some(verdict) => verdict,
             None => {
-                let verdict = match self.apply(&mut pending.body, reach) {
+                let verdict = match self.apply(&mut pending.body, &pending.reply, reach) {
                     Ok(verdict) => verdict,
                     Err(Stop::Failed(error)) => Verdict::Failed(error),
                     Err(Stop::Cold) => return Some(pending),
+                    Err(Stop::Early) => {
+                        pending.reply.turn_away(Cause::Fenced, UNSETTLED);
+                        return None;
+                    }
                 };
                 id.into_iter().for_each(|id| self.decide(id, &verdict));
                 verdict
             }
         };
+        if id.is_some_and(|id| self.may_be_refused(id, &verdict)) {
+            pending.reply.note_refusal();
+        }
         self.verdicts.push((pending.reply, verdict));
         None
+    }
+
+    /// Whether `verdict` may be a refusal that only this run of the store knows of.
+    fn may_be_refused(&self, id: &Identity, verdict: &Verdict) -> bool {
+        match verdict {
+            Verdict::Failed(error) => matches!(error, CommitError::Refused(..)),
+            Verdict::Retry => {
+                self.sequencer.clients.get(&id.client).is_some_and(|last| last.saved_by.is_none())
+            }
+            Verdict::Applied(_) | Verdict::Unchanged => false,
+        }
     }
 
     /// The verdict on an identity that must not run, if this is one.
@@ -364,7 +381,7 @@ impl Round<'_> {
     }
 
     /// Puts a commit into the draft. If it stops at a cold read, `body` is left as it was.
-    fn apply(&mut self, body: &mut Body, reach: Reach) -> Result<Verdict, Stop> {
+    fn apply(&mut self, body: &mut Body, reply: &Reply, reach: Reach) -> Result<Verdict, Stop> {
         let refuse =
             |cause, message: &str| Err(Stop::Failed(CommitError::Refused(cause, message.into())));
         let (core, sequencer) = (self.core, &mut *self.sequencer);
@@ -386,6 +403,9 @@ impl Round<'_> {
                 Cause::DiskFull,
                 "the disk is full; delete data or free space, and commits resume",
             );
+        }
+        if reply.follows_refusal() {
+            return Err(Stop::Early);
         }
         Ok(Verdict::Applied(sequencer.draft.add(encoded)))
     }

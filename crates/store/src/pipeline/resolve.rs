@@ -15,6 +15,8 @@ use crate::{
 pub(super) enum Stop {
     /// A key is not in memory.
     Cold,
+    /// An earlier commit of its stream must be settled first.
+    Early,
     Failed(CommitError),
 }
 

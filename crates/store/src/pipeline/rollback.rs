@@ -109,7 +109,8 @@ impl Core {
 fn refuse(state: &mut State, keep: u64, failure: &Failure) {
     for replies in state.replies.iter_mut().filter(|replies| replies.index > keep) {
         replies.index = keep;
-        for (_, verdict) in &mut replies.verdicts {
+        for (reply, verdict) in &mut replies.verdicts {
+            reply.note_refusal();
             if !matches!(verdict, Verdict::Retry | Verdict::Failed(CommitError::Unknown(..))) {
                 *verdict =
                     Verdict::Failed(CommitError::Refused(failure.cause, failure.message.clone()));
