@@ -1,5 +1,6 @@
 //! The writer's handle on a store.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -65,6 +66,7 @@ impl Store {
 
     /// Commits, and waits for the outcome.
     pub fn commit(&self, commit: Commit) -> Outcome {
+        may_wait().map_err(|error| CommitError::Invalid(error.to_string()))?;
         self.core.env.wait(self.send(commit, None)).unwrap_or_else(abandoned)
     }
 
@@ -74,10 +76,24 @@ impl Store {
     }
 
     /// Queues the commit, and calls `done` with its outcome. That call is what returns the root:
-    /// observers see it only afterward. `done` runs on the store's threads, so it must be quick,
-    /// must not panic, and must not wait for the store.
+    /// observers see it only afterward. `done` runs on the store's threads, so it must be quick.
+    /// Calls that wait for a store fail there, and a panic ends only that callback.
     pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        self.core.admit(commit, None, Box::new(done));
+        self.submit_on(commit, None, done);
+    }
+
+    fn submit_on(
+        &self,
+        commit: Commit,
+        lane: Option<Arc<Lane>>,
+        done: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        // A simulation checks answers in its callbacks, and must see those checks fail.
+        if self.core.env.scheduler.is_simulated() {
+            return self.core.admit(commit, lane, Box::new(done));
+        }
+        let guarded = |outcome| drop(catch_unwind(AssertUnwindSafe(|| done(outcome))));
+        self.core.admit(commit, lane, Box::new(guarded));
     }
 
     /// A new [`Stream`].
@@ -187,6 +203,7 @@ impl Store {
 
     /// Checkpoints all that has been returned, and waits for it. The store does this by itself.
     pub fn checkpoint(&self) -> Result<()> {
+        may_wait()?;
         let (sender, receiver) = oneshot::channel();
         self.core.request_checkpoint(Box::new(|result| drop(sender.send(result))));
         self.core.env.wait(receiver).unwrap_or_else(|| Err(Error::closed()))
@@ -195,6 +212,7 @@ impl Store {
     /// Answers the commits in flight, checkpoints, and frees the directory, for every clone. An
     /// error here loses nothing: the next open recovers as after a crash.
     pub fn close(&self) -> Result<()> {
+        may_wait()?;
         self.core.env.wait(self.core.begin_close()).unwrap_or_else(|| Err(Error::closed()))
     }
 
@@ -214,13 +232,19 @@ impl Store {
 impl Stream {
     /// As [`Store::submit`]. The callbacks of commits that do not run may come out of order.
     pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        self.store.core.admit(commit, Some(self.lane.clone()), Box::new(done));
+        self.store.submit_on(commit, Some(self.lane.clone()), done);
     }
 
     /// As [`Store::commit_async`].
     pub fn commit_async(&self, commit: Commit) -> impl Future<Output = Outcome> + use<> {
         outcome(self.store.send(commit, Some(self.lane.clone())))
     }
+}
+
+/// Fails in a commit's callback, which the pipeline is waiting for.
+pub(crate) fn may_wait() -> Result<()> {
+    let why = "a commit's callback cannot wait for a store; use `submit`, or another thread";
+    if in_callback() { Err(Error::Invalid(why.into())) } else { Ok(()) }
 }
 
 async fn outcome(receiver: oneshot::Receiver<Outcome>) -> Outcome {

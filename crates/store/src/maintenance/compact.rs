@@ -51,6 +51,7 @@ impl Store {
     ///
     /// The store gives space back by itself. This is for when a value must be gone by a known time.
     pub fn compact(&self, shard: Option<ShardId>) -> Result<Compacted> {
+        crate::store::may_wait()?;
         let core = &self.core;
         if let Some(shard) = shard {
             crate::commit::check_key(shard, 0, core.info.shards).map_err(Error::Invalid)?;
