@@ -64,11 +64,14 @@ impl Store {
         let (done, finished) = oneshot::channel();
         core.start_compaction(before.iter().map(|&(shard, seq, _)| (shard, seq)), done)?;
         core.env.wait(finished).unwrap_or_else(|| Err(Error::closed()))?;
-        core.end_segment()?;
+        // Once the store has closed, the commit log may be another writer's. Closing waits for
+        // these guards, so none is held while this waits for a checkpoint.
+        let open = || core.enter().ok_or_else(Error::closed);
+        open()?.end_segment()?;
         self.checkpoint()?;
         // Segments that wait to be reused still have their old records.
-        core.segments.drop_reusable()?;
-        core.blank_spares()?;
+        open()?.segments.drop_reusable()?;
+        open()?.blank_spares()?;
 
         let total = |sizes: &[(ShardId, Seq, u64)]| sizes.iter().map(|size| size.2).sum();
         Ok(Compacted {
