@@ -18,7 +18,7 @@ use crate::{Error, Result, Seq};
 
 /// A file that the catalog no longer names.
 pub(crate) struct Garbage {
-    name: Name,
+    pub(super) name: Name,
     pub size: u64,
     /// The first generation that does not need it.
     retired: u64,

@@ -1,8 +1,8 @@
 //! The door of the pipeline: limits, and a bounded queue.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
@@ -176,7 +176,9 @@ impl Core {
             return pending.reply.turn_away(Cause::Closed, "the store is closed");
         }
         let queued = state.queued();
-        if queued >= QUEUE_COMMITS || state.queue.weight + state.parked.weight + weight > most_weight {
+        if queued >= QUEUE_COMMITS
+            || state.queue.weight + state.parked.weight + weight > most_weight
+        {
             if pending.reply.id.is_none() || queued >= QUEUE_COMMITS / 2 * 3 {
                 drop(state);
                 return pending.reply.turn_away(Cause::Overloaded, OVERLOADED);

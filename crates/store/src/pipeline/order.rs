@@ -152,7 +152,8 @@ impl Core {
             state.warmed = false;
             drop(state);
             sequencer
-                .parked.take_all()
+                .parked
+                .take_all()
                 .chain(queued)
                 .for_each(|pending| pending.reply.turn_away(cause, &message));
         } else if state.truncate_to.is_some() || state.failure.is_some() {

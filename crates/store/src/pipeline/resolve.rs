@@ -8,7 +8,8 @@ use bytes::Bytes;
 use crate::table::Moment;
 use crate::tree::Deletes;
 use crate::{
-    limits,    Cause, Commit, CommitError, Condition, Error, Expect, Op, Seq, ShardId, Versioned, appended_key,
+    Cause, Commit, CommitError, Condition, Error, Expect, Op, Seq, ShardId, Versioned,
+    appended_key, limits,
 };
 
 /// Why a commit could not be resolved.
@@ -174,7 +175,8 @@ impl OwnWrites {
                     self.last_write.insert((*shard, key.clone()), at);
                 }
                 Op::DeleteRange { shard, start, end, before_seq } => {
-                    let (moment, before_seq) = (moment(self.seq, at), before_seq.unwrap_or(Seq::MAX));
+                    let (moment, before_seq) =
+                        (moment(self.seq, at), before_seq.unwrap_or(Seq::MAX));
                     let deletes = self.range_deletes.entry(*shard).or_default();
                     deletes.push(moment, start, end.as_deref(), before_seq);
                 }
