@@ -6,10 +6,12 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
-use rustix::fs::{Advice, FallocateFlags};
+use rustix::fs::{Advice, FallocateFlags, fallocate};
+use rustix::io::{Errno, pread, pwrite, retry_on_intr};
 
 use super::{Disk, File, Lock, Mode, Space};
 
@@ -23,6 +25,7 @@ pub struct OsDisk {
 struct OsFile {
     file: fs::File,
     sync_delay: Duration,
+    has_locked: AtomicBool,
 }
 
 impl OsDisk {
@@ -49,7 +52,7 @@ impl Disk for OsDisk {
             .create(matches!(mode, Mode::Create | Mode::CreatePrivate))
             .mode(if mode == Mode::CreatePrivate { 0o600 } else { 0o644 })
             .open(self.dir.join(path))?;
-        Ok(Box::new(OsFile { file, sync_delay: self.sync_delay }))
+        Ok(Box::new(OsFile::new(file, self.sync_delay)))
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
@@ -95,11 +98,11 @@ impl Disk for OsDisk {
 
 impl File for OsFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        self.file.read_at(buffer, offset)
+        Ok(retry_on_intr(|| pread(&self.file, &mut *buffer, offset))?)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
-        self.file.write_at(bytes, offset)
+        Ok(retry_on_intr(|| pwrite(&self.file, bytes, offset))?)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -117,11 +120,17 @@ impl File for OsFile {
 
     fn punch(&self, range: Range<u64>) -> io::Result<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Ok(rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start)?)
+        match retry_on_intr(|| fallocate(&self.file, flags, range.start, range.end - range.start)) {
+            Err(Errno::OPNOTSUPP) => self.write_zeros(range.start..range.end.min(self.size()?)),
+            punched => Ok(punched?),
+        }
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size)?)
+        match retry_on_intr(|| fallocate(&self.file, FallocateFlags::empty(), 0, size)) {
+            Err(Errno::OPNOTSUPP) => self.write_zeros(self.size()?..size),
+            allocated => Ok(allocated?),
+        }
     }
 
     fn uncache(&self) {
@@ -135,6 +144,7 @@ impl File for OsFile {
             Lock::Shared => libc::F_RDLCK,
             Lock::Exclusive => libc::F_WRLCK,
         };
+        self.has_locked.store(true, Ordering::Relaxed);
         match self.lock_call(libc::F_OFD_SETLK, kind, range) {
             Ok(_) => Ok(true),
             Err(error) if matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EACCES)) => {
@@ -151,7 +161,29 @@ impl File for OsFile {
     }
 }
 
+impl Drop for OsFile {
+    /// Closing is not enough: a child process shares the locks until it calls `exec`, if it ever does.
+    fn drop(&mut self) {
+        if *self.has_locked.get_mut() {
+            let _ = self.try_lock(Lock::None, 0..i64::MAX as u64);
+        }
+    }
+}
+
 impl OsFile {
+    fn new(file: fs::File, sync_delay: Duration) -> Self {
+        Self { file, sync_delay, has_locked: AtomicBool::new(false) }
+    }
+
+    /// Stands in for `fallocate`, which a file system need not have.
+    fn write_zeros(&self, range: Range<u64>) -> io::Result<()> {
+        let zeros = vec![0; 1 << 20];
+        range.clone().step_by(zeros.len()).try_for_each(|offset| {
+            let len = (range.end - offset).min(zeros.len() as u64);
+            self.file.write_all_at(&zeros[..len as usize], offset)
+        })
+    }
+
     #[expect(unsafe_code, reason = "rustix has no open-file-description locks")]
     fn lock_call(&self, command: i32, kind: i32, range: Range<u64>) -> io::Result<libc::flock> {
         assert!(!range.is_empty(), "to the kernel, a length of 0 means the whole file");
@@ -167,5 +199,23 @@ impl OsFile {
             -1 => Err(io::Error::last_os_error()),
             _ => Ok(lock),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_ends_with_its_handle_even_if_a_child_has_the_descriptor() {
+        let path = tempfile::NamedTempFile::new().unwrap();
+        let open = || OsFile::new(path.reopen().unwrap(), Duration::ZERO);
+        let (first, second) = (open(), open());
+        // `dup` shares the open file description, as `fork` does.
+        let _inherited = first.file.try_clone().unwrap();
+        assert!(first.try_lock(Lock::Exclusive, 0..1).unwrap());
+        assert!(!second.try_lock(Lock::Exclusive, 0..1).unwrap());
+        drop(first);
+        assert!(second.try_lock(Lock::Exclusive, 0..1).unwrap());
     }
 }

@@ -17,6 +17,8 @@ use super::{Job, Pool, Scheduler};
 /// How long a thread waits for work before it ends.
 const LINGER: Duration = Duration::from_secs(5);
 
+const NO_THREAD: &str = "the system refused a new thread";
+
 pub(super) struct Threads {
     cores: usize,
     pools: [Arc<Workers>; 4],
@@ -77,7 +79,7 @@ impl Scheduler for Threads {
         state.due.insert(key, (self.pools[pool as usize].clone(), job));
         if !std::mem::replace(&mut state.running, true) {
             let timer = self.timer.clone();
-            start("timer", move || timer.run());
+            start("timer", move || timer.run()).expect(NO_THREAD);
         } else if state.due.first_key_value().is_some_and(|(first, _)| *first == key) {
             self.timer.changed.notify_one();
         }
@@ -92,11 +94,8 @@ impl Scheduler for Threads {
     }
 }
 
-fn start(name: &str, body: impl FnOnce() + Send + 'static) {
-    thread::Builder::new()
-        .name(format!("sr-{name}"))
-        .spawn(body)
-        .expect("the system refused a new thread");
+fn start(name: &str, body: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    thread::Builder::new().name(format!("sr-{name}")).spawn(body).map(drop)
 }
 
 impl Workers {
@@ -110,7 +109,12 @@ impl Workers {
             state.threads += 1;
             drop(state);
             let workers = self.clone();
-            start(self.name, move || workers.run());
+            if start(self.name, move || workers.run()).is_err() {
+                // A container may allow few threads. No job waits for another, so one is enough.
+                let mut state = self.state.lock();
+                state.threads -= 1;
+                assert!(state.threads > 0 || state.jobs.is_empty(), "{NO_THREAD}");
+            }
         }
     }
 
