@@ -51,10 +51,6 @@ impl Draft {
         self.commits.is_empty()
     }
 
-    pub fn size(&self) -> usize {
-        self.size
-    }
-
     /// Adds a commit, and gives its `seq`.
     pub fn add(&mut self, mut encoded: Encoded) -> Seq {
         let (seq, commit) = (self.seq() + 1, self.commits.len() as u32);

@@ -1,7 +1,7 @@
 //! Once: a retried commit applies once, and an identity is decided once.
 
 use shardroot_sim::{CallKind, Fault, Rig, Survival};
-use shardroot_store::{Cause, Commit, CommitError, Expect, Identity, Store};
+use shardroot_store::{Cause, Commit, CommitError, Expect, Identity, Store, Stream};
 
 use crate::{on_commit_log, put_in, roomy_options, strike_once};
 
@@ -122,4 +122,41 @@ fn a_settled_number_is_never_called_refused_and_never_runs_again() {
     let again = rig.store().commit(count_up(1));
     assert!(again == first || matches!(again, Err(CommitError::Unknown(Cause::Forgotten, _))));
     assert_eq!(count(rig.store()), "2");
+}
+
+#[test]
+fn no_other_client_passes_a_refusal_that_a_restart_could_forget() {
+    let faults: [fn(&Rig); 2] = [
+        |rig| {
+            // The first commit only makes the store give up its reserve.
+            rig.disk().set_free(0);
+            _ = rig.store().commit(put_in([1]));
+            rig.disk().set_free(0);
+        },
+        |rig| _ = strike_once(&rig.process, Fault::Fail, |it| on_commit_log(it, CallKind::Write)),
+    ];
+    for fault in faults {
+        let rig = rig();
+        let send = |stream: &Stream, client, number| {
+            let mut commit = count_up(number).id(client, number);
+            commit.id.as_mut().unwrap().fence = Some(rig.store().fence());
+            let (sender, answer) = std::sync::mpsc::channel();
+            stream.submit(commit, move |outcome| sender.send(outcome).unwrap());
+            rig.world.run_for(std::time::Duration::from_secs(1));
+            answer.try_recv().unwrap().map_or_else(|error| error.kind(), |_| "saved")
+        };
+        fault(&rig);
+        // The second stream gets the same refusal as a retry, and that answer can be lost too.
+        for stream in [rig.store().stream(), rig.store().stream()] {
+            assert_eq!(send(&stream, "first", 1), "refused");
+            rig.disk().set_free(1 << 30);
+            assert_eq!(send(&stream, "second", 1), "unknown");
+        }
+        assert_eq!(count(rig.store()), "none");
+
+        // Its own client's next commit is saved, and stops it for good.
+        let stream = rig.store().stream();
+        assert_eq!([1, 2].map(|number| send(&stream, "first", number)), ["refused", "saved"]);
+        assert_eq!(send(&rig.store().stream(), "second", 1), "saved");
+    }
 }

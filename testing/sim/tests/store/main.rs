@@ -9,9 +9,11 @@ mod full_disk;
 mod identities;
 mod model;
 mod storms;
+mod stress;
 mod sweeps;
 mod threads;
 mod traffic;
+mod worst_cases;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
