@@ -7,6 +7,9 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::Clock;
 
+/// Enough for the logs and tables of a store with the default shard count.
+const EXPECTED_DESCRIPTORS: usize = 32_768;
+
 pub(super) struct OsClock;
 
 fn read(clock: ClockId) -> Duration {
@@ -32,5 +35,10 @@ pub(super) fn random() -> u64 {
 pub fn raise_descriptor_limit() -> usize {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    raised.map_or(current, |()| maximum).map_or(usize::MAX, |limit| limit as usize)
+    let limit = raised.map_or(current, |()| maximum).map_or(usize::MAX, |limit| limit as usize);
+    // Each time the kernel doubles a threaded process's table of descriptors, every `open` stalls
+    // for tens of milliseconds. Asking for a high number grows it once, before any commit waits.
+    let highest = limit.min(EXPECTED_DESCRIPTORS) as i32 - 1;
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest);
+    limit
 }
