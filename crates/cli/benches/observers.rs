@@ -46,7 +46,10 @@ struct Args {
     /// Run one backup after another, to a folder on the same disk
     #[arg(long)]
     backup: bool,
-    #[arg(long, default_value = "65536")]
+    /// The backups' `--rate`, in place of their default
+    #[arg(long, requires = "backup")]
+    backup_rate: Option<String>,
+    #[arg(long, default_value_t = Options::default().carry_limit)]
     carry_limit: u64,
     #[command(flatten)]
     load: LoadArgs,
@@ -152,9 +155,10 @@ fn read_forever(dir: &Path) -> Result<()> {
 }
 
 /// Says how many backups it finished.
-fn back_up_until(stop: &AtomicBool, dir: &Path) -> Result<usize> {
+fn back_up_until(stop: &AtomicBool, dir: &Path, rate: Option<&str>) -> Result<usize> {
     let mut command = Command::new(BINARY);
     command.arg("backup").arg("--dir").arg(dir).arg("--to").arg(dir.with_file_name("backups"));
+    command.args(rate.map(|rate| format!("--rate={rate}")));
     let mut count = 0;
     while !stop.load(Ordering::Relaxed) {
         ensure!(command.stdout(Stdio::null()).status()?.success(), "a backup failed");
@@ -195,7 +199,7 @@ fn main() -> Result<()> {
     let target = Noting(store.clone(), Library::new(store.clone(), 8), Arc::default());
     let (start, stop) = (Instant::now(), AtomicBool::new(!args.backup));
     let (report, backups) = thread::scope(|scope| {
-        let backups = scope.spawn(|| back_up_until(&stop, &dir));
+        let backups = scope.spawn(|| back_up_until(&stop, &dir, args.backup_rate.as_deref()));
         let report = args.load.run(
             &target,
             store.shards(),
