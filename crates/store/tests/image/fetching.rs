@@ -18,13 +18,14 @@ fn growing(world: &World, commits: u64) -> History {
 
 #[test]
 fn a_replica_in_any_state_catches_up_and_goes_on() {
-    for seed in 0..150 {
+    for seed in 0..225 {
         let world = World::new(seed);
         let (history, mut rng) = (History::random(&world, seed, 90), world.rng());
         let ahead = rng.u64(60..=70);
         let behind = ahead - (rng.u64(0..=ahead) >> rng.u32(0..5));
         let mut peer = Replica::new(&world, &history, 4096);
         let mut ours = Replica::new(&world, &history, [0, 4096][rng.usize(0..2)]);
+        ours.leader_returned = if seed < 150 { 0 } else { ahead };
         // Little memory, so that both flush as they go, and at different times.
         for replica in [&mut peer, &mut ours] {
             replica.close();

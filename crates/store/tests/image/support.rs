@@ -22,6 +22,8 @@ pub struct Replica {
     pub machine: Machine,
     pub process: Process,
     pub options: Options,
+    /// Entries may say that roots up to this one were returned, before the replica is told so.
+    pub leader_returned: Seq,
     open: Option<(Store, ReplicaLog)>,
 }
 
@@ -81,7 +83,7 @@ impl Replica {
     /// A closed replica, with whatever the machine's disk has.
     pub fn on(machine: Machine, carry_limit: u64) -> Self {
         let options = Options { carry_limit, segment_bytes: 64 << 10, ..Options::default() };
-        Self { process: machine.process(), machine, options, open: None }
+        Self { process: machine.process(), machine, options, leader_returned: 0, open: None }
     }
 
     pub fn open(&mut self) -> &Store {
@@ -112,8 +114,8 @@ impl Replica {
         let held = log.bounds().last_index.min(seq);
         let entries =
             history.batches[held as usize..seq as usize].iter().cloned().map(|mut batch| {
-                // As if the leader had returned no more than this replica was told.
-                batch.summary.returned_seq = log.returned();
+                let known = batch.summary.returned_seq.min(self.leader_returned);
+                batch.summary.returned_seq = known.max(log.returned());
                 LogEntry {
                     index: batch.summary.head.seq,
                     term: 1,
