@@ -10,8 +10,8 @@ use crate::Result;
 use crate::catalog::Catalog;
 use crate::core::Core;
 use crate::env::Pool;
-use crate::format::Dir;
 use crate::format::manifest::Manifest;
+use crate::format::{Dir, Name};
 
 /// Shard logs synced together while commits go on. A record's sync may queue behind all of them.
 const SYNC_GROUP: usize = 8;
@@ -161,6 +161,13 @@ impl Core {
     fn put_in_force(&self, published: Published, base: &Published, retired: Vec<Garbage>) {
         let (checkpointer, position) = (&self.checkpointer, *published.catalog.position());
         self.counters.checkpointed();
+        // The last checkpoint may have opened a log again after its flush, and an open handle would
+        // keep the removed file on disk.
+        for file in &retired {
+            if let Name::Log { shard, first_seq } = file.name {
+                self.logs.release(shard, first_seq);
+            }
+        }
         checkpointer.reclaimer.lock().published(published.manifest.generation, retired);
         self.segments.uncache(base.catalog.position().end.segment..position.end.segment);
         *checkpointer.published.lock() = Arc::new(published);
