@@ -236,9 +236,8 @@ class Machine:
                 line.pop("read_waits", None)
                 self.out.write(kind="load", partition=partition, **line)
             else:
-                figures = {
-                    key: line[key] for key in ("second", "commits", "p99_ms", "errors", "wrong")
-                }
+                figures = {key: line[key] for key in ("commits", "p99_ms", "errors", "wrong")}
+                figures["second"] = first + line["second"]
                 self.out.write(kind="second", partition=partition, **figures)
 
     async def _suffer(self, fault: Fault) -> None:

@@ -1,6 +1,7 @@
 """One run: who runs what, when, and which faults hit whom.
 
 Every machine works the whole plan out from the same arguments, so none needs to hear from another.
+That takes clocks that agree to within a second while the nodes are measured at rest.
 """
 
 import argparse

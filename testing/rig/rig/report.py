@@ -100,17 +100,20 @@ class Run:
             if len(self.by_kind[k]) < n
         ]
 
+    def _stale(self) -> str:
+        """Count healthy observers' stale lines. After a fault, a node may catch up for long."""
+        stale = lines = 0
+        for judged in self.by_kind["judged"]:
+            first = min((at for at, _ in self._hit(judged["partition"])), default=self.plan.end_at)
+            for counts in judged["stale"][: max(0, int(first - self.plan.start_at))]:
+                stale, lines = stale + counts[0], lines + counts[1]
+        return f"{stale} of {lines}"
+
     def figures(self) -> Record:
         """Give the run's headline numbers."""
         plan, loads, quiet = self.plan, self.by_kind["load"], self.by_kind["quiet"]
         unhit = [p for p in plan.partitions if not self._hit(p)]
         p99s = sorted(percentile(self.by_partition["load", p], 0.99) for p in plan.partitions)
-        stale = polls = 0
-        for judged in self.by_kind["judged"]:
-            hit = self._hit(judged["partition"])
-            for second, counts in enumerate(judged["stale"], plan.start_at):
-                if not any(start <= second <= end for start, end in hit):
-                    stale, polls = stale + counts[0], polls + counts[1]
         rate = sum(second["commits"] for second in self.by_kind["second"]) / plan.duration
         return {
             "machines": len(plan.hosts),
@@ -130,7 +133,7 @@ class Run:
             "faults": dict(Counter(outage.what for outage in self.outages)),
             "witnessed requests": sum(judged["requests"] for judged in self.by_kind["judged"]),
             "observed roots checked": len(self.by_kind["shown"]),
-            "stale lines away from faults": f"{stale} of {polls}",
+            "stale lines, before a partition's first fault": self._stale(),
             "quiet node: most MiB": round(
                 max((q["resident"] for q in quiet), default=0) / 2**20, 1
             ),
@@ -153,7 +156,7 @@ class Run:
         seconds: dict[int, list[Record]] = defaultdict(list)
         for second in self.by_kind["second"]:
             seconds[second["second"] - self.plan.start_at].append(second)
-        order = sorted(seconds)
+        order = sorted(at for at in seconds if at < self.plan.duration)
         p99s = [[second["p99_ms"] for second in seconds[at]] for at in order]
         rates = {"fleet": [sum(second["commits"] for second in seconds[at]) for at in order]}
         waits = {
