@@ -62,6 +62,9 @@ The stories and storms of `testing/cluster-sim` found these, all fixed:
 - **Leading twice in one term.** After a handover timed out, the leader told its store to lead again. A batch that
   the store had given up was still in the pipeline, had the right term, and was proposed. A failed handover now ends
   in a new term.
+- **An answer for an earlier start.** A follower's ask waited at a new leader while the follower restarted. The
+  answer went to the new start, whose tickets begin again at 1, and a delayed copy of it served a stale read. This
+  was 1 run in the 150,000 that followed the first clean 100,000, so more seeds are still worth running.
 - **Three damaged nodes waited for each other.** A follower could be spared only while the leader was healthy, and
   the leader would hand over only to an undamaged follower.
 - **Drain believed a dead node**, twice: first through the 500 ms in which it still looked healthy, then through a

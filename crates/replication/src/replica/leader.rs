@@ -111,6 +111,10 @@ impl Replica {
     pub(super) fn forget_progress(&mut self, id: NodeId) {
         let Some(tracked) = self.tracked(id) else { return };
         *tracked = Tracked { useful: tracked.useful, ..Tracked::default() };
+        // The new start counts its tickets afresh, and would take an old answer for its own.
+        if let Some(leader) = &mut self.leader {
+            leader.waiting.retain(|(_, waiter)| !waiter.is_reader_on(id));
+        }
         self.hold_feed(id);
         self.next_round();
     }

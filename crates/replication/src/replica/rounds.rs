@@ -15,6 +15,12 @@ pub(super) enum Waiter {
     Reader(Ask),
 }
 
+impl Waiter {
+    pub fn is_reader_on(&self, node: NodeId) -> bool {
+        matches!(self, Waiter::Reader(ask) if ask.node == node)
+    }
+}
+
 impl Replica {
     /// Asks for a round of heartbeats soon, and gives its number.
     pub(super) fn next_round(&mut self) -> u64 {

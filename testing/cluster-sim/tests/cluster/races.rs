@@ -91,6 +91,31 @@ fn what_an_earlier_start_was_told_does_not_make_a_node_trusted() {
 }
 
 #[test]
+fn what_an_earlier_start_asked_is_not_answered_to_a_later_one() {
+    let (mut cluster, [leader, heir, reader]) = loaded(10);
+    cluster.stop_clients();
+    cluster.run_for(ms(2000));
+    // The new leader cannot commit its first entry, so the ask waits there across the restart.
+    cluster.network.starved.extend([leader, reader]);
+    assert_eq!(cluster.request(leader, Request::HandOver(Some(id(heir)))), Ok(()));
+    cluster.deliver(reader, Input::Read(Box::new(drop)));
+    cluster.run_for(ms(200));
+    cluster.kill(reader);
+    cluster.start(reader);
+    cluster.run_for(ms(50));
+    cluster.network.heal();
+    cluster.await_health();
+
+    cluster.network.isolate(reader);
+    let (answer, answered) = std::sync::mpsc::channel();
+    cluster.deliver(reader, Input::Read(Box::new(move |ready| answer.send(ready).unwrap())));
+    cluster.run_for(ms(10));
+    cluster.replay(reader, 100);
+    cluster.run_for(ms(1500));
+    assert!(answered.try_recv().unwrap().is_err(), "a node that is cut off served a read");
+}
+
+#[test]
 fn a_change_of_members_that_is_overwritten_is_undone() {
     let (mut cluster, [leader, follower, _]) = loaded(8);
     cluster.network.isolate(leader);
