@@ -1,0 +1,226 @@
+//! The order stage: turns waiting commits, or a leader's entry, into the next batch.
+//!
+//! Nothing is answered here. Even a conflict waits until the commits that it was judged against
+//! are saved, so that no answer reveals state that may yet be rolled back.
+
+mod round;
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::MutexGuard;
+
+use self::round::Round;
+use super::Flight;
+use super::admit::{Load, Reply};
+use super::draft::Draft;
+use super::finish::{Replies, Verdict};
+use super::parking::Parked;
+use super::state::{Role, Stage, State, Task};
+use crate::core::Core;
+use crate::format::batch::{Batch, Summary};
+use crate::format::record::Position;
+use crate::replica::{Event, LogEntry};
+use crate::{Cause, Error, Result, Seq, ShardId};
+
+/// A batch takes up to this much from the queue, and as much again of parked commits.
+const BATCH: Load = Load { commits: 4096, weight: 4 << 20 };
+/// Clients that the sequencer keeps in mind before it prunes them.
+const CLIENTS_KEPT: usize = 1 << 17;
+
+pub(super) struct Sequencer {
+    /// The last batch that was ordered.
+    index: u64,
+    seq: Seq,
+    time: u64,
+    draft: Draft,
+    /// Earlier batches that the write stage may not have shown to the trees. Sealing a batch moves
+    /// it, which ends these references.
+    unsealed: VecDeque<Weak<Batch>>,
+    /// Counts the drafts.
+    round: u64,
+    /// What `clients` is true for.
+    role: Option<Role>,
+    clients: HashMap<Bytes, Decided, foldhash::fast::RandomState>,
+    parked: Parked,
+}
+
+/// The highest number that a client has had judged. No number up to it runs again.
+struct Decided {
+    name: Bytes,
+    number: u64,
+    /// The batch that saves it, if it changed anything.
+    saved_by: Option<u64>,
+    /// The last draft that lists the client, and where.
+    slot: Option<(u64, usize)>,
+}
+
+/// What one run of the stage made.
+#[derive(Default)]
+struct Ordered {
+    flight: Option<Flight>,
+    verdicts: Vec<(Reply, Verdict)>,
+}
+
+impl Sequencer {
+    pub fn new(last: Position, shards: u32) -> Self {
+        Self {
+            index: last.index,
+            seq: last.head.seq,
+            time: last.time,
+            draft: Draft::new(shards),
+            unsealed: VecDeque::new(),
+            round: 0,
+            role: None,
+            clients: HashMap::default(),
+            parked: Parked::default(),
+        }
+    }
+
+    /// Goes back to `last`. What was decided stays decided: the commits rolled back are refused.
+    pub fn rewind(&mut self, last: Position) {
+        (self.index, self.seq, self.time) = (last.index, last.head.seq, last.time);
+        self.unsealed.clear();
+        for client in self.clients.values_mut() {
+            client.saved_by.take_if(|index| *index > last.index);
+        }
+    }
+
+    fn flight(&mut self, term: u64, note: Option<Bytes>, batch: Batch, own: bool) -> Flight {
+        (self.index, self.seq, self.time) =
+            (self.index + 1, batch.summary.head.seq, batch.summary.time);
+        let batch = Arc::new(batch);
+        self.unsealed.retain(|batch| batch.strong_count() > 0);
+        self.unsealed.push_back(Arc::downgrade(&batch));
+        Flight { index: self.index, term, note, batch, own, ..Flight::default() }
+    }
+
+    /// Brings a shard's tree up to the last commit ordered.
+    fn show(&mut self, core: &Core, shard: ShardId) {
+        for batch in self.unsealed.iter().filter_map(Weak::upgrade) {
+            if let Ok(at) = batch.parts.binary_search_by_key(&shard, |part| part.shard) {
+                core.show(shard, batch.entries(&batch.parts[at]));
+            }
+        }
+        self.draft.show(core, shard);
+    }
+
+    /// The batch of an entry that has no commits.
+    fn empty_batch(&self) -> Batch {
+        let mut summary = Summary { time: self.time, ..Summary::default() };
+        summary.head.seq = self.seq;
+        Batch { summary, ..Batch::default() }
+    }
+
+    /// Forgets clients, if there are too many. Says whether the fence must move, because a
+    /// decision that only this table knew of is gone.
+    fn prune(&mut self, saved_index: u64) -> bool {
+        if self.clients.len() < CLIENTS_KEPT {
+            return false;
+        }
+        self.clients.retain(|_, client| client.saved_by.is_none_or(|index| index > saved_index));
+        // An entry may hide an earlier commit that is still in flight, so wait until none is.
+        let crowded = self.clients.len() > CLIENTS_KEPT / 2 && self.index == saved_index;
+        if crowded {
+            self.clients.clear();
+        }
+        crowded
+    }
+}
+
+impl Core {
+    pub(super) fn order(self: &Arc<Self>) -> Option<Task> {
+        let mut sequencer = self.pipeline.sequencer.lock();
+        let state = self.pipeline.state.lock();
+        let role = state.role;
+        let ordered = self.order_next(&mut sequencer, state);
+
+        let mut state = self.pipeline.state.lock();
+        (state.ordered_index, state.parked) = (sequencer.index, sequencer.parked.load);
+        drop(sequencer);
+        let Ordered { flight, verdicts } =
+            ordered.inspect_err(|error| state.fail(error, false)).unwrap_or_default();
+        let mut orphans = Vec::new();
+        if state.role != role {
+            orphans = verdicts;
+        } else if !verdicts.is_empty() {
+            // With no batch of its own to be saved, a leader must ask whether it still leads.
+            let ticket = (flight.is_none() && role != Role::Alone).then(|| state.new_ticket());
+            ticket.into_iter().for_each(|ticket| self.emit(Event::Confirm(ticket)));
+            let index = state.ordered_index;
+            state.replies.push_back(Replies { index, ticket, verdicts });
+        }
+        state.leave(Stage::Order, flight, Stage::Write);
+        let next = self.proceed(state);
+        super::finish::leave_unknown(orphans, Cause::NotLeader, "this replica stopped leading");
+        next
+    }
+
+    /// Takes the most urgent work from `state`, and does it with that lock released.
+    fn order_next(
+        self: &Arc<Self>,
+        sequencer: &mut Sequencer,
+        mut state: MutexGuard<'_, State>,
+    ) -> Result<Ordered> {
+        let role = state.role;
+        let term =
+            if let Role::Leading { term, .. } = role { term } else { state.recent.last_term() };
+        let mut ordered = Ordered::default();
+
+        if let Some((cause, message)) =
+            state.turns_away().filter(|_| state.queued() > 0 || state.warmed)
+        {
+            let queued = state.queue.take_all();
+            state.warmed = false;
+            drop(state);
+            for pending in sequencer.parked.take_all().chain(queued) {
+                pending.reply.turn_away(cause, &message);
+            }
+        } else if state.truncate_to.is_some() || state.failure.is_some() {
+            drop(state);
+        } else if let Some(entry) = state.appends.pop_front() {
+            drop(state);
+            ordered.flight = Some(self.take_in(sequencer, entry)?);
+        } else if role == Role::Following || state.is_catching_up() {
+            drop(state);
+        } else if let Some(note) = state.notes.pop_front() {
+            drop(state);
+            let batch = sequencer.empty_batch();
+            ordered.flight = Some(sequencer.flight(term, Some(note), batch, true));
+        } else {
+            if sequencer.role.replace(role) != Some(role) {
+                sequencer.clients.clear();
+            } else if sequencer.prune(state.saved_index) {
+                state.fence = state.fence.wrapping_add(1);
+            }
+            let (queued, fence) = (state.queue.take(BATCH), state.fence);
+            state.warmed = false;
+            drop(state);
+            ordered.verdicts = Round::new(self, sequencer, fence).run(queued);
+            if !sequencer.draft.is_empty() {
+                let batch = sequencer.draft.finish(self.env.clock.wall_micros());
+                ordered.flight = Some(sequencer.flight(term, None, batch, true));
+            }
+        }
+        Ok(ordered)
+    }
+
+    /// Makes a batch of a leader's entry.
+    fn take_in(&self, sequencer: &mut Sequencer, entry: LogEntry) -> Result<Flight> {
+        let batch = match entry.batch.is_empty() {
+            true => Some(sequencer.empty_batch()),
+            false => Batch::decode(&entry.batch, self.info.shards),
+        };
+        let follows = |batch: &Batch| {
+            batch.summary.base_seq() == sequencer.seq && entry.index == sequencer.index + 1
+        };
+        let batch = batch.filter(follows).ok_or_else(|| {
+            Error::Invalid(format!(
+                "the leader's entry {} is malformed, or does not follow this log",
+                entry.index
+            ))
+        })?;
+        Ok(sequencer.flight(entry.term, entry.note, batch, false))
+    }
+}

@@ -1,0 +1,214 @@
+//! Judges commits, one at a time, against all that were ordered before them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+
+use super::{BATCH, Decided, Sequencer};
+use crate::core::Core;
+use crate::env::Pool;
+use crate::pipeline::admit::{Body, OVERLOADED, Pending, Reply};
+use crate::pipeline::encoded::Encoded;
+use crate::pipeline::finish::Verdict;
+use crate::pipeline::resolve::{Stop, keys_read, metered, resolve};
+use crate::replica::Event;
+use crate::tree::{Lookup, Reach};
+use crate::{Cause, CommitError, Identity, Result, Seq, ShardId, Versioned, ledger};
+
+const UNSETTLED: &str = "an earlier attempt must be settled first; retry on a new stream";
+
+/// The judging of one draft.
+pub(super) struct Round<'a> {
+    core: &'a Arc<Core>,
+    sequencer: &'a mut Sequencer,
+    fence: u64,
+    disk_full: Option<bool>,
+    verdicts: Vec<(Reply, Verdict)>,
+}
+
+impl<'a> Round<'a> {
+    pub fn new(core: &'a Arc<Core>, sequencer: &'a mut Sequencer, fence: u64) -> Self {
+        Self { core, sequencer, fence, disk_full: None, verdicts: Vec::new() }
+    }
+
+    /// Judges the parked commits that are ready, and then `queued`.
+    pub fn run(mut self, queued: Vec<Pending>) -> Vec<(Reply, Verdict)> {
+        self.sequencer.round += 1;
+        self.sequencer.draft.begin(self.sequencer.seq);
+        self.verdicts.reserve(queued.len());
+        self.unpark();
+        for pending in queued {
+            let waiting = match self.sequencer.parked.blocks(&pending) {
+                true => Some(pending),
+                false => self.judge(pending, Reach::Memory),
+            };
+            if let Some(pending) = waiting {
+                let is_warm = self.core.warm(&pending.body);
+                self.sequencer.parked.park(pending, is_warm);
+            }
+        }
+        self.verdicts
+    }
+
+    fn unpark(&mut self) {
+        let (warm, is_full) = self.sequencer.parked.take_warm(BATCH);
+        if is_full {
+            self.core.pipeline.state.lock().warmed = true;
+        }
+        for pending in warm {
+            // Its keys were just read, so this waits for the disk only if they outgrow the cache.
+            let cold = self.judge(pending, Reach::Disk);
+            assert!(cold.is_none(), "a read of the latest state that may use the disk always ends");
+        }
+    }
+
+    /// Decides a commit, or gives it back if that needs a read beyond `reach`.
+    fn judge(&mut self, mut pending: Pending, reach: Reach) -> Option<Pending> {
+        let id = pending.reply.id.as_ref();
+        if pending.reply.lane_is_broken()
+            || id.and_then(|id| id.fence).is_some_and(|fence| fence != self.fence)
+        {
+            pending.reply.turn_away(Cause::Fenced, UNSETTLED);
+            return None;
+        }
+        let verdict = match id.and_then(|id| self.recognize(id)) {
+            Some(verdict) => verdict,
+            None => {
+                let verdict = match self.apply(&mut pending.body, &pending.reply, reach) {
+                    Ok(verdict) => verdict,
+                    Err(Stop::Failed(error)) => Verdict::Failed(error),
+                    Err(Stop::Cold) => return Some(pending),
+                    Err(Stop::Early) => {
+                        pending.reply.turn_away(Cause::Fenced, UNSETTLED);
+                        return None;
+                    }
+                };
+                id.into_iter().for_each(|id| self.decide(id, &verdict));
+                verdict
+            }
+        };
+        if id.is_some_and(|id| self.may_be_refused(id, &verdict)) {
+            pending.reply.note_refusal();
+        }
+        self.verdicts.push((pending.reply, verdict));
+        None
+    }
+
+    /// Whether `verdict` may be a refusal that only this run of the store knows of.
+    fn may_be_refused(&self, id: &Identity, verdict: &Verdict) -> bool {
+        match verdict {
+            Verdict::Failed(error) => matches!(error, CommitError::Refused(..)),
+            Verdict::Retry => {
+                self.sequencer.clients.get(&id.client).is_some_and(|last| last.saved_by.is_none())
+            }
+            Verdict::Applied(_) | Verdict::Unchanged => false,
+        }
+    }
+
+    /// The verdict on an identity that must not run, if this is one.
+    fn recognize(&self, id: &Identity) -> Option<Verdict> {
+        let highest = self.sequencer.clients.get(&id.client).map(|client| client.number);
+        if let Some(highest) = highest {
+            return (id.number <= highest).then_some(Verdict::Retry);
+        }
+        let ledger = self.core.ledger.lock();
+        match ledger.highest(&id.client) {
+            Some(highest) => (id.number <= highest).then_some(Verdict::Retry),
+            None => ledger
+                .catalog
+                .overview
+                .forgotten
+                .covers(id)
+                .then(|| Verdict::Failed(ledger::forgotten(id))),
+        }
+    }
+
+    fn decide(&mut self, id: &Identity, verdict: &Verdict) {
+        let Sequencer { clients, draft, round, index, .. } = &mut *self.sequencer;
+        let client = match clients.get_mut(&id.client) {
+            Some(client) => client,
+            None => {
+                // The caller's name may be a slice of a large buffer.
+                let name = Bytes::copy_from_slice(&id.client);
+                clients.entry(name.clone()).or_insert(Decided {
+                    name,
+                    number: 0,
+                    saved_by: None,
+                    slot: None,
+                })
+            }
+        };
+        (client.number, client.saved_by) = (id.number, None);
+        if let Verdict::Applied(_) = verdict {
+            let slot = client.slot.filter(|(listed, _)| listed == round).map(|(_, slot)| slot);
+            client.slot = Some((*round, draft.identify(id, &client.name, slot)));
+            client.saved_by = Some(*index + 1);
+        }
+    }
+
+    /// Puts a commit into the draft. If it stops at a cold read, `body` is left as it was.
+    fn apply(&mut self, body: &mut Body, reply: &Reply, reach: Reach) -> Result<Verdict, Stop> {
+        let refuse =
+            |cause, message: &str| Err(Stop::Failed(CommitError::Refused(cause, message.into())));
+        let (core, sequencer) = (self.core, &mut *self.sequencer);
+        if let Body::Unresolved(commit) = body {
+            let seq = sequencer.draft.seq() + 1;
+            keys_read(commit).for_each(|(shard, _)| sequencer.show(core, shard));
+            let ops = resolve(commit, seq, |shard, key| core.latest(shard, key, reach))?;
+            *body = Body::Encoded(Encoded::new(&ops));
+        }
+        let Body::Encoded(encoded) = std::mem::replace(body, Body::Overflowed) else {
+            return refuse(Cause::Overloaded, OVERLOADED);
+        };
+        if encoded.is_empty() {
+            return Ok(Verdict::Unchanged);
+        }
+        let is_full = || core.space.is_full().then(|| core.emit(Event::Full)).is_some();
+        if *self.disk_full.get_or_insert_with(is_full) && !encoded.only_deletes {
+            return refuse(
+                Cause::DiskFull,
+                "the disk is full; delete data or free space, and commits resume",
+            );
+        }
+        if reply.follows_refusal() {
+            return Err(Stop::Early);
+        }
+        Ok(Verdict::Applied(sequencer.draft.add(encoded)))
+    }
+}
+
+impl Core {
+    /// A key as every ordered commit leaves it.
+    fn latest(&self, shard: ShardId, key: &[u8], reach: Reach) -> Result<Option<Versioned>, Stop> {
+        let found = self.tree(shard).get(&self.forest, key, Seq::MAX, reach);
+        match found.inspect_err(|error| self.report(error))? {
+            Lookup::Found(found) => Ok(found),
+            Lookup::NeedsDisk | Lookup::Gone => Err(Stop::Cold),
+        }
+    }
+
+    /// Reads a commit's keys into memory on another thread, and gives a flag that says when.
+    fn warm(self: &Arc<Self>, body: &Body) -> Arc<AtomicBool> {
+        let commit = if let Body::Unresolved(commit) = body { Some(commit) } else { None };
+        let keys: Vec<_> = commit
+            .into_iter()
+            .flat_map(keys_read)
+            .map(|(shard, key)| (shard, key.clone()))
+            .collect();
+        let done = Arc::new(AtomicBool::new(keys.is_empty()));
+        if !keys.is_empty() {
+            let (core, done) = (self.clone(), done.clone());
+            self.env.spawn(Pool::Wait, move || {
+                // The order stage meets any error again, and answers with it.
+                let read = metered(|shard, key| core.latest(shard, key, Reach::Disk));
+                let _ = keys.iter().try_for_each(|(shard, key)| read(*shard, key).map(drop));
+                done.store(true, Ordering::SeqCst);
+                let mut state = core.pipeline.state.lock();
+                state.warmed = true;
+                core.wake(state);
+            });
+        }
+        done
+    }
+}
