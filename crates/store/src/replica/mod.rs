@@ -3,24 +3,21 @@
 //! The store decides nothing about leadership. It is told to lead or follow and what is committed,
 //! and it reports what it has proposed and what is durable.
 
-use std::collections::VecDeque;
-use std::ops::Range;
+mod entries;
+mod recent;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::catalog::Overview;
+pub(crate) use recent::Recent;
+
 use crate::core::Core;
 use crate::format::batch::Batch;
-use crate::format::record::Record;
-use crate::log::{Reader, batch_of};
 use crate::pipeline::{Role, State};
-use crate::{Cause, Error, Result, Seq, ShardId};
-
-/// Saved entries stay in memory up to this size, for followers that are a little behind.
-const RECENT_BYTES: usize = 8 << 20;
+use crate::{Cause, Seq, ShardId};
 
 /// One entry of the replicated log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -83,18 +80,6 @@ pub struct Bounds {
 #[derive(Clone)]
 pub struct ReplicaLog(pub(crate) Arc<Core>);
 
-/// The log as replication has been told of it, which the pipeline may not have caught up with.
-pub(crate) struct Recent {
-    last_index: u64,
-    /// The last entries.
-    entries: VecDeque<LogEntry>,
-    bytes: usize,
-    /// Each term's first index, and the term.
-    terms: Vec<(u64, u64)>,
-    /// Terms are known from this index on.
-    known_from: u64,
-}
-
 impl LogEntry {
     pub(crate) fn of(index: u64, term: u64, note: Option<Bytes>, batch: &Batch) -> Self {
         Self {
@@ -107,67 +92,6 @@ impl LogEntry {
 
     fn size(&self) -> usize {
         size_of::<Self>() + self.batch.len()
-    }
-}
-
-impl Recent {
-    pub fn new<'a>(overview: &Overview, later: impl Iterator<Item = &'a Record>) -> Self {
-        let terms = overview.terms.clone();
-        let known_from = if terms.len() < crate::catalog::TERMS_KEPT { 0 } else { terms[0].0 };
-        let mut recent = Self {
-            last_index: overview.position.index,
-            entries: VecDeque::new(),
-            bytes: 0,
-            terms,
-            known_from,
-        };
-        later.for_each(|record| recent.extend_terms(record.header.term));
-        recent
-    }
-
-    pub fn last_term(&self) -> u64 {
-        self.terms.last().map_or(0, |&(_, term)| term)
-    }
-
-    pub fn push(&mut self, entry: LogEntry) {
-        assert_eq!(entry.index, self.last_index + 1, "the log has no gaps");
-        self.extend_terms(entry.term);
-        self.bytes += entry.size();
-        self.entries.push_back(entry);
-    }
-
-    /// Lets go of saved entries beyond the budget.
-    pub fn trim(&mut self, saved_index: u64) {
-        while self.bytes > RECENT_BYTES
-            && let Some(entry) = self.entries.pop_front_if(|entry| entry.index <= saved_index)
-        {
-            self.bytes -= entry.size();
-        }
-    }
-
-    fn extend_terms(&mut self, term: u64) {
-        self.last_index += 1;
-        if term != self.last_term() {
-            self.terms.push((self.last_index, term));
-        }
-    }
-
-    fn memory_index(&self) -> u64 {
-        self.last_index + 1 - self.entries.len() as u64
-    }
-}
-
-impl State {
-    fn truncate(&mut self, last_index: u64) {
-        assert!(last_index >= self.saved_index, "a saved entry is never replaced");
-        let recent = &mut self.recent;
-        recent.last_index = recent.last_index.min(last_index);
-        while let Some(entry) = recent.entries.pop_back_if(|entry| entry.index > last_index) {
-            recent.bytes -= entry.size();
-        }
-        recent.terms.retain(|&(first, _)| first <= last_index);
-        self.appends.retain(|entry| entry.index <= last_index);
-        self.truncate_to = Some(self.truncate_to.unwrap_or(u64::MAX).min(last_index));
     }
 }
 
@@ -222,66 +146,6 @@ impl ReplicaLog {
     /// The latest saved note, and its entry's index.
     pub fn note(&self) -> Option<(u64, Bytes)> {
         self.0.ledger.lock().note()
-    }
-
-    /// The first entries of `range`: at least one, and more until they pass `max_bytes`. Below
-    /// [`Bounds::memory_index`] this reads the disk.
-    pub fn entries(&self, range: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>> {
-        let mut taken = Taken { entries: Vec::new(), room: max_bytes, next: range.start };
-        loop {
-            let state = self.0.pipeline.state.lock();
-            let (memory_index, end) =
-                (state.recent.memory_index(), range.end.min(state.recent.last_index + 1));
-            if taken.next >= memory_index.min(end) || taken.is_full() {
-                let skipped = taken.next.saturating_sub(memory_index) as usize;
-                for entry in state.recent.entries.iter().skip(skipped) {
-                    if taken.is_full() || entry.index >= end {
-                        break;
-                    }
-                    taken.push(entry.clone());
-                }
-                return Ok(taken.entries);
-            }
-            drop(state);
-            let first = taken.next;
-            // History may expire under the read, and that is not damage.
-            self.read(&mut taken, memory_index.min(end)).map_err(|error| {
-                match first < self.bounds().first_index {
-                    true => Error::TooOld {
-                        oldest: self.0.checkpointer.published().catalog.position().head.seq,
-                    },
-                    false => error,
-                }
-            })?;
-        }
-    }
-
-    fn read(&self, taken: &mut Taken, end: u64) -> Result<()> {
-        let files = &self.0.files;
-        let mut reader =
-            Reader::new(files.clone(), &self.0.checkpointer.published().manifest.overview);
-        let first = taken.next;
-        let found = reader
-            .find(|header| header.index >= first)?
-            .filter(|(record, _)| record.header.index == first);
-        let (mut record, mut copies) = found.ok_or_else(|| Error::Damaged {
-            file: crate::format::Dir::Commits.path().into(),
-            shard: None,
-            detail: format!("record {first} cannot be found"),
-        })?;
-        loop {
-            let batch = batch_of(files, &record, &copies)?;
-            taken.push(LogEntry::of(
-                record.header.index,
-                record.header.term,
-                record.note.clone(),
-                &batch,
-            ));
-            if taken.next == end || taken.is_full() {
-                return Ok(());
-            }
-            (record, copies) = reader.next_saved(&record.position())?;
-        }
     }
 
     /// Takes a leader's entries, or a new leader's first. If the first is at or below the last
@@ -380,23 +244,5 @@ impl ReplicaLog {
         let mut state = self.0.pipeline.state.lock();
         change(&mut state);
         self.0.wake(state);
-    }
-}
-
-/// The entries gathered for one call.
-struct Taken {
-    entries: Vec<LogEntry>,
-    room: usize,
-    next: u64,
-}
-
-impl Taken {
-    fn is_full(&self) -> bool {
-        self.room == 0 && !self.entries.is_empty()
-    }
-
-    fn push(&mut self, entry: LogEntry) {
-        (self.room, self.next) = (self.room.saturating_sub(entry.size()), entry.index + 1);
-        self.entries.push(entry);
     }
 }

@@ -1,0 +1,87 @@
+//! Reads entries back for a follower: old ones from history, and recent ones from memory.
+
+use std::ops::Range;
+
+use super::{LogEntry, ReplicaLog};
+use crate::log::{Reader, batch_of};
+use crate::{Error, Result};
+
+impl ReplicaLog {
+    /// The first entries of `range`: at least one, and more until they pass `max_bytes`. Below
+    /// [`Bounds::memory_index`](super::Bounds::memory_index) this reads the disk.
+    pub fn entries(&self, range: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>> {
+        let mut taken = Taken { entries: Vec::new(), room: max_bytes, next: range.start };
+        loop {
+            let state = self.0.pipeline.state.lock();
+            let (memory_index, end) =
+                (state.recent.memory_index(), range.end.min(state.recent.last_index + 1));
+            if taken.next >= memory_index.min(end) || taken.is_full() {
+                let skipped = taken.next.saturating_sub(memory_index) as usize;
+                for entry in state.recent.entries.iter().skip(skipped) {
+                    if taken.is_full() || entry.index >= end {
+                        break;
+                    }
+                    taken.push(entry.clone());
+                }
+                return Ok(taken.entries);
+            }
+            drop(state);
+            let first = taken.next;
+            // History may expire under the read, and that is not damage.
+            self.read(&mut taken, memory_index.min(end)).map_err(|error| {
+                match first < self.bounds().first_index {
+                    true => Error::TooOld {
+                        oldest: self.0.checkpointer.published().catalog.position().head.seq,
+                    },
+                    false => error,
+                }
+            })?;
+        }
+    }
+
+    fn read(&self, taken: &mut Taken, end: u64) -> Result<()> {
+        let files = &self.0.files;
+        let mut reader =
+            Reader::new(files.clone(), &self.0.checkpointer.published().manifest.overview);
+        let first = taken.next;
+        let found = reader
+            .find(|header| header.index >= first)?
+            .filter(|(record, _)| record.header.index == first);
+        let (mut record, mut copies) = found.ok_or_else(|| Error::Damaged {
+            file: crate::format::Dir::Commits.path().into(),
+            shard: None,
+            detail: format!("record {first} cannot be found"),
+        })?;
+        loop {
+            let batch = batch_of(files, &record, &copies)?;
+            taken.push(LogEntry::of(
+                record.header.index,
+                record.header.term,
+                record.note.clone(),
+                &batch,
+            ));
+            if taken.next == end || taken.is_full() {
+                return Ok(());
+            }
+            (record, copies) = reader.next_saved(&record.position())?;
+        }
+    }
+}
+
+/// The entries gathered for one call.
+struct Taken {
+    entries: Vec<LogEntry>,
+    room: usize,
+    next: u64,
+}
+
+impl Taken {
+    fn is_full(&self) -> bool {
+        self.room == 0 && !self.entries.is_empty()
+    }
+
+    fn push(&mut self, entry: LogEntry) {
+        (self.room, self.next) = (self.room.saturating_sub(entry.size()), entry.index + 1);
+        self.entries.push(entry);
+    }
+}
