@@ -1,5 +1,6 @@
 //! One seeded run: a store with odd settings lives several lives, each under load and faults.
 
+mod command;
 mod watcher;
 mod weather;
 
@@ -15,6 +16,7 @@ use shardroot_store::format::Name;
 use shardroot_store::{Commit, CommitError, Error, Identity, Options, Result};
 
 use crate::{CARRY_LIMITS, Call, CallKind, Fault, Listener, Rig, Survival, Ticket, tiny_options};
+pub use command::storm_command;
 use watcher::Watcher;
 use weather::{Weather, survival};
 
