@@ -10,7 +10,7 @@ from signal import SIGCONT, SIGSTOP, SIGTERM
 from time import monotonic, sleep
 
 from actors import Client, observe, verify, watch
-from machine import Node, Rig, end, system, wait_until
+from machine import Node, Rig, Stuck, end, system, wait_until
 from record import Call, Json
 from workload import Workload
 
@@ -38,10 +38,23 @@ class Scenario:
         self.clients: list[Client] = []
 
     def run(self, seconds: float) -> None:
-        """Does each fault once, and goes on in shuffled rounds until the time is up."""
         deadline = monotonic() + seconds * self.plan.share
         self.create()
         self.load()
+        try:
+            self.suffer(deadline)
+            self.drain()
+        except Stuck as stuck:
+            # The run has failed. New clients may still let its record be completed and judged.
+            self.rig.tally.check("Run: service resumes", False, stuck, self.rig.record.events[-6:])
+            for client in self.clients:
+                end(client.process)
+            self.heal()
+            self.drain()
+        self.finish()
+
+    def suffer(self, deadline: float) -> None:
+        """Does each fault once, and goes on in shuffled rounds until the time is up."""
         self.progress()
         faults = self.random.sample(self.plan.faults, len(self.plan.faults))
         done = 0
@@ -55,8 +68,8 @@ class Scenario:
             self.heal()
             self.progress()
             self.rig.tally.checked[self.plan_name(self.plan, fault)] += 1
+            self.rig.tally.checked["Run: service resumes"] += 1
             done += 1
-        self.finish()
 
     @staticmethod
     def plan_name(plan: Plan, fault: Callable[["Scenario"], None]) -> str:
@@ -119,11 +132,13 @@ class Scenario:
             status = ["cluster", "status", "--check", *self.rig.target()]
             wait_until("a healthy partition", lambda: not self.rig.attempt(*status)[0])
 
-    def finish(self) -> None:
-        rig = self.rig
+    def drain(self) -> None:
         for client in self.clients:
             client.finishing.set()
         wait_until("every answer", lambda: not any(c.thread.is_alive() for c in self.clients))
+
+    def finish(self) -> None:
+        rig = self.rig
         target = rig.target() if self.plan.replicas else ["--dir", str(self.nodes[0].dir)]
         self.ask(target, {"ops": []})
         head, *entries = rig.look("served dump", "dump", *target, must=True)
@@ -291,10 +306,12 @@ class Scenario:
             self.rig.note(f"fill the disk of {node.name}")
             with suppress(OSError), (node.disk / "filler").open("wb", buffering=0) as filler:
                 filler.write(bytes(shutil.disk_usage(node.disk).free))
-        yield
-        for node in nodes:
-            self.rig.note(f"free the disk of {node.name}")
-            (node.disk / "filler").unlink()
+        try:
+            yield
+        finally:
+            for node in nodes:
+                self.rig.note(f"free the disk of {node.name}")
+                (node.disk / "filler").unlink()
 
     def one_full_disk(self) -> None:
         with self.filled([self.victim()]):
@@ -307,7 +324,9 @@ class Scenario:
             wait_until("a refusal", lambda: self.answered("refused", since))
             if self.random.random() < 0.5:
                 self.kill_one()
-                self.heal()
+                # A replica's peers may find room and go on, and then it needs room to catch up.
+                if self.plan.replicas == 1:
+                    self.heal()
             for _ in range(2):
                 scans = [{"scan": {"shard": s, "limit": 300}} for s in range(self.plan.shards)]
                 read = self.ask(rig.target(), {"reads": scans})
