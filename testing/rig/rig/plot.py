@@ -27,7 +27,7 @@ def timeline(
             axes.plot(seconds, values, label=label)
         for at, (start, end) in enumerate(faults):
             axes.axvspan(start, end, color="mistyrose", label=None if at else "faults")
-        axes.legend(loc="lower left", fontsize="small")
+        axes.legend(loc="best", fontsize="small")
     above.set(ylabel="saved commits a second", ylim=(0, None))
     below.set(ylabel="p99 in that second, ms", xlabel="seconds", yscale="log")
     return _svg(figure)
@@ -41,5 +41,5 @@ def sizes(runs: Mapping[str, tuple[int, int]]) -> str:
         axes.plot(nodes, rate, "o", label=name)
     axes.set(xlabel="nodes", ylabel="commits a second on each node", xscale="log", ylim=(0, None))
     axes.margins(y=0.2)
-    axes.legend(loc="lower left", fontsize="small")
+    axes.legend(loc="best", fontsize="small")
     return _svg(figure)
