@@ -152,31 +152,9 @@ fn survey(
     durable: &Catalog,
     recovery: &mut Recovery,
 ) -> Result<Leftovers> {
-    let mut cuts = Vec::new();
     let mut unnamed: BTreeSet<Name> =
         files.list(Dir::Logs)?.into_iter().chain(files.list(Dir::Tables)?).collect();
-    for (shard, state) in durable.written() {
-        for table in state.tables.tables() {
-            let name = Name::Table { shard, id: table.id };
-            recovery
-                .damaged
-                .extend((!unnamed.remove(&name)).then(|| name.damaged("it is missing")));
-        }
-        for log in &state.logs {
-            let name = log.extent(shard).file;
-            let size = if unnamed.remove(&name) { files.size(name)?.unwrap_or(0) } else { 0 };
-            let checkpointed =
-                layout.checkpointed.shard(shard).log(log.first_seq).map_or(0, |log| log.len);
-            if size > log.len {
-                cuts.push((name, log.len));
-                recovery.dropped_bytes += size - log.len;
-            } else if size < if log.carried_end == log.len { checkpointed } else { log.len } {
-                recovery
-                    .damaged
-                    .push(name.damaged(format!("it is missing, or ends early at byte {size}")));
-            }
-        }
-    }
+    let mut cuts = check_named(files, &layout.checkpointed, durable, &mut unnamed, recovery)?;
 
     // Only a replica takes images. Elsewhere, an unnamed log past the tables is a refused batch's.
     let replicated = durable.overview.replicated;
@@ -201,4 +179,36 @@ fn survey(
         }
     }
     Ok(Leftovers { cuts, orphans })
+}
+
+/// Takes each file that `durable` names out of `listed`, and notes those that are missing or short.
+/// Gives the logs that are too long, each with its saved length.
+fn check_named(
+    files: &Files,
+    checkpointed: &Catalog,
+    durable: &Catalog,
+    listed: &mut BTreeSet<Name>,
+    recovery: &mut Recovery,
+) -> Result<Vec<(Name, u64)>> {
+    let mut cuts = Vec::new();
+    for (shard, state) in durable.written() {
+        for table in state.tables.tables() {
+            let name = Name::Table { shard, id: table.id };
+            recovery.damaged.extend((!listed.remove(&name)).then(|| name.damaged("it is missing")));
+        }
+        for log in &state.logs {
+            let name = log.extent(shard).file;
+            let size = if listed.remove(&name) { files.size(name)?.unwrap_or(0) } else { 0 };
+            let synced = checkpointed.shard(shard).log(log.first_seq).map_or(0, |log| log.len);
+            if size > log.len {
+                cuts.push((name, log.len));
+                recovery.dropped_bytes += size - log.len;
+            } else if size < if log.carried_end == log.len { synced } else { log.len } {
+                recovery
+                    .damaged
+                    .push(name.damaged(format!("it is missing, or ends early at byte {size}")));
+            }
+        }
+    }
+    Ok(cuts)
 }
