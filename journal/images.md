@@ -24,7 +24,7 @@ Tables get new ids, because observers cache blocks by id.
 
 ## Fetching only what is newer
 
-The design says to compare shard roots and fetch the shards that differ. Under load every shard differs within
+The first plan was to compare shard roots and fetch the shards that differ. Under load every shard differs within
 seconds, and replicas compact independently, so their tables have no hashes in common. Taken literally, a replica
 that was away for two hours would fetch all of its 2 TB.
 

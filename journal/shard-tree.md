@@ -40,7 +40,7 @@ this product's usual one. LZ4 gets most of the rest when the values compress. Th
 **Filters** are `Xor8`, not binary fuse: at 4,096 keys a partition, the sizing formulas give 9.9 bits a key against
 10.3 or more, and its fields can be checked before use, so that bad bytes cannot cause a panic.
 
-## A race that the design had
+## A race that the first plan had
 
 A merge step reads table T. Meanwhile a range delete drops T whole, and a second merge, now the oldest, forgets
 that delete. The first step then installs its copy of T's keys, and they are back. It was found by reading; a step
