@@ -54,3 +54,11 @@ All 29,925 commits were saved, once and in order. The last two rows are the elec
 
 To check the tests, five guards were removed together: the wait behind a conflict, "sent means unknown", the search for a
 successor, the rollback check and the node's queue limit. The test written for each failed.
+
+## Following the members
+
+The client first asked who the members were only when it searched. The outside checker replaced both followers and then
+killed the leader: the new nodes elected one at once, and every client dialled the three old addresses for good. A
+membership version on each answer would not help an idle client, so each partition's route asks its leader once a second.
+`fork` and `partition` had the same fault, since they started from the first addresses; they now also try the members last
+heard of. The Python client already asked again every few seconds, except while it read a `watch`.

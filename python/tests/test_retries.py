@@ -2,14 +2,18 @@
 
 import shutil
 import signal
+import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import grpc
 import pytest
 
-from conftest import Cluster, eventually
+from conftest import SHARDROOT, Cluster, eventually, run
 from shardroot import Commit, Error, Identity, Invalid, Unknown
+from shardroot._routing import ROUTE_SECONDS
 
 COUNT = Commit().add(0, "n", 1)
 
@@ -117,3 +121,24 @@ def test_commits_apply_once_while_leaders_are_killed_and_paused(processes, conne
     assert sorted(receipt.seq for receipt in receipts) == list(range(1, len(receipts) + 1))
     assert int(client.get(0, "n").value) == len(receipts)
     assert client.partition(0).get(0, "n") is None
+
+
+def test_a_watch_outlives_every_node_that_it_first_knew(processes, connect, tmp_path):
+    cluster = Cluster(processes, tmp_path / "old", partitions=1)
+    feed, leader = connect(cluster.addrs).watch(0), connect(cluster.addrs).info().leader
+    next(feed)
+    argv = cluster.nodes[leader]["argv"]
+    name = argv[argv.index("--cluster") + 1]
+    for old in set(cluster.nodes) - {leader}:
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            new = f"127.0.0.1:{free.getsockname()[1]}"
+        serve = ["serve", "--dir", tmp_path / new, "--listen", new, "--cluster", name]
+        processes.start([SHARDROOT, *serve])
+        run(SHARDROOT, "cluster", "replace", old, new, "--addr", leader)
+        with suppress(ProcessLookupError):
+            cluster.signal(old, signal.SIGKILL)
+    time.sleep(ROUTE_SECONDS)
+    next(feed)
+    cluster.signal(leader, signal.SIGKILL)
+    connect(new).commit(COUNT)
+    assert eventually(lambda: next(feed).changes)[0].seq == 1

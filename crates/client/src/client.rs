@@ -72,7 +72,7 @@ impl Client {
     /// A client of the same partition, with its own connections and its own order of commits.
     pub fn fork(&self) -> Self {
         let Route { fleet, partition, .. } = &**self.route();
-        let fleet = Fleet::new(fleet.seeds.clone(), fleet.config.clone(), fleet.runtime.clone());
+        let fleet = Fleet::new(fleet.entrances(), fleet.config.clone(), fleet.runtime.clone());
         Self::open(fleet, Arc::default(), *partition)
     }
 

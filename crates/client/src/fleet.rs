@@ -23,12 +23,25 @@ pub(crate) struct Fleet {
     pub runtime: Handle,
     connections: Mutex<HashMap<String, Rpc>>,
     map: Mutex<Arc<pb::PartitionMap>>,
+    /// The members of the partition that was last heard from. They outlive the seeds.
+    recent: Mutex<Vec<String>>,
 }
 
 impl Fleet {
     pub fn new(seeds: Vec<String>, config: Config, runtime: Handle) -> Arc<Self> {
-        let (connections, map) = Default::default();
-        Arc::new(Self { seeds, config, runtime, connections, map })
+        let (connections, map, recent) = Default::default();
+        Arc::new(Self { seeds, config, runtime, connections, map, recent })
+    }
+
+    /// Addresses that lead into the cluster, and so to any partition.
+    pub fn entrances(&self) -> Vec<String> {
+        let mut addrs = self.seeds.clone();
+        addrs.extend(self.recent.lock().iter().filter(|addr| !self.seeds.contains(addr)).cloned());
+        addrs
+    }
+
+    pub fn note_members(&self, members: &[String]) {
+        members.clone_into(&mut self.recent.lock());
     }
 
     /// The connection to `addr`, which is made when it is first used.

@@ -1,7 +1,7 @@
 //! What a client knows of one partition, and how a request reaches it.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -9,11 +9,13 @@ use shardroot_wire::{PROTOCOL_VERSION, pb};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fleet::{Fleet, Rpc};
-use crate::search::{Search, Want};
+use crate::search::{Search, Want, serves};
 use crate::{Error, Result, Seq};
 
 /// After this long without an answer, the client looks for a node to move to.
 pub(crate) const SUSPECT_AFTER: Duration = Duration::from_millis(100);
+/// How often the leader is asked who the members are.
+const MEMBERS_POLL: Duration = Duration::from_secs(1);
 
 /// A node that a search found.
 #[derive(Clone)]
@@ -40,7 +42,9 @@ pub(crate) struct Route {
 impl Route {
     pub fn new(fleet: Arc<Fleet>, partition: u32) -> Arc<Self> {
         let (known, origin, seen, trouble) = Default::default();
-        Arc::new(Self { fleet, partition, known, origin, seen, trouble })
+        let route = Arc::new(Self { fleet, partition, known, origin, seen, trouble });
+        route.fleet.runtime.spawn(follow_members(Arc::downgrade(&route)));
+        route
     }
 
     pub fn seen(&self) -> Seq {
@@ -61,7 +65,7 @@ impl Route {
     /// Every address that may belong to the partition or know of it, the likeliest first.
     pub fn candidates(&self) -> Vec<String> {
         let known = self.known.lock().clone();
-        [known, self.fleet.members(self.partition), self.fleet.seeds.clone()].concat()
+        [known, self.fleet.members(self.partition), self.fleet.entrances()].concat()
     }
 
     /// Remembers what a serving node says of its partition.
@@ -75,10 +79,31 @@ impl Route {
             )));
         }
         self.saw(info.head.as_ref().map_or(0, |head| head.seq));
+        self.learn_members(addr, info);
+        Ok(())
+    }
+
+    fn learn_members(&self, addr: &String, info: &pb::NodeInfo) {
         let leader = if info.role() == pb::Role::Leader { addr } else { &info.leader };
         let known = std::iter::once(leader).chain(&info.members).filter(|addr| !addr.is_empty());
         *self.known.lock() = known.cloned().collect();
-        Ok(())
+        self.fleet.note_members(&info.members);
+    }
+
+    /// Asks the known nodes who the members are, until the leader has answered.
+    async fn refresh_members(&self) {
+        let known = self.known.lock().clone();
+        // A lone node is never replaced.
+        for addr in known.iter().filter(|_| known.iter().any(|addr| *addr != known[0])) {
+            let Ok(info) = self.fleet.locate(addr).await else { continue };
+            let is_ours = self.origin.get() == Some(&(info.store_id.clone(), info.epoch));
+            if is_ours && serves(&info) {
+                self.learn_members(addr, &info);
+                if info.role() == pb::Role::Leader {
+                    return;
+                }
+            }
+        }
     }
 
     pub fn note_trouble(&self, trouble: String) {
@@ -148,6 +173,16 @@ impl Route {
     /// Where a read that needs no leader goes.
     pub fn reader(&self, turn: usize) -> Want {
         if self.fleet.config.follower_reads { Want::Replica { turn } } else { Want::LEADER }
+    }
+}
+
+/// Follows a partition's membership for as long as its client lives. Otherwise a client that is
+/// idle, or whose leader stays up, would know only retired nodes by the time that it needs another.
+async fn follow_members(route: Weak<Route>) {
+    loop {
+        sleep(MEMBERS_POLL).await;
+        let Some(route) = route.upgrade() else { return };
+        route.refresh_members().await;
     }
 }
 

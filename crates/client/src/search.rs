@@ -164,7 +164,7 @@ impl<'a> Search<'a> {
     }
 }
 
-fn serves(info: &pb::NodeInfo) -> bool {
+pub(crate) fn serves(info: &pb::NodeInfo) -> bool {
     matches!(info.role(), Role::Leader | Role::Follower) && info.head.is_some()
 }
 

@@ -4,6 +4,7 @@ import random
 import threading
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -18,8 +19,9 @@ T = TypeVar("T")
 PROTOCOL_VERSION = 1
 
 # How long what a leader said is relied on. A new identity takes its `since` from it, and one
-# that is too old would make the store answer that it has forgotten the client.
-ROUTE_SECONDS = 5.0
+# that is too old would make the store answer that it has forgotten the client. Asking
+# again is also how a client learns of nodes that were replaced.
+ROUTE_SECONDS = 2.0
 
 # The first try's timeout. It doubles whenever it runs out, so that large requests get through.
 FIRST_TRY_SECONDS = 1.0
@@ -145,6 +147,12 @@ class Router:
                 except Failure as failure:
                     self._note_failure(route.addr, failure, patience)
             yield patience.pause()
+
+    def refresh(self) -> Operation[None]:
+        """Asks who the members are now, if that is due. A stream never does so by itself."""
+        if self._route is None or self._route.expires < time.monotonic():
+            with suppress(Error):
+                self._route = yield from self._find_leader(Patience(FIRST_TRY_SECONDS))
 
     def _note_failure(self, addr: str, failure: Failure, patience: Patience) -> None:
         self._route = None

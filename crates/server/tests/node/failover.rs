@@ -21,6 +21,8 @@ struct Puppet {
     standing: Arc<Mutex<Standing>>,
     map: Arc<Mutex<pb::PartitionMap>>,
     barriers: Arc<AtomicUsize>,
+    /// Counts the requests of any kind.
+    asked: Arc<AtomicUsize>,
 }
 
 #[tonic::async_trait]
@@ -30,6 +32,7 @@ impl Replica for Puppet {
     }
 
     fn standing(&self) -> Standing {
+        self.asked.fetch_add(1, SeqCst);
         self.standing.lock().clone()
     }
 
@@ -65,7 +68,8 @@ impl Trio {
             let standing =
                 Standing { partition, addr, members: addrs.clone(), ..Default::default() };
             let (standing, map) = (Arc::new(Mutex::new(standing)), map.clone());
-            let puppet = Puppet { store: store.clone(), standing, map, barriers: Arc::default() };
+            let (barriers, asked) = Default::default();
+            let puppet = Puppet { store: store.clone(), standing, map, barriers, asked };
             let node = serve(loopback(), puppet.clone()).await;
             proxy.point_at(Some(node.addr()));
             members.push((puppet, proxy, node));
@@ -192,4 +196,32 @@ async fn status_needs_no_leader() {
     let roles: Vec<_> = status.nodes.iter().map(|node| node.role).collect();
     assert_eq!(roles, [Role::Down, Role::Follower, Role::Recovering]);
     assert_eq!(status.head, trio.store.head());
+}
+
+#[tokio::test]
+async fn a_client_outlives_every_node_that_it_first_knew() {
+    let map = Arc::default();
+    let (trio, other) = (Trio::start(0, &map).await, Trio::start(1, &map).await);
+    let set_members = |members: &[usize]| {
+        let addrs: Arc<[String]> = members.iter().map(|&it| trio.proxy(it).addr.clone()).collect();
+        trio.members.iter().for_each(|it| it.0.standing.lock().members = addrs.clone());
+    };
+    set_members(&[0, 1]);
+    let client = trio.client(0, Config::default());
+    client.commit(numbered(0)).await.unwrap();
+
+    // The client is idle while node 2 joins. Only the leader's own word can tell it.
+    trio.proxy(1).point_at(None);
+    set_members(&[0, 2]);
+    let asked = || trio.members[0].0.asked.load(SeqCst);
+    let before = asked();
+    eventually("the client has asked, and asks again", async || asked() >= before + 2).await;
+    trio.proxy(0).point_at(None);
+    trio.elect(2, 2, &[2]);
+
+    client.commit(numbered(1)).await.unwrap();
+    client.fork().commit(numbered(2)).await.unwrap();
+    client.partition(1).commit(numbered(0)).await.unwrap();
+    assert_numbered(&trio.store, 3);
+    assert_numbered(&other.store, 1);
 }
