@@ -37,7 +37,7 @@ pub(crate) struct Core {
     /// The first record that history has.
     pub first_index: AtomicU64,
     pub logs: ShardLogs,
-    pub space: SpaceGuard,
+    pub space: Arc<SpaceGuard>,
     /// How many shard logs may be synced at once.
     pub sync_width: usize,
 

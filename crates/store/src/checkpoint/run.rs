@@ -176,8 +176,6 @@ impl Core {
         for (shard, extents) in moved.into_iter().flat_map(|(_, shards)| shards) {
             self.tree(shard).relocate(extents);
         }
-        self.space
-            .restore_reserve()
-            .unwrap_or_else(|error| tracing::warn!(%error, "the store has no reserve"));
+        self.space.mend_reserve();
     }
 }

@@ -4,7 +4,7 @@
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use quick_cache::UnitWeighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -19,12 +19,32 @@ type Readers = Cache<Name, Arc<Handle>, UnitWeighter, foldhash::fast::FixedState
 pub struct Files {
     disk: Arc<dyn Disk>,
     readers: Readers,
+    relief: Arc<Relief>,
 }
 
 /// An open file that knows its name.
 pub struct Handle {
     name: Name,
     file: Box<dyn File>,
+    relief: Arc<Relief>,
+}
+
+/// What makes room when a commit's own write finds the disk full.
+#[derive(Default)]
+struct Relief(OnceLock<Box<dyn Fn() + Send + Sync>>);
+
+impl Relief {
+    /// Runs `call`, which must be safe to repeat: a sync is not.
+    fn retry<T>(&self, name: Name, call: impl Fn() -> Result<T>) -> Result<T> {
+        let is_commits = matches!(name, Name::Log { .. } | Name::Segment { .. });
+        match (call(), self.0.get()) {
+            (Err(error), Some(make_room)) if is_commits && error.is_disk_full() => {
+                make_room();
+                call()
+            }
+            (result, _) => result,
+        }
+    }
 }
 
 fn dir_error(dir: Dir) -> impl FnOnce(io::Error) -> Error {
@@ -42,7 +62,12 @@ impl Files {
             hasher,
             DefaultLifecycle::default(),
         );
-        Self { disk, readers }
+        Self { disk, readers, relief: Arc::default() }
+    }
+
+    /// From now on, a write to a log that finds no space calls `make_room`, and tries once more.
+    pub(crate) fn when_full(&self, make_room: impl Fn() + Send + Sync + 'static) {
+        self.relief.0.get_or_init(|| Box::new(make_room));
     }
 
     /// The disk underneath.
@@ -57,8 +82,9 @@ impl Files {
 
     /// Opens a file, or gives `None` if it is missing.
     pub fn try_open(&self, name: Name, mode: Mode) -> Result<Option<Handle>> {
-        let file = name.if_present(self.disk.open(&name.path(), mode))?;
-        Ok(file.map(|file| Handle { name, file }))
+        let file =
+            self.relief.retry(name, || name.if_present(self.disk.open(&name.path(), mode)))?;
+        Ok(file.map(|file| Handle { name, file, relief: self.relief.clone() }))
     }
 
     /// Makes this process the directory's one writer, until the handle is dropped.
@@ -192,7 +218,9 @@ impl Handle {
     pub fn write(&self, bytes: &[u8], offset: u64) -> Result<()> {
         let mut written = 0;
         while written < bytes.len() {
-            match self.named(self.file.write_at(&bytes[written..], offset + written as u64))? {
+            let write =
+                || self.named(self.file.write_at(&bytes[written..], offset + written as u64));
+            match self.relief.retry(self.name, write)? {
                 0 => return Err(self.name.failed(io::ErrorKind::WriteZero.into())),
                 count => written += count,
             }

@@ -84,7 +84,7 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
     let total = files.space()?.total;
     options.segment_bytes = options.segment_bytes.min(total / 128);
     options.checkpoint_bytes = options.checkpoint_bytes.min(total / 16);
-    let space = SpaceGuard::new(files.clone())?;
+    let space = SpaceGuard::new(files.clone())?.back_commits();
     // If the disk is full, this gives up the reserve, so that the repairs have room.
     space.is_full();
     let (mut recovery, mut orphans) =

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use shardroot_sim::{CARRY_LIMITS, Rig, Survival, tiny_options};
+use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Rig, Survival, tiny_options};
+use shardroot_store::format::Name;
 use shardroot_store::{Cause, Commit, CommitError, Op, Options};
 
 use crate::Context;
@@ -20,6 +21,13 @@ fn fill(rig: &mut Rig) -> usize {
         }
     }
     panic!("the disk never filled")
+}
+
+/// Saves a commit that only deletes. The rig would add a put to it.
+fn delete(rig: &Rig) {
+    let commit = Commit::new().delete(1, "k");
+    let receipt = rig.store().commit(commit.clone()).unwrap();
+    rig.ledger().adopt(commit, receipt);
 }
 
 #[test]
@@ -82,5 +90,41 @@ fn deletes_work_on_a_full_disk_and_make_room() {
         }
         rig.power_loss(Survival::Random);
         rig.recover();
+    }
+}
+
+#[test]
+fn the_reserve_is_back_before_the_first_put_is() {
+    for carry_limit in CARRY_LIMITS {
+        let mut rig = Rig::new(1, tiny_options(6, carry_limit));
+        let (disk, capacity) = (rig.disk(), 4 << 20);
+        disk.set_capacity(capacity);
+        rig.open().unwrap();
+        for _ in 0..4 {
+            disk.write("filler", &vec![1; (capacity - disk.used()) as usize]);
+            assert_eq!(fill(&mut rig), 0);
+            assert_eq!(rig.disk().size(Name::Reserve.path()), None);
+            delete(&rig);
+            disk.remove("filler");
+            rig.commit(Commit::new().put(1, "k", "v")).unwrap().unwrap();
+            assert!(rig.disk().size(Name::Reserve.path()).is_some());
+        }
+    }
+}
+
+#[test]
+fn a_delete_is_saved_when_the_disk_fills_just_before_its_write() {
+    for carry_limit in CARRY_LIMITS {
+        let rig = Rig::opened(1, tiny_options(6, carry_limit));
+        let (disk, filled) = (rig.disk(), std::sync::Once::new());
+        rig.process.set_hook(move |call| {
+            if call.kind == CallKind::Write {
+                filled.call_once(|| disk.set_free(0));
+            }
+            Fault::None
+        });
+        delete(&rig);
+        assert_eq!(rig.disk().size(Name::Reserve.path()), None);
+        rig.audit();
     }
 }

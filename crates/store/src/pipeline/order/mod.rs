@@ -221,6 +221,7 @@ impl Core {
                 entry.index
             ))
         })?;
+        self.space.mend_reserve();
         Ok(sequencer.flight(entry.term, entry.note, batch, false))
     }
 }

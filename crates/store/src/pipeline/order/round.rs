@@ -164,7 +164,7 @@ impl<'a> Round<'a> {
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
         }
-        let is_full = || core.space.is_full().then(|| core.emit(Event::Full)).is_some();
+        let is_full = || (!core.space.has_room()).then(|| core.emit(Event::Full)).is_some();
         if *self.disk_full.get_or_insert_with(is_full) && !encoded.only_deletes {
             return refuse(
                 Cause::DiskFull,
