@@ -77,8 +77,8 @@ impl Pin {
             return Ok(());
         }
         Err(Error::Unavailable(
-            "this snapshot is gone: it held more dead files than the node allows (pin_cap), or \
-             the directory was replaced; start again"
+            "this snapshot is gone: the node's disk is full, it held more dead files than the node \
+             allows (pin_cap), or the directory was replaced; free space if need be, and start again"
                 .into(),
         ))
     }
