@@ -4,9 +4,9 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde::Serialize;
-use shardroot_store::observer::{Change, Cursor, Observer, POLL_INTERVAL, Stale};
+use shardroot_store::observer::{Change, Cursor, Feed, Observer, POLL_INTERVAL, Stale};
 use shardroot_store::{Op, Seq, ShardId};
 
 use crate::args::{Place, Remote, Target};
@@ -81,9 +81,15 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
     let mut feed = observer.feed(from, &args.shard)?;
     let until = args.last_seq(feed.status().head.seq);
     let mut warned = None;
-    while feed.cursor().seq < until {
+    // Beyond the root, go on until the observer catches up or the feed says that it never will.
+    let is_ahead = |feed: &Feed| feed.cursor().seq > feed.status().head.seq;
+    while feed.cursor().seq < until || is_ahead(&feed) {
         let changes = feed.next(CHUNK_BYTES)?;
         let stale = feed.status().stale;
+        if let Some(why) = stale.filter(|_| is_ahead(&feed) && from.seq >= until) {
+            let head = feed.status().head.seq;
+            bail!("the directory is stale at seq {head}, short of {}: {why}", from.seq);
+        }
         // A stale feed is silent, just like a quiet store's.
         if let Some(why) = stale.filter(|&why| stale != warned && why != Stale::Behind) {
             tracing::warn!("stale at seq {}: {why}", feed.status().head.seq);
@@ -103,7 +109,9 @@ async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result
         Some(from) => from,
         None => Cursor::after(client.seq_at(args.since_micros()).await?),
     };
-    let until = args.last_seq(client.read(Vec::new()).await?.head.seq);
+    let head = client.read(Vec::new()).await?.head.seq;
+    cursor.check_reached(head)?;
+    let until = args.last_seq(head);
     let mut watch = client.watch(cursor, args.shard.clone());
     // A node's answer for a date may be a little early.
     let mut early = args.since.map(|_| args.since_micros());

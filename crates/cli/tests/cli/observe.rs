@@ -89,6 +89,8 @@ fn watch_resumes_filters_and_follows_from_a_directory_or_a_node() {
             [1]
         );
         watch(&["--from=0", "--shard=8"]).run().fails_with("shard 8");
+        watch(&["--from=999"]).run().fails_with("the store is only at");
+        watch(&["--from=999", "--no-follow"]).run().fails_with("the store is only at");
         watch(&["--from=soon"]).run().fails_with("neither a seq nor a cursor");
 
         let head = node.call(["apply"]).input(r#"{"ops":[]}"#).run().success().last()["seq"]

@@ -93,7 +93,8 @@ impl Service {
     ) -> Result<ReceiverStream<Result<pb::ChangeBatch, Status>>, Status> {
         let from = shardroot_wire::parse_cursor(&cursor)?;
         let header = header.unwrap_or_default();
-        let (view, _) = self.view(&header).await?;
+        let (view, head) = self.view(&header).await?;
+        from.check_reached(head).map_err(shardroot_wire::status_of)?;
         let observer = view.observer.clone();
         let feed = self.history.read(move || observer.feed(from, &shards)).await?;
         Ok(self.spawn_stream(async move |service, sender| {

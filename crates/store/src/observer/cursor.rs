@@ -36,6 +36,18 @@ impl Cursor {
         Self { seq, origin: None }
     }
 
+    /// Fails if this lies beyond `head`, which must be the store's latest `seq`.
+    pub fn check_reached(self, head: Seq) -> Result<()> {
+        if self.seq <= head {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "cannot start after seq {}, since the store is only at {head}: it is another \
+             partition, or was rolled back; check the target, or start again from a dump",
+            self.seq
+        )))
+    }
+
     /// The same place, tied to the store `info`, unless it is another's.
     pub(super) fn within(self, info: Info) -> Result<Self> {
         let problem = match self.origin {

@@ -1,6 +1,7 @@
 //! The change feed: every commit, in order, from the commit log's history.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -9,6 +10,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 
 use super::pin::look_again;
 use super::source::Source;
+use super::status::FRESH_FOR;
 use super::{Cursor, Observer, Snapshot, Status};
 use crate::disk::Files;
 use crate::format::batch::Batch;
@@ -32,7 +34,8 @@ pub struct Change {
 }
 
 /// Reads the commits after a [`Cursor`]. It pins nothing: one that falls out of the node's history
-/// fails with [`Error::TooOld`].
+/// fails with [`Error::TooOld`]. One that starts beyond the store's root fails with
+/// [`Error::Invalid`], once the observer's lag can no longer explain that.
 pub struct Feed {
     upstream: Upstream,
     /// Sorted. Empty for all.
@@ -40,6 +43,8 @@ pub struct Feed {
     cursor: Cursor,
     status: Status,
     track: Option<Track>,
+    /// When it was made, on the monotonic clock.
+    opened: Duration,
 }
 
 enum Upstream {
@@ -112,7 +117,8 @@ impl Feed {
         shards.iter().try_for_each(|&shard| super::get(shard, b"").validate(info.shards))?;
         let mut shards = shards.to_vec();
         shards.sort_unstable();
-        let mut feed = Self { upstream, shards, cursor: from.within(info)?, status, track: None };
+        let (cursor, opened) = (from.within(info)?, upstream.now());
+        let mut feed = Self { upstream, shards, cursor, status, track: None, opened };
         // A cursor that is too old is refused now, and not at the first read.
         feed.step(|track, cursor, head, _| {
             (cursor < head).then(|| track.record_after(cursor, head)).transpose()?;
@@ -185,8 +191,13 @@ impl Feed {
             Upstream::Observer(observer) => observer.files().clone(),
             Upstream::Snapshot(snapshot) => snapshot.files().clone(),
         };
+        // By then, a fresh root covers all that was returned before the feed was made.
+        let lag_is_over = self.upstream.now() > self.opened + FRESH_FOR;
         look_again(&files, || {
             let (source, tip) = self.sight()?;
+            if lag_is_over && self.status.stale.is_none() {
+                self.cursor.check_reached(tip.head.seq)?;
+            }
             let kept = self.track.take().filter(|track| Arc::ptr_eq(&track.source, &source));
             let mut track = kept.unwrap_or_else(|| Track {
                 reader: source.reader(),
@@ -217,6 +228,15 @@ impl Feed {
             Upstream::Snapshot(snapshot) => {
                 snapshot.checked(Ok((snapshot.source().clone(), *snapshot.catalog().position())))
             }
+        }
+    }
+}
+
+impl Upstream {
+    fn now(&self) -> Duration {
+        match self {
+            Upstream::Observer(observer) => observer.now(),
+            Upstream::Snapshot(snapshot) => snapshot.env().clock.monotonic(),
         }
     }
 }

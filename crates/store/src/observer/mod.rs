@@ -158,7 +158,11 @@ impl Observer {
     }
 
     fn judge(&self, sight: &Sight) -> Status {
-        sight.status(self.0.context.env.clock.monotonic())
+        sight.status(self.now())
+    }
+
+    fn now(&self) -> Duration {
+        self.0.context.env.clock.monotonic()
     }
 
     fn fresh_if_possible<T>(

@@ -7,7 +7,7 @@ use crate::Head;
 
 /// How old the node's word may be. The promise is a second, and the rest of it is left for the
 /// caller to pass an answer on.
-const FRESH_FOR: Duration = Duration::from_millis(800);
+pub(super) const FRESH_FOR: Duration = Duration::from_millis(800);
 
 /// A root that a commit returned, and whether the node may have gone on from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -158,3 +158,18 @@ fn many_feeds_read_each_batch_once() {
             .all(|call| call.name() == Some(Name::Watermark) && call.kind != CallKind::Read)
     );
 }
+
+#[test]
+fn a_cursor_beyond_the_root_is_refused_once_lag_cannot_explain_it() {
+    let mut stage = Stage::new(3, keeping_history(150));
+    let seq = stage.save(3).seq;
+    let observer = stage.seat().observer;
+    let [mut early, mut wrong] =
+        [1, 99].map(|ahead| observer.feed(Cursor::after(seq + ahead), &[]).unwrap());
+    assert_eq!(drain(&mut wrong, 0), []);
+    stage.commit(Commit::new().put(0, "k", "1"));
+    stage.commit(Commit::new().put(0, "k", "2"));
+    stage.world.run_for(2 * SECOND);
+    assert_eq!(Vec::from_iter(drain(&mut early, 0).iter().map(|it| it.seq)), [seq + 2]);
+    assert!(matches!(wrong.next(0), Err(Error::Invalid(_))));
+}
