@@ -18,6 +18,32 @@ use super::{Shared, blocking, map, seat};
 /// The mean time between a node's calls.
 const PERIOD: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How many nodes one that returns asks for news, and how long it waits for them.
+const WITNESSES: usize = 3;
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Fetches the news that a node missed, before it serves: it may have been superseded meanwhile.
+/// Only other partitions' nodes can tell it, and it goes on without those that do not answer.
+pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
+    let others = shared.load_map().await.placements.into_iter();
+    let hosts = others.filter(|it| it.partition != seat.partition).flat_map(|it| it.hosts);
+    let mut addrs: Vec<String> = hosts.map(|host| host.addr).collect();
+    addrs.sort_by_cached_key(|_| (shared.env.random)());
+    let calls = addrs.iter().take(WITNESSES).map(|addr| exchange_or_log(shared, seat, addr));
+    timeout(WITNESS_TIMEOUT, futures_util::future::join_all(calls)).await.ok();
+    check_generation(seat, map::placement(&shared.load_map().await, seat.partition))
+}
+
+fn check_generation(seat: &Seat, held: Option<&Placement>) -> Result<(), String> {
+    if held.is_some_and(|held| held.generation > seat.generation) {
+        return Err(format!(
+            "partition {} was created again on other nodes, so this copy must not serve: \
+             save what you need of it, then empty the directory",
+            seat.partition
+        ));
+    }
+    Ok(())
+}
 
 /// Compares maps for as long as the node runs, starting within a second.
 pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> ! {
@@ -47,12 +73,8 @@ pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
     let (mut views, mut digests) = (shared.view.subscribe(), shared.map.digest.subscribe());
     loop {
         let held = map::placement(&shared.load_map().await, seat.partition).cloned();
-        if held.as_ref().is_some_and(|held| held.generation > seat.generation) {
-            return format!(
-                "partition {} was created again on other nodes, so this copy must not serve: \
-                 save what you need of it, then empty the directory",
-                seat.partition
-            );
+        if let Err(superseded) = check_generation(seat, held.as_ref()) {
+            return superseded;
         }
         let leading = views.borrow_and_update().leads.clone();
         if let Some(placement) = leading.and_then(|hosts| correction(seat, hosts, held)) {

@@ -18,6 +18,9 @@ use crate::Standing;
 const RETRY: Duration = Duration::from_secs(1);
 
 pub async fn live(shared: &Arc<Shared>) -> Result<()> {
+    if let Some(seat) = shared.seat.get() {
+        gossip::check_in(shared, seat).await.map_err(Error::Invalid)?;
+    }
     let Some(seat) = shared.until_stopped(shared.seat.wait()).await else { return Ok(()) };
     let mut store = std::pin::pin!(async {
         if seat.lone { run_lone(shared, seat).await } else { run_replica(shared, seat).await }

@@ -157,6 +157,7 @@ fn a_lost_partition_gets_new_nodes_and_its_old_ones_never_serve_again() {
     rig.kill(1);
     rig.call(&recreate).run().success();
     rig.put(0, 1, "new").run().success();
-    rig.serve(1).dir(rig.path(1)).args(["--cluster", "test"]).run().fails_with("created again");
+    let old = rig.serve(1).dir(rig.path(1)).args(["--cluster", "test"]).run();
+    assert_eq!(old.fails_with("created again").stdout, "", "it said that it can serve");
     assert_eq!(rig.get(0, 1), "new");
 }
