@@ -40,7 +40,8 @@ pub struct Commit {
     pub conditions: Vec<Condition>,
     /// Applied in order.
     pub ops: Vec<Op>,
-    /// Pays a read per key to drop puts of the same value and deletes of absent keys.
+    /// Pays a read per key to drop puts of the same value and deletes of absent keys. An `add` counts
+    /// as the put that it becomes, so adding 0 to a counter is dropped. An `append` never is.
     pub skip_unchanged: bool,
 }
 

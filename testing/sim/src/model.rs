@@ -84,7 +84,8 @@ impl Model {
         let mut logs = BTreeMap::<ShardId, Vec<u8>>::new();
         for op in &commit.ops {
             let Some(plain) = next.resolve(op) else { return Verdict::Conflict };
-            if !(commit.skip_unchanged && next.is_idle(&plain)) {
+            let may_skip = commit.skip_unchanged && !matches!(op, Op::Append { .. });
+            if !(may_skip && next.is_idle(&plain)) {
                 next.perform(&plain, logs.entry(op.shard()).or_default());
             }
         }

@@ -120,9 +120,9 @@ mod tests {
     #[test]
     fn writes_and_depth_stay_low_as_a_shard_grows() {
         let (writes, depth) = grow(std::iter::repeat_n(100, 200), 1.0);
-        assert!(writes < 1.0 + 200f64.log(GROWTH) && depth < DEEP, "{writes} {depth}");
+        assert!(writes < 3.0 && depth <= 15, "{writes} {depth}");
         let (writes, depth) = grow(std::iter::repeat_n(100, 300), LEAST_UPPER_SHARE);
-        assert!(writes < 5.0 && depth < DEEP, "{writes} {depth}");
+        assert!(writes < 5.0 && depth <= 14, "{writes} {depth}");
     }
 
     #[test]

@@ -132,7 +132,7 @@ fn answers_and_roots_match_the_model_through_flushes_merges_and_power_cuts() {
         let mut node = Node::new(seed, [1 << 10, 4 << 10, 32 << 10][seed as usize % 3]);
         let mut load = Workload::new(seed, SHARDS);
         for step in 1..=600 {
-            let commit = Commit { skip_unchanged: false, ..load.commit(node.model.head().seq) };
+            let commit = load.commit(node.model.head().seq);
             node.model.apply(&commit);
             let outcome = node.store.commit(commit.clone());
             let read = load.read();

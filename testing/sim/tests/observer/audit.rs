@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use shardroot_sim::{CARRY_LIMITS, Fault, SimDisk, Survival, World};
 use shardroot_store::audit::{self, Damage, Proof};
 use shardroot_store::format::Name;
-use shardroot_store::observer::{Observer, ObserverOptions};
+use shardroot_store::observer::{Change, Cursor, Observer, ObserverOptions};
 use shardroot_store::{Commit, Error, Options, Result, Root};
 
 use crate::stage::{SHARDS, Seat, Stage, keeping_history, tiny};
@@ -53,7 +53,8 @@ fn a_flipped_bit_a_short_file_or_a_missing_one_is_named() {
                     .filter(|&at| bytes[at..at + 48] != [0; 48])
                     .flat_map(|at| [at as u64 + 20, at as u64 + 60])
                     .collect(),
-                // A log that only history needs is read only where a record has no copy.
+                // A log that only history needs is read only where a record has no copy. The next
+                // test covers those.
                 Name::Log { shard, first_seq }
                     if carry_limit > 0 && catalog.shard(shard).log(first_seq).is_none() =>
                 {
@@ -93,6 +94,38 @@ fn a_flipped_bit_a_short_file_or_a_missing_one_is_named() {
         kinds.dedup();
         assert_eq!(kinds.len(), 5, "segments, manifests, pages, logs and tables");
     }
+}
+
+/// All of the change feed of a copy of `disk`.
+fn history(disk: &SimDisk) -> Result<Vec<Change>> {
+    let world = World::new(0);
+    let seat = Seat::open(world.machine_with(disk.copy()).process());
+    seat.observer.feed(Cursor::after(0), &[])?.next(usize::MAX)
+}
+
+#[test]
+fn harm_to_a_log_is_named_unless_no_reader_can_notice_it() {
+    let disk = closed_store(150);
+    let (sound, mut named) = (history(&disk).unwrap(), 0);
+    let world = World::new(0);
+    let snapshot =
+        Seat::open(world.machine_with(disk.copy()).process()).observer.snapshot().unwrap();
+    for name in disk.names() {
+        let Name::Log { shard, first_seq } = name else { continue };
+        if snapshot.catalog().shard(shard).log(first_seq).is_some() {
+            continue;
+        }
+        let (path, size) = (name.path(), disk.size(name.path()).unwrap());
+        // The last harm is the loss of the file.
+        for offset in (0..size).step_by(size as usize / 7 + 1).map(Some).chain([None]) {
+            let copy = disk.copy();
+            offset.map_or_else(|| copy.remove(&path), |at| copy.flip_bit(&path, at, 3));
+            let noticed = history(&copy).map(|changes| assert_eq!(changes, sound)).is_err();
+            assert_eq!(damaged_files(&copy), Vec::from_iter(noticed.then(|| path.clone())));
+            named += usize::from(noticed);
+        }
+    }
+    assert!(named > 0, "no log was kept for history alone");
 }
 
 #[test]

@@ -41,7 +41,16 @@ fn all_three_are_killed_at_once() {
 
 #[test]
 fn each_disk_is_emptied_in_turn() {
-    let mut rig = Rig::three(&[]);
+    empty_each_disk(&[]);
+}
+
+#[test]
+fn each_disk_is_emptied_in_turn_with_no_history_to_replay() {
+    empty_each_disk(&["--history", "0"]);
+}
+
+fn empty_each_disk(flags: &[&str]) {
+    let mut rig = Rig::three(flags);
     let mut traffic = rig.traffic();
     for machine in rig.roles() {
         rig.destroy(machine);
@@ -115,6 +124,7 @@ fn an_old_disk_does_not_outvote_a_commit_that_it_lost() {
     rig.start(old);
     rig.start(behind);
     rig.put(old, 0, "wrong").args(["--timeout", "3s"]).run().fails_with("gave no answer");
+    rig.call(&["get", "--shard=1", "k", "--timeout=1s"]).run().fails_with("gave no answer");
     rig.status_when("status names the missing node", |it| reports(it, &rig.addr(leader)));
 
     rig.start(leader);

@@ -234,7 +234,9 @@ fn dump_at(dir: &Path, seq: u64) -> Vec<Value> {
 
 /// The problems in a `cluster status`, short of warnings about how full this machine's disk is.
 pub fn faults(status: &Value) -> Vec<&Value> {
-    status["problems"].as_array().unwrap().iter().filter(|it| it["severity"] != "warning").collect()
+    let is_low_disk =
+        |it: &Value| it["severity"] == "warning" && it.to_string().contains("of disk free");
+    status["problems"].as_array().unwrap().iter().filter(|it| !is_low_disk(it)).collect()
 }
 
 /// Whether any problem in a `cluster status` has `words`.
