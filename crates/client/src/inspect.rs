@@ -151,8 +151,14 @@ impl Dump {
             if self.last {
                 return Ok(None);
             }
-            let cut = || Error::Unavailable("the dump was cut short: start it again".into());
-            let chunk = self.chunks.message().await?.ok_or_else(cut)?;
+            let cut = |why: &str| {
+                Error::Unavailable(format!("the dump is incomplete ({why}): start it again"))
+            };
+            let chunk = match self.chunks.message().await.map_err(Error::from) {
+                Ok(chunk) => chunk.ok_or_else(|| cut("the node ended it"))?,
+                Err(Error::Unavailable(why)) => return Err(cut(&why)),
+                Err(error) => return Err(error),
+            };
             self.last = chunk.last;
             (self.shard, self.entries) = (chunk.shard, chunk.entries.into_iter());
         }

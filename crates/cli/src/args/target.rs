@@ -1,11 +1,17 @@
 //! What a command works on: a directory, or a running cluster.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use shardroot_client::{Client, Config, Tls, TlsFiles};
+use shardroot_client::{Client, Config, Error, Tls, TlsFiles};
 
 use super::Span;
+
+/// How long to wait for any address to answer, unless told. It covers a node's restart, and still
+/// reports a wrong address quickly.
+const FIRST_CONTACT: Duration = Duration::from_secs(3);
+const RETRY: Duration = Duration::from_millis(50);
 
 /// `--dir DIR`, or `--addr HOST:PORT[,…] [--partition P]`.
 #[derive(Clone, Debug, clap::Args)]
@@ -29,7 +35,7 @@ pub struct Remote {
     /// The partition to work on [default: 0]
     #[arg(long, value_name = "P")]
     pub partition: Option<u32>,
-    /// How long to keep retrying a request, through failovers [default: 30s]
+    /// How long to keep retrying a request, through failovers [default: 30s, and 3s for the first answer]
     #[arg(long, value_name = "DURATION")]
     pub timeout: Option<Span>,
     /// Certificates.
@@ -67,7 +73,7 @@ impl Target {
 }
 
 impl Remote {
-    /// Reaches the cluster, or fails at once if none of the addresses answers.
+    /// Reaches the cluster, or fails if none of the addresses answers in time.
     pub async fn connect(&self) -> Result<Client> {
         let usual = Config::default();
         let config = Config {
@@ -76,7 +82,16 @@ impl Remote {
             timeout: self.timeout.map_or(usual.timeout, |span| span.0),
             ..usual
         };
-        Ok(Client::connect(self.addr.iter().map(|addr| addr.trim()), config).await?)
+        let (started, patience) =
+            (Instant::now(), self.timeout.map_or(FIRST_CONTACT, |span| span.0));
+        loop {
+            match Client::connect(self.addr.iter().map(|addr| addr.trim()), config.clone()).await {
+                Err(Error::Unavailable(_)) if started.elapsed() < patience => {
+                    tokio::time::sleep(RETRY).await;
+                }
+                client => return Ok(client?),
+            }
+        }
     }
 }
 

@@ -65,3 +65,14 @@ fn a_mistake_in_a_config_file_gets_its_line_and_cause() {
         serve.run().fails_with("line 3").fails_with(cause);
     }
 }
+
+#[test]
+fn a_request_waits_for_a_node_that_is_restarting() {
+    let dir = tempdir().unwrap();
+    let mut node = Node::start(&dir, &[]);
+    node.process.stop(Signal::KILL);
+    node.call(["dump", "--timeout=100ms"]).run().fails_with("no node answered");
+    let dump = node.call(["dump", "--timeout=60s"]).spawn();
+    let _node = Node::from(shardroot(["serve", "--listen", &node.addr]).dir(&dir));
+    assert_eq!(dump.line()["seq"], 0);
+}
