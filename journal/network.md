@@ -45,7 +45,7 @@ A limit on commits in flight is not enough, because the node holds bytes in four
 The first attempt to measure the fourth showed no gain (5,654 against 5,798 MiB): the store's own memory for the saved values hid
 it. The case now sends commits that conflict, of which the store keeps nothing.
 
-Large answers to unary reads have a limit too. Still open: unread answers on streams are bounded per stream and not per node, and
+Large answers to unary reads have a limit too. Read streams got theirs later ([review.md](review.md)). Still open:
 `Watch` and the client keep tonic's buffers.
 
 ## Small commits beside large ones

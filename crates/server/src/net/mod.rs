@@ -3,7 +3,7 @@
 mod access;
 mod caller;
 mod intake;
-mod outflow;
+pub(crate) mod outflow;
 mod streams;
 
 use std::convert::Infallible;
@@ -13,6 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
 use futures_util::future::{Either, TryFutureExt, ready};
 use hyper::body::Incoming;
 use hyper::{Request, service::service_fn};
@@ -26,7 +27,7 @@ use tonic::{body::Body, service::Routes};
 use tower::Service as _;
 
 pub use access::Access;
-pub(crate) use streams::Requests;
+pub(crate) use streams::{Requests, frame};
 
 use crate::service::Service;
 use caller::Caller;
@@ -51,7 +52,13 @@ pub(crate) struct Front {
 impl Front {
     pub fn new(service: &Arc<Service>, cut: CancellationToken) -> Arc<Self> {
         let (service, routes) = (service.clone(), service.routes());
-        Arc::new(Self { service, routes, intake: Intake::new(), outflow: Outflow::new(), cut })
+        Arc::new(Self {
+            service,
+            routes,
+            intake: Intake::new(),
+            outflow: Outflow::new(outflow::NODE_ROOM),
+            cut,
+        })
     }
 
     /// Accepts connections until the node stops.
@@ -129,7 +136,8 @@ impl Front {
         let meter = |request: Request<Incoming>| self.intake.meter(request.into_body());
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
-                streams::respond(self.service.commit_stream(streams::requests(meter(request))))
+                let replies = self.service.commit_stream(streams::requests(meter(request)));
+                streams::respond(replies.map_ok(|batch| frame(&batch)))
             }
             "/shardroot.v1.Store/ReadStream" => {
                 streams::respond(self.service.read_stream(streams::requests(meter(request))))

@@ -27,14 +27,14 @@ pub(super) fn requests<T: Message + Default + 'static>(meter: Meter) -> Requests
     }))
 }
 
-/// Sends `replies` up to the first error, which becomes the call's status.
-pub(super) fn respond<T: Message>(
-    replies: impl Stream<Item = Result<T, Status>> + Send + Unpin + 'static,
+/// Sends framed `replies` up to the first error, which becomes the call's status.
+pub(super) fn respond(
+    replies: impl Stream<Item = Result<Bytes, Status>> + Send + Unpin + 'static,
 ) -> Response<Body> {
     let frames = stream::unfold(Some(replies), |replies| async {
         let mut replies = replies?;
         Some(match replies.next().await {
-            Some(Ok(reply)) => (Frame::data(frame(&reply)), Some(replies)),
+            Some(Ok(reply)) => (Frame::data(reply), Some(replies)),
             Some(Err(status)) => (trailers(&status), None),
             None => (trailers(&Status::ok("")), None),
         })
@@ -44,7 +44,7 @@ pub(super) fn respond<T: Message>(
     response
 }
 
-fn frame(message: &impl Message) -> Bytes {
+pub(crate) fn frame(message: &impl Message) -> Bytes {
     let length = message.encoded_len();
     let mut frame = Vec::with_capacity(PREFIX + length);
     frame.push(0);

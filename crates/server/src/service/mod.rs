@@ -23,6 +23,7 @@ use tonic_health::pb::health_server::HealthServer;
 
 use crate::Replica;
 use crate::monitor::Metrics;
+use crate::net::outflow::{NODE_ROOM, Outflow};
 use history::History;
 use queue::Queue;
 
@@ -39,6 +40,8 @@ pub(crate) struct Service {
     history: History,
     /// One permit for each thread that may be reading from disk.
     cold_reads: Arc<Semaphore>,
+    /// Room for the large answers of all read streams.
+    streamed: Outflow,
 }
 
 impl Service {
@@ -51,6 +54,7 @@ impl Service {
             queue: Queue::new(),
             history: History::new(),
             cold_reads: Arc::new(Semaphore::new(reads::COLD_THREADS)),
+            streamed: Outflow::new(NODE_ROOM),
         })
     }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, TryStreamExt};
 use prost::Message;
-use shardroot_store::{Read, Reads, Store, limits};
+use shardroot_store::{Bytes, Read, Reads, Store, limits};
 use shardroot_wire::{parse_all, pb, status_of};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -13,18 +13,30 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use super::{Service, blocking};
-use crate::net::Requests;
+use crate::net::outflow::{Outflow, SMALL_ANSWER, holding, no_room};
+use crate::net::{Requests, frame};
 
 /// The most reads that may wait for the disk at once.
 pub(super) const COLD_THREADS: usize = 128;
-/// The most of those for one stream. It also bounds what a caller that stops reading can hold.
+/// The most of those for one stream.
 const COLD_PER_STREAM: usize = 32;
 /// How long a read waits for one of those threads before it is turned away.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The size at which a stream stops gathering queries for one barrier, or replies for one message.
 const GATHER_BYTES: usize = 256 << 10;
+/// The most bytes of large answers that one stream's caller may leave unread.
+const UNREAD_PER_STREAM: usize = 32 << 20;
+/// How long a large answer waits while other streams' fill the node.
+const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+/// The most entries in one request's scans. A tiny entry takes a hundred times its size in memory.
+const SCAN_ENTRIES: usize = 1 << 20;
 
-type Sender = super::Sender<pb::AnswerBatch>;
+/// Where a stream's replies go.
+#[derive(Clone)]
+struct Outlet {
+    sender: super::Sender<Bytes>,
+    unread: Outflow,
+}
 
 impl Service {
     pub(super) async fn read(
@@ -36,7 +48,7 @@ impl Service {
         let store = self.for_reads(&header.unwrap_or_default()).await?;
         let answers = match self.read_cached(&store, &reads)? {
             Some(answers) => answers,
-            None => self.read_cold(store, reads).await?,
+            None => self.read_cold(store, reads.into()).await?,
         };
         self.metrics.read_seconds.observe(started.elapsed().as_secs_f64());
         Ok(answers.into())
@@ -45,14 +57,17 @@ impl Service {
     pub fn read_stream(
         self: &Arc<Self>,
         batches: Requests<pb::ReadBatch>,
-    ) -> ReceiverStream<Result<pb::AnswerBatch, Status>> {
-        self.spawn_stream(async |service, sender| service.answer_all(batches, &sender).await)
+    ) -> ReceiverStream<Result<Bytes, Status>> {
+        let unread = Outflow::new(UNREAD_PER_STREAM);
+        self.spawn_stream(async |service, sender| {
+            service.answer_all(batches, &Outlet { sender, unread }).await
+        })
     }
 
     async fn answer_all(
         self: Arc<Self>,
         mut batches: Requests<pb::ReadBatch>,
-        sender: &Sender,
+        outlet: &Outlet,
     ) -> Result<(), Status> {
         let cold = Arc::new(Semaphore::new(COLD_PER_STREAM));
         while let Some(mut batch) = batches.try_next().await? {
@@ -68,7 +83,7 @@ impl Service {
                 batch.queries.extend(more.queries);
             }
             let store = self.for_reads(&batch.header.unwrap_or_default()).await?;
-            self.answer_batch(&store, batch.queries, sender, &cold).await;
+            self.answer_batch(&store, batch.queries, outlet, &cold).await;
             self.metrics.read_seconds.observe(started.elapsed().as_secs_f64());
         }
         Ok(())
@@ -78,34 +93,72 @@ impl Service {
         self: &Arc<Self>,
         store: &Store,
         queries: Vec<pb::Query>,
-        sender: &Sender,
+        outlet: &Outlet,
         cold: &Arc<Semaphore>,
     ) {
         let (mut replies, mut bytes) = (Vec::with_capacity(queries.len()), 0);
         for pb::Query { tag, reads } in queries {
             let tried =
                 parse(reads).and_then(|reads| Ok((self.read_cached(store, &reads)?, reads)));
-            let answered = match tried {
-                Ok((Some(answers), _)) => Ok(answers),
-                Err(status) => Err(status),
+            let (answer, reads) = match tried {
+                Ok((Some(answers), reads)) => (reply(tag, Ok(answers)), reads),
+                Err(status) => (reply(tag, Err(status)), Vec::new()),
                 Ok((None, reads)) => {
                     let turn = cold.clone().acquire_owned().await;
-                    let (service, store, sender) = (self.clone(), store.clone(), sender.clone());
+                    let (service, store, outlet) = (self.clone(), store.clone(), outlet.clone());
+                    let reads: Arc<[Read]> = reads.into();
                     tokio::spawn(async move {
-                        send(&sender, vec![reply(tag, service.read_cold(store, reads).await)])
-                            .await;
+                        let answer =
+                            reply(tag, service.read_cold(store.clone(), reads.clone()).await);
+                        service.send_alone(&store, reads, answer, &outlet).await;
                         drop(turn);
                     });
                     continue;
                 }
             };
-            bytes += replies.push_mut(reply(tag, answered)).encoded_len();
+            let size = answer.encoded_len();
+            if size > SMALL_ANSWER {
+                self.send_alone(store, reads.into(), answer, outlet).await;
+                continue;
+            }
+            replies.push(answer);
+            bytes += size;
             if bytes >= GATHER_BYTES {
-                send(sender, std::mem::take(&mut replies)).await;
+                outlet.send(std::mem::take(&mut replies), ()).await;
                 bytes = 0;
             }
         }
-        send(sender, replies).await;
+        outlet.send(replies, ()).await;
+    }
+
+    /// Sends one reply. A large one needs room, in its stream and in the node. Nothing waits for
+    /// that with the answer in hand: it is dropped, and read again once there is room.
+    async fn send_alone(
+        &self,
+        store: &Store,
+        reads: Arc<[Read]>,
+        mut answer: pb::Reply,
+        outlet: &Outlet,
+    ) {
+        let (tag, mut room, mut room_for) = (answer.tag, None, SMALL_ANSWER);
+        while let size = answer.encoded_len()
+            && size > room_for
+        {
+            drop(room);
+            room = outlet.unread.try_take(size).zip(self.streamed.try_take(size));
+            room_for = size;
+            if room.is_none() {
+                drop(answer);
+                let own = outlet.unread.take(size).await;
+                let shared = timeout(ROOM_PATIENCE, self.streamed.take(size)).await;
+                room = shared.ok().map(|shared| (own, shared));
+                answer = match room {
+                    Some(_) => reply(tag, self.read_cold(store.clone(), reads.clone()).await),
+                    None => reply(tag, Err(no_room())),
+                };
+            }
+        }
+        outlet.send(vec![answer], room).await;
     }
 
     fn read_cached(&self, store: &Store, reads: &[Read]) -> Result<Option<Reads>, Status> {
@@ -113,7 +166,7 @@ impl Service {
         store.read_cached(reads).map_err(status_of)
     }
 
-    async fn read_cold(&self, store: Store, reads: Vec<Read>) -> Result<Reads, Status> {
+    async fn read_cold(&self, store: Store, reads: Arc<[Read]>) -> Result<Reads, Status> {
         self.metrics.cold_reads.inc();
         let Ok(thread) = timeout(PATIENCE, self.cold_reads.clone().acquire_owned()).await else {
             return Err(Status::resource_exhausted("overloaded: the disk is behind on reads"));
@@ -129,6 +182,7 @@ fn parse(reads: Vec<pb::Read>) -> Result<Vec<Read>, Status> {
     for read in &mut reads {
         if let Read::Scan(scan) = read {
             scan.max_bytes = scan.max_bytes.min(limits::COMMIT_BYTES / scans);
+            scan.limit = scan.limit.min(SCAN_ENTRIES / scans);
         }
     }
     Ok(reads)
@@ -142,8 +196,12 @@ fn reply(tag: u64, answered: Result<Reads, Status>) -> pb::Reply {
     pb::Reply { tag, result: Some(result) }
 }
 
-async fn send(sender: &Sender, replies: Vec<pb::Reply>) {
-    if !replies.is_empty() {
-        sender.send(Ok(pb::AnswerBatch { replies })).await.ok();
+impl Outlet {
+    /// Sends `replies` as one message, which holds `room` until the caller has it.
+    async fn send(&self, replies: Vec<pb::Reply>, room: impl Send + 'static) {
+        if !replies.is_empty() {
+            let message = holding(frame(&pb::AnswerBatch { replies }), room);
+            self.sender.send(Ok(message)).await.ok();
+        }
     }
 }

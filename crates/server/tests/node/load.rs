@@ -8,9 +8,9 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use http_body_util::Full;
 use prost::Message;
-use shardroot_client::{Bytes, Cause, Client, Commit, CommitError, Config};
+use shardroot_client::{Bytes, Cause, Client, Commit, CommitError, Config, Error};
 use shardroot_server::{Listener, Lone};
-use shardroot_store::limits;
+use shardroot_store::{Answer, Page, Read, Scan, limits};
 use shardroot_wire::pb::store_client::StoreClient;
 use shardroot_wire::{pb, trailers};
 use tokio::time::sleep;
@@ -111,6 +111,44 @@ async fn unread_answers_hold_back_only_other_large_ones() {
 
     drop(unread);
     eventually("there is room again", async || rpc.get(get("large")).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unread_streams_share_one_bound_and_a_reader_gets_all_it_asks_for() {
+    let rig = Rig::start().await;
+    let values = Commit::new().put(0, "large", vec![0; limits::VALUE_BYTES]).put(0, "small", "v");
+    rig.store.commit(values).unwrap();
+    let client = rig.client();
+    let large = async || Ok::<_, Error>(client.get(0, "large").await?.unwrap().value.len());
+    assert_eq!(try_join_all((0..40).map(|_| large())).await.unwrap(), [limits::VALUE_BYTES; 40]);
+
+    let reads = vec![Read::Get { shard: 0, key: "large".into() }.into()];
+    let queries = (0..100).map(|tag| pb::Query { tag, reads: reads.clone() }).collect();
+    let batch = Bytes::from(framed(&pb::ReadBatch { header: None, queries }.encode_to_vec()));
+    let (channel, mut unread) = (rig.channel(), Vec::new());
+    for _ in 0..16 {
+        let body = Body::new(Full::new(batch.clone()));
+        let call = hyper::Request::post("/shardroot.v1.Store/ReadStream").body(body);
+        unread.push(channel.clone().oneshot(call.unwrap()).await.unwrap());
+    }
+    let is_crowded = |error: Error| error.to_string().contains("too many large answers");
+    eventually("the node is full", async || large().await.is_err_and(is_crowded)).await;
+    client.get(0, "small").await.unwrap();
+
+    drop(unread);
+    eventually("there is room again", async || large().await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn many_scans_of_tiny_entries_share_one_bound() {
+    let rig = Rig::start().await;
+    let tiny = (0..=u8::MAX).fold(Commit::new(), |commit, key| commit.put(0, vec![key], ""));
+    rig.store.commit(tiny).unwrap();
+    let found = rig.client().read(vec![Read::Scan(Scan::all(0)); 1 << 13]).await.unwrap();
+    let is_cut = |page: &Page| page.entries.len() == 128 && page.cursor.is_some();
+    assert!(
+        found.answers.iter().all(|answer| matches!(answer, Answer::Page(page) if is_cut(page)))
+    );
 }
 
 #[tokio::test]
