@@ -33,7 +33,7 @@ after B. With one client name the store refuses A as superseded; with two it can
 |---|---|
 | Record conflicts | Breaks the promise that a failed condition writes nothing |
 | Wait at every change of client name | One commit per round trip for any trace with mixed identities |
-| Wait only behind a commit that may change nothing (chosen) | Plain puts stay pipelined. A refusal lost in a restart can still be passed |
+| Wait only behind a commit that may change nothing (chosen) | Plain puts stay pipelined. Refusals are left to the store: see [review.md](review.md) |
 
 **A commit with no operations and no conditions gets no identity.** It leaves no trace, so with one it would come back as
 *superseded* after a failover. Without one it is safe to repeat.

@@ -27,10 +27,20 @@ fn writer(dir: &Path, life: usize) -> support::Running {
 
 #[test]
 fn kill_9_of_a_writer_loses_nothing_that_was_returned() {
-    let (dir, mut load) = (tempfile::tempdir().unwrap(), Load::new(1));
+    kill_writers(tempfile::tempdir().unwrap().path());
+}
+
+#[test]
+fn a_file_system_that_cannot_punch_holes_recovers_too() {
+    let Some(mount) = Mount::ramfs() else { return };
+    kill_writers(&mount.path());
+}
+
+fn kill_writers(dir: &Path) {
+    let mut load = Load::new(1);
     for life in 0..6 {
-        load.run_until_fault(writer(dir.path(), life), |writer| _ = writer.stop(Signal::KILL));
-        load.audit(dir.path());
+        load.run_until_fault(writer(dir, life), |writer| _ = writer.stop(Signal::KILL));
+        load.audit(dir);
     }
 }
 

@@ -50,6 +50,13 @@ impl Mount {
         Self::new(|mount| run(Command::new("mount").args(arguments).arg(mount.path())))
     }
 
+    /// A ramfs, which has no `fallocate`, or `None` if the test must be skipped.
+    pub fn ramfs() -> Option<Self> {
+        Self::new(|mount| {
+            run(Command::new("mount").args(["-t", "ramfs", "ramfs"]).arg(mount.path()))
+        })
+    }
+
     fn new(prepare: impl FnOnce(&Self) -> Result<(), String>) -> Option<Self> {
         let mount = Self { home: tempfile::tempdir().unwrap() };
         std::fs::create_dir(mount.path()).unwrap();
