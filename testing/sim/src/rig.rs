@@ -57,6 +57,9 @@ pub struct Rig {
     pub process: Process,
     /// The machine.
     pub machine: Machine,
+    /// More than one fault may have struck, so [`recover`](Self::recover) allows the unread bytes
+    /// that only two can leave.
+    pub had_many_faults: bool,
     open: Option<(Stream, Store)>,
     ledger: Arc<Mutex<Ledger>>,
     in_flight: Arc<AtomicUsize>,
@@ -87,6 +90,7 @@ impl Rig {
             load: Workload::new(world.rng().u64(..), ledger.free_shards()),
             process: machine.process(),
             machine,
+            had_many_faults: false,
             open: None,
             ledger: Arc::new(Mutex::new(ledger)),
             in_flight: Arc::default(),
@@ -281,7 +285,9 @@ impl Rig {
             // Compression can make up a tag, and tables are made only from what logs held.
             let mut bytes = disk.read(name.path()).expect("it was listed");
             if !matches!(name, Name::Table { .. }) && ledger.stray_in(&bytes).is_some() {
-                self.blank_unread(name, &mut bytes);
+                if self.had_many_faults {
+                    self.blank_unread(name, &mut bytes);
+                }
                 let stray = ledger.stray_in(&bytes);
                 assert_eq!(stray, None, "{name:?} has a trace of a commit that does not exist");
             }

@@ -95,6 +95,7 @@ impl Run {
         if unchanged && (base.manifest.closed || !self.closed) {
             return Ok(None);
         }
+        core.logs.sync_cuts()?;
         let (mut new_logs, mut new_tables) = (false, false);
         for (shard, state) in self.catalog.changed_since(&base.catalog) {
             let old = base.catalog.shard(shard);

@@ -5,7 +5,7 @@
 //! both an error and an eviction simply drop it. Carried bytes below that offset are written again
 //! from the commit log before their copies may go.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::disk::{Files, Handle, Mode};
 use crate::format::record::Placed;
-use crate::format::{Name, entry};
+use crate::format::{Dir, Name, entry};
 use crate::{Result, Root, Seq, ShardId};
 
 /// Every shard's log, as far as batches have been written, saved or not.
@@ -23,6 +23,8 @@ pub(crate) struct ShardLogs {
     /// The shards that have handles, in the order that eviction looks at them.
     holders: Mutex<VecDeque<ShardId>>,
     most_holders: usize,
+    /// Files that were cut back or removed, and not durably so.
+    cuts: Mutex<BTreeSet<(ShardId, Seq)>>,
 }
 
 #[derive(Default)]
@@ -72,7 +74,8 @@ pub(crate) struct Appended {
 impl ShardLogs {
     pub fn new(files: Arc<Files>, shards: u32, descriptors: usize) -> Self {
         let shards = (0..shards).map(|_| Slot::default()).collect();
-        Self { files, shards, holders: Mutex::default(), most_holders: descriptors.max(1) }
+        let (holders, cuts) = Default::default();
+        Self { files, shards, holders, cuts, most_holders: descriptors.max(1) }
     }
 
     /// Says where a shard's log stands as of the batch that ends at `seq`. No batch after
@@ -151,9 +154,26 @@ impl ShardLogs {
         let name = part.extent().file;
         if part.offset == 0 {
             self.release(part.shard, part.log);
-            return self.files.remove(name);
+            self.files.remove(name)?;
+        } else if let Some(file) = self.files.try_open(name, Mode::Write)? {
+            file.set_size(part.offset)?;
         }
-        self.files.try_open(name, Mode::Write)?.map_or(Ok(()), |file| file.set_size(part.offset))
+        self.cuts.lock().insert((part.shard, part.log));
+        Ok(())
+    }
+
+    /// Makes the cuts so far durable. Recovery cuts a log again only while a manifest names it.
+    pub fn sync_cuts(&self) -> Result<()> {
+        let mut cuts = std::mem::take(&mut *self.cuts.lock());
+        if cuts.is_empty() {
+            return Ok(());
+        }
+        let sync = |&(shard, first_seq): &(ShardId, Seq)| {
+            let is_there = self.files.size(Name::Log { shard, first_seq })?.is_some();
+            if is_there { self.sync(shard, first_seq, |_, _| Ok(())) } else { Ok(()) }
+        };
+        let synced = cuts.iter().try_for_each(sync).and_then(|()| self.files.sync_dir(Dir::Logs));
+        synced.inspect_err(|_| self.cuts.lock().append(&mut cuts))
     }
 
     /// Makes the shard's next append start a new file.

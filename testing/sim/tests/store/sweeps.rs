@@ -153,7 +153,9 @@ fn fail_each_call(fresh: impl Fn() -> Rig + Sync, action: impl Fn(&mut Rig) -> R
                 if is_struck && !failures(call).is_empty() { fault } else { Fault::None }
             });
             if let Err(error) = action(&mut rig) {
-                assert!(matches!(error, Error::Io { .. } | Error::Unavailable(_)), "{error}");
+                // `compact` passes on that its own commit failed, or that earlier ones are stuck.
+let is_the_disk = |why: &str| why.starts_with("disk_") || why.contains("not confirmed");
+assert!(matches!(&error, Error::Io { .. }) || matches!(&error, Error::Unavailable(why) if is_the_disk(why)), "{error}");
             }
             let mut crashed = rig.fork();
             crashed.power_loss(Survival::Random);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardroot_sim::{CARRY_LIMITS, Call, CallKind, Rig};
+use shardroot_sim::{CARRY_LIMITS, Call, CallKind, Rig, Survival};
 use shardroot_store::format::{Dir, Name};
 use shardroot_store::{Commit, Expect, ShardId};
 
@@ -92,10 +92,15 @@ fn a_checkpoint_follows_within_ten_seconds_and_touches_only_dirty_shards() {
 
 #[test]
 fn opening_reading_and_closing_a_clean_store_writes_nothing() {
-    for carry_limit in CARRY_LIMITS {
+    for (carry_limit, cut_power) in
+        CARRY_LIMITS.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut rig = Rig::opened(1, roomy_options(16, carry_limit));
         rig.save(20);
         rig.close().unwrap();
+        if cut_power {
+            rig.power_loss(Survival::Nothing);
+        }
         let ((), calls) = rig.process.clone().trace(|| {
             rig.recover();
             rig.store().commit(Commit::new()).unwrap();
