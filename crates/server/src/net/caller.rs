@@ -10,6 +10,7 @@ use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW};
 use tonic::Status;
 
 use super::Access;
+use super::intake::Holders;
 use crate::monitor::Metrics;
 
 /// The most calls that one connection may have open.
@@ -31,6 +32,7 @@ pub(super) struct Caller {
     /// For one beyond the limit: whether it has made a peer's call. A crowd of clients must not
     /// keep a partition's nodes from each other.
     pub spare: Option<Arc<AtomicBool>>,
+    pub holders: Holders,
 }
 
 impl Caller {

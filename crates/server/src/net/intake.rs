@@ -5,7 +5,9 @@
 //! past its length prefix only once there is room for all of it. Until then, flow control keeps it
 //! with its sender.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream;
@@ -14,7 +16,7 @@ use hyper::body::{Bytes, Frame, Incoming};
 use shardroot_store::limits;
 use shardroot_wire::{MAX_MESSAGE_BYTES, Malformed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tonic::{Status, body::Body};
 
 /// Room for the messages being received, over all connections.
@@ -23,22 +25,41 @@ const ROOM: usize = 3 * MAX_MESSAGE_BYTES;
 const SMALL: usize = 16 << 10;
 /// How long a message may hold room before it is whole.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a message waits for room while others on its connection have some.
+const PATIENCE: Duration = Duration::from_millis(250);
 /// A message starts with a flag byte and its length.
 pub(super) const PREFIX: usize = 5;
 
 pub(super) struct Intake(Arc<Semaphore>);
 
+/// How many of one connection's calls hold room.
+pub(super) type Holders = Arc<AtomicUsize>;
+
+/// One message's room.
+struct Held {
+    _room: OwnedSemaphorePermit,
+    deadline: Instant,
+    holders: Holders,
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.holders.fetch_sub(1, Relaxed);
+    }
+}
+
 /// One call's request body.
 pub(super) struct Meter {
     body: Incoming,
     room: Arc<Semaphore>,
+    holders: Holders,
     /// Received, and not yet passed on.
     unread: Bytes,
     /// What has arrived of the next prefix.
     prefix: Vec<u8>,
     /// What is left to pass on of the current message.
     remaining: usize,
-    held: Option<(OwnedSemaphorePermit, Instant)>,
+    held: Option<Held>,
 }
 
 impl Intake {
@@ -46,9 +67,17 @@ impl Intake {
         Self(Arc::new(Semaphore::new(ROOM)))
     }
 
-    pub fn meter(&self, body: Incoming) -> Meter {
+    pub fn meter(&self, body: Incoming, holders: &Holders) -> Meter {
         let (unread, prefix, remaining, held) = Default::default();
-        Meter { body, room: self.0.clone(), unread, prefix, remaining, held }
+        Meter {
+            body,
+            room: self.0.clone(),
+            holders: holders.clone(),
+            unread,
+            prefix,
+            remaining,
+            held,
+        }
     }
 }
 
@@ -82,7 +111,7 @@ impl Meter {
     async fn next(&mut self) -> Result<Option<Bytes>, Status> {
         while self.unread.is_empty() {
             let frame = match self.held {
-                Some((_, deadline)) => timeout_at(deadline, self.body.frame()).await,
+                Some(Held { deadline, .. }) => timeout_at(deadline, self.body.frame()).await,
                 None => Ok(self.body.frame().await),
             };
             let late = |_| Status::unavailable("the request stopped arriving: send it again");
@@ -118,9 +147,31 @@ impl Meter {
         if length > SMALL {
             // Waiting for room while holding some could leave every caller waiting.
             self.held = None;
-            let permit = self.room.clone().acquire_many_owned(length as u32).await;
-            self.held = permit.ok().map(|permit| (permit, Instant::now() + ARRIVAL_TIMEOUT));
+            let room = Self::reserve(self.room.clone(), length, &self.holders).await?;
+            self.holders.fetch_add(1, Relaxed);
+            let deadline = Instant::now() + ARRIVAL_TIMEOUT;
+            self.held = Some(Held { _room: room, deadline, holders: self.holders.clone() });
         }
         Ok(())
+    }
+
+    /// Calls that wait can fill their connection's window. Another call on it that has room would
+    /// then never finish and give that room back, so those that wait give way.
+    async fn reserve(
+        room: Arc<Semaphore>,
+        length: usize,
+        holders: &Holders,
+    ) -> Result<OwnedSemaphorePermit, Status> {
+        let mut reserving = pin!(room.acquire_many_owned(length as u32));
+        loop {
+            match timeout(PATIENCE, &mut reserving).await {
+                Ok(room) => return Ok(room.expect("it is never closed")),
+                Err(_) if holders.load(Relaxed) == 0 => {}
+                Err(_) => {
+                    let why = "overloaded: too many large requests at once; send it again";
+                    return Err(Status::unavailable(why));
+                }
+            }
+        }
     }
 }

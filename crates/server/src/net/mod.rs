@@ -73,8 +73,12 @@ impl Front {
             metrics.connections.inc();
             let front = self.clone();
             tasks.spawn(async move {
-                let caller =
-                    Caller { access: None, open, spare: (open >= limit).then(Arc::default) };
+                let caller = Caller {
+                    access: None,
+                    open,
+                    spare: (open >= limit).then(Arc::default),
+                    holders: Arc::default(),
+                };
                 let end = tokio::select! {
                     end = front.greet(socket, caller.clone()) => end,
                     () = caller.outstays() => Err("too many connections".into()),
@@ -133,7 +137,8 @@ impl Front {
         if let Err(refusal) = caller.admit(path, &self.service.metrics) {
             return Either::Left(ready(Ok(refusal.into_http())));
         }
-        let meter = |request: Request<Incoming>| self.intake.meter(request.into_body());
+        let meter =
+            |request: Request<Incoming>| self.intake.meter(request.into_body(), &caller.holders);
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
                 let replies = self.service.commit_stream(streams::requests(meter(request)));
@@ -142,7 +147,7 @@ impl Front {
             "/shardroot.v1.Store/ReadStream" => {
                 streams::respond(self.service.read_stream(streams::requests(meter(request))))
             }
-            _ => return Either::Right(self.route(request)),
+            _ => return Either::Right(self.route(request, caller)),
         })))
     }
 
@@ -150,6 +155,7 @@ impl Front {
     fn route(
         &self,
         request: Request<Incoming>,
+        caller: &Caller,
     ) -> impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<> {
         let path = request.uri().path();
         let call = path.strip_prefix("/shardroot.v1.Store/");
@@ -157,7 +163,7 @@ impl Front {
         let request = match Access::needed_for(path) {
             // Replication must not wait behind clients: they are waiting for it.
             Access::Peer => request.map(Body::new),
-            _ => request.map(|body| self.intake.meter(body).into_body()),
+            _ => request.map(|body| self.intake.meter(body, &caller.holders).into_body()),
         };
         self.routes.clone().call(request).map_ok(|response| match outflow {
             Some(outflow) => response.map(|body| outflow.meter(body)),

@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
-use http_body_util::Full;
+use http_body_util::{Full, StreamBody};
+use hyper::body::Frame;
 use prost::Message;
-use shardroot_client::{Bytes, Cause, Client, Commit, CommitError, Config, Error};
+use shardroot_client::{Bytes, Cause, Client, Commit, CommitError, Config, Error, Expect};
 use shardroot_server::{Listener, Lone};
 use shardroot_store::{Answer, Page, Read, Scan, limits};
 use shardroot_wire::pb::store_client::StoreClient;
 use shardroot_wire::{pb, trailers};
 use tokio::time::sleep;
-use tonic::body::Body;
+use tonic::{Status, body::Body};
 use tower::ServiceExt;
 
 use crate::proxy::Flow;
@@ -30,7 +31,7 @@ async fn the_largest_commits_travel_beside_small_ones() {
     let largest = (2..6).fold(Commit::new(), |commit, shard| commit.put(shard, "", value.clone()));
     let widest = (0..limits::COMMIT_OPS as u32).fold(Commit::new(), |commit, key| {
         let key = Bytes::from(key.to_string());
-        commit.when(6, key.clone(), shardroot_client::Expect::Absent).put(6, key, "v")
+        commit.when(6, key.clone(), Expect::Absent).put(6, key, "v")
     });
 
     let mut rpc = rig.rpc();
@@ -49,6 +50,30 @@ async fn the_largest_commits_travel_beside_small_ones() {
     try_join_all(outcomes).await.unwrap();
     assert_numbered(&rig.store, 3);
     assert!(client.get(5, "").await.unwrap().unwrap().value == value);
+}
+
+/// Calls that wait for room keep their share of the connection's window, which the calls that have
+/// room need in order to finish.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn many_large_calls_on_one_connection_do_not_wait_for_each_other() {
+    let rig = Rig::start().await;
+    let commit = Commit::new().put(0, "k", vec![0; limits::VALUE_BYTES]);
+    let conflict = request(commit.when(0, "k", Expect::Present)).encode_to_vec();
+    let (channel, message) = (rig.channel(), Bytes::from(framed(&conflict)));
+    let call = async |_| {
+        // In pieces, so that the calls take turns as they do on a slower network.
+        let pieces = message.chunks(1 << 16).map(|piece| Frame::data(message.slice_ref(piece)));
+        let pieces = stream::iter(Vec::from_iter(pieces)).map(Ok::<_, Status>);
+        let body = Body::new(StreamBody::new(pieces));
+        let call = hyper::Request::post("/shardroot.v1.Store/Commit").body(body);
+        let response = channel.clone().oneshot(call.unwrap()).await.unwrap();
+        Status::from_header_map(response.headers()).unwrap().message().to_owned()
+    };
+    let ends = join_all((0..64).map(call)).await;
+    let (turned_away, judged): (Vec<_>, Vec<_>) =
+        ends.iter().partition(|why| why.contains("overloaded"));
+    assert!(judged.iter().all(|why| why.contains("is absent")), "{judged:?}");
+    assert!(!judged.is_empty(), "{turned_away:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
