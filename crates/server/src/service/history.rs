@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-use super::{Sender, Service, blocking};
+use super::{Sender, Service, blocking, blocking_in_turn};
 
 /// The size of a dump's chunks and of the feed's batches.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -29,7 +29,7 @@ const HEARTBEAT: Duration = Duration::from_millis(250);
 pub(super) struct History {
     /// The observer that calls share, for as long as any is using it.
     shared: Mutex<Weak<View>>,
-    readers: Semaphore,
+    readers: Arc<Semaphore>,
 }
 
 struct View {
@@ -40,7 +40,7 @@ struct View {
 
 impl History {
     pub fn new() -> Self {
-        Self { shared: Mutex::default(), readers: Semaphore::new(READERS) }
+        Self { shared: Mutex::default(), readers: Arc::new(Semaphore::new(READERS)) }
     }
 
     async fn view(&self, store: &Store) -> Result<Arc<View>, Status> {
@@ -60,8 +60,7 @@ impl History {
         &self,
         work: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
     ) -> Result<T, Status> {
-        let _turn = self.readers.acquire().await;
-        blocking(work).await
+        blocking_in_turn(&self.readers, work).await
     }
 }
 

@@ -27,6 +27,9 @@ use crate::net::outflow::{NODE_ROOM, Outflow};
 use history::History;
 use queue::Queue;
 
+/// The most requested compactions that run at once.
+const COMPACTIONS: usize = 4;
+
 type Sender<T> = mpsc::Sender<Result<T, Status>>;
 
 /// What all of a node's calls share.
@@ -40,6 +43,8 @@ pub(crate) struct Service {
     history: History,
     /// One permit for each thread that may be reading from disk.
     cold_reads: Arc<Semaphore>,
+    /// The same for compactions, each of which may take hours.
+    compactions: Arc<Semaphore>,
     /// Room for the large answers of all read streams.
     streamed: Outflow,
 }
@@ -54,6 +59,7 @@ impl Service {
             queue: Queue::new(),
             history: History::new(),
             cold_reads: Arc::new(Semaphore::new(reads::COLD_THREADS)),
+            compactions: Arc::new(Semaphore::new(COMPACTIONS)),
             streamed: Outflow::new(NODE_ROOM),
         })
     }
@@ -103,6 +109,16 @@ impl Service {
 
 fn stopped() -> Status {
     Status::unavailable("the node is stopping: try another")
+}
+
+/// As [`blocking`], once one of `turns` is free. Work goes on when its caller leaves, so the work
+/// holds the turn: otherwise callers that give up and retry would take every thread.
+async fn blocking_in_turn<T: Send + 'static>(
+    turns: &Arc<Semaphore>,
+    work: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
+) -> Result<T, Status> {
+    let turn = turns.clone().acquire_owned().await;
+    blocking(move || (work(), turn).0).await
 }
 
 /// Runs store work that may wait for the disk, off the network's threads.

@@ -8,7 +8,7 @@ use shardroot_wire::pb::{self, answer, read, store_server};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Result, Status, Streaming};
 
-use super::{Service, blocking};
+use super::{Service, blocking_in_turn};
 
 pub(super) struct Rpc(pub Arc<Service>);
 
@@ -106,7 +106,7 @@ impl store_server::Store for Rpc {
         let pb::CompactRequest { header, shard } = request.into_inner();
         let store = self.0.for_reads(&header.unwrap_or_default()).await?;
         let Compacted { shards, bytes_before, bytes_after, held_by, .. } =
-            blocking(move || store.compact(shard)).await?;
+            blocking_in_turn(&self.0.compactions, move || store.compact(shard)).await?;
         Ok(Response::new(pb::CompactResponse { shards, bytes_before, bytes_after, held_by }))
     }
 }

@@ -14,7 +14,7 @@ use shardroot_server::{Listener, Lone};
 use shardroot_store::{Answer, Page, Read, Scan, limits};
 use shardroot_wire::pb::store_client::StoreClient;
 use shardroot_wire::{pb, trailers};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tonic::{Status, body::Body};
 use tower::ServiceExt;
 
@@ -174,6 +174,25 @@ async fn many_scans_of_tiny_entries_share_one_bound() {
     assert!(
         found.answers.iter().all(|answer| matches!(answer, Answer::Page(page) if is_cut(page)))
     );
+}
+
+#[test]
+fn compactions_whose_callers_gave_up_do_not_take_every_thread() {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(2).max_blocking_threads(8).enable_all().build().unwrap();
+    runtime.block_on(async {
+        let rig = Rig::start().await;
+        // While this callback does not return, no compaction ends.
+        let (_release, held) = std::sync::mpsc::channel::<()>();
+        rig.store.submit(Commit::new().put(0, "k", "v"), move |_| _ = held.recv());
+        let mut rpc = rig.rpc();
+        for _ in 0..16 {
+            let compacting = rpc.compact(pb::CompactRequest::default());
+            timeout(Duration::from_millis(20), compacting).await.unwrap_err();
+        }
+        let status = timeout(Duration::from_secs(30), rpc.status(pb::StatusRequest {})).await;
+        assert!(status.expect("a free thread").unwrap().into_inner().stats.is_some());
+    });
 }
 
 #[tokio::test]
