@@ -19,10 +19,13 @@ COUNT = Commit().add(0, "n", 1)
 
 
 class LossyProxy(grpc.GenericRpcHandler):
-    """Passes calls on to a node, and loses the replies of the next `losses` commits."""
+    """Passes calls on to a node, and loses the replies of the next `losses` commits.
+
+    With `stalls`, it answers no commit after those.
+    """
 
     def __init__(self, channel):
-        self.channel, self.losses = channel, 0
+        self.channel, self.losses, self.stalls = channel, 0, False
 
     def service(self, details):
         def forward(request, context):
@@ -34,6 +37,8 @@ class LossyProxy(grpc.GenericRpcHandler):
             if details.method.endswith("/Commit") and self.losses > 0:
                 self.losses -= 1
                 context.abort(grpc.StatusCode.UNAVAILABLE, "the reply was lost")
+            if details.method.endswith("/Commit") and self.stalls:
+                eventually(lambda: not context.is_active())
             return reply
 
         return grpc.unary_unary_rpc_method_handler(forward)
@@ -67,6 +72,12 @@ def test_an_unknown_commit_can_be_settled_by_another_client(node, proxy, connect
     other = connect(node.addr)
     assert other.commit(COUNT, unknown.value.identity).seq == 1
     assert other.get(0, "n").value == b"2"
+
+
+def test_a_last_try_that_runs_out_of_time_does_not_hide_the_cause(proxy, connect):
+    proxy.losses, proxy.stalls = 1, True
+    with pytest.raises(Unknown, match="the reply was lost"):
+        connect(proxy.addr, timeout=1).commit(COUNT)
 
 
 def test_a_node_that_has_lost_what_was_seen_is_refused(node, connect, tmp_path):

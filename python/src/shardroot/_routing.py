@@ -56,14 +56,17 @@ class Patience:
         self._deadline = time.monotonic() + seconds
         self._try_seconds = FIRST_TRY_SECONDS
         self._pause = 0.005
-        self.problem = "no node was asked"
+        self.problem = ""
+        # Kept apart, since the last try may get almost no time, and must not hide the real cause.
+        self._silence = ""
 
     def timeout(self) -> float:
         """For the next call. Raises `Unavailable` once the deadline has passed."""
         left = self._deadline - time.monotonic()
         if left <= 0:
+            why = "; ".join(filter(None, [self.problem, self._silence])) or "no node was asked"
             raise Unavailable(
-                f"no answer within {self._seconds:g} s ({self.problem}): "
+                f"no answer within {self._seconds:g} s ({why}): "
                 "check the addresses, the certificates and `shardroot status`"
             )
         return min(left, self._try_seconds)
@@ -72,9 +75,11 @@ class Patience:
         """Takes note of a failure that is worth another try, and raises for any other."""
         if failure.code not in TRANSIENT:
             raise error_of(failure) from None
-        self.problem = f"{addr}: {failure}"
         if failure.code == StatusCode.DEADLINE_EXCEEDED:
+            self._silence = f"{addr}: {failure}"
             self._try_seconds *= 2
+        else:
+            self.problem, self._silence = f"{addr}: {failure}", ""
 
     def pause(self) -> Sleep:
         self._pause = min(self._pause * 2, 0.25)
