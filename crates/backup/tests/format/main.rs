@@ -23,7 +23,9 @@ fn model_at(seq: Seq) -> Model {
 }
 
 fn assert_opens_at(dir: &Path, seq: Seq) {
-    let (store, model) = (Store::open(dir, Options::default()).unwrap(), model_at(seq));
+    // By default history lasts an hour, and these files are older.
+    let options = Options { history: Some(1 << 30), ..Options::default() };
+    let (store, model) = (Store::open(dir, options).unwrap(), model_at(seq));
     assert_eq!(store.head(), model.head());
     for all in (0..SHARDS).map(Scan::all) {
         assert_eq!(store.scan(all.clone()).unwrap(), model.scan(&all));
