@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
-use super::rig::{Rig, faults, reports};
+use super::rig::{Rig, copy_dir, faults, reports};
 use crate::support::{Cluster, Signal, eventually, shardroot};
 
 #[test]
@@ -157,7 +157,11 @@ fn a_lost_partition_gets_new_nodes_and_its_old_ones_never_serve_again() {
     rig.kill(1);
     rig.call(&recreate).run().success();
     rig.put(0, 1, "new").run().success();
-    let old = rig.serve(1).dir(rig.path(1)).args(["--cluster", "test"]).run();
-    assert_eq!(old.fails_with("created again").stdout, "", "it said that it can serve");
+    // Several times, since gossip alone sometimes brings the news before the store is open.
+    for copy in (0..5).map(|number| rig.path(format!("copy-{number}"))) {
+        copy_dir(&rig.path(1), &copy);
+        let old = rig.serve(1).dir(copy).args(["--cluster", "test"]).run();
+        assert_eq!(old.fails_with("created again").stdout, "", "it said that it can serve");
+    }
     assert_eq!(rig.get(0, 1), "new");
 }
