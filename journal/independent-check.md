@@ -39,8 +39,8 @@ refusals, 15,641 retries, 97,314 reads, 197,354 observed roots and 772,593 lines
 
 | Finding | Scenario |
 |---|---|
-| The reserve was not made again before puts resumed. A disk that filled again within seconds refused deletes: 25 of 74 | `lone-full` |
-| A client whose leader stayed up never learned of new members. With both followers replaced and the leader then gone, it dialled dead addresses until it was restarted | `three-moved` |
+| The reserve was not made again before puts resumed. A disk that filled again within seconds refused deletes: 25 of 74. [Fixed](reserve.md): none of 42 since, with `three-full` | `lone-full` |
+| A client whose leader stayed up never learned of new members. With both followers replaced and the leader then gone, it dialled dead addresses until it was restarted. [Fixed](client.md#following-the-members) | `three-moved` |
 | After a crash of all three, a follower's first line named a root one batch before a returned one: 5 of 66 starts. Gone by 5143f7e | `three`, `three-power` |
 
 ## Where the rig was wrong

@@ -131,7 +131,10 @@ async fn reads_from_disk_match_cached_ones() {
 async fn compaction_and_status_show_where_the_bytes_are() {
     let rig = Rig::start().await;
     let client = rig.client();
-    client.commit(Commit::new().put(2, "k", vec![1; 100_000]).put(3, "k", "v")).await.unwrap();
+    // Bytes that no table can compress.
+    let mut value = vec![0; 100_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut value);
+    client.commit(Commit::new().put(2, "k", value).put(3, "k", "v")).await.unwrap();
     let stats = async || client.status().await.unwrap().nodes.remove(0).stats.unwrap();
     // The store answers a commit before it does its own accounts.
     eventually("shards are ranked", async || !stats().await.busiest.is_empty()).await;
@@ -139,9 +142,12 @@ async fn compaction_and_status_show_where_the_bytes_are() {
     assert_eq!((stats.saved, stats.largest[0].shard, stats.busiest[0].shard), (1, 2, 2));
     assert!(stats.largest[0].bytes > 100_000);
 
+    let compact = async || client.compact(Some(2)).await.unwrap().remove(0).1;
+    let kept = compact().await;
+    assert!(kept.bytes_before > 100_000 && kept.bytes_after > 100_000, "{kept:?}");
     client.commit(Commit::new().delete(2, "k")).await.unwrap();
-    let (_, compacted) = client.compact(Some(2)).await.unwrap().remove(0);
-    assert!(compacted.bytes_after < 1000, "{compacted:?}");
+    let compacted = compact().await;
+    assert!(compacted.bytes_before > 100_000 && compacted.bytes_after < 1000, "{compacted:?}");
     assert!(rig.store.storage_stats().largest[0].bytes < 1000);
 }
 

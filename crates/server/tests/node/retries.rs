@@ -104,6 +104,7 @@ async fn only_a_commit_that_no_one_sent_is_refused_when_time_runs_out() {
     let sent = client.commit(numbered(0)).await;
     assert!(matches!(sent, Err(CommitError::Unknown(Cause::Unreachable, _))), "{sent:?}");
     eventually("it is saved all the same", async || rig.store.head().seq == 1).await;
+    assert_numbered(&rig.store, 1);
     rig.stop().await;
 
     let client = client.fork();

@@ -154,7 +154,8 @@ fn a_lost_partition_gets_new_nodes_and_its_old_ones_never_serve_again() {
     rig.put(0, 1, "old").run().success();
     let recreate = ["cluster", "add-partition", "--recreate", "1", &format!("z2={}", rig.addr(2))];
     rig.call(&recreate).run().fails_with("is not lost");
-    rig.kill(1);
+    // After a clean stop, it would say that it can serve as soon as its store is open.
+    assert!(rig.take(1).stop(Signal::TERM).success());
     rig.call(&recreate).run().success();
     rig.put(0, 1, "new").run().success();
     // Several times, since gossip alone sometimes brings the news before the store is open.
