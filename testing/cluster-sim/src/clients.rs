@@ -199,7 +199,11 @@ impl Cluster {
             match store.read(&reads) {
                 Ok(found) => cluster.history.read(floor, reads, found),
                 Err(Error::Io { .. }) => return,
-                Err(Error::Damaged { .. }) if cluster.nodes[node].damage.is_some() => return,
+                Err(Error::Damaged { shard: Some(shard), .. })
+                    if cluster.nodes[node].damage == Some(shard) =>
+                {
+                    return;
+                }
                 Err(error) => panic!("a read of node {node} failed: {error}"),
             }
             cluster.count("reads");

@@ -32,8 +32,13 @@ impl Cluster {
         };
         let Observed { value: answers, status } = match found {
             Ok(found) => found,
-            Err(Error::Unavailable(_) | Error::NoStore(_)) => return false,
-            Err(Error::Damaged { .. }) if self.nodes[node].damage.is_some() => return false,
+            Err(Error::Unavailable(_)) => return false,
+            Err(Error::NoStore(_)) if self.nodes[node].lost => return false,
+            Err(Error::Damaged { shard: Some(shard), .. })
+                if self.nodes[node].damage == Some(shard) =>
+            {
+                return false;
+            }
             Err(error) => panic!("the observer of node {node} failed: {error}"),
         };
         assert!(
