@@ -14,6 +14,8 @@ use crate::{Result, Seq, ShardId};
 
 /// Adjacent copies are written together, up to this size.
 const WRITE_BYTES: usize = 1 << 20;
+/// A busy log goes to the disk in steps of this size, so that no record's sync queues behind all of it.
+const STEP_BYTES: u64 = 256 << 10;
 
 /// The log files that gained carried parts between two catalogs.
 pub(super) struct Mender {
@@ -46,9 +48,13 @@ impl Mender {
 
     pub fn make_durable(&self, at: usize) -> Result<()> {
         let (shard, log, ref range) = self.files[at];
-        self.core.logs.sync(shard, log, |file, trusted_from| match range.start < trusted_from {
-            true => self.rewrite(file, shard, log, trusted_from),
-            false => Ok(()),
+        self.core.logs.sync(shard, log, |file, trusted_from| {
+            if range.start < trusted_from {
+                self.rewrite(file, shard, log, trusted_from)?;
+            }
+            // Up to the present end, since the sync will also write what was appended since.
+            let steps = range.start / STEP_BYTES..file.size()? / STEP_BYTES;
+            steps.map(|at| at * STEP_BYTES).try_for_each(|at| file.write_back(at..at + STEP_BYTES))
         })
     }
 

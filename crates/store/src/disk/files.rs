@@ -233,6 +233,11 @@ impl Handle {
         self.named(self.file.sync())
     }
 
+    /// See [`File::write_back`].
+    pub fn write_back(&self, range: Range<u64>) -> Result<()> {
+        self.named(self.file.write_back(range))
+    }
+
     /// See [`File::size`].
     pub fn size(&self) -> Result<u64> {
         self.named(self.file.size())

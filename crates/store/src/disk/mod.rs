@@ -43,6 +43,11 @@ pub trait File: Send + Sync {
     /// Makes the contents and length durable. After an error, the bytes written since the last
     /// good sync may never reach the disk, whatever later syncs say.
     fn sync(&self) -> io::Result<()>;
+    /// Sends a range to the disk, so that the next sync has less to do. It makes nothing durable,
+    /// and an error here means what one from a sync does.
+    fn write_back(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
     /// The length.
     fn size(&self) -> io::Result<u64>;
     /// Cuts the file, or extends it with a hole.

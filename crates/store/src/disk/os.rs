@@ -110,6 +110,17 @@ impl File for OsFile {
         self.file.sync_data()
     }
 
+    #[expect(unsafe_code, reason = "rustix has no sync_file_range")]
+    fn write_back(&self, range: Range<u64>) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        let (start, len) = (range.start as i64, (range.end - range.start) as i64);
+        // SAFETY: the descriptor is open, and the call takes no pointer.
+        match unsafe { libc::sync_file_range(self.file.as_raw_fd(), start, len, flags) } {
+            -1 => Err(io::Error::last_os_error()),
+            _ => Ok(()),
+        }
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }

@@ -17,8 +17,8 @@ const MAGIC: &[u8; 8] = b"srtable\n";
 /// Bytes gathered for one write.
 const WRITE_BYTES: usize = 128 << 10;
 
-/// Bytes written between syncs. A commit's sync can queue behind one of these, so they stay small.
-const SYNC_BYTES: u64 = 1 << 20;
+/// Bytes sent to the disk at a time. A commit's sync can queue behind them, so they stay few.
+const STEP_BYTES: u64 = 256 << 10;
 
 /// After a block that would not compress, this many are stored without trying.
 const PLAIN_STREAK: u32 = 7;
@@ -48,7 +48,7 @@ struct Output<'a> {
     salt: u32,
     pending: Vec<u8>,
     written: u64,
-    synced: u64,
+    sent: u64,
     hasher: blake3::Hasher,
     plain_streak: u32,
 }
@@ -79,7 +79,7 @@ impl<'a> Writer<'a> {
             salt,
             pending: Vec::with_capacity(WRITE_BYTES + 4 * block_bytes),
             written: 0,
-            synced: 0,
+            sent: 0,
             hasher: blake3::Hasher::new(),
             plain_streak: 0,
         };
@@ -237,9 +237,11 @@ impl Output<'_> {
         if is_last && file.size()? > self.written {
             file.set_size(self.written)?;
         }
-        if is_last || self.written - self.synced >= SYNC_BYTES {
+        if is_last {
             file.sync()?;
-            self.synced = self.written;
+        } else if self.written - self.sent >= STEP_BYTES {
+            file.write_back(self.sent..self.written)?;
+            self.sent = self.written;
         }
         Ok(())
     }
