@@ -9,7 +9,7 @@ mod streams;
 use std::convert::Infallible;
 use std::error::Error;
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -115,17 +115,21 @@ impl Front {
 
     async fn converse(
         self: &Arc<Self>,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
         caller: Caller,
     ) -> hyper::Result<()> {
         let (front, settings) = (self.clone(), caller.settings());
         let dispatch = service_fn(move |request| front.dispatch(request, &caller));
-        let mut connection = pin!(settings.serve_connection(TokioIo::new(stream), dispatch));
+        let mut connection = settings.serve_connection(TokioIo::new(&mut stream), dispatch);
         if let Some(end) = self.service.stopping.run_until_cancelled(&mut connection).await {
             return end;
         }
-        connection.as_mut().graceful_shutdown();
-        connection.await
+        Pin::new(&mut connection).graceful_shutdown();
+        connection.await?;
+        // Closing with bytes unread would reset the connection, and a caller that is still sending
+        // would lose its last answers. So read on until it closes, or the node cuts it.
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
+        Ok(())
     }
 
     fn dispatch(
