@@ -84,6 +84,9 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
     let total = files.space()?.total;
     options.segment_bytes = options.segment_bytes.min(total / 128);
     options.checkpoint_bytes = options.checkpoint_bytes.min(total / 16);
+    // Logs and cached blocks cost about a quarter more than is counted for them, in the allocator's
+    // slack and the cache's own entries. For a small budget, the process's allowance covers that.
+    options.memory -= options.memory.saturating_sub(256 << 20) / 4;
     let space = SpaceGuard::new(files.clone())?.back_commits();
     // If the disk is full, this gives up the reserve, so that the repairs have room.
     space.is_full();
