@@ -40,18 +40,30 @@ impl OsDisk {
     }
 }
 
+/// Opens a file so that reading it does not change its access time, which would be a write. Only
+/// the file's owner may ask for that.
+fn open_untouched(options: &mut fs::OpenOptions, path: &Path, flags: i32) -> io::Result<fs::File> {
+    match options.custom_flags(flags | libc::O_NOATIME).open(path) {
+        Err(error) if error.raw_os_error() == Some(libc::EPERM) => {
+            options.custom_flags(flags).open(path)
+        }
+        opened => opened,
+    }
+}
+
 impl Disk for OsDisk {
     fn location(&self) -> &Path {
         &self.dir
     }
 
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>> {
-        let file = fs::OpenOptions::new()
+        let mut options = fs::OpenOptions::new();
+        options
             .read(true)
             .write(mode != Mode::Read)
             .create(matches!(mode, Mode::Create | Mode::CreatePrivate))
-            .mode(if mode == Mode::CreatePrivate { 0o600 } else { 0o644 })
-            .open(self.dir.join(path))?;
+            .mode(if mode == Mode::CreatePrivate { 0o600 } else { 0o644 });
+        let file = open_untouched(&mut options, &self.dir.join(path), 0)?;
         Ok(Box::new(OsFile::new(file, self.sync_delay)))
     }
 
@@ -68,9 +80,14 @@ impl Disk for OsDisk {
     }
 
     fn list(&self, path: &Path) -> io::Result<Vec<String>> {
-        fs::read_dir(self.dir.join(path))?
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect()
+        let dir = open_untouched(
+            fs::OpenOptions::new().read(true),
+            &self.dir.join(path),
+            libc::O_DIRECTORY,
+        )?;
+        let names = rustix::fs::Dir::new(dir)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        names.filter(|name| !matches!(name.as_deref(), Ok("." | ".."))).collect()
     }
 
     fn size(&self, path: &Path) -> io::Result<u64> {
