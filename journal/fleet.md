@@ -41,7 +41,11 @@ machines that loses its unsynced writes in a power cut, and which syncs through 
 
 ## What the runs showed
 
-- **No promise broke**, with one false alarm. In the first 30-machine run two clocks of one partition were set
+- **Resting nodes wrote.** At 300 machines, 3 of 600 nodes wrote one page while they got only empty commits. At
+  30 we had seen none, and the store's own tests, which count its calls, cannot see it: a read changes a file's
+  access time. The rate fits the scrub, whose first pass starts at a random time. Files are now opened with
+  `O_NOATIME`. The figures for 300 machines are from before that.
+- **One false alarm.** In the first 30-machine run two clocks of one partition were set
   2 s ahead and 2 s behind, and the check that a resting node writes nothing failed on exactly those three
   machines. The rig schedules by wall time, so one machine began the load while another still measured. We kept
   the check and state what it needs. The same check passed wherever clocks agreed, so it has not been seen to
@@ -54,3 +58,8 @@ machines that loses its unsynced writes in a power cut, and which syncs through 
 - **The customer load does not fit on these machines** beside its generator. On 4 cores capped at 16,000 IOPS, a
   lone node with 1 GiB held 25,000 commits/s and 125,000 reads/s on one machine of three (p99 10 ms, reads
   4.5 ms), and fell behind on the two slower ones. It took 64 to 95 µs of CPU for each commit and its five reads.
+- **One read stream was one core.** A long run of the customer load fell minutes behind on a node with cores to
+  spare, because each stream's reads were answered by one task. Long batches are now shared among tasks.
+- **Large budgets overshot.** In that run a node with 2 GiB reached 2.5 GiB. One arena, trimming and a lower
+  `mmap` threshold each changed the peak by 6% or less, so it is not fragmentation between arenas. The store now
+  spends only three quarters of a budget above 256 MiB.
