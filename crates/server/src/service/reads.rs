@@ -8,6 +8,7 @@ use prost::Message;
 use shardroot_store::{Bytes, Read, Reads, Store, limits};
 use shardroot_wire::{parse_all, pb, status_of};
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
@@ -24,6 +25,9 @@ const COLD_PER_STREAM: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The size at which a stream stops gathering queries for one barrier, or replies for one message.
 const GATHER_BYTES: usize = 256 << 10;
+/// Another task is worth waking for this many queries.
+const SHARE_QUERIES: usize = 64;
+const MOST_SHARES: usize = 8;
 /// The most bytes of large answers that one stream's caller may leave unread.
 const UNREAD_PER_STREAM: usize = 32 << 20;
 /// How long a large answer waits while other streams' fill the node.
@@ -83,10 +87,31 @@ impl Service {
                 batch.queries.extend(more.queries);
             }
             let store = self.for_reads(&batch.header.unwrap_or_default()).await?;
-            self.answer_batch(&store, batch.queries, outlet, &cold).await;
+            self.answer_in_shares(&store, batch.queries, outlet, &cold).await;
             self.metrics.read_seconds.observe(started.elapsed().as_secs_f64());
         }
         Ok(())
+    }
+
+    /// Spreads a long batch over several tasks, so that one stream is not held to one core.
+    async fn answer_in_shares(
+        self: &Arc<Self>,
+        store: &Store,
+        mut queries: Vec<pb::Query>,
+        outlet: &Outlet,
+        cold: &Arc<Semaphore>,
+    ) {
+        let share = SHARE_QUERIES.max(queries.len().div_ceil(MOST_SHARES));
+        let mut others = JoinSet::new();
+        while queries.len() > share {
+            let queries = queries.split_off(queries.len() - share);
+            let (service, store, outlet, cold) =
+                (self.clone(), store.clone(), outlet.clone(), cold.clone());
+            others
+                .spawn(async move { service.answer_batch(&store, queries, &outlet, &cold).await });
+        }
+        self.answer_batch(store, queries, outlet, cold).await;
+        others.join_all().await;
     }
 
     async fn answer_batch(
