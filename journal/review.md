@@ -1,0 +1,77 @@
+# A review by reading
+
+## The problem
+
+The simulation runs each job whole, on a disk and a network that are our own beliefs. So it cannot see two threads in
+one function, a system call that does less than we think, or a request that is legal and too expensive. This review
+read for those: the store's pipeline, log, checkpoints, maintenance and disk layer, the server, and the replica's use
+of the Raft library. It was made by a model that wrote none of that code.
+
+## What was found
+
+"Shown" means that the new test was run on the old code, and failed.
+
+| Bug | Harm | Fix | Shown |
+|---|---|---|---|
+| `compact` blanked the end of the commit log with no guard against closing | **Lost saved commits**, if the directory was opened again just then, as a replica's is | It holds the guard that closing waits for | yes |
+| Calls that waited for room to be received filled their connection's HTTP/2 window, so those with room could not finish | 64 calls of 8 MiB on one connection took 90 s, and held all the node's room for large messages | Those that wait give way after 250 ms. Now 0.5 s | yes |
+| A refusal whose answer was lost in a restart ran again, behind another client's later commit | A stream out of order | See below | no |
+| Each `add` looked at each earlier range delete of its commit | 50,000 of each held all commits for over 25 s | The tree's index of range deletes. Now 0.4 s, JSON included | yes |
+| A commit could read one large value 100,000 times | The same stall, where the value is copied | A limit of 1 GiB read | yes |
+| Parked commits left the queue's byte count, and a batch could take one from every row | Memory without bound | They count, and a batch takes 4 MiB of them | yes |
+| A callback that panicked ended the process. One that waited for the store hung it | | The panic is caught, and the wait is an error | the panic |
+| A checkpoint opened a log again after its flush, and kept the handle | Deleted values stayed on disk after `compact` | Retiring a log closes it | yes |
+| A rollback's cut of a shard log was never synced | One failed write and a power loss left refused bytes in a flushed log | The next checkpoint syncs it | yes |
+| Each read stream could hold 32 unread answers of any size | Memory without bound | 32 MiB a stream and 256 MiB a node. An answer with no room is dropped, and read again when there is some | no |
+| 200,000 scans of one-byte keys fit the byte limit | Gigabytes for one request, by arithmetic | A request's scans share 2²⁰ entries | no |
+| A `Compact` call that timed out kept its thread | Retries took every blocking thread | The work holds its turn, not the caller | no |
+| No `fallocate` meant no recovery after a crash | | Zeros are written. Tested on ramfs | no |
+| A forked child shares open-file-description locks | A closed store stayed locked, and looked live | Unlock, then close | no |
+| `EINTR` failed a batch, and a refused thread ended the process | | Retry; go on with the threads there are | no test |
+
+## Refusals and order
+
+A refusal is not on disk. Only a later saved commit of the same client stops it from running when it is sent again.
+
+| Option | Verdict |
+|---|---|
+| The client waits at each change of name | One commit a round trip for mixed identities. Not built |
+| A refusal ends the stream | On a full disk, one refusal for each reconnection, and the rest time out as *unknown*. Not built |
+| After a refusal, the store fences another client's commit only if it would apply | Chosen. It costs nothing until something is refused, and needs no change in any client |
+
+## Stress
+
+`testing/sim/tests/store/stress.rs` runs six committers with retries, two readers, an observer, compactions,
+checkpoints and disk errors on real threads and a real directory, while the store is closed and opened under them. The
+simulation's ledger judges it. 6,600 runs (600 on ext4, the rest on tmpfs; seven minutes) found nothing. It was first
+run after the fixes to the store, and windows as narrow as the first bug's need a test that holds a thread still.
+
+## Checks that had been loosened
+
+| Check | Verdict |
+|---|---|
+| The search for traces passed over flushed logs and carried parts | Too loose: it hid the unsynced cut. It now does so only in runs with many faults |
+| A checkpoint's bytes may grow by one for each shard | Fair. A second level of pages would remove it, and change the format |
+| A clean reopen was not tried after a power loss | It passes, and is now tried both ways |
+| A damage error may lead with the neighbouring segment | Fair: it must still name the harmed file |
+| The failure sweep took any `Unavailable` | Now only the two that a disk error causes |
+
+## Read, with nothing found
+
+- The order of locks. No cycle, and no lost wake-up in the pools, the stages or closing.
+- `fdatasync` errors with two handles on a file, renames and directory syncs, a reader's locks, and stray files.
+- Raft 0.7's demands on persistence and on a new leader's log. Leading twice in one term corrupts the store's log, as
+  a test showed, but the replica never does it, and `lead` says so.
+- S3. The library pages listings, and retries a conditional put on 409. Packs are tens of megabytes, so none needs parts.
+
+## Left as it is
+
+- **Large commits delay small ones.** Batches are saved in order, and writing and syncing 8 MiB alone took 12 ms here
+  (7 to 32), before any hashing or copying. To get past that, a part must reach the disk before it has a `seq`, which
+  its entries' checksums cover.
+- **A commit with 100,000 conditions** took 0.2 to 0.6 s, with the tables in the page cache. If its blocks outgrow the
+  store's cache, the order stage reads them again itself, and other commits wait for that disk.
+- **Up to 128 cold reads build their answers at once**, before any has asked for room.
+- **Three slow senders** of the largest messages can hold all the room for receiving, 30 s at a time.
+- **Over 131,072 clients whose last commit failed** are forgotten only when the pipeline is empty, and are looked over
+  at each batch until then.
