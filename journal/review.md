@@ -46,6 +46,13 @@ checkpoints and disk errors on real threads and a real directory, while the stor
 simulation's ledger judges it. 6,600 runs (600 on ext4, the rest on tmpfs; seven minutes) found nothing. It was first
 run after the fixes to the store, and windows as narrow as the first bug's need a test that holds a thread still.
 
+## One read stream on several tasks
+
+A stream's reads were answered by one task. A batch of over 64 is now shared among up to eight. Under the customer's
+load for 60 s, with both builds running side by side on an overloaded machine, the median read went from 5.5 s to 47 ms.
+Neither build kept up there. Run apart, at different loads, the old build sent everything once and the new one fell
+behind twice. So this still needs a quiet machine.
+
 ## Checks that had been loosened
 
 | Check | Verdict |
