@@ -93,7 +93,9 @@ fn a_missing_store_is_an_error_and_stays_missing() {
 #[test]
 fn a_stopped_node_is_named() {
     let dir = tempdir().unwrap();
-    let mut node = Node::start(&dir, &[]);
+    // On the usual loopback address, another test's node may take the port once it is free.
+    let mut node =
+        Node::from(shardroot(["serve", "--create", "--listen", "127.0.0.2:0"]).dir(&dir));
     node.process.stop(Signal::TERM);
     node.call(["status"]).run().fails_with(&node.addr);
 }
