@@ -52,7 +52,7 @@ pub fn draw(trials: &[Trial], file: &Path) -> Result<()> {
             .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], color.stroke_width(3)));
     }
     let mut legend = chart.configure_series_labels();
-    legend.position(SeriesLabelPosition::UpperLeft).background_style(WHITE.mix(0.9));
+    legend.position(SeriesLabelPosition::UpperRight).background_style(WHITE.mix(0.9));
     legend.label_font(("sans-serif", 16)).draw()?;
     Ok(area.present()?)
 }
