@@ -44,7 +44,7 @@ machines that loses its unsynced writes in a power cut, and which syncs through 
 - **Resting nodes wrote.** At 300 machines, 3 of 600 nodes wrote one page while they got only empty commits. At
   30 we had seen none, and the store's own tests, which count its calls, cannot see it: a read changes a file's
   access time. The rate fits the scrub, whose first pass starts at a random time. Files are now opened with
-  `O_NOATIME`. The figures for 300 machines are from before that.
+  `O_NOATIME`. The figures for 300 machines are from before that. At 999 machines, after it, no node wrote.
 - **One false alarm.** In the first 30-machine run two clocks of one partition were set
   2 s ahead and 2 s behind, and the check that a resting node writes nothing failed on exactly those three
   machines. The rig schedules by wall time, so one machine began the load while another still measured. We kept
@@ -62,4 +62,7 @@ machines that loses its unsynced writes in a power cut, and which syncs through 
   spare, because each stream's reads were answered by one task. Long batches are now shared among tasks.
 - **Large budgets overshot.** In that run a node with 2 GiB reached 2.5 GiB. One arena, trimming and a lower
   `mmap` threshold each changed the peak by 6% or less, so it is not fragmentation between arenas. The store now
-  spends only three quarters of a budget above 256 MiB.
+  spends only three quarters of a budget above 256 MiB. Side by side on 1 GiB, with the customer load overrunning
+  both for 270 s, that took the peak from 1,548 to 1,324 MiB. The limit is 1,152, so it is still missed there.
+- **`cluster status` took 2.9 s for 999 nodes**, from a one-core machine that was also running a node and its load,
+  while others were down or paused. The target is 2 s. We did not try it from a machine of its own.
