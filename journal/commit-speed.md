@@ -78,3 +78,8 @@ preallocated shard logs were not tried.
   The final figures were taken that way, for every system.
 - That backups need a default rate limit. Unlimited, they raise p99 from 5.3 to 6.9 ms, and at 64 MiB/s to 6.3.
   But a fixed limit would never catch up with a store that writes faster, so there is still none.
+
+Three more runs of 60 s followed, one after another on one machine. At 200,000/s p99 was 14.9 ms. With
+`--memory 1280MiB`, which undoes the smaller budget, it was 91 ms, so that change is not the cause. At 150,000/s it
+was 12.1 ms. In the first, the p99 of single seconds swung between 8 and 21 ms every few seconds, about as often as
+checkpoints come. The earlier runs' files were still on the disk during the later ones.
