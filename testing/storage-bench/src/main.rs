@@ -4,9 +4,12 @@
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark uses real time, threads and files")]
 
+#[path = "../../../crates/cli/src/allocator.rs"]
+mod allocator;
 mod corners;
 mod meter;
 mod reads;
+mod steady;
 mod traffic;
 mod writes;
 
@@ -23,9 +26,8 @@ use shardroot_store::{Options, Store};
 
 use crate::traffic::Traffic;
 
-#[cfg(feature = "mimalloc")]
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::BySize = allocator::BySize;
 
 #[derive(Clone, Parser)]
 struct Args {
@@ -95,6 +97,7 @@ impl Args {
 }
 
 fn main() -> Result<()> {
+    allocator::share_arenas();
     let args = Args::parse();
     let traffic = Traffic::new(args.shards, args.live.0, args.overwrite);
     let mut open = None;
@@ -103,7 +106,7 @@ fn main() -> Result<()> {
         match phase {
             Phase::Write => writes::flat_out(&store, &traffic, &args, traffic.window)?,
             Phase::Victim => writes::flat_out(&store, &traffic, &args, u64::MAX / 2)?,
-            Phase::Steady => writes::steady(&store, &traffic, &args)?,
+            Phase::Steady => steady::run(&store, &traffic, &args)?,
             Phase::Read => reads::all(&store, &traffic)?,
             Phase::Corners => corners::all(&args)?,
             Phase::Restart => {

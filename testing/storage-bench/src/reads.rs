@@ -9,7 +9,7 @@ use serde_json::json;
 use shardroot_store::Store;
 
 use crate::meter::{Waits, round};
-use crate::traffic::{Message, Traffic};
+use crate::traffic::{Ask, Traffic};
 
 const THREADS: usize = 8;
 const WARM_UP: Duration = Duration::from_secs(6);
@@ -19,24 +19,18 @@ pub const US: Duration = Duration::from_micros(1);
 /// The messages that the cached reads choose from.
 const CACHED: u64 = 100;
 
-type Read = fn(&Message, &Store) -> Result<()>;
-
 /// Times each kind of read, on keys drawn evenly from all the data and then on a few.
 pub fn all(store: &Store, traffic: &Traffic) -> Result<()> {
     let head = store.head().seq;
     ensure!(head > 0, "there is nothing to read: run `write` first");
-    let kinds: [(&str, Read); 3] = [
-        ("get", Message::get),
-        ("absent", Message::get_absent),
-        ("latest_50", |message, store| message.latest(store, 50)),
-    ];
+    let kinds = [("get", Ask::Get), ("absent", Ask::Absent), ("latest_50", Ask::Latest(50))];
     for (spread, choices, warm_up) in [("cold", u64::MAX, WARM_UP), ("cached", CACHED, LENGTH / 6)]
     {
-        for (kind, read) in kinds {
+        for (kind, ask) in kinds {
             let pick =
                 |rng: &mut Rng| traffic.pick(&mut Rng::with_seed(rng.u64(..choices)), head, 1.0);
             let run =
-                |length| repeat(length, |rng| timed(pick(rng), |message| read(&message, store)));
+                |length| repeat(length, |rng| timed(pick(rng), |message| message.read(ask, store)));
             run(warm_up)?;
             let before = store.storage_stats().block_reads;
             let waits = run(LENGTH)?;

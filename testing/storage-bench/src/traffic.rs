@@ -3,7 +3,9 @@
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use shardroot_store::{Bytes, Commit, Item, Op, Scan, Seq, ShardId, Store, Versioned};
+use shardroot_store::{
+    Answer, Bytes, Commit, Item, Op, Page, Read, Reads, Scan, Seq, ShardId, Store,
+};
 
 /// Bytes of keys and values in the mean commit: 3.5 keys of 24 bytes, and values of 250 and 40.
 pub const COMMIT_BYTES: u64 = 434;
@@ -31,6 +33,16 @@ pub struct Message {
     pub key: Bytes,
     seq: Seq,
     value_bytes: usize,
+}
+
+/// What to read of a message.
+#[derive(Clone, Copy, Debug)]
+pub enum Ask {
+    Get,
+    /// A key beside it that was never written.
+    Absent,
+    /// The latest so many keys of its conversation.
+    Latest(usize),
 }
 
 fn seeded(seq: Seq, salt: u64) -> Rng {
@@ -92,32 +104,40 @@ impl Traffic {
 }
 
 impl Message {
-    /// Reads it, and checks the answer.
-    pub fn get(&self, store: &Store) -> Result<()> {
-        let wanted =
-            Versioned { value: value(self.seq, self.value_bytes).into(), version: self.seq };
-        ensure!(store.get(self.shard, &self.key)? == Some(wanted), "wrong value of {:?}", self.key);
+    pub fn request(&self, ask: Ask) -> Read {
+        let shard = self.shard;
+        match ask {
+            Ask::Get => Read::Get { shard, key: self.key.clone() },
+            Ask::Absent => Read::Get { shard, key: [&self.key[..], b"x"].concat().into() },
+            Ask::Latest(limit) => Read::Scan(
+                Scan::prefix(shard, self.key.slice(..PREFIX_BYTES)).reverse().limit(limit),
+            ),
+        }
+    }
+
+    /// Checks all that can be known of an answer.
+    pub fn check(&self, ask: Ask, reads: &Reads) -> Result<()> {
+        let is_sound = match (ask, &reads.answers[..]) {
+            (Ask::Get, [Answer::Value(Some(found))]) => {
+                found.version == self.seq && found.value == value(self.seq, self.value_bytes)
+            }
+            (Ask::Absent, [Answer::Value(None)]) => true,
+            (Ask::Latest(limit), [Answer::Page(Page { entries, .. })]) => {
+                let is_intact = |item: &Item| item.value == value(item.version, item.value.len());
+                let is_later = |item: &Item| item.key > self.key;
+                entries.is_sorted_by(|left, right| left.key > right.key)
+                    && entries.iter().all(is_intact)
+                    && (entries.iter().any(|item| item.key == self.key)
+                        || entries.len() == limit && entries.iter().all(is_later))
+            }
+            _ => false,
+        };
+        ensure!(is_sound, "wrong answer to {ask:?} of {:?}", self.key);
         Ok(())
     }
 
-    /// Reads a key beside it that was never written.
-    pub fn get_absent(&self, store: &Store) -> Result<()> {
-        let key = [&self.key[..], b"x"].concat();
-        ensure!(store.get(self.shard, key)?.is_none(), "a value beside {:?}", self.key);
-        Ok(())
-    }
-
-    /// Reads the latest `limit` keys of its conversation, and checks what can be known of them.
-    pub fn latest(&self, store: &Store, limit: usize) -> Result<()> {
-        let scan = Scan::prefix(self.shard, self.key.slice(..PREFIX_BYTES)).reverse().limit(limit);
-        let page = store.scan(scan)?;
-        let is_intact = |item: &Item| item.value == value(item.version, item.value.len());
-        let is_later = |item: &Item| item.key > self.key;
-        let sound = page.entries.is_sorted_by(|left, right| left.key > right.key)
-            && page.entries.iter().all(is_intact)
-            && (page.entries.iter().any(|item| item.key == self.key)
-                || page.entries.len() == limit && page.entries.iter().all(is_later));
-        ensure!(sound, "wrong page at {:?}", self.key);
-        Ok(())
+    /// Asks, waits and checks.
+    pub fn read(&self, ask: Ask, store: &Store) -> Result<()> {
+        self.check(ask, &store.read(&[self.request(ask)])?)
     }
 }
