@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
 
 use crate::catalog::Info;
 use crate::checkpoint::Checkpointer;
@@ -46,7 +47,7 @@ pub(crate) struct Core {
     pub trees: Box<[OnceLock<Box<Tree>>]>,
     pub next_table: AtomicU64,
     /// The last saved root.
-    pub visible: RwLock<Head>,
+    pub visible: AtomicCell<Head>,
     /// The ledger's last returned `seq`, for those that must not wait for its lock.
     pub returned: AtomicU64,
     pub ledger: Mutex<Ledger>,

@@ -1,10 +1,15 @@
 //! What a caller asks to read, and what it gets back.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 
 use crate::commit::check_key;
 use crate::tree::{Forest, Lookup, Reach, Tree};
 use crate::{Error, Head, Result, Seq, ShardId, limits};
+
+/// The most that the answers of a [`Reach::Light`] read may hold.
+const LIGHT_BYTES: usize = 256 << 10;
 
 /// One of several reads that are answered at one root.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -151,15 +156,33 @@ impl Read {
     }
 }
 
+impl Scan {
+    /// The same scan, but ending with the entry that takes it past `room`.
+    fn within(&self, room: usize, reach: Reach) -> Cow<'_, Scan> {
+        let most = room.checked_div(entry_bytes(reach)).map_or(usize::MAX, |fit| fit + 1);
+        let (limit, max_bytes) = (self.limit.min(most), self.max_bytes.min(room));
+        match (limit, max_bytes) == (self.limit, self.max_bytes) {
+            true => Cow::Borrowed(self),
+            false => Cow::Owned(Scan { limit, max_bytes, ..self.clone() }),
+        }
+    }
+}
+
 impl Answer {
-    fn bytes(&self) -> usize {
+    fn bytes(&self, reach: Reach) -> usize {
         match self {
             Answer::Value(found) => found.as_ref().map_or(0, |found| found.value.len()),
             Answer::Page(page) => {
-                page.entries.iter().map(|item| item.key.len() + item.value.len()).sum()
+                let bytes = |item: &Item| item.key.len() + item.value.len() + entry_bytes(reach);
+                page.entries.iter().map(bytes).sum()
             }
         }
     }
+}
+
+/// What a page's entry counts for, beyond its key and value.
+fn entry_bytes(reach: Reach) -> usize {
+    if reach == Reach::Light { size_of::<Item>() } else { 0 }
 }
 
 /// Answers valid `reads` at `head`, from the trees that `tree_of` gives.
@@ -171,17 +194,18 @@ pub(crate) fn answer<T: std::ops::Deref<Target = Tree>>(
     reach: Reach,
 ) -> Result<Lookup<Reads>> {
     let mut answers = Vec::with_capacity(reads.len());
-    let mut room = limits::READ_BYTES;
+    let mut room = match reach {
+        Reach::Light => LIGHT_BYTES,
+        // One scan alone may be as large as its caller asks.
+        _ if reads.len() == 1 => usize::MAX,
+        _ => limits::READ_BYTES,
+    };
     for read in reads {
         let tree = tree_of(read.shard())?;
         let found = match read {
             Read::Get { key, .. } => tree.get(forest, key, head.seq, reach)?.map(Answer::Value),
-            // One scan alone may be as large as its caller asks.
-            Read::Scan(scan) if reads.len() == 1 => {
-                tree.scan(forest, scan, head.seq, reach)?.map(Answer::Page)
-            }
             Read::Scan(scan) => {
-                let scan = Scan { max_bytes: scan.max_bytes.min(room), ..scan.clone() };
+                let scan = scan.within(room, reach);
                 tree.scan(forest, &scan, head.seq, reach)?.map(Answer::Page)
             }
         };
@@ -190,14 +214,16 @@ pub(crate) fn answer<T: std::ops::Deref<Target = Tree>>(
             Lookup::NeedsDisk => return Ok(Lookup::NeedsDisk),
             Lookup::Gone => return Ok(Lookup::Gone),
         };
-        if reads.len() > 1 {
-            room = room.checked_sub(answer.bytes()).ok_or_else(|| {
+        room = match room.checked_sub(answer.bytes(reach)) {
+            Some(room) => room,
+            None if reach == Reach::Light => return Ok(Lookup::NeedsDisk),
+            None => {
                 let limit = limits::READ_BYTES;
-                Error::Invalid(format!(
+                return Err(Error::Invalid(format!(
                     "the answers pass the limit of {limit} bytes; ask for less at once"
-                ))
-            })?;
-        }
+                )));
+            }
+        };
         answers.push(answer);
     }
     Ok(Lookup::Found(Reads { head, answers }))

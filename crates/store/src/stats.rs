@@ -107,7 +107,7 @@ impl Core {
         let counters = &self.counters;
         let slow = counters.slow.lock().clone();
         let queued = self.pipeline.state.lock().queued() as u64;
-        let head = *self.visible.read();
+        let head = self.visible.load();
         Stats {
             head,
             returned_seq: self.returned.load(Relaxed),

@@ -134,9 +134,15 @@ impl Store {
             .expect("a read that may use the disk needs nothing else"))
     }
 
-    /// As [`read`](Self::read), but gives `None` rather than wait for the disk.
+    /// As [`read`](Self::read), but gives `None` rather than wait for the disk. Small blocks
+    /// that the kernel has cached need no wait.
     pub fn read_cached(&self, reads: &[Read]) -> Result<Option<Reads>> {
         self.read_within(reads, Reach::Memory)
+    }
+
+    /// As [`read`](Self::read), but gives `None` rather than hold more than about 1 MiB.
+    pub fn read_light(&self, reads: &[Read]) -> Result<Option<Reads>> {
+        self.read_within(reads, Reach::Light)
     }
 
     fn read_within(&self, reads: &[Read], reach: Reach) -> Result<Option<Reads>> {
@@ -145,9 +151,12 @@ impl Store {
         // A flush that overtakes the root starts the read again. Flushes are rare, so give up only
         // on a read that is too slow ever to finish between two.
         for _ in 0..100 {
-            let _open = core.enter().ok_or_else(Error::closed)?;
+            self.check_open()?;
             let found =
                 read::answer(&core.forest, |shard| Ok(core.tree(shard)), reads, self.head(), reach);
+            // A read writes nothing that all cores share, so a close cannot wait for it. One that a
+            // close overtook may have read another writer's files, and may have left them open.
+            self.check_open().inspect_err(|_| core.files.forget_all())?;
             match found.inspect_err(|error| core.report(error))? {
                 Lookup::Found(answers) => return Ok(Some(answers)),
                 Lookup::NeedsDisk => return Ok(None),
@@ -159,9 +168,13 @@ impl Store {
         ))
     }
 
+    fn check_open(&self) -> Result<()> {
+        if self.core.is_closing() { Err(Error::closed()) } else { Ok(()) }
+    }
+
     /// The last saved root.
     pub fn head(&self) -> Head {
-        *self.core.visible.read()
+        self.core.visible.load()
     }
 
     /// The shard count.

@@ -5,9 +5,10 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use quick_cache::UnitWeighter;
-use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 
 use super::{Disk, File, Lock, Mode, Space};
 use crate::format::{Dir, Extent, Name};
@@ -97,6 +98,20 @@ impl Files {
     /// A shared read-only handle, from the cache if it is there.
     pub fn reader(&self, name: Name) -> Result<Arc<Handle>> {
         self.readers.get_or_insert_with(&name, || self.open(name, Mode::Read).map(Arc::new))
+    }
+
+    /// As [`reader`](Self::reader), if that needs no wait for the device.
+    pub fn resident_reader(&self, name: Name) -> Option<Arc<Handle>> {
+        // The cache holds the name's place meanwhile, so that a `forget` is not undone.
+        match self.readers.get_value_or_guard(&name, Some(Duration::ZERO)) {
+            GuardResult::Value(handle) => Some(handle),
+            GuardResult::Guard(place) => {
+                let file = self.disk.open_resident(&name.path())?;
+                let handle = Arc::new(Handle { name, file, relief: self.relief.clone() });
+                place.insert(handle.clone()).ok().map(|()| handle)
+            }
+            GuardResult::Timeout => None,
+        }
     }
 
     /// Drops a cached handle. An open handle keeps a removed file's space in use.
@@ -195,6 +210,17 @@ impl Handle {
         }
         let mut buffer = vec![0; len];
         if self.read_some(&mut buffer, offset)? < len { Err(too_short()) } else { Ok(buffer) }
+    }
+
+    /// Reads exactly `len` bytes, if that needs no wait for the device.
+    pub fn read_resident(&self, offset: u64, len: usize) -> Option<Vec<u8>> {
+        let mut buffer = vec![0; len];
+        self.file.read_resident(&mut buffer, offset).then_some(buffer)
+    }
+
+    /// See [`File::prefetch`].
+    pub fn prefetch(&self, range: Range<u64>) {
+        self.file.prefetch(range);
     }
 
     /// Reads the whole file.

@@ -17,6 +17,10 @@ pub trait Disk: Send + Sync {
     fn location(&self) -> &Path;
     /// Opens a file.
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>>;
+    /// Opens a file for reading, if that can be done without waiting for the device.
+    fn open_resident(&self, _path: &Path) -> Option<Box<dyn File>> {
+        None
+    }
     /// Makes a directory if it is missing. The store's own directory is durable when this returns;
     /// any other needs a [`sync_dir`](Self::sync_dir) of its parent.
     fn create_dir(&self, path: &Path) -> io::Result<()>;
@@ -38,6 +42,12 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Reads some bytes at `offset`; 0 at the end of the file.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Fills `buffer` from `offset` and says true, if that needs no wait for the device.
+    fn read_resident(&self, _buffer: &mut [u8], _offset: u64) -> bool {
+        false
+    }
+    /// Hints that `range` is about to be read, so that the device gets one request for all of it.
+    fn prefetch(&self, _range: Range<u64>) {}
     /// Writes some of `bytes` at `offset`, and says how many.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize>;
     /// Makes the contents and length durable. After an error, the bytes written since the last

@@ -2,6 +2,8 @@
 
 #![expect(clippy::disallowed_methods, reason = "this is where real files are opened")]
 
+use std::io::IoSliceMut;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -10,8 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
-use rustix::fs::{Advice, FallocateFlags, fallocate};
-use rustix::io::{Errno, pread, pwrite, retry_on_intr};
+use rustix::fs::{Advice, CWD, FallocateFlags, OFlags, ResolveFlags, fallocate, openat2};
+use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, pwrite, retry_on_intr};
 
 use super::{Disk, File, Lock, Mode, Space};
 
@@ -67,6 +69,13 @@ impl Disk for OsDisk {
         Ok(Box::new(OsFile::new(file, self.sync_delay)))
     }
 
+    fn open_resident(&self, path: &Path) -> Option<Box<dyn File>> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
+        let no_mode = rustix::fs::Mode::empty();
+        let file = openat2(CWD, self.dir.join(path), flags, no_mode, ResolveFlags::CACHED).ok()?;
+        Some(Box::new(OsFile::new(file.into(), self.sync_delay)))
+    }
+
     fn create_dir(&self, path: &Path) -> io::Result<()> {
         let dir = std::path::absolute(self.dir.join(path))?;
         let missing = dir.ancestors().take_while(|ancestor| !ancestor.exists()).count();
@@ -116,6 +125,18 @@ impl Disk for OsDisk {
 impl File for OsFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         Ok(retry_on_intr(|| pread(&self.file, &mut *buffer, offset))?)
+    }
+
+    fn read_resident(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let whole = Ok(buffer.len());
+        preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) == whole
+    }
+
+    fn prefetch(&self, range: Range<u64>) {
+        if let Some(len) = NonZeroU64::new(range.end - range.start) {
+            // Only a hint: nothing depends on it.
+            let _ = rustix::fs::fadvise(&self.file, range.start, Some(len), Advice::WillNeed);
+        }
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use self::resume::{Tail, resume_logs};
 use crate::catalog::Catalog;
@@ -139,7 +139,7 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
         forest: Forest::new(files.clone(), options.memory),
         trees: (0..info.shards).map(|_| OnceLock::new()).collect(),
         next_table: AtomicU64::new(manifest.next_table),
-        visible: RwLock::new(ledger.saved().head),
+        visible: ledger.saved().head.into(),
         returned: AtomicU64::new(ledger.returned()),
         ledger: Mutex::new(ledger),
         pipeline: Pipeline::new(state, last, hash_tree, writer),

@@ -95,7 +95,7 @@ impl Core {
         for flight in flights {
             ledger.save(flight.record.expect("a durable batch has its record"));
         }
-        *self.visible.write() = ledger.saved().head;
+        self.visible.store(ledger.saved().head);
         if inherits {
             ledger.inherited = ledger.saved().head.seq;
         }

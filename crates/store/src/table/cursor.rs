@@ -1,18 +1,23 @@
 //! Walks a run of tables in either direction.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::block::Block;
+use super::cache::Rank;
 use super::frame::Location;
 use super::parts::Top;
-use super::{Access, Direction, Edge, Reader, Record, Span, Step, TableMeta};
+use super::{Access, Direction, Edge, Reader, Record, Span, Step, TableMeta, overlapping};
 use crate::Seq;
 
 /// How much a merge reads of each input at a time.
 const READ_AHEAD: u64 = 64 << 10;
+
+/// The most that a scan asks of the disk at a time.
+const SCAN_AHEAD: u64 = 256 << 10;
 
 /// A position in tables that are sorted and disjoint.
 pub(crate) struct Cursor<'a> {
@@ -22,6 +27,8 @@ pub(crate) struct Cursor<'a> {
     tables: &'a [TableMeta],
     /// The keys still to visit.
     span: Span,
+    /// About how many keys its caller will visit.
+    wanted: u64,
     /// Where to leave the current table.
     exit: Edge,
     top: Option<Cow<'a, Arc<Top>>>,
@@ -44,18 +51,20 @@ struct Level {
 }
 
 impl<'a> Cursor<'a> {
-    /// At the first key of `span` in `direction`.
+    /// At the first key of `span` in `direction`, for a caller that wants about `wanted` keys.
     pub fn new(
         reader: Reader<'a>,
         tables: &'a [TableMeta],
         span: &Span,
         direction: Direction,
+        wanted: usize,
     ) -> Step<Self> {
         let mut cursor = Self {
             reader,
             direction,
             tables,
             span: span.clone(),
+            wanted: wanted as u64,
             exit: Edge::End,
             top: None,
             partition: 0,
@@ -137,10 +146,7 @@ impl<'a> Cursor<'a> {
 
     fn enter_span(&mut self) -> Step<()> {
         loop {
-            let first = self.tables.partition_point(|table| table.span.end <= self.span.start);
-            let rest = &self.tables[first..];
-            let count = rest.partition_point(|table| table.span.start < self.span.end);
-            self.tables = if self.span.is_empty() { &[] } else { &rest[..count] };
+            self.tables = overlapping(self.tables, &self.span);
             match self.table() {
                 Some(table) if !self.enter(table)? => {
                     self.span = self.direction.rest(&self.span, self.direction.exit(&table.span));
@@ -215,10 +221,30 @@ impl<'a> Cursor<'a> {
         };
         let block = match self.reader.access {
             Access::Once => self.read_ahead(table, location)?,
-            Access::Memory | Access::Disk => self.reader.part(table, location)?,
+            _ => self
+                .reader
+                .part_among(table, location, Rank::Data, || self.coming(table, location))?,
         };
         self.data = self.level(block);
         Ok(true)
+    }
+
+    /// The bytes of the data block at `first` and of those that the walk is likely to need after it.
+    fn coming(&self, table: &TableMeta, first: Location) -> Range<u64> {
+        // The values that are scanned tend to be larger than the table's mean.
+        let bytes = self.wanted.saturating_mul(2 * table.size / table.records.max(1));
+        let index = &self.index.block;
+        let (mut at, last) = (self.index.at, index.below(&self.exit));
+        let mut range = first.offset..first.end();
+        while at != last && range.end - range.start < first.len + bytes.min(SCAN_AHEAD) {
+            at = self.direction.step(at);
+            let Ok(Some(next)) = self.reader.data_location(table, index, at) else { break };
+            if next.len > SCAN_AHEAD {
+                break;
+            }
+            range = range.start.min(next.offset)..range.end.max(next.end());
+        }
+        range
     }
 
     fn level(&self, block: Block) -> Level {

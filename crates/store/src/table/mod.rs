@@ -17,6 +17,7 @@ mod parts;
 mod pins;
 mod ranges;
 mod reader;
+mod sighting;
 mod span;
 mod verify;
 mod writer;
@@ -29,6 +30,7 @@ pub(crate) use cursor::Cursor;
 pub(crate) use parts::{Record, key_hash};
 pub(crate) use ranges::{Moment, Ranges};
 pub(crate) use reader::{Access, Reader, Step, Stop};
+pub(crate) use sighting::Sighting;
 pub(crate) use span::{Direction, Edge, Span};
 pub use verify::verify_table;
 pub(crate) use writer::Writer;
@@ -72,8 +74,20 @@ impl TableMeta {
         Name::Table { shard, id: self.id }
     }
 
+    /// Names its contents in memory. The `id` would not do: a restored directory can use one again.
+    pub(crate) fn identity(&self) -> u64 {
+        u64::from_le_bytes(self.hash.0.as_chunks().0[0])
+    }
+
     /// Whether it hides anything in older tables without replacing it.
     pub(crate) fn has_deletes(&self) -> bool {
         self.tombstones > 0 || self.has_ranges
     }
+}
+
+/// Those of a run's `tables` that speak for any of `span`.
+pub(crate) fn overlapping<'t>(tables: &'t [TableMeta], span: &Span) -> &'t [TableMeta] {
+    let rest = &tables[tables.partition_point(|table| table.span.end <= span.start)..];
+    let count = rest.partition_point(|table| table.span.start < span.end);
+    if span.is_empty() { &[] } else { &rest[..count] }
 }

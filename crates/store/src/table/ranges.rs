@@ -106,6 +106,13 @@ impl Ranges {
         (self.height(steps), Span { start, end: self.edge(steps) })
     }
 
+    /// Whether it deletes any of `span`.
+    pub fn touches(&self, span: &Span) -> bool {
+        let steps = span.start.key().map_or(self.steps.len(), |key| self.steps_up_to(key));
+        self.height(steps) != Moment::default()
+            || self.steps.get(steps).is_some_and(|next| span.end.is_above(&next.0))
+    }
+
     /// From the first key that it deletes to the last, if there are any.
     pub fn span(&self) -> Option<Span> {
         let last = self.steps.len().checked_sub(1)?;

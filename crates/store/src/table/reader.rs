@@ -1,25 +1,36 @@
 //! Reads blocks through the cache, and finds one key in a table.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use xorf::{Filter, Xor8};
 
 use super::block::Block;
+use super::cache::Rank;
 use super::frame::{self, Location};
 use super::parts::{Part, Partition, Top};
 use super::{Cache, Moment, Record, Span, TableMeta};
-use crate::disk::Files;
-use crate::format::Extent;
+use crate::disk::{Files, Handle};
 use crate::{Error, Seq, ShardId};
+
+/// The largest block that counts as small.
+const SMALL_BLOCK: u64 = 256 << 10;
+
+/// A table up to this size comes from the disk whole, when it is first read.
+const SMALL_TABLE: u64 = 128 << 10;
+
+/// A larger one's top block comes with this much before it: the last partition's filter and index.
+const BEFORE_TOP: u64 = 12 << 10;
 
 /// What a read may do for a block that is not cached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
-    /// Give up.
+    /// Read it and cache it if it is small and the kernel has it in memory. Otherwise give up.
     Memory,
+    /// Read it and cache it if it is small. Otherwise give up.
+    Light,
     /// Read it, and cache it.
     Disk,
     /// Read it and leave the cache alone: nobody will ask again.
@@ -97,7 +108,8 @@ impl Reader<'_> {
 
         let index: Block = self.part(table, partition.index)?;
         if let Some(location) = self.data_location(table, &index, index.rank(key))? {
-            let data: Block = self.part(table, location)?;
+            let alone = || location.offset..location.end();
+            let data: Block = self.part_among(table, location, Rank::Data, alone)?;
             if let Some(payload) = data.find(key) {
                 let record = Record::decode(payload).ok_or_else(|| self.malformed(table))?;
                 let value = record.value.map(|value| detach(data.bytes(), value));
@@ -105,7 +117,7 @@ impl Reader<'_> {
             }
         }
         let missed = filter.is_none() && probe.record.is_none();
-        if missed && self.access == Access::Disk && hash.is_multiple_of(8) {
+        if missed && matches!(self.access, Access::Light | Access::Disk) && hash.is_multiple_of(8) {
             self.part::<Arc<Xor8>>(table, partition.filter)?;
         }
         Ok(probe)
@@ -120,6 +132,11 @@ impl Reader<'_> {
         let access = if self.access == Access::Once { Access::Disk } else { self.access };
         let (below, span) = Reader { access, ..*self }.top(table)?.ranges.piece(key);
         Ok((below, span.within(&table.span)))
+    }
+
+    /// Whether `table` deletes any of `span` in older tables.
+    pub fn deletes_in(&self, table: &TableMeta, span: &Span) -> Step<bool> {
+        Ok(table.has_ranges && self.top(table)?.ranges.touches(span))
     }
 
     /// The key and version that take up about the byte at `offset` of the file.
@@ -151,7 +168,9 @@ impl Reader<'_> {
         if let Some(pinned) = table.pins.top() {
             return Ok(Cow::Borrowed(pinned));
         }
-        let top = self.part(table, table.top)?;
+        let before = if table.size <= SMALL_TABLE { table.size } else { BEFORE_TOP };
+        let tail = || table.top.offset.saturating_sub(before)..table.size;
+        let top = self.part_among(table, table.top, Rank::Guide, tail)?;
         if self.access != Access::Once {
             table.pins.offer_top(&top, &self.cache.pins);
         }
@@ -184,26 +203,55 @@ impl Reader<'_> {
     }
 
     pub(super) fn part<P: Part>(&self, table: &TableMeta, location: Location) -> Step<P> {
+        self.part_among(table, location, Rank::Guide, || location.offset..location.end())
+    }
+
+    /// If the part must come from the disk, all the bytes that it is `among` come in that request.
+    /// The others wait in the kernel's cache.
+    pub(super) fn part_among<P: Part>(
+        &self,
+        table: &TableMeta,
+        location: Location,
+        rank: Rank,
+        among: impl FnOnce() -> Range<u64>,
+    ) -> Step<P> {
         if let Some(part) = self.cache.get(table, location) {
             return Ok(part);
         }
-        if self.access == Access::Memory {
+        if self.access == Access::Once {
+            return self.parse(table, location, self.fetch(table, location)?);
+        }
+        if self.access != Access::Disk && location.len > SMALL_BLOCK {
             return Err(Stop::NeedsDisk);
         }
-        let part: P = self.parse(table, location, self.fetch(table, location)?)?;
-        if self.access == Access::Disk {
-            self.cache.misses.fetch_add(1, Ordering::Relaxed);
-            self.cache.insert(table, location, part.clone());
-        }
+        let part: P = self.parse(table, location, self.fetch_among(table, location, among())?)?;
+        self.cache.insert(table, location, part.clone(), rank);
         Ok(part)
     }
 
-    pub(super) fn fetch(&self, table: &TableMeta, location: Location) -> Step<Bytes> {
-        if location.end() > table.size {
-            return Err(self.malformed(table));
+    pub(super) fn fetch(&self, table: &TableMeta, at: Location) -> Step<Bytes> {
+        Ok(self.file_with(table, at)?.read(at.offset, at.len as usize)?.into())
+    }
+
+    fn fetch_among(&self, table: &TableMeta, at: Location, among: Range<u64>) -> Step<Bytes> {
+        let file = self.file_with(table, at)?;
+        // Even for one block: a read that finds its pages missing lets the kernel guess at more.
+        file.prefetch(among);
+        Ok(Bytes::from(match self.access {
+            Access::Memory => {
+                file.read_resident(at.offset, at.len as usize).ok_or(Stop::NeedsDisk)?
+            }
+            _ => file.read(at.offset, at.len as usize)?,
+        }))
+    }
+
+    fn file_with(&self, table: &TableMeta, location: Location) -> Step<Arc<Handle>> {
+        let name = table.name(self.shard);
+        match self.access {
+            _ if location.end() > table.size => Err(self.malformed(table)),
+            Access::Memory => self.files.resident_reader(name).ok_or(Stop::NeedsDisk),
+            _ => Ok(self.files.reader(name)?),
         }
-        let Location { offset, len } = location;
-        Ok(self.files.read(Extent { file: table.name(self.shard), offset, len })?.into())
     }
 
     pub(super) fn parse<P: Part>(&self, table: &TableMeta, at: Location, frame: Bytes) -> Step<P> {

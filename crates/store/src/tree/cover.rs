@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use super::set::Run;
-use crate::table::{Moment, Ranges, Reader, Span, Step};
+use crate::Seq;
+use crate::table::{Moment, Ranges, Reader, Span, Step, overlapping};
 
 pub(super) struct Cover<'a> {
     reader: Reader<'a>,
@@ -31,6 +32,32 @@ impl<'a> Cover<'a> {
     pub fn new(reader: Reader<'a>, log: Vec<Arc<Ranges>>, runs: &'a [Run]) -> Self {
         let runs = runs.iter().filter(|run| run.has_ranges()).map(Layer::Run);
         Self { reader, layers: log.into_iter().map(Layer::Log).chain(runs).collect(), last: None }
+    }
+
+    /// As [`new`](Self::new), but right only for keys in `span`. Most layers say nothing of those.
+    pub fn within(
+        reader: Reader<'a>,
+        log: Vec<Arc<Ranges>>,
+        runs: &'a [Run],
+        span: &Span,
+    ) -> Step<Self> {
+        let mut layers: Vec<_> = log.into_iter().map(Layer::Log).collect();
+        for run in runs {
+            for table in overlapping(&run.tables, span).iter().filter(|it| it.has_ranges) {
+                // A scan of many tables may never reach the others, so their blocks stay unread.
+                if table.span.end < span.end || reader.deletes_in(table, span)? {
+                    layers.push(Layer::Run(run));
+                    break;
+                }
+            }
+        }
+        Ok(Self { reader, layers, last: None })
+    }
+
+    /// Where `key` and the keys around it have lost every version below `horizon`, if it has.
+    pub fn wiped_around(&mut self, key: &[u8], horizon: Seq) -> Step<Option<&Span>> {
+        let piece = self.at(key)?;
+        Ok((horizon <= piece.below.seq).then_some(&piece.reach))
     }
 
     /// The piece that holds `key`.

@@ -44,14 +44,19 @@ impl<'a> Merged<'a> {
     ) -> Step<Self> {
         sources.reserve(runs.len());
         for run in runs {
-            let cursor = Cursor::new(reader, &run.tables, span, direction)?;
+            let cursor = Cursor::new(reader, &run.tables, span, direction, usize::MAX)?;
             if cursor.key().is_some() {
                 sources.push(Box::new(cursor));
             }
         }
+        Ok(Self::of(sources, direction))
+    }
+
+    /// The keys of `sources`, which are newest first.
+    pub fn of(sources: Vec<Box<dyn Source + 'a>>, direction: Direction) -> Self {
         let mut merged = Self { direction, sources, order: Vec::new() };
         merged.sort();
-        Ok(merged)
+        merged
     }
 
     /// The next key, and the source that has its newest version.

@@ -3,6 +3,7 @@
 //! Only the log has more than one version of a key, so a tree can be read as of any `seq` from its
 //! last flush on. Nothing here schedules anything: `maintenance` decides when to flush and merge.
 
+mod aside;
 mod cover;
 mod deletes;
 mod flush;
@@ -17,6 +18,7 @@ mod merged;
 mod order;
 mod output;
 mod read;
+mod scan;
 mod set;
 mod survey;
 #[cfg(test)]
@@ -48,6 +50,8 @@ use read::View;
 pub enum Reach {
     /// It must be quick: it neither waits for the disk nor indexes a long stretch of log.
     Memory,
+    /// It may wait for the disk, but not for a large block.
+    Light,
     /// It may take as long as it needs.
     Disk,
 }
@@ -214,7 +218,11 @@ impl Tree {
         reach: Reach,
         read: impl Fn(&View<'_>) -> Step<T>,
     ) -> Result<Lookup<T>> {
-        let access = if reach == Reach::Memory { Access::Memory } else { Access::Disk };
+        let access = match reach {
+            Reach::Memory => Access::Memory,
+            Reach::Light => Access::Light,
+            Reach::Disk => Access::Disk,
+        };
         loop {
             let Some(view) = self.view(forest, access)? else { return Ok(Lookup::NeedsDisk) };
             if at < view.flushed {

@@ -238,7 +238,7 @@ impl Rig {
         entries.truncate(scan.limit);
         let page = Lookup::Found(Page { entries, cursor });
         let value = Lookup::Found(model.get(&scan.start).cloned());
-        for reach in [Reach::Memory, Reach::Disk, Reach::Memory] {
+        for reach in [Reach::Memory, Reach::Light, Reach::Disk, Reach::Memory] {
             let got = self.tree.get(&self.forest, &scan.start, at, reach).unwrap();
             if (reach, &got) != (Reach::Memory, &Lookup::NeedsDisk) {
                 assert_eq!(got, value);
@@ -279,7 +279,9 @@ fn change() -> impl Strategy<Value = Change> {
 
 fn action() -> impl Strategy<Value = Action> {
     let limit = prop_oneof![0..5usize, Just(usize::MAX)];
-    let read = (0..KEYS, prop::option::of(0..KEYS), any::<bool>(), limit, 0..4u64);
+    // Some ranges come up again and again, so that scans meet what earlier ones left.
+    let bound = |usual| prop_oneof![0..KEYS, Just(usual)];
+    let read = (bound(40), prop::option::of(bound(200)), any::<bool>(), limit, 0..4u64);
     prop_oneof![
         20 => prop::collection::vec(change(), 1..4).prop_map(Action::Commit),
         20 => read.prop_map(|(start, end, reverse, limit, age)| {
@@ -385,6 +387,53 @@ fn a_second_scan_jumps_over_a_queues_deleted_entries() {
     assert!(head(&rig) < 30);
     rig.commit(&put(700..701));
     rig.check(Scan::all(SHARD), rig.last());
+}
+
+/// Five runs, each with the next hundred keys, and a key below and above them all.
+fn history() -> Rig {
+    let mut rig = Rig::new(1 << 22, 1 << 20);
+    for run in 1..=5 {
+        rig.commit(&[put(1..2), put(100 * run..100 * (run + 1)), put(900..901)].concat());
+        rig.flush(rig.last());
+    }
+    rig
+}
+
+/// Checks a scan of the latest `limit` in [`history`], and says whether it needs the oldest table.
+fn latest_needs_oldest(rig: &Rig, limit: usize) -> bool {
+    let scan = Scan::range(SHARD, key(99), key(800)).reverse().limit(limit);
+    rig.check(scan.clone(), rig.last());
+    // The same table, but with a top block that is not cached and cannot be read.
+    let (tables, flushed) = rig.tree.tables();
+    let mut oldest = tables.runs().last().unwrap().clone();
+    let mut table = TableMeta { pins: <_>::default(), ..oldest.tables[0].clone() };
+    table.top.offset = table.size;
+    oldest.tables = [table].into();
+    let broken = tables.dropping(&[oldest.tables[0].id]);
+    let broken = broken.with(oldest.seq, oldest.tables.to_vec(), false);
+    rig.tree.install(&rig.forest, broken, flushed);
+    let found = rig.tree.scan(&rig.forest, &scan, rig.last(), Reach::Disk);
+    rig.tree.install(&rig.forest, tables, flushed);
+    found.is_err()
+}
+
+#[test]
+fn a_second_scan_leaves_out_old_runs_until_it_needs_them() {
+    let mut rig = history();
+    assert!(!latest_needs_oldest(&rig, 20));
+    assert!(latest_needs_oldest(&rig, 450));
+    assert!(!latest_needs_oldest(&rig, 20));
+    rig.commit(&[Change::Delete { keys: 205..600 }]);
+    assert!(latest_needs_oldest(&rig, 20));
+}
+
+#[test]
+fn a_second_scan_leaves_out_expired_runs_only_while_they_are() {
+    let mut rig = history();
+    rig.commit(&[Change::DeleteRange { start: 100, end: Some(590), age: None }]);
+    assert!(!latest_needs_oldest(&rig, usize::MAX));
+    rig.act(Action::RollBack { age: 1 });
+    assert!(latest_needs_oldest(&rig, usize::MAX));
 }
 
 #[test]
