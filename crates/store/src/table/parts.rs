@@ -12,6 +12,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
+use hashbrown::HashSet;
 use xorf::Xor8;
 
 use super::block::Block;
@@ -66,8 +68,8 @@ pub(crate) fn key_hash(key: &[u8]) -> u64 {
 /// Appends the filter of `hashes`, and empties that list.
 pub(super) fn encode_filter(hashes: &mut Vec<u64>, out: &mut Vec<u8>) {
     // Building would never end on a repeated hash.
-    hashes.sort_unstable();
-    hashes.dedup();
+    let mut seen = HashSet::with_capacity_and_hasher(hashes.len(), FixedState::default());
+    hashes.retain(|&hash| seen.insert(hash));
     let filter = Xor8::from(&*hashes);
     out.extend_from_slice(&filter.seed.to_le_bytes());
     out.extend_from_slice(&filter.fingerprints);

@@ -11,6 +11,8 @@ use crate::table::{Moment, Record};
 /// A new chunk is about an eighth of the log within these sizes, so a small log wastes little.
 const CHUNK_BYTES: RangeInclusive<usize> = 128..=32 << 10;
 
+const CACHE_LINE: usize = 64;
+
 /// Whole entries. None lies across two chunks.
 #[derive(Clone, Default)]
 pub(super) struct Log {
@@ -135,6 +137,15 @@ impl Log {
         std::iter::successors(self.first_from(place), |last| self.first_from(last.next))
     }
 
+    /// All its operations, for a log that is mostly not in the processor's cache.
+    pub fn all_ops(&self) -> impl Iterator<Item = Logged<'_>> {
+        (0..=self.sealed.len() as u32).flat_map(move |chunk| {
+            let start = Place { chunk, entry: 0, op: 0 };
+            self.touch(start, *CHUNK_BYTES.end());
+            self.ops(start).take_while(move |logged| logged.place.chunk == chunk)
+        })
+    }
+
     fn first_from(&self, mut place: Place) -> Option<Logged<'_>> {
         loop {
             let Some(entry) = self.entry(place) else {
@@ -173,6 +184,15 @@ impl Log {
         let Logged { op, moment, .. } = self.first_from(place).expect("an operation is there");
         let value = if let LoggedOp::Put { value, .. } = op { Some(value) } else { None };
         (moment, Record { seq: moment.seq, value })
+    }
+
+    /// Starts to bring `len` bytes from `place` into the processor's cache. Called for many places
+    /// in a row, the misses overlap, where decoding one after another would wait for each.
+    pub fn touch(&self, place: Place, len: usize) {
+        let entry = &self.chunk(place.chunk)[place.entry as usize..];
+        let bytes = &entry[place.op as usize..entry.len().min((place.op as usize) + HEADER + len)];
+        let lines = bytes.iter().step_by(CACHE_LINE).chain(bytes.last());
+        std::hint::black_box(lines.fold(0, |all, byte| all | byte));
     }
 
     /// `part` of the operation at `place`, to keep. Only a large one shares its chunk.

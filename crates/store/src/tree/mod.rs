@@ -20,6 +20,7 @@ mod output;
 mod read;
 mod scan;
 mod set;
+mod sorted;
 mod survey;
 #[cfg(test)]
 mod tests;

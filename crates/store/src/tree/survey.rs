@@ -70,7 +70,7 @@ impl Tree {
         let view = self.bulk_view(forest)?;
         let log = view.memtable.read().log.slice(0..=Seq::MAX);
         let (mut changes, mut log_bytes) = (flushed, 0);
-        for logged in log.ops(Place::default()) {
+        for logged in log.all_ops() {
             let size = op_bytes(logged.op);
             log_bytes += size;
             let has_ranges = matches!(logged.op, LoggedOp::DeleteRange { .. });
