@@ -117,7 +117,7 @@ pub enum Cause {
     DiskFull,
     /// A write or a sync failed.
     DiskError,
-    /// It had to read a damaged shard.
+    /// It had to read a damaged shard, or to add to a damaged log that has used up its memory.
     Damaged,
     /// A higher number of the same client was decided first.
     Superseded,

@@ -28,6 +28,8 @@ pub(super) struct Flushes {
     leaving: u64,
     /// The part of it that cannot be flushed until its shard is repaired.
     pub damaged: u64,
+    /// The shards whose last flush met damage, also while it is tried again.
+    unflushable: BTreeSet<ShardId>,
     /// How many logs are chosen.
     pub chosen: usize,
 }
@@ -55,6 +57,14 @@ impl Flushes {
     /// The weight that flushing can free, now or once the disk works.
     pub fn backlog(&self) -> u64 {
         self.total - self.damaged
+    }
+
+    /// The shards that must take no more commits, because nothing can free their logs. They may
+    /// have a little, so that a replica which is soon repaired refuses nothing.
+    pub fn overfull(&self, budget: Budget) -> BTreeSet<ShardId> {
+        let logs = self.unflushable.iter().filter_map(|shard| self.logs.get(shard));
+        let is_over = logs.map(|log| log.weight).sum::<u64>() > budget.damaged_logs();
+        if is_over { self.unflushable.clone() } else { BTreeSet::new() }
     }
 
     /// Notes what a shard's log weighs now, and gives how much it has grown.
@@ -100,6 +110,7 @@ impl Flushes {
     pub fn finish(&mut self, shard: ShardId, weight: u64) {
         let since = self.clock;
         self.change(shard, |log| *log = Log { weight, since, ..Log::default() });
+        self.unflushable.remove(&shard);
         self.chosen -= 1;
     }
 
@@ -111,6 +122,7 @@ impl Flushes {
             log.stage = Stage::Failed { due, is_damaged };
         });
         self.failed.insert((due, shard));
+        self.unflushable.extend(is_damaged.then_some(shard));
         self.chosen -= 1;
     }
 

@@ -15,6 +15,7 @@ mod policy;
 mod reviews;
 mod stats;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -26,6 +27,7 @@ pub use stats::{ShardStats, StorageStats};
 
 use self::pace::Throttle;
 use self::planner::Planner;
+use crate::ShardId;
 use crate::core::Core;
 use crate::env::Pool;
 
@@ -37,6 +39,8 @@ pub(crate) struct Maintenance {
     planner: Mutex<Planner>,
     /// Apart from the planner, so that commits slow down even if no background job gets to run.
     throttle: Mutex<Throttle>,
+    /// Shards whose commits are refused, since their damaged logs can only grow.
+    overfull: Mutex<BTreeSet<ShardId>>,
     /// A job is on its way to the planner.
     is_poked: AtomicBool,
     /// When the last batch was saved, in microseconds.
@@ -50,9 +54,15 @@ impl Maintenance {
         Self {
             planner,
             throttle: Mutex::default(),
+            overfull: Mutex::default(),
             is_poked: AtomicBool::new(false),
             last_batch: AtomicU64::new(0),
         }
+    }
+
+    /// The shards that must take no commit, because a damaged log keeps theirs in memory.
+    pub fn overfull(&self) -> BTreeSet<ShardId> {
+        self.overfull.lock().clone()
     }
 
     fn is_idle(&self, now: Duration) -> bool {
@@ -105,6 +115,7 @@ impl Core {
         planner.choose_logs(limit, now);
         self.close_logs(&mut planner, now);
         let jobs: Vec<_> = std::iter::from_fn(|| planner.next_job(limit, now, is_idle)).collect();
+        *self.maintenance.overfull.lock() = planner.flushes.overfull(planner.budget);
         let mut throttle = self.maintenance.throttle.lock();
         (throttle.merges, throttle.stuck) = (planner.merge_pressure(now), planner.flushes.damaged);
         drop((throttle, planner));

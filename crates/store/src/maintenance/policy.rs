@@ -45,6 +45,11 @@ impl Budget {
         (self.0 / 8).min(32 << 20)
     }
 
+    /// What the logs that damage keeps from being flushed may take together.
+    pub fn damaged_logs(self) -> u64 {
+        self.0 / 8
+    }
+
     /// Less garbage than this is not worth a write.
     pub fn least_garbage(self) -> u64 {
         (self.0 / 16).min(4 << 10)

@@ -59,13 +59,24 @@ impl Encoded {
         &self.bytes[..self.entries_at as usize]
     }
 
+    /// Whether it has an entry for `shard`.
+    pub fn changes(&self, shard: ShardId) -> bool {
+        let first = self.label(self.entries_at as usize);
+        std::iter::successors(first, |(_, entry)| self.label(entry.end)).any(|it| it.0 == shard)
+    }
+
+    /// The shard that the label at `at` names, and where its entry lies.
+    fn label(&self, at: usize) -> Option<(ShardId, Range<usize>)> {
+        let label = self.bytes[at..].first_chunk::<LABEL>()?;
+        let [shard, len] = [0, 1].map(|half| u32::from_le_bytes(label.as_chunks().0[half]));
+        Some((shard, at + LABEL..at + LABEL + len as usize))
+    }
+
     /// Gives the entries their `seq` and checksum, and tells `each` where they lie.
     pub fn stamp(&mut self, seq: Seq, mut each: impl FnMut(ShardId, Range<u32>)) {
         let mut at = self.entries_at as usize;
-        while let Some(label) = self.bytes[at..].first_chunk::<LABEL>() {
-            let [shard, len] = [0, 1].map(|half| u32::from_le_bytes(label.as_chunks().0[half]));
-            let start = at + LABEL;
-            at = start + len as usize;
+        while let Some((shard, Range { start, end })) = self.label(at) {
+            at = end;
             entry::set_seq(&mut self.bytes[start..at], seq);
             entry::finish(&mut self.bytes[start..at], shard);
             each(shard, start as u32..at as u32);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use shardroot_sim::{CallKind, Fault, Machine, Model, Process, Rng, Survival, Workload, World};
 use shardroot_store::env::Pool;
 use shardroot_store::format::{Dir, Name};
-use shardroot_store::{Commit, Error, Op, Options, Scan, ShardId, Store};
+use shardroot_store::{Cause, Commit, CommitError, Error, Op, Options, Scan, ShardId, Store};
 
 const SHARDS: u32 = 8;
 
@@ -291,6 +291,26 @@ fn a_damaged_table_stops_neither_its_shards_newer_runs_nor_other_shards() {
     assert!(stats.failures > 0 && stats.deepest < 20 && stats.pressure < 0.5, "{stats:?}");
     assert!(matches!(node.store.compact(None), Err(Error::Damaged { shard: Some(1), .. })));
     node.store.compact(Some(2)).unwrap();
+}
+
+#[test]
+fn a_shard_whose_log_is_damaged_is_refused_before_it_outgrows_the_budget() {
+    let memory = 256 << 10;
+    let mut node = Node::new(8, memory);
+    node.fill(1, 0..10);
+    node.store.close().unwrap();
+    node.machine.disk().flip_bit(node.files(&[Dir::Logs])[0].path(), 50, 1);
+    node.reopen();
+    let put = |number| node.store.commit(Commit::new().put(1, key(number), vec![7; 1000])).err();
+    let refusal = (0..1000).find_map(put).expect("a megabyte is four times the budget");
+    assert!(
+        matches!(&refusal, CommitError::Refused(Cause::Damaged, why) if why.contains("shard 1"))
+    );
+    assert!(node.store.storage_stats().log_memory < memory / 2);
+
+    node.world.run_for(SETTLE);
+    assert!(put(0).is_some(), "later tries at the flush do not lift the refusal");
+    node.fill(2, 0..3000);
 }
 
 #[test]

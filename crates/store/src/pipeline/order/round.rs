@@ -1,5 +1,6 @@
 //! Judges commits, one at a time, against all that were ordered before them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -24,12 +25,14 @@ pub(super) struct Round<'a> {
     sequencer: &'a mut Sequencer,
     fence: u64,
     disk_full: Option<bool>,
+    overfull: BTreeSet<ShardId>,
     verdicts: Vec<(Reply, Verdict)>,
 }
 
 impl<'a> Round<'a> {
     pub fn new(core: &'a Arc<Core>, sequencer: &'a mut Sequencer, fence: u64) -> Self {
-        Self { core, sequencer, fence, disk_full: None, verdicts: Vec::new() }
+        let overfull = core.maintenance.overfull();
+        Self { core, sequencer, fence, disk_full: None, overfull, verdicts: Vec::new() }
     }
 
     /// Judges the parked commits that are ready, and then `queued`.
@@ -170,6 +173,12 @@ impl<'a> Round<'a> {
                 Cause::DiskFull,
                 "the disk is full; delete data or free space, and commits resume",
             );
+        }
+        if let Some(shard) = self.overfull.iter().find(|&&shard| encoded.changes(shard)) {
+            let way_out = "repair it from a peer, or restore a backup";
+            let message =
+                format!("shard {shard}'s log is damaged and cannot be flushed; {way_out}");
+            return refuse(Cause::Damaged, &message);
         }
         if reply.follows_refusal() {
             return Err(Stop::Early);
