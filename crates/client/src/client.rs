@@ -72,8 +72,7 @@ impl Client {
     /// A client of the same partition, with its own connections and its own order of commits.
     pub fn fork(&self) -> Self {
         let Route { fleet, partition, .. } = &**self.route();
-        let fleet = Fleet::new(fleet.entrances(), fleet.config.clone(), fleet.runtime.clone());
-        Self::open(fleet, Arc::default(), *partition)
+        Self::open(fleet.fork(), Arc::default(), *partition)
     }
 
     /// Saves `commit`. It is queued by this call, whether or not the future is awaited, and applies

@@ -23,14 +23,16 @@ pub(crate) struct Fleet {
     pub runtime: Handle,
     connections: Mutex<HashMap<String, Rpc>>,
     map: Mutex<Arc<pb::PartitionMap>>,
+    /// The highest generation that was seen of each partition that has been created again.
+    generations: Mutex<HashMap<u32, u64>>,
     /// The members of the partition that was last heard from. They outlive the seeds.
     recent: Mutex<Vec<String>>,
 }
 
 impl Fleet {
     pub fn new(seeds: Vec<String>, config: Config, runtime: Handle) -> Arc<Self> {
-        let (connections, map, recent) = Default::default();
-        Arc::new(Self { seeds, config, runtime, connections, map, recent })
+        let (connections, map, generations, recent) = Default::default();
+        Arc::new(Self { seeds, config, runtime, connections, map, generations, recent })
     }
 
     /// Addresses that lead into the cluster, and so to any partition.
@@ -40,8 +42,35 @@ impl Fleet {
         addrs
     }
 
+    /// Every address that was ever dialled, or is in the map.
+    pub fn everyone(&self) -> Vec<String> {
+        let map = self.map.lock().clone();
+        let mapped = map.partitions.iter().flat_map(|it| &it.members).map(|it| &it.addr);
+        self.connections.lock().keys().chain(mapped).cloned().collect()
+    }
+
+    /// Nodes of an earlier generation than this must not answer for `partition`.
+    pub fn generation(&self, partition: u32) -> u64 {
+        self.generations.lock().get(&partition).copied().unwrap_or_default()
+    }
+
+    fn note_generation(&self, partition: u32, generation: u64) {
+        if generation > 0 {
+            let mut generations = self.generations.lock();
+            let known = generations.entry(partition).or_default();
+            *known = generation.max(*known);
+        }
+    }
+
     pub fn note_members(&self, members: &[String]) {
         members.clone_into(&mut self.recent.lock());
+    }
+
+    /// The same cluster, with connections of its own.
+    pub fn fork(&self) -> Arc<Self> {
+        let fork = Self::new(self.entrances(), self.config.clone(), self.runtime.clone());
+        *fork.generations.lock() = self.generations.lock().clone();
+        fork
     }
 
     /// The connection to `addr`, which is made when it is first used.
@@ -62,12 +91,14 @@ impl Fleet {
     pub async fn locate(&self, addr: &str) -> Result<pb::NodeInfo> {
         let info = ask(addr, self.rpc(addr)?.locate(pb::LocateRequest {})).await?;
         shardroot_wire::check_version(info.version)?;
+        self.note_generation(info.partition, info.generation);
         Ok(info)
     }
 
     /// Asks `addr` for the map, and keeps it.
     pub async fn fetch_map(&self, addr: &str) -> Result<Arc<pb::PartitionMap>> {
         let map = Arc::new(ask(addr, self.rpc(addr)?.map(pb::MapRequest {})).await?);
+        map.partitions.iter().for_each(|it| self.note_generation(it.id, it.generation));
         *self.map.lock() = map.clone();
         Ok(map)
     }

@@ -1,5 +1,6 @@
 //! What a client knows of one partition, and how a request reaches it.
 
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -57,9 +58,14 @@ impl Route {
 
     pub fn header(&self) -> Option<pb::Header> {
         let (store_id, epoch) = self.origin.get().cloned().unwrap_or_default();
-        let partition = Some(self.partition);
-        let seen_seq = self.seen();
-        Some(pb::Header { version: PROTOCOL_VERSION, partition, store_id, epoch, seen_seq })
+        let (version, partition) = (PROTOCOL_VERSION, Some(self.partition));
+        let (seen_seq, generation) = (self.seen(), self.fleet.generation(self.partition));
+        Some(pb::Header { version, partition, store_id, epoch, seen_seq, generation })
+    }
+
+    /// Whether a node is of this partition, and not of one that it has taken the place of.
+    pub fn includes(&self, info: &pb::NodeInfo) -> bool {
+        info.partition == self.partition && info.generation >= self.fleet.generation(self.partition)
     }
 
     /// Every address that may belong to the partition or know of it, the likeliest first.
@@ -74,7 +80,8 @@ impl Route {
         if (id, *epoch) != (&info.store_id, info.epoch) {
             return Err(Error::Failed(format!(
                 "{addr} holds store {} at epoch {}, but this client was using {id} at epoch \
-                 {epoch}: it was restored or replaced; check the address, then make a new client",
+                 {epoch}: it was restored or replaced, or forced to recover; check the address, \
+                 then make a new client",
                 info.store_id, info.epoch
             )));
         }
@@ -93,15 +100,21 @@ impl Route {
     /// Asks the known nodes who the members are, until the leader has answered.
     async fn refresh_members(&self) {
         let known = self.known.lock().clone();
-        // A lone node is never replaced.
-        for addr in known.iter().filter(|_| known.iter().any(|addr| *addr != known[0])) {
-            let Ok(info) = self.fleet.locate(addr).await else { continue };
-            let is_ours = self.origin.get() == Some(&(info.store_id.clone(), info.epoch));
-            if is_ours && serves(&info) {
-                self.learn_members(addr, &info);
-                if info.role() == pb::Role::Leader {
-                    return;
-                }
+        if known.first().is_some_and(|first| known.iter().all(|addr| addr == first)) {
+            // A lone node is never replaced.
+            return;
+        }
+        let mut asked = HashSet::new();
+        for addr in self.candidates().iter().filter(|&addr| asked.insert(addr)) {
+            let Some(info) = self.fleet.locate(addr).await.ok().filter(serves) else { continue };
+            let is_ours = self.origin.get().is_none_or(|(id, _)| *id == info.store_id);
+            if !(is_ours && self.includes(&info)) {
+                // Any live partition leads back to this one.
+                return self.fleet.note_members(&info.members);
+            }
+            self.learn_members(addr, &info);
+            if info.role() == pb::Role::Leader {
+                return;
             }
         }
     }

@@ -24,6 +24,8 @@ const POLL: [Duration; 3] =
     [Duration::from_millis(2), Duration::from_millis(16), Duration::from_millis(500)];
 /// How often another partition's node is asked for its map again.
 const MAP_POLL: Duration = Duration::from_secs(1);
+/// How long no node may serve before the search turns to every address that it has heard of.
+const LOST_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Want {
@@ -56,8 +58,11 @@ impl Want {
 /// What an address answered, once it has been shown to be a node.
 enum Found {
     Member(pb::NodeInfo),
-    /// A node of another partition, and where it says that ours is.
-    Stranger(Vec<String>),
+    /// A node of another partition or generation, and where its map says that ours is.
+    Stranger {
+        members: Vec<String>,
+        serves: bool,
+    },
 }
 
 pub(crate) struct Search<'a> {
@@ -65,6 +70,8 @@ pub(crate) struct Search<'a> {
     want: Want,
     started: Instant,
     waiting: VecDeque<String>,
+    /// When to turn to every known address. `None` once a serving node has answered.
+    lost_at: Option<Instant>,
     asked: HashSet<String>,
     asking: FuturesUnordered<BoxFuture<'a, (String, Result<Found>)>>,
     /// A node that will do, and when to settle for it.
@@ -75,7 +82,8 @@ impl<'a> Search<'a> {
     pub fn new(route: &'a Route, want: Want) -> Self {
         let (started, waiting) = (Instant::now(), route.candidates().into());
         let (asked, asking, fallback) = Default::default();
-        Self { route, want, started, waiting, asked, asking, fallback }
+        let lost_at = Some(started + LOST_AFTER);
+        Self { route, want, started, waiting, lost_at, asked, asking, fallback }
     }
 
     pub async fn run(mut self) -> Result<Node> {
@@ -96,21 +104,29 @@ impl<'a> Search<'a> {
         }
     }
 
+    fn is_lost(&self) -> bool {
+        self.lost_at.is_some_and(|at| at <= Instant::now())
+    }
+
     fn widen(&mut self) {
         while let Some(addr) = self.waiting.pop_front() {
             if self.asked.insert(addr.clone()) {
                 return self.ask(addr, Duration::ZERO);
             }
         }
+        if self.is_lost() {
+            let everyone = self.route.fleet.everyone();
+            self.waiting.extend(everyone.into_iter().find(|addr| !self.asked.contains(addr)));
+        }
     }
 
     fn ask(&mut self, addr: String, after: Duration) {
-        let route = self.route;
+        let (route, lost) = (self.route, self.is_lost());
         self.asking.push(Box::pin(async move {
             if !after.is_zero() {
                 sleep(after).await;
             }
-            let found = visit(route, &addr).await;
+            let found = visit(route, &addr, lost).await;
             (addr, found)
         }));
     }
@@ -122,7 +138,8 @@ impl<'a> Search<'a> {
         match found {
             Err(Error::Unavailable(why)) => self.route.note_trouble(why),
             Err(error) => return Err(error),
-            Ok(Found::Stranger(members)) => {
+            Ok(Found::Stranger { members, serves }) => {
+                self.lost_at.take_if(|_| serves);
                 self.try_next(members);
                 pause = MAP_POLL;
             }
@@ -130,6 +147,9 @@ impl<'a> Search<'a> {
                 let node = Node { rpc: self.route.fleet.rpc(&addr)?, addr: addr.clone(), info };
                 if self.accepts(&node)? {
                     return Ok(Some(node));
+                }
+                if node.info.role() == Role::Down {
+                    self.try_next(self.route.fleet.members(self.route.partition));
                 }
                 self.try_next(node.info.members);
                 self.try_next(vec![node.info.leader]);
@@ -145,6 +165,7 @@ impl<'a> Search<'a> {
             self.route.note_trouble(format!("{} is {role} {detail}", node.addr).trim_end().into());
             return Ok(matches!(self.want, Want::Member));
         }
+        self.lost_at = None;
         self.route.learn(node)?;
         if node.info.role() == Role::Follower && node.info.leader.is_empty() {
             self.route.note_trouble(format!("{} knows of no leader", node.addr));
@@ -168,19 +189,26 @@ pub(crate) fn serves(info: &pb::NodeInfo) -> bool {
     matches!(info.role(), Role::Leader | Role::Follower) && info.head.is_some()
 }
 
-async fn visit(route: &Route, addr: &str) -> Result<Found> {
+async fn visit(route: &Route, addr: &str, lost: bool) -> Result<Found> {
     let (fleet, partition) = (&route.fleet, route.partition);
     let info = fleet.locate(addr).await?;
-    if info.partition == partition {
+    if route.includes(&info) {
+        // A node that was replaced knows only the members of its day, but it still keeps the map.
+        if info.role() == Role::Down && lost {
+            fleet.fetch_map(addr).await?;
+        }
         return Ok(Found::Member(info));
     }
     let map = fleet.fetch_map(addr).await?;
     let members = fleet.members(partition);
-    if members.is_empty() && serves(&info) {
+    if info.partition == partition {
+        route.note_trouble(format!("{addr} is left over from before the partition was recreated"));
+        return Ok(Found::Stranger { members, serves: false });
+    } else if members.is_empty() && serves(&info) {
         let last = map.partitions.iter().map(|found| found.id).max().unwrap_or(info.partition);
         return Err(Error::Invalid(format!(
             "there is no partition {partition}: the highest that {addr} knows of is {last}"
         )));
     }
-    Ok(Found::Stranger(members))
+    Ok(Found::Stranger { members, serves: serves(&info) })
 }

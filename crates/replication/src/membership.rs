@@ -11,6 +11,7 @@ use std::fmt;
 use raft::eraftpb::ConfState;
 use serde::{Deserialize, Serialize};
 use shardroot_store::Bytes;
+use shardroot_store::format::note;
 
 use crate::log::Position;
 
@@ -61,6 +62,9 @@ pub(crate) struct Membership {
     pub seed_index: u64,
     /// The partition has taken no commit yet, so an empty disk has lost nothing.
     pub forming: bool,
+    /// The epoch that the last forced recovery started, or 0. It is encoded where the store reads it.
+    #[serde(skip)]
+    pub epoch: u64,
 }
 
 impl Seat {
@@ -82,15 +86,16 @@ impl Membership {
     /// A new partition, on a store whose log ends at `seed_index`.
     pub fn founding(members: Vec<Member>, seed_index: u64) -> Self {
         let seats = members.into_iter().map(|member| Seat::new(member, true)).collect();
-        Self { seats, removed: BTreeSet::new(), seed_index, forming: true }
+        Self { seats, seed_index, forming: true, ..Self::default() }
     }
 
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a membership always serializes").into()
+        note::join(self.epoch, postcard::to_stdvec(self).expect("a membership always serializes"))
     }
 
     pub fn decode(note: &[u8]) -> Option<Self> {
-        let membership: Self = postcard::from_bytes(note).ok()?;
+        let (epoch, rest) = note::split(note);
+        let membership = Self { epoch, ..postcard::from_bytes(rest).ok()? };
         let sound = membership.seats.iter().any(|seat| seat.voter)
             && are_distinct(membership.seats.iter().map(Seat::id));
         sound.then_some(membership)

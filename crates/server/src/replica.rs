@@ -34,6 +34,8 @@ pub trait Replica: Send + Sync + 'static {
 pub struct Standing {
     /// The partition's number.
     pub partition: u32,
+    /// Rises when the number is given to new nodes.
+    pub generation: u64,
     /// Leader only while the store takes commits, so that its fence is the leader's.
     pub role: pb::Role,
     /// Rises with each election.

@@ -31,7 +31,10 @@ pub(crate) type Events = Box<dyn Fn(Event) + Send + Sync>;
 pub(crate) struct Core {
     pub env: Env,
     pub options: Options,
+    /// As it was opened. The epoch may have risen since.
     pub info: Info,
+    /// The epoch of the saved log. It rises before anything of a new one can be read.
+    pub epoch: AtomicU64,
     pub recovery: Recovery,
     pub files: Arc<Files>,
     pub segments: Arc<Segments>,
@@ -155,6 +158,15 @@ impl Core {
     pub fn after_batches(self: &Arc<Self>) {
         self.note_commits();
         self.maintain_after_batches();
+    }
+
+    /// Moves to `epoch`, if that is later. Observers hear first: the node serves feeds through one.
+    pub fn enter_epoch(&self, epoch: u64) {
+        if epoch > self.epoch.load(Ordering::SeqCst) {
+            // Observers that cannot be told must not take this node's word any more.
+            self.watermark.lock().take_if(|watermark| watermark.raise_epoch(epoch).is_err());
+            self.epoch.store(epoch, Ordering::SeqCst);
+        }
     }
 
     /// Whether the watermark is at the last root that anyone has returned.

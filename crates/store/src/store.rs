@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 
@@ -23,6 +24,8 @@ use crate::{
 #[derive(Clone)]
 pub struct Store {
     pub(crate) core: Arc<Core>,
+    /// The only epoch that this handle may read.
+    epoch: Option<u64>,
     _owner: Arc<Owner>,
 }
 
@@ -61,7 +64,7 @@ impl Store {
     }
 
     fn owning(core: Arc<Core>) -> Store {
-        Store { _owner: Arc::new(Owner(core.clone())), core }
+        Store { _owner: Arc::new(Owner(core.clone())), core, epoch: None }
     }
 
     /// Commits, and waits for the outcome.
@@ -158,7 +161,7 @@ impl Store {
             // close overtook may have read another writer's files, and may have left them open.
             self.check_open().inspect_err(|_| core.files.forget_all())?;
             match found.inspect_err(|error| core.report(error))? {
-                Lookup::Found(answers) => return Ok(Some(answers)),
+                Lookup::Found(answers) => return self.check_epoch().map(|()| Some(answers)),
                 Lookup::NeedsDisk => return Ok(None),
                 Lookup::Gone => {}
             }
@@ -184,7 +187,19 @@ impl Store {
 
     /// Which store this is.
     pub fn info(&self) -> Info {
-        self.core.info
+        Info { epoch: self.core.epoch.load(Ordering::SeqCst), ..self.core.info }
+    }
+
+    /// A handle whose reads fail once a replica's forced recovery has ended `epoch`.
+    pub fn in_epoch(self, epoch: u64) -> Store {
+        Store { epoch: Some(epoch), ..self }
+    }
+
+    fn check_epoch(&self) -> Result<()> {
+        if self.epoch.is_some_and(|epoch| epoch != self.info().epoch) {
+            return Err(Error::Unavailable("a forced recovery has started a new epoch".into()));
+        }
+        Ok(())
     }
 
     /// The world that it runs in.

@@ -4,7 +4,8 @@
 //! `seq` of the last returned root. Where the second starts is a time on the machine's monotonic
 //! clock: everything returned before then is at or below that `seq`. The node raises either by
 //! unlocking a longer prefix, which nothing can block, and both vanish when it dies. A third lock
-//! starts at a random number, which tells one run of the node from the next.
+//! starts at a random number, which tells one run of the node from the next, and a fourth at the
+//! store's epoch, which a forced recovery raises.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use crate::{Error, Result, Seq};
 
 /// The gaps between them keep the kernel from joining them.
 const SEQS: Range<u64> = 0..1 << 60;
+const EPOCHS: Range<u64> = 5 << 58..7 << 58;
 const RUNS: Range<u64> = 1 << 61..3 << 60;
 const MICROS: Range<u64> = 1 << 62..i64::MAX as u64;
 
@@ -25,7 +27,7 @@ pub struct Mark {
     pub seq: Seq,
     /// When that was last known to be so, if ever.
     pub as_of: Option<Duration>,
-    /// Names this run of the node. While it stays the same, so does the directory.
+    /// Names this run of the node. While it stays the same, so do the directory and its epoch.
     pub run: u64,
 }
 
@@ -44,14 +46,22 @@ pub fn read(files: &Files) -> Result<Option<Mark>> {
     Ok(seq.filter(|_| same_run).map(|seq| Mark { seq, as_of, run }))
 }
 
+/// The live node's epoch, which its manifest may not have yet. 0 if no node says.
+pub(crate) fn epoch(files: &Files) -> Result<u64> {
+    let Some(file) = files.try_open(Name::Watermark, Mode::Read)? else { return Ok(0) };
+    Ok(file.exclusive_lock_start(EPOCHS)?.map_or(0, |start| start.saturating_sub(EPOCHS.start)))
+}
+
 /// The node's side.
 pub(crate) struct Watermark {
     file: Handle,
+    run: u64,
 }
 
 impl Watermark {
     /// Takes the locks, with `seq` returned and no time yet.
-    pub fn take(files: &Files, seq: Seq, random: u64) -> Result<Self> {
+    pub fn take(files: &Files, seq: Seq, epoch: u64, random: u64) -> Result<Self> {
+        let run = RUNS.start + (random >> 5);
         // A reader's lock on the old file is in the way, so start a new one. It is locked under a
         // name that no observer looks at; only a reader that hunts for it can win the race.
         let draft = Name::Draft(Name::Watermark.dir());
@@ -61,12 +71,15 @@ impl Watermark {
             }
             let file = files.open(name, Mode::Create)?;
             let lock = |range| file.try_lock(Lock::Exclusive, range);
-            if lock(MICROS)? && lock(seq..SEQS.end)? && lock(RUNS.start + (random >> 4)..RUNS.end)?
+            if lock(MICROS)?
+                && lock(seq..SEQS.end)?
+                && lock(epoch_offset(epoch)..EPOCHS.end)?
+                && lock(run..RUNS.end)?
             {
                 if name == draft {
                     files.rename(draft, Name::Watermark)?;
                 }
-                return Ok(Self { file });
+                return Ok(Self { file, run });
             }
         }
         Err(Error::Unavailable(
@@ -78,6 +91,13 @@ impl Watermark {
         self.unlock(SEQS.start..seq)
     }
 
+    /// It counts as a new run, so that a poll need not ask for the epoch.
+    pub fn raise_epoch(&mut self, epoch: u64) -> Result<()> {
+        self.unlock(EPOCHS.start..epoch_offset(epoch))?;
+        self.run += 1;
+        self.unlock(RUNS.start..self.run)
+    }
+
     pub fn publish_time(&self, as_of: Duration) -> Result<()> {
         self.unlock(MICROS.start..MICROS.start + as_of.as_micros() as u64)
     }
@@ -85,4 +105,9 @@ impl Watermark {
     fn unlock(&self, range: Range<u64>) -> Result<()> {
         if range.is_empty() { Ok(()) } else { self.file.try_lock(Lock::None, range).map(drop) }
     }
+}
+
+/// Only a caller's own [`Options::identity`](crate::Options::identity) can be out of range.
+fn epoch_offset(epoch: u64) -> u64 {
+    EPOCHS.start.saturating_add(epoch).min(EPOCHS.end - 1)
 }

@@ -74,7 +74,7 @@ impl Replica {
         self.election.take_over = None;
         self.election.grants.clear();
         self.campaign_after(self.heartbeat());
-        if self.electorate().votes(self.me()) && !self.removed {
+        if self.electorate().votes(self.me()) && !self.removed && !self.is_left_behind() {
             self.raft.campaign(if asked {
                 raft::CAMPAIGN_TRANSFER
             } else {

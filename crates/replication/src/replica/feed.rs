@@ -92,10 +92,13 @@ impl Replica {
         let holds = |position: Position| self.position(position.index) == Some(position);
         let start = if holds(echo.last) { echo.last } else { echo.committed };
         let oldest = self.membership.seed_index.max(self.raft.raft_log.first_index() - 1);
-        if start.index < oldest || echo.store != self.store.info() {
+        let forgotten = start.index < oldest && self.position(start.index).is_none();
+        if echo.store.id != self.store.info().id || forgotten {
             return self.set_verdict(id, Verdict::Behind);
-        } else if !holds(start) {
+        } else if !holds(start) || echo.store.epoch > self.log_epoch() {
             return self.set_verdict(id, Verdict::Diverged);
+        } else if start.index < oldest {
+            return self.set_verdict(id, Verdict::Behind);
         }
         self.set_verdict(id, Verdict::Follow);
         self.touch_feed(id);

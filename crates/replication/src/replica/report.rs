@@ -48,10 +48,8 @@ impl Replica {
     }
 
     fn role(&self) -> Role {
-        let following = self
-            .follower
-            .beat
-            .is_none_or(|beat| matches!(beat.verdict, Verdict::Pending | Verdict::Follow));
+        let in_step = |beat: Beat| matches!(beat.verdict, Verdict::Pending | Verdict::Follow);
+        let following = self.follower.beat.is_none_or(in_step) && self.is_in_epoch();
         match &self.leader {
             _ if self.removed => Role::Removed,
             Some(leader) if leader.serving => Role::Leader,
@@ -129,6 +127,8 @@ impl Replica {
         if self.electorate().is_empty() {
             "this node is empty, and waits to be filled by its partition or for `cluster init`"
                 .into()
+        } else if self.is_left_behind() {
+            format!("a forced recovery went on without this node. Start its survivors, or {force}")
         } else if self.membership.is_empty() && !missing.is_empty() {
             format!("creating the partition needs every member: start {missing}")
         } else if self.membership.is_empty() || self.membership.is_quorum(trusted) {

@@ -12,7 +12,8 @@ use crate::{Member, NodeId, Refusal, Reply, Request};
 /// How long a request may take.
 const TIME_LIMIT: Duration = Duration::from_secs(10);
 
-/// A forced recovery skips this many terms, so as not to reuse one that only the lost nodes saw.
+/// A forced recovery skips this many terms, so as not to reuse one that only the lost nodes saw,
+/// and up to as many again at random, so that two recoveries from one log differ.
 const FORCED_TERMS: u64 = 1 << 20;
 
 pub(super) struct Pending {
@@ -244,9 +245,10 @@ impl Replica {
         let survivors: BTreeSet<NodeId> =
             [self.me()].into_iter().chain(others).take(VOTERS).collect();
         tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");
-        let term = self.raft.term + FORCED_TERMS;
+        let term = self.raft.term + FORCED_TERMS + (self.env.random)() % FORCED_TERMS;
         let first = Position { term: term + 1, index: self.last().index + 1 };
-        self.adopt_charter(self.membership.forced(&survivors, first), term);
+        let forced = self.membership.forced(&survivors, first);
+        self.adopt_charter(Membership { epoch: self.draw_epoch(), ..forced }, term);
         *begun = true;
         done_if(false)
     }

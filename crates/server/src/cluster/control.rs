@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_replication::{self as replication, MemberStatus, Refusal};
+use shardroot_store::env::Env;
 use shardroot_store::observer::Observer;
-use shardroot_store::{Head, Options, Store};
+use shardroot_store::{Commit, Head, Info, Options, Store, image};
 use shardroot_wire::pb::cluster_server::Cluster;
 use shardroot_wire::pb::{self, ClusterMap, Description, Done, Seat};
 use shardroot_wire::{Malformed, status_of};
@@ -40,10 +41,8 @@ impl Service {
         }
         let prepare = async |seat: &mut Seat| {
             // A store gets its identity here and nowhere else, so a lost one is never made again.
-            let found = blocking(|| {
-                let store = Store::open_in(env, options)?;
-                store.close().map(|()| store.info())
-            });
+            let recreated = seat.generation > 0;
+            let found = blocking(move || first_store(env, options, recreated));
             seat.store = Some(seat::store_id(found.await.map_err(status_of)?));
             shared.absorb_map(map).await.map(drop)
         };
@@ -112,6 +111,22 @@ impl Cluster for Service {
     }
 }
 
+/// Makes or finds the store that a partition starts from. One that is `recreated` may start from
+/// any old copy of the lost one, and so may use its `seq`s again.
+fn first_store(env: Env, options: Options, recreated: bool) -> shardroot_store::Result<Info> {
+    let open_and_close = || {
+        let store = Store::open_in(env.clone(), options.clone())?;
+        // This returns a root that a crash left hidden, so that the close covers it.
+        store.commit(Commit::new()).ok();
+        store.close().map(|()| store.info())
+    };
+    if recreated {
+        open_and_close()?;
+        image::start_epoch(&env)?;
+    }
+    open_and_close()
+}
+
 fn refusal_status(refusal: Refusal) -> Status {
     let message = refusal.to_string();
     match refusal {
@@ -157,7 +172,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
 }
 
 /// The root of a store in a blank node's directory, such as a restored backup.
-fn found_store(env: shardroot_store::env::Env) -> Option<Head> {
+fn found_store(env: Env) -> Option<Head> {
     Some(Observer::open_in(env, Default::default()).ok()?.poll().ok()?.head)
 }
 

@@ -222,6 +222,7 @@ impl Shared {
         let placement = partition.and_then(|partition| map::placement(&map, partition));
         Standing {
             partition: partition.unwrap_or_default(),
+            generation: self.seat.get().map_or(0, |seat| seat.generation),
             addr: self.settings.advertise.as_str().into(),
             members: placement.iter().flat_map(|it| &it.hosts).map(|it| it.addr.clone()).collect(),
             ..Standing::default()

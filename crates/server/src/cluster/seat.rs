@@ -97,6 +97,12 @@ pub(super) fn check(seat: &Seat, meant: &Seat) -> Result<(), Status> {
     )))
 }
 
+/// Whether `seat` is in a partition that has taken the place of `other`'s.
+fn supersedes(seat: &Seat, other: &Seat) -> bool {
+    (&seat.cluster, seat.partition) == (&other.cluster, other.partition)
+        && seat.generation > other.generation
+}
+
 /// The caller's address and the seat that it expects, if it speaks our version.
 pub(super) fn parse(hello: Option<Hello>) -> Result<(String, Seat), Status> {
     let Hello { version, from, to } = hello.ok_or(Malformed("a stream starts with a hello"))?;
@@ -120,6 +126,10 @@ impl Shared {
 
     /// Takes the seat that the peer at `from` expects, if this node is blank.
     pub(super) async fn join(self: &Arc<Self>, from: &str, seat: Seat) -> Result<(), Status> {
+        if let Some(held) = self.seat.get().filter(|held| supersedes(held, &seat)) {
+            // The map tells the caller that it must stop.
+            gossip::exchange(self, held, from).await?;
+        }
         let check_directory = async |seat: &mut Seat| {
             let files = Files::new(self.env.disk.clone(), 1);
             let foreign = blocking(move || {
@@ -134,7 +144,9 @@ impl Shared {
                 )));
             }
             // With the map in place first, a seated node can always direct clients.
-            gossip::exchange(self, seat, from).await
+            gossip::exchange(self, seat, from).await?;
+            // The caller may be of a partition that was created again, perhaps on this very machine.
+            gossip::check_in(self, seat).await.map_err(Status::failed_precondition)
         };
         self.take_seat(seat, check_directory).await
     }

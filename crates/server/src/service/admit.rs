@@ -71,16 +71,23 @@ impl Service {
                 standing.partition
             )));
         }
+        if standing.generation < header.generation {
+            return Err(Status::unavailable(format!(
+                "partition {} was created again on other nodes: look them up in the map",
+                standing.partition
+            )));
+        }
         let (info, pb::Header { store_id, epoch, .. }) = (store.info(), header);
         if !store_id.is_empty() && (store_id, *epoch) != (&id_text(&info), info.epoch) {
             return Err(Status::failed_precondition(format!(
                 "this node holds store {} at epoch {}, not {store_id} at epoch {epoch}: it was \
-                 restored or replaced; check the address, then make a new client",
+                 restored or replaced, or forced to recover; check the address, then make \
+                 a new client",
                 id_text(&info),
                 info.epoch
             )));
         }
-        Ok(store)
+        Ok(store.in_epoch(info.epoch))
     }
 }
 

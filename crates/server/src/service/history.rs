@@ -38,6 +38,12 @@ struct View {
     fence: u64,
 }
 
+impl View {
+    fn is_of(&self, store: &Store) -> bool {
+        self.fence == store.fence() && self.observer.info() == store.info()
+    }
+}
+
 impl History {
     pub fn new() -> Self {
         Self { shared: Mutex::default(), readers: Arc::new(Semaphore::new(READERS)) }
@@ -45,7 +51,7 @@ impl History {
 
     async fn view(&self, store: &Store) -> Result<Arc<View>, Status> {
         let (mut shared, fence) = (self.shared.lock().await, store.fence());
-        if let Some(view) = shared.upgrade().filter(|view| view.fence == fence) {
+        if let Some(view) = shared.upgrade().filter(|view| view.is_of(store)) {
             return Ok(view);
         }
         let options = ObserverOptions { memory: MEMORY };
@@ -109,7 +115,10 @@ impl Service {
         if self.standing().role == Role::Leader {
             store.commit_async(Commit::new()).await.ok();
         }
-        Ok((self.history.view(&store).await?, seq))
+        let view = self.history.view(&store).await?;
+        // The epoch may have ended while the observer was opened.
+        self.serving(header)?;
+        Ok((view, seq))
     }
 
     async fn snapshot(&self, header: Option<pb::Header>) -> Result<Snapshot, Status> {
@@ -155,7 +164,7 @@ impl Service {
         let (mut pause, mut heartbeat) = (POLL.0, Instant::now());
         loop {
             let store = self.serving(header)?;
-            if store.fence() != view.fence {
+            if !view.is_of(&store) {
                 return Err(Status::unavailable("the leader has changed: resume from the cursor"));
             }
             let mut changes = Vec::new();

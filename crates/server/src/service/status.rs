@@ -14,6 +14,7 @@ impl Service {
         let mut info = pb::NodeInfo {
             version: PROTOCOL_VERSION,
             partition: standing.partition,
+            generation: standing.generation,
             role: standing.role.into(),
             term: standing.term,
             addr: standing.addr.to_string(),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
@@ -60,7 +61,8 @@ impl Trio {
         let proxies = [Proxy::start().await, Proxy::start().await, Proxy::start().await];
         let addrs: Arc<[String]> = proxies.iter().map(|proxy| proxy.addr.clone()).collect();
         let listed = addrs.iter().map(|addr| pb::Member { addr: addr.clone(), zone: "z".into() });
-        map.lock().partitions.push(pb::Partition { id: partition, members: listed.collect() });
+        let members = listed.collect();
+        map.lock().partitions.push(pb::Partition { id: partition, members, generation: 0 });
 
         let mut members = Vec::new();
         for proxy in proxies {
@@ -116,7 +118,7 @@ async fn commits_keep_their_order_through_handovers() {
 async fn a_paused_leader_is_left_and_its_late_copies_do_nothing() {
     let trio = Trio::start(0, &Arc::default()).await;
     // It gives up before the connection's own keepalive would, so only the search can save it.
-    let timeout = std::time::Duration::from_millis(3500);
+    let timeout = Duration::from_millis(3500);
     let client = trio.client(0, Config { timeout, ..Config::default() });
     client.commit(numbered(0)).await.unwrap();
     client.get(1, "count").await.unwrap();
@@ -224,4 +226,76 @@ async fn a_client_outlives_every_node_that_it_first_knew() {
     client.partition(1).commit(numbered(0)).await.unwrap();
     assert_numbered(&trio.store, 3);
     assert_numbered(&other.store, 1);
+}
+
+/// Gives partition 1 to new nodes. Its old ones, like all that are cut off, keep the old map.
+async fn recreate(map: &Arc<Mutex<pb::PartitionMap>>) -> Trio {
+    map.lock().partitions.retain(|it| it.id != 1);
+    let new = Trio::start(1, map).await;
+    map.lock().partitions.last_mut().unwrap().generation = 1;
+    new.members.iter().for_each(|it| it.0.standing.lock().generation = 1);
+    new
+}
+
+#[tokio::test]
+async fn a_client_that_knows_of_a_recreation_is_never_answered_by_the_old_nodes() {
+    let map = Arc::default();
+    let (other, old) = (Trio::start(0, &map).await, Trio::start(1, &Arc::default()).await);
+    let config = Config { timeout: Duration::from_millis(500), ..Config::default() };
+    let connect = || Client::new([&other.proxy(0).addr, &old.proxy(0).addr], config.clone());
+    let (fresh, attached) = (connect().unwrap(), connect().unwrap());
+    map.lock().partitions.extend(old.members[0].0.map.lock().partitions.clone());
+    attached.partition(1).commit(numbered(0)).await.unwrap();
+
+    let new = recreate(&map).await;
+    (0..3).for_each(|node| new.proxy(node).set(Flow::Frozen));
+    for client in [&fresh, &attached] {
+        client.map().await.unwrap();
+        for client in [client.partition(1), client.fork().partition(1)] {
+            client.get(1, "count").await.unwrap_err();
+            client.commit(numbered(1)).await.unwrap_err();
+        }
+    }
+    assert_numbered(&old.store, 1);
+
+    (0..3).for_each(|node| new.proxy(node).set(Flow::Open));
+    eventually("the new nodes answer", async || fresh.partition(1).get(1, "k").await.is_ok()).await;
+    let refused = attached.partition(1).get(1, "k").await.unwrap_err();
+    assert!(refused.to_string().contains("make a new client"), "{refused}");
+}
+
+#[tokio::test]
+async fn a_client_that_was_never_used_follows_the_members() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let client = trio.client(0, Config::default());
+    let asked = || trio.members[0].0.asked.load(SeqCst);
+    eventually("the client has asked, and asks again", async || asked() >= 2).await;
+    trio.proxy(0).point_at(None);
+    trio.elect(2, 2, &[1, 2]);
+    client.commit(numbered(0)).await.unwrap();
+}
+
+#[tokio::test]
+async fn any_live_address_leads_to_a_partition_whose_known_nodes_are_all_gone() {
+    for through_a_replaced_node in [false, true] {
+        let map = Arc::default();
+        let (trio, other) = (Trio::start(0, &map).await, Trio::start(1, &map).await);
+        let first_two: Arc<[String]> = [0, 1].map(|it| trio.proxy(it).addr.clone()).into();
+        trio.members.iter().for_each(|it| it.0.standing.lock().members = first_two.clone());
+        let third = map.lock().partitions[0].members.pop().unwrap();
+        let client = trio.client(0, Config::default());
+        client.commit(numbered(0)).await.unwrap();
+        client.map().await.unwrap();
+
+        trio.proxy(0).point_at(None);
+        if through_a_replaced_node {
+            trio.members[1].0.standing.lock().role = Role::Down;
+            (0..3).for_each(|node| other.proxy(node).point_at(None));
+        } else {
+            trio.proxy(1).point_at(None);
+        }
+        map.lock().partitions[0].members = vec![third];
+        trio.elect(2, 2, &[2]);
+        client.commit(numbered(1)).await.unwrap();
+    }
 }

@@ -47,7 +47,7 @@ pub struct Catalog {
 pub struct Info {
     /// Drawn when the store was made, and shared by its replicas and restores.
     pub id: u128,
-    /// A restore starts a new one, since it may give old `seq`s to new commits.
+    /// A restore or a forced recovery starts a new one, since it may give old `seq`s to new commits.
     pub epoch: u64,
     /// The shard count.
     pub shards: u32,
@@ -145,6 +145,7 @@ impl Catalog {
         overview.timeline.advance(&overview.position, position.time);
         if let Some(note) = &record.note {
             overview.note = Some((position.index, note.clone()));
+            overview.info.epoch = overview.info.epoch.max(record.epoch());
         }
         if position.term != overview.position.term {
             overview.terms.drain(..overview.terms.len().saturating_sub(TERMS_KEPT - 1));

@@ -5,6 +5,7 @@ pub mod batch;
 pub mod entry;
 pub mod manifest;
 mod names;
+pub mod note;
 pub mod record;
 
 pub use names::{Dir, Extent, Name};

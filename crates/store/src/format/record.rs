@@ -198,6 +198,11 @@ impl Record {
         out
     }
 
+    /// The epoch that its note starts or repeats, or 0.
+    pub fn epoch(&self) -> u64 {
+        self.note.as_ref().map_or(0, |note| super::note::split(note).0)
+    }
+
     /// Where the record starts.
     pub fn start(&self) -> Place {
         Place { segment: self.extent.file.segment_number(), offset: self.extent.offset }

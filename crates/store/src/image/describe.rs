@@ -95,6 +95,16 @@ impl Image {
         tree.root() == batch.summary.head.root
     }
 
+    /// Whether it is of the store that `own` describes, or of one that a forced recovery made of it
+    /// with nothing lost. Two logs with one term at one index agree up to there.
+    pub(super) fn continues(&self, own: &Overview) -> bool {
+        let (info, at) = (self.info(), own.position);
+        let term = self.catalog.overview.terms.iter().rfind(|&&(first, _)| first <= at.index);
+        let holds = at.index <= self.index() && term.is_some_and(|&(_, term)| term == at.term);
+        let recovered = own.info.epoch < info.epoch && (at.index == 0 || holds);
+        own.info == info || (recovered && Info { epoch: info.epoch, ..own.info } == info)
+    }
+
     /// Every blob, by shard.
     pub fn blobs(&self) -> impl Iterator<Item = Blob> {
         blobs_of(&self.catalog)

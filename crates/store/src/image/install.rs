@@ -124,8 +124,9 @@ pub fn start_epoch(env: &Env) -> Result<()> {
     let next_table = next_table(files, Some(&layout))?;
     let mut catalog = layout.catalog;
     let overview = &mut catalog.overview;
-    // Random, so that two restores of one backup differ. 53 bits survive any JSON parser.
-    overview.info.epoch = (env.random)() >> 11;
+    // Random, so that two restores of one backup differ. Any JSON parser keeps 53 bits, and one
+    // is left for forced recoveries, which raise it.
+    overview.info.epoch = (env.random)() >> 12;
     (overview.replicated, overview.note, overview.position.term) = (false, None, 0);
     overview.terms.clear();
     destination.install(catalog, next_table, true)

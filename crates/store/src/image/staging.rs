@@ -207,7 +207,7 @@ fn own_layout(files: &Arc<Files>) -> Result<Option<Layout>> {
 
 fn check_may_replace(files: &Files, own: &Layout, image: &Image) -> Result<()> {
     let dir = files.disk().location().display();
-    if own.catalog.overview.info != image.info() {
+    if !image.continues(&own.catalog.overview) {
         return Err(Error::Invalid(format!(
             "{dir} holds another store, or another epoch of this one: use an empty directory"
         )));

@@ -53,7 +53,8 @@ impl Cursor {
         let problem = match self.origin {
             Some(origin) if origin.id != info.id => "belongs to another store",
             Some(origin) if origin.epoch != info.epoch => {
-                "belongs to another epoch: a restore has since given its seq a new meaning"
+                "belongs to another epoch: a restore or a forced recovery has since given its seq a \
+                 new meaning"
             }
             _ => return Ok(Self { origin: Some(info.into()), ..self }),
         };

@@ -170,18 +170,21 @@ impl Follower {
 
     fn start_trail(&self, keeper: Keeper, mark: Option<Mark>) -> Result<Trail> {
         let files = &self.context.files;
-        let (manifest, at, end) = if mark.is_some() {
+        let (mut manifest, at, end, epoch) = if mark.is_some() {
             let manifest = Manifest::read(files, Layout::newest_generation(files)?)?;
             let at = manifest.overview.position;
-            (manifest, at, None)
+            (manifest, at, None, watermark::epoch(files)?)
         } else {
             let mut layout = Layout::open(files)?;
             layout.read_to_end()?;
             let record =
                 layout.unreturned.back().map(|(record, _)| (record.start(), record.header));
             let end = End { last: layout.last(), record, is_final: is_final(&layout) };
-            (layout.manifest, *layout.catalog.position(), Some(end))
+            let overview = layout.catalog.overview;
+            (layout.manifest, overview.position, Some(end), overview.info.epoch)
         };
+        // A forced recovery may have come since the checkpoint.
+        manifest.overview.info.epoch = manifest.overview.info.epoch.max(epoch);
         let source = Source::new(self.context.clone(), manifest.overview);
         let mut trail = Trail { keeper, reader: source.reader(), source, at, tie: Tie::Holds, end };
         if let Some((info, shown)) = self.shown {

@@ -29,7 +29,7 @@ pub enum Stale {
     Silent,
     /// The observer itself was too slow.
     Behind,
-    /// The directory is gone, or no longer holds the root that was last shown.
+    /// The directory is gone, is in another epoch, or no longer holds the root that was last shown.
     Replaced,
     /// The directory's log or manifest cannot be read. Any read gives the cause.
     Unreadable,
@@ -78,8 +78,8 @@ impl fmt::Display for Stale {
             Stale::Behind => "this reader took too long; try again",
             Stale::Unreadable => "the directory is damaged or half removed; `verify` says how",
             Stale::Replaced => {
-                "the directory is gone, or was replaced by another or an older copy; open it again \
-                 to see what it holds now"
+                "the directory is gone, was replaced by another or an older copy, or went through \
+                 a forced recovery; open it again to see what it holds now"
             }
         })
     }

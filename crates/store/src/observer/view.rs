@@ -49,8 +49,10 @@ impl View {
         let shared = old.map(|old| (&old.base.manifest, &old.base.catalog));
         let checkpointed = manifest.catalog(source.files(), shared)?;
         let later = old.filter(|old| old.catalog.position().index > checkpointed.position().index);
-        let catalog =
+        let mut catalog =
             later.map_or_else(|| checkpointed.clone(), |old| old.with_tables_of(&checkpointed));
+        // The record that starts an epoch changes no root, so the view may stop short of it.
+        catalog.overview.info.epoch = catalog.overview.info.epoch.max(source.overview.info.epoch);
         let base = Base { fingerprint: pin.fingerprint, manifest, catalog: checkpointed };
         Ok(Self { source, base: Arc::new(base), catalog, copies: OnceLock::new() })
     }

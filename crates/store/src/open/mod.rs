@@ -112,7 +112,7 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
     let tail = Tail::replay(&files, catalog, copies, unreturned, saved_index, &mut ledger)?;
 
     let durable = tail.durable();
-    let info = durable.overview.info;
+    let info = tail.saved.overview.info;
     let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers);
     resume_logs(&logs, &durable, &checkpointed, last.head.seq);
     let hash_tree = durable.hash_tree();
@@ -125,11 +125,12 @@ pub(crate) fn open(env: Env, mut options: Options, events: Option<Events>) -> Re
     let state = State::new(role, (env.random)(), saved_index, tail.flights(), recent);
     let writer = Writer::new(files.clone(), segments.clone(), manifest.overview.salt, last);
     let reclaimer = Reclaimer::open(&files, &manifest, orphans)?;
-    let watermark = Watermark::take(&files, ledger.returned(), (env.random)())?;
+    let watermark = Watermark::take(&files, ledger.returned(), info.epoch, (env.random)())?;
     recovery.took = env.clock.monotonic() - started;
 
     let core = Arc::new(Core {
         info,
+        epoch: AtomicU64::new(info.epoch),
         recovery,
         segments,
         first_index: AtomicU64::new(first_index),

@@ -19,7 +19,7 @@ use crate::{Result, Seq};
 /// The end of the commit log, parted into what is saved and what is only durable.
 pub(super) struct Tail {
     /// The state at the last saved record, and where its carried copies are.
-    saved: Catalog,
+    pub saved: Catalog,
     copies: Copies,
     /// Only a replica has any. A leader may yet replace them.
     unsaved: Vec<(Batch, Record)>,

@@ -90,6 +90,7 @@ impl Core {
         let inherits = state.is_catching_up();
         drop(state);
 
+        flights.iter().flat_map(|it| &it.record).for_each(|it| self.enter_epoch(it.epoch()));
         let mut ledger = self.ledger.lock();
         let was_silent = !ledger.knows_returned();
         for flight in flights {

@@ -1,5 +1,6 @@
 //! A simulated partition: seeded storms, and one story for each thing that it must do.
 
+mod epochs;
 mod operations;
 mod pace;
 mod races;

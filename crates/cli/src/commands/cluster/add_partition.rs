@@ -109,7 +109,9 @@ async fn succeed(
     if let Some((leader, _)) = fleet::leader(&fleet.survey(lost, ASKING).await) {
         bail!("partition {number} is not lost: {} leads it. Stop its nodes first", leader.addr);
     }
-    Ok(create::plan(number, lost.generation + 1, machines))
+    // By the clock, so that a command with an old map does not repeat an earlier one's generation.
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    Ok(create::plan(number, now.max(lost.generation + 1), machines))
 }
 
 fn check_unplaced(map: &ClusterMap, plan: &Placement) -> Result<()> {

@@ -166,3 +166,48 @@ fn a_lost_partition_gets_new_nodes_and_its_old_ones_never_serve_again() {
     }
     assert_eq!(rig.get(0, 1), "new");
 }
+
+#[test]
+fn a_partition_recreated_from_an_old_copy_is_a_new_epoch() {
+    let mut rig = Rig::blank(2, &[]);
+    rig.init(2, 1).run().success();
+    rig.put(0, 1, "kept").run().success();
+    rig.kill(1);
+    copy_dir(&rig.path(1), &rig.path(2));
+    std::fs::remove_file(rig.path(2).join("member")).unwrap();
+    rig.start_all(1..3);
+    rig.put(0, 1, "lost").run().success();
+    let watcher = shardroot(["watch", "--from", "1"]).dir(rig.path(1)).spawn();
+    let cursor = watcher.line()["cursor"].as_str().unwrap().to_owned();
+    rig.kill(1);
+
+    let new = format!("z2={}", rig.addr(2));
+    rig.call(&["cluster", "add-partition", "--recreate", "1", &new]).run().success();
+    assert_eq!(rig.get(0, 1), "kept");
+    (0..3).for_each(|_| drop(rig.put(0, 1, "new").run().success()));
+    rig.call(&["watch", "--partition=1", "--from", &cursor]).run().fails_with("another epoch");
+}
+
+#[test]
+fn an_old_node_cannot_claim_an_emptied_machine_of_the_new_partition() {
+    let mut rig = Rig::blank(7, &[]);
+    rig.init(2, 3).run().success();
+    // Machine 3 sleeps through it all. The other two are wiped and used again.
+    rig.signal(3, Signal::STOP);
+    [4, 5].into_iter().for_each(|machine| rig.destroy(machine));
+    rig.start_all(4..6);
+    let new = [4, 5, 6].map(|machine| format!("z{machine}={}", rig.addr(machine)));
+    let recreate = ["cluster", "add-partition", "--recreate", "1"];
+    rig.call_at(0, &recreate).args(&new).run().success();
+    rig.put(0, 1, "new").run().success();
+
+    // Only the old node can now call machine 4.
+    [5, 6].into_iter().for_each(|machine| rig.signal(machine, Signal::STOP));
+    rig.destroy(4);
+    rig.start(4);
+    rig.signal(3, Signal::CONT);
+    eventually("the old node stops", || std::net::TcpStream::connect(rig.addr(3)).err());
+    assert!(!rig.path(4).join("member").exists(), "it took a seat in the old partition");
+    [5, 6].into_iter().for_each(|machine| rig.signal(machine, Signal::CONT));
+    assert_eq!(rig.get(4, 1), "new");
+}

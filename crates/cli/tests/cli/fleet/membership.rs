@@ -1,6 +1,9 @@
 //! Machines are swapped, and a partition that cannot heal is forced on.
 
+use std::io::Write;
+
 use super::rig::{Rig, reports};
+use crate::support::{Signal, eventually, shardroot, signal};
 
 #[test]
 fn every_machine_is_replaced_while_commits_go_on() {
@@ -54,4 +57,41 @@ fn one_survivor_waits_until_an_operator_accepts_the_risk() {
     rig.healthy();
     rig.destroy(survivor);
     assert_eq!(rig.get(3, 0), "after");
+}
+
+#[test]
+fn a_forced_recovery_refuses_clients_and_cursors_that_saw_what_it_lost() {
+    let mut rig = Rig::three(&[]);
+    let [lost, also_lost, survivor] = rig.roles();
+    rig.put(lost, 0, "kept").run().success();
+    eventually("the survivor has it", || {
+        let status = shardroot(["status"]).dir(rig.path(survivor)).run().success().last();
+        (status["seq"] == 1).then_some(())
+    });
+    rig.kill(survivor);
+    rig.put(lost, 0, "lost").run().success();
+    let mut client = rig.call(&["apply"]).spawn();
+    let mut stdin = client.stdin();
+    let mut get = || {
+        writeln!(stdin, r#"{{"get":{{"shard":1,"key":"k"}}}}"#).unwrap();
+        client.line()
+    };
+    assert_eq!(get()["value"], "lost");
+    let watcher = rig.call(&["watch", "--from", "1"]).spawn();
+    let cursor = watcher.line()["cursor"].as_str().unwrap().to_owned();
+    drop(watcher);
+    [lost, also_lost].into_iter().for_each(|machine| rig.destroy(machine));
+
+    // The client is held still until the lost seq has been used again.
+    signal(client.pid(), Signal::STOP);
+    rig.start(survivor);
+    let force = ["cluster", "force-recover", "--partition", "0", "--accept-data-loss"];
+    rig.call(&force).run().success();
+    (0..3).for_each(|_| drop(rig.put(survivor, 0, "new").run().success()));
+    signal(client.pid(), Signal::CONT);
+    let answer = get();
+    assert!(answer["message"].to_string().contains("forced to recover"), "{answer}");
+    let watch = ["watch", "--from", &cursor];
+    rig.call(&watch).run().fails_with("another epoch");
+    shardroot(watch).dir(rig.path(survivor)).run().fails_with("another epoch");
 }

@@ -1,0 +1,168 @@
+//! A forced recovery may give lost `seq`s to new commits. Nothing may mix the two histories.
+
+use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_replication::{Request, Role};
+use shardroot_sim::Survival;
+use shardroot_store::observer::{Cursor, Observer, Stale};
+use shardroot_store::{Commit, Store};
+
+/// A partition with no clients, whose history the checker would rightly call broken.
+fn quiet(seed: u64, history: Option<u64>) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::new(seed);
+    cluster.options.history = history;
+    cluster.create();
+    let leader = cluster.await_health();
+    put(&mut cluster, leader, 5, "kept");
+    (cluster, [leader, (leader + 1) % 3, (leader + 2) % 3])
+}
+
+fn store(cluster: &Cluster, node: usize) -> Store {
+    cluster.nodes[node].store().unwrap().clone()
+}
+
+fn put(cluster: &mut Cluster, node: usize, commits: u64, value: &str) {
+    let goal = store(cluster, node).head().seq + commits;
+    for _ in 0..commits {
+        store(cluster, node).submit(Commit::new().put(0, "k", value.repeat(200)), drop);
+        cluster.run_for(ms(10));
+    }
+    cluster.wait_for("the commits", |it| store(it, node).head().seq == goal);
+    cluster.run_for(ms(300));
+}
+
+fn epoch(cluster: &Cluster, node: usize) -> u64 {
+    store(cluster, node).info().epoch
+}
+
+fn observer(cluster: &Cluster, node: usize) -> Observer {
+    let env = cluster.nodes[node].machine.process().read_only_env();
+    Observer::open_in(env, Default::default()).unwrap()
+}
+
+/// Saves commits that `survivor` misses, and forces it on while it is still cut off.
+fn force_alone(cluster: &mut Cluster, leader: usize, survivor: usize) {
+    cluster.network.isolate(survivor);
+    put(cluster, leader, 5, "lost");
+    cluster.run_for(ms(1500));
+    assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+}
+
+/// Restarts `node`, so that it has no old entries in memory.
+fn restart_leader(cluster: &mut Cluster, node: usize) {
+    cluster.stop(node);
+    cluster.start(node);
+    cluster.wait_for("a leader", |it| it.leader() == Some(node));
+}
+
+#[test]
+fn whoever_holds_a_position_from_before_is_refused() {
+    let (mut cluster, [leader, follower, survivor]) = quiet(1, None);
+    let (old, before) = (epoch(&cluster, survivor), observer(&cluster, survivor));
+    let mut feed = before.feed(Cursor::after(0), &[]).unwrap();
+    let reader = store(&cluster, survivor).in_epoch(old);
+    force_alone(&mut cluster, leader, survivor);
+    let lost = observer(&cluster, follower).feed(Cursor::after(10), &[]).unwrap().cursor();
+
+    // Before any commit or checkpoint of the new epoch, and after.
+    let after = observer(&cluster, survivor);
+    for commits in [0, 20] {
+        let new = epoch(&cluster, survivor);
+        assert!(new > old);
+        assert_eq!([after.info().epoch, after.snapshot().unwrap().info().epoch], [new; 2]);
+        assert_eq!(before.poll().unwrap().stale, Some(Stale::Replaced));
+        let errors = [feed.next(1).err(), after.feed(lost, &[]).err(), reader.get(0, "k").err()];
+        for error in errors.map(|error| error.unwrap().to_string()) {
+            assert!(error.contains("forced recovery"), "{error}");
+        }
+        put(&mut cluster, survivor, 20 - commits, "new");
+    }
+    assert_eq!((before.poll().unwrap().head.seq, after.poll().unwrap().stale), (5, None));
+}
+
+#[test]
+fn every_replica_comes_to_the_new_epoch_and_keeps_it() {
+    for (seed, history) in [(2, None), (3, Some(0))] {
+        let (mut cluster, [leader, emptied, behind]) = quiet(seed, history);
+        cluster.stop(behind);
+        put(&mut cluster, leader, 100, "kept");
+        cluster.empty_disk(emptied);
+        cluster.run_for(ms(1500));
+        let old = epoch(&cluster, leader);
+        assert_eq!(cluster.request(leader, Request::ForceRecover), Ok(()));
+        let new = epoch(&cluster, leader);
+        assert_ne!(new, old);
+        put(&mut cluster, leader, 100, "new");
+        restart_leader(&mut cluster, leader);
+
+        [emptied, behind].into_iter().for_each(|node| cluster.start(node));
+        let role = |it: &Cluster, node: usize| it.nodes[node].status().map(|it| it.role);
+        cluster.wait_for("two followers", |it| {
+            let mut serving = (0..3).filter(|&node| role(it, node) == Some(Role::Follower));
+            assert!(serving.clone().all(|node| epoch(it, node) == new));
+            serving.nth(1).is_some()
+        });
+        assert_eq!(cluster.counts.get("images installed"), history.and(Some(&2)));
+        cluster.await_health();
+        (0..3).for_each(|node| cluster.power_loss(node, Survival::Random));
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.await_health();
+        assert_eq!([0, 1, 2].map(|node| epoch(&cluster, node)), [new; 3]);
+    }
+}
+
+#[test]
+fn lost_commits_are_not_overwritten_once_history_has_passed_them() {
+    let (mut cluster, [leader, follower, survivor]) = quiet(4, Some(0));
+    force_alone(&mut cluster, leader, survivor);
+    [leader, follower].into_iter().for_each(|node| cluster.stop(node));
+    put(&mut cluster, survivor, 200, "new");
+    restart_leader(&mut cluster, survivor);
+    cluster.network.heal();
+    cluster.start(follower);
+    cluster.run_for(ms(3000));
+    assert!(cluster.nodes[follower].waiting().contains("holds saved commits"));
+    assert_eq!(store(&cluster, follower).head().seq, 10);
+}
+
+#[test]
+fn nodes_that_were_running_after_all_yield_and_never_lead_again() {
+    for seed in 0..10 {
+        let (mut cluster, [leader, follower, survivor]) = quiet(seed, None);
+        force_alone(&mut cluster, leader, survivor);
+        // Long enough for them to demote the survivor, so that they can restart without it.
+        cluster.run_for(ms(6000));
+        put(&mut cluster, survivor, 5, "new");
+        let head = store(&cluster, survivor).head();
+        cluster.network.heal();
+        cluster.run_for(ms(1500));
+        // They now know the survivor's term, and between them they are a majority of old.
+        cluster.network.isolate(survivor);
+        cluster.run_for(ms(3000));
+        for node in [leader, follower] {
+            assert_eq!(cluster.nodes[node].status().unwrap().role, Role::Recovering);
+        }
+
+        // A restart makes them forget, and they lead a later term. Even so they cannot prevail.
+        [leader, follower].into_iter().for_each(|node| cluster.stop(node));
+        [leader, follower].into_iter().for_each(|node| cluster.start(node));
+        cluster.run_for(ms(3000));
+        assert_ne!(cluster.leader(), Some(survivor));
+        cluster.network.heal();
+        cluster.run_for(ms(3000));
+        assert_eq!((cluster.leader(), store(&cluster, survivor).head()), (Some(survivor), head));
+    }
+}
+
+#[test]
+fn two_recoveries_from_one_log_are_two_epochs() {
+    let (mut cluster, [leader, first, second]) = quiet(5, None);
+    cluster.stop(leader);
+    [first, second].into_iter().for_each(|node| cluster.network.isolate(node));
+    cluster.run_for(ms(1500));
+    for node in [first, second] {
+        assert_eq!(cluster.request(node, Request::ForceRecover), Ok(()));
+    }
+    assert_ne!(epoch(&cluster, first), epoch(&cluster, second));
+    let term = |node: usize| cluster.nodes[node].status().unwrap().term;
+    assert_ne!(term(first), term(second));
+}
