@@ -5,6 +5,7 @@ import inspect
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -79,6 +80,22 @@ class Cluster:
     def resume(self, addr):
         with suppress(ProcessLookupError):
             self.signal(addr, signal.SIGCONT)
+
+    def blank(self, dir):
+        """Starts a node that belongs to no partition yet."""
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            addr = f"127.0.0.1:{free.getsockname()[1]}"
+        argv = next(iter(self.nodes.values()))["argv"]
+        name = argv[argv.index("--cluster") + 1]
+        argv = [SHARDROOT, "serve", "--dir", dir / addr, "--listen", addr, "--cluster", name]
+        self.nodes[addr] = {"pid": self.processes.start(argv).pid, "argv": argv}
+        return addr
+
+    def replace(self, old, dir):
+        """Puts a new node in the place of `old`, which keeps running."""
+        new = self.blank(dir)
+        run(SHARDROOT, "cluster", "replace", old, new, "--addr", old)
+        return new
 
     def kill_and_restart(self, addr):
         self.signal(addr, signal.SIGKILL)

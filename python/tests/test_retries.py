@@ -2,18 +2,18 @@
 
 import shutil
 import signal
-import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import grpc
 import pytest
 
-from conftest import SHARDROOT, Cluster, eventually, run
-from shardroot import Commit, Error, Identity, Invalid, Unknown
+from conftest import Cluster, eventually
+from shardroot import Client, Commit, Error, Identity, Invalid, Unavailable, Unknown
 from shardroot._routing import ROUTE_SECONDS
+from shardroot._transport import Call
+from shardroot.v1 import node_pb2
 
 COUNT = Commit().add(0, "n", 1)
 
@@ -138,18 +138,45 @@ def test_a_watch_outlives_every_node_that_it_first_knew(processes, connect, tmp_
     cluster = Cluster(processes, tmp_path / "old", partitions=1)
     feed, leader = connect(cluster.addrs).watch(0), connect(cluster.addrs).info().leader
     next(feed)
-    argv = cluster.nodes[leader]["argv"]
-    name = argv[argv.index("--cluster") + 1]
     for old in set(cluster.nodes) - {leader}:
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            new = f"127.0.0.1:{free.getsockname()[1]}"
-        serve = ["serve", "--dir", tmp_path / new, "--listen", new, "--cluster", name]
-        processes.start([SHARDROOT, *serve])
-        run(SHARDROOT, "cluster", "replace", old, new, "--addr", leader)
-        with suppress(ProcessLookupError):
-            cluster.signal(old, signal.SIGKILL)
-    time.sleep(ROUTE_SECONDS)
+        new = cluster.replace(old, tmp_path)
+        cluster.signal(old, signal.SIGKILL)
+    time.sleep(2 * ROUTE_SECONDS)
     next(feed)
     cluster.signal(leader, signal.SIGKILL)
     connect(new).commit(COUNT)
     assert eventually(lambda: next(feed).changes)[0].seq == 1
+
+
+def test_an_idle_client_outlives_every_node_that_it_first_knew(processes, connect, tmp_path):
+    cluster = Cluster(processes, tmp_path / "old", partitions=1)
+    client, retired = connect(cluster.addrs, timeout=10), list(cluster.nodes)
+    client.commit(COUNT)
+    for old in retired:
+        cluster.replace(old, tmp_path)
+    time.sleep(2 * ROUTE_SECONDS)
+    for old in retired:
+        cluster.signal(old, signal.SIGKILL)
+    assert client.commit(COUNT).seq == 2
+
+
+def test_a_node_that_was_replaced_long_ago_still_leads_to_its_partition(processes, tmp_path):
+    cluster = Cluster(processes, tmp_path / "old", partitions=1)
+    first, *others = cluster.nodes
+    retired = [*others, cluster.replace(first, tmp_path)]
+    members = {cluster.replace(old, tmp_path) for old in retired}
+    with grpc.insecure_channel(first) as channel:
+        ask = Call(first, "Map", node_pb2.MapRequest(), node_pb2.PartitionMap, 10)
+        eventually(lambda: members <= {it.addr for it in ask.start(channel).partitions[0].members})
+    for old in retired:
+        cluster.signal(old, signal.SIGKILL)
+    with Client(first, timeout=10) as client:
+        assert client.commit(COUNT).seq == 1
+
+
+def test_a_client_that_knows_of_a_recreation_is_not_answered_by_the_old_node(node):
+    with Client(node.addr, timeout=0.5) as client:
+        client.commit(COUNT)
+        client._partition._router.cluster.learn(0, 1, [])
+        with pytest.raises(Unavailable, match="left over"):
+            client.get(0, "n")

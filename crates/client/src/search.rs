@@ -148,7 +148,7 @@ impl<'a> Search<'a> {
                 if self.accepts(&node)? {
                     return Ok(Some(node));
                 }
-                if node.info.role() == Role::Down {
+                if self.is_lost() {
                     self.try_next(self.route.fleet.members(self.route.partition));
                 }
                 self.try_next(node.info.members);
@@ -194,7 +194,7 @@ async fn visit(route: &Route, addr: &str, lost: bool) -> Result<Found> {
     let info = fleet.locate(addr).await?;
     if route.includes(&info) {
         // A node that was replaced knows only the members of its day, but it still keeps the map.
-        if info.role() == Role::Down && lost {
+        if lost && !serves(&info) {
             fleet.fetch_map(addr).await?;
         }
         return Ok(Found::Member(info));

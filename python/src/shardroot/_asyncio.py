@@ -2,7 +2,8 @@
 
 import asyncio
 import copy
-from collections.abc import AsyncGenerator, Sequence
+import weakref
+from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import closing
 from typing import Any, Self, TypeVar
 
@@ -11,6 +12,7 @@ import grpc
 from shardroot._operations import Partition
 from shardroot._requests import Commit, Data, Get, Identity, Scan
 from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
+from shardroot._routing import ROUTE_SECONDS
 from shardroot._transport import (
     Call,
     Channels,
@@ -88,6 +90,8 @@ class AsyncClient:
 
     async def close(self) -> None:
         """See `Client.close`."""
+        if self._channels.follower:
+            self._channels.follower.cancel()
         for channel in self._channels.retire():
             await channel.close()
 
@@ -98,21 +102,39 @@ class AsyncClient:
         await self.close()
 
     async def _run(self, operation: Operation[T]) -> T:
-        outcome = None
-        while not isinstance(step := advance(operation, outcome), Done):
-            try:
-                outcome = await self._perform(step)
-            except grpc.RpcError as error:
-                outcome = Failure(error)
-        return step.value
+        channels = self._channels
+        if channels.follower is None and not channels.closed:
+            channels.follower = asyncio.create_task(_follow(self._partition, weakref.ref(channels)))
+        return await _run(operation, channels)
 
-    async def _perform(self, step: Step) -> Any:
-        match step:
-            case Call():
-                call = step.start(self._channels.to(step.addr))
-                return call if step.timeout is None else await call
-            case Receive():
-                reply = await step.stream.read()
-                return None if reply is grpc.aio.EOF else reply
-            case Sleep():
-                return await asyncio.sleep(step.seconds)
+
+async def _follow(
+    partition: Partition, alive: Callable[[], Channels[grpc.aio.Channel] | None]
+) -> None:
+    """Keeps the members known, until it is cancelled or the client is dropped."""
+    while channels := alive():
+        await _run(partition.refresh(), channels)
+        del channels
+        await asyncio.sleep(ROUTE_SECONDS / 2)
+
+
+async def _run(operation: Operation[T], channels: Channels[grpc.aio.Channel]) -> T:
+    outcome = None
+    while not isinstance(step := advance(operation, outcome), Done):
+        try:
+            outcome = await _perform(step, channels)
+        except grpc.RpcError as error:
+            outcome = Failure(error)
+    return step.value
+
+
+async def _perform(step: Step, channels: Channels[grpc.aio.Channel]) -> Any:
+    match step:
+        case Call():
+            call = step.start(channels.to(step.addr))
+            return call if step.timeout is None else await call
+        case Receive():
+            reply = await step.stream.read()
+            return None if reply is grpc.aio.EOF else reply
+        case Sleep():
+            return await asyncio.sleep(step.seconds)

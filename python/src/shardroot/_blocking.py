@@ -1,9 +1,11 @@
 """The blocking client."""
 
 import copy
+import threading
 import time
-from collections.abc import Generator, Sequence
-from contextlib import closing
+import weakref
+from collections.abc import Callable, Generator, Sequence
+from contextlib import closing, suppress
 from typing import Any, Self, TypeVar
 
 import grpc
@@ -11,6 +13,7 @@ import grpc
 from shardroot._operations import Partition
 from shardroot._requests import Commit, Data, Get, Identity, Scan
 from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
+from shardroot._routing import ROUTE_SECONDS
 from shardroot._transport import (
     Call,
     Channels,
@@ -100,19 +103,39 @@ class Client:
         self.close()
 
     def _run(self, operation: Operation[T]) -> T:
-        outcome = None
-        while not isinstance(step := advance(operation, outcome), Done):
-            try:
-                outcome = self._perform(step)
-            except grpc.RpcError as error:
-                outcome = Failure(error)
-        return step.value
+        channels = self._channels
+        if channels.follower is None:
+            args = (self._partition, weakref.ref(channels))
+            channels.follower = follower = threading.Thread(target=_follow, args=args, daemon=True)
+            follower.start()
+        return _run(operation, channels)
 
-    def _perform(self, step: Step) -> Any:
-        match step:
-            case Call():
-                return step.start(self._channels.to(step.addr))
-            case Receive():
-                return next(step.stream, None)
-            case Sleep():
-                return time.sleep(step.seconds)
+
+def _follow(partition: Partition, alive: Callable[[], Channels[grpc.Channel] | None]) -> None:
+    """Keeps the members known, until the client is closed or dropped."""
+    while (channels := alive()) and not channels.closed:
+        # A client that is closed meanwhile raises this.
+        with suppress(ValueError):
+            _run(partition.refresh(), channels)
+        del channels
+        time.sleep(ROUTE_SECONDS / 2)
+
+
+def _run(operation: Operation[T], channels: Channels[grpc.Channel]) -> T:
+    outcome = None
+    while not isinstance(step := advance(operation, outcome), Done):
+        try:
+            outcome = _perform(step, channels)
+        except grpc.RpcError as error:
+            outcome = Failure(error)
+    return step.value
+
+
+def _perform(step: Step, channels: Channels[grpc.Channel]) -> Any:
+    match step:
+        case Call():
+            return step.start(channels.to(step.addr))
+        case Receive():
+            return next(step.stream, None)
+        case Sleep():
+            return time.sleep(step.seconds)

@@ -29,6 +29,9 @@ class Partition:
         sibling._router = self._router.cluster.router(partition)
         return sibling
 
+    def refresh(self) -> Operation[None]:
+        return self._router.cluster.refresh()
+
     def commit(self, commit: Commit, identity: Identity | None) -> Operation[Receipt]:
         return Saving(self._router, self._identities, commit, identity).run()
 
@@ -75,6 +78,7 @@ class Partition:
 
     def partitions(self) -> Operation[list[int]]:
         found = yield from self._call("Map", node_pb2.MapRequest, node_pb2.PartitionMap)
+        self._router.cluster.learn_map(found)
         return [partition.id for partition in found.partitions] or [0]
 
     def watch(self, after: int | str, shards: Sequence[int]) -> "Feed":
@@ -114,7 +118,6 @@ class Feed:
             if self._stream is None:
                 batch = yield from self._router.ask(self._open)
                 continue
-            yield from self._router.refresh()
             # If a failure lasts, opening the stream again reports it.
             with suppress(Failure):
                 batch = yield Receive(self._stream)

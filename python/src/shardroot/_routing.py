@@ -3,7 +3,7 @@
 import random
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
@@ -104,7 +104,11 @@ class Cluster:
         if not self.seeds or not all(seed.rpartition(":")[2].isdigit() for seed in self.seeds):
             raise ValueError(f"cannot connect to {seeds!r}: give one or more HOST:PORT")
         self.timeout = timeout
+        # Every address that any node has named, the latest last.
+        self.heard_of: dict[str, None] = {}
         self._routers: dict[int, Router] = {}
+        self._generations: dict[int, int] = {}
+        self._lock = threading.Lock()
 
     def router(self, partition: int) -> "Router":
         return self._routers.setdefault(partition, Router(self, partition))
@@ -112,6 +116,24 @@ class Cluster:
     def known_addrs(self) -> list[str]:
         members = [addr for router in list(self._routers.values()) for addr in router.members]
         return list(dict.fromkeys(self.seeds + members))
+
+    def generation(self, partition: int) -> int:
+        """Nodes of an earlier generation than this must not answer for `partition`."""
+        return self._generations.get(partition, 0)
+
+    def learn(self, partition: int, generation: int, members: Iterable[str]) -> None:
+        with self._lock:
+            self._generations[partition] = max(generation, self.generation(partition))
+            self.heard_of |= dict.fromkeys(members)
+
+    def learn_map(self, found: node_pb2.PartitionMap) -> None:
+        for it in found.partitions:
+            self.learn(it.id, it.generation, (member.addr for member in it.members))
+
+    def refresh(self) -> Operation[None]:
+        """Follows each partition's members, or an idle client would know only retired nodes."""
+        for router in list(self._routers.values()):
+            yield from router.refresh()
 
 
 class Router:
@@ -131,6 +153,7 @@ class Router:
         header = common_pb2.Header()
         with self._lock:
             header.CopyFrom(self._header)
+        header.generation = self.cluster.generation(self.partition)
         return header
 
     def saw(self, seq: int) -> None:
@@ -154,10 +177,11 @@ class Router:
             yield patience.pause()
 
     def refresh(self) -> Operation[None]:
-        """Asks who the members are now, if that is due. A stream never does so by itself."""
-        if self._route is None or self._route.expires < time.monotonic():
+        """Asks who the members are now, if that is due. A lone node is never replaced."""
+        route = self._route
+        if len(self.members) > 1 and (route is None or route.expires < time.monotonic()):
             with suppress(Error):
-                self._route = yield from self._find_leader(Patience(FIRST_TRY_SECONDS))
+                self._route = yield from self._find_leader(Patience(self.cluster.timeout))
 
     def _note_failure(self, addr: str, failure: Failure, patience: Patience) -> None:
         self._route = None
@@ -170,33 +194,57 @@ class Router:
         Nodes that failed lately come last, so a paused or deposed leader is soon passed over.
         """
         waiting = self.members + self.cluster.known_addrs()
-        asked = set()
-        while waiting := [addr for addr in waiting if addr not in asked]:
+        asked: set[str] = set()
+        lost = True
+        while waiting := self._unasked(waiting, asked, lost):
             addr = min(waiting, key=lambda addr: self._failed_at.get(addr, 0))
             asked.add(addr)
             try:
                 request = node_pb2.LocateRequest()
                 info = yield Call(addr, "Locate", request, node_pb2.NodeInfo, patience.timeout())
-                if info.partition != self.partition:
-                    self.members = yield from self._members_in_map(addr, info, patience)
-                elif info.role == node_pb2.ROLE_LEADER and info.HasField("head"):
+                self.cluster.learn(info.partition, info.generation, info.members)
+                ours = info.partition == self.partition
+                if ours and info.generation < self.cluster.generation(self.partition):
+                    patience.problem = f"{addr} is left over from before it was recreated"
+                elif ours and info.role == node_pb2.ROLE_LEADER and info.HasField("head"):
                     return self._adopt(addr, info)
+                elif ours:
+                    lost &= info.role != node_pb2.ROLE_FOLLOWER
+                    waiting = (yield from self._ask_member(addr, info, patience)) + waiting
                 else:
-                    patience.problem = f"{addr}: {info.detail or 'it knows no leader that answers'}"
-                    self.members = list(info.members) or self.members
-                    if info.leader:
-                        self._failed_at.pop(info.leader, None)
-                        waiting.insert(0, info.leader)
+                    self.members = yield from self._members_in_map(addr, info, patience)
+                    lost &= info.role not in (node_pb2.ROLE_LEADER, node_pb2.ROLE_FOLLOWER)
                 waiting += self.members
             except Failure as failure:
                 self._note_failure(addr, failure, patience)
         return None
+
+    def _unasked(self, waiting: list[str], asked: set[str], lost: bool) -> list[str]:
+        """Those that are left to ask. While no node serves, that is any that was ever named."""
+        left = [addr for addr in waiting if addr not in asked]
+        if left or not lost:
+            return left
+        return [addr for addr in list(self.cluster.heard_of) if addr not in asked][-1:]
+
+    def _ask_member(
+        self, addr: str, info: node_pb2.NodeInfo, patience: Patience
+    ) -> Operation[list[str]]:
+        """Learns what it can from a member that does not lead, and gives whom to ask next."""
+        self.members = list(info.members) or self.members
+        if info.members and not info.leader:
+            # One that was replaced knows only the members of its day, but it still keeps the map.
+            mapped = yield from self._members_in_map(addr, info, patience)
+            self.members = list(dict.fromkeys(mapped + self.members))
+        patience.problem = f"{addr}: {info.detail or 'it knows no leader that answers'}"
+        self._failed_at.pop(info.leader, None)
+        return [info.leader] if info.leader else []
 
     def _members_in_map(
         self, addr: str, info: node_pb2.NodeInfo, patience: Patience
     ) -> Operation[list[str]]:
         request = node_pb2.MapRequest()
         found = yield Call(addr, "Map", request, node_pb2.PartitionMap, patience.timeout())
+        self.cluster.learn_map(found)
         for partition in found.partitions:
             if partition.id == self.partition:
                 return [member.addr for member in partition.members]

@@ -100,7 +100,9 @@ class Channels(Generic[Channel]):
 
     def __init__(self, module: Any, tls: Tls | None) -> None:
         self._open: dict[str, Channel] = {}
-        self._closed = False
+        self.closed = False
+        # The thread or task that follows the members. It starts with the first request.
+        self.follower: Any = None
         self._dial: Callable[[str], Channel]
         if tls is None:
             self._dial = lambda addr: module.insecure_channel(addr, OPTIONS)
@@ -110,11 +112,11 @@ class Channels(Generic[Channel]):
             self._dial = lambda addr: module.secure_channel(addr, credentials, OPTIONS)
 
     def to(self, addr: str) -> Channel:
-        if self._closed:
+        if self.closed:
             raise ValueError("the client is closed")
         return self._open.get(addr) or self._open.setdefault(addr, self._dial(addr))
 
     def retire(self) -> list[Channel]:
         """Gives the channels for closing, and makes no more."""
-        self._closed = True
+        self.closed = True
         return list(self._open.values())
