@@ -212,7 +212,6 @@ impl Core {
     /// or came from [`flushable`](Self::flushable). The next checkpoint publishes them, and then
     /// the files that they replace are reclaimed.
     pub fn set_tables(&self, shard: ShardId, tables: TableSet, flushed_seq: Seq) {
-        let absorbed = self.ledger.lock().set_tables(shard, tables, flushed_seq);
-        absorbed.into_iter().for_each(|log| self.logs.release(shard, log.first_seq));
+        self.ledger.lock().set_tables(shard, tables, flushed_seq);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 
 use bytes::Bytes;
 
-use crate::catalog::{Catalog, LogFile};
+use crate::catalog::Catalog;
 use crate::checkpoint::Garbage;
 use crate::format::Name;
 use crate::format::record::{Place, Position, Record};
@@ -131,13 +131,8 @@ impl Ledger {
         notes.next().or_else(|| self.catalog.overview.note.clone())
     }
 
-    /// Gives the log files that the tables have absorbed.
-    pub fn set_tables(
-        &mut self,
-        shard: ShardId,
-        tables: TableSet,
-        flushed_seq: Seq,
-    ) -> Vec<LogFile> {
+    /// Retires the log files that `tables` have absorbed, and the tables that they replace.
+    pub fn set_tables(&mut self, shard: ShardId, tables: TableSet, flushed_seq: Seq) {
         let state = self.catalog.shard_mut(shard);
         let kept: std::collections::BTreeSet<u64> = tables.tables().map(|table| table.id).collect();
         let dropped = state.tables.tables().filter(|table| !kept.contains(&table.id));
@@ -153,7 +148,6 @@ impl Ledger {
         self.retired_bytes += garbage.iter().map(|file| file.size).sum::<u64>();
         self.retired.append(&mut garbage);
         self.version += 1;
-        absorbed
     }
 
     /// The highest number that `client` has saved, if it is remembered.

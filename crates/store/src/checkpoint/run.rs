@@ -162,8 +162,8 @@ impl Core {
     fn put_in_force(&self, published: Published, base: &Published, retired: Vec<Garbage>) {
         let (checkpointer, position) = (&self.checkpointer, *published.catalog.position());
         self.counters.checkpointed();
-        // The last checkpoint may have opened a log again after its flush, and an open handle would
-        // keep the removed file on disk.
+        // A flushed log keeps its handle until now, since the checkpoint before this one may have
+        // had to sync it, and through a new handle that would mean writing it again.
         for file in &retired {
             if let Name::Log { shard, first_seq } = file.name {
                 self.logs.release(shard, first_seq);

@@ -22,7 +22,9 @@ pub(crate) struct ShardLogs {
     shards: Box<[Slot]>,
     /// The shards that have handles, in the order that eviction looks at them.
     holders: Mutex<VecDeque<ShardId>>,
-    most_holders: usize,
+    /// Each handle holds a clone, so its count is theirs.
+    census: Arc<()>,
+    most_handles: usize,
     /// Files that were cut back or removed, and not durably so.
     cuts: Mutex<BTreeSet<(ShardId, Seq)>>,
 }
@@ -43,6 +45,7 @@ struct ShardLog {
     closed_through: Seq,
     /// The last `seq` of the last batch that had a part here.
     last_seq: Seq,
+    /// The tail's, and those of earlier files until no checkpoint can need to sync them.
     handles: Vec<OpenLog>,
     is_holder: bool,
     recently_used: bool,
@@ -60,6 +63,7 @@ struct OpenLog {
     first_seq: Seq,
     handle: Arc<Handle>,
     trusted_from: u64,
+    _counted: Arc<()>,
 }
 
 /// A part that has its place in a log.
@@ -74,8 +78,8 @@ pub(crate) struct Appended {
 impl ShardLogs {
     pub fn new(files: Arc<Files>, shards: u32, descriptors: usize) -> Self {
         let shards = (0..shards).map(|_| Slot::default()).collect();
-        let (holders, cuts) = Default::default();
-        Self { files, shards, holders, cuts, most_holders: descriptors.max(1) }
+        let (holders, census, cuts) = Default::default();
+        Self { files, shards, holders, census, cuts, most_handles: descriptors.max(1) }
     }
 
     /// Says where a shard's log stands as of the batch that ends at `seq`. No batch after
@@ -216,28 +220,28 @@ impl ShardLogs {
             log.recently_used = true;
             return Ok(&log.handles[at]);
         }
-        if !std::mem::replace(&mut log.is_holder, true) {
-            self.admit(shard);
-        }
+        self.make_room(shard, log);
         let handle = Arc::new(self.files.open(Name::Log { shard, first_seq }, Mode::Create)?);
         let trusted_from =
             log.tail.filter(|tail| tail.first_seq == first_seq).map_or(u64::MAX, |tail| tail.len);
-        // The tail, and the file before it, which may still need its sync.
-        log.handles.drain(..log.handles.len().saturating_sub(1));
-        log.handles.push(OpenLog { first_seq, handle, trusted_from });
+        log.handles.push(OpenLog {
+            first_seq,
+            handle,
+            trusted_from,
+            _counted: self.census.clone(),
+        });
         Ok(&log.handles[log.handles.len() - 1])
     }
 
-    /// Counts `shard` as a holder, and evicts another if that is one too many. A shard that was
-    /// used since its last turn gets a second chance.
-    fn admit(&self, shard: ShardId) {
+    /// Makes room for one more handle of `shard`. Another shard that was used since its last turn
+    /// gets a second chance, and `shard` gives up its own only if no other can.
+    fn make_room(&self, shard: ShardId, own: &mut ShardLog) {
         let mut holders = self.holders.lock();
         let mut evicted = Vec::new();
+        let is_full =
+            |evicted: usize| Arc::strong_count(&self.census) > self.most_handles + evicted;
         for _ in 0..2 * holders.len() {
-            if holders.len() < self.most_holders {
-                break;
-            }
-            let other = holders.pop_front().expect("the limit is at least 1");
+            let Some(other) = holders.pop_front_if(|_| is_full(evicted.len())) else { break };
             match self.slot(other).log.try_lock() {
                 Some(mut log) if !log.recently_used => {
                     log.is_holder = false;
@@ -249,7 +253,12 @@ impl ShardLogs {
                 }
             }
         }
-        holders.push_back(shard);
+        if is_full(evicted.len()) {
+            evicted.append(&mut own.handles);
+        }
+        if !std::mem::replace(&mut own.is_holder, true) {
+            holders.push_back(shard);
+        }
         // Closing is a system call, so let go of the lock first.
         drop(holders);
     }

@@ -65,7 +65,7 @@ impl Descriptors {
             .unwrap_or_else(|| (raise_descriptor_limit() / 4 * 3).saturating_sub(64));
         Self {
             readers: (all / 4).max(2),
-            writers: (all / 3).max(1),
+            writers: (all / 3 * 2).max(2),
             syncs: (all / 16).clamp(1, 256),
         }
     }

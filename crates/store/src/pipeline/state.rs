@@ -15,6 +15,7 @@ const DEPTH: u64 = 16;
 /// So many waiting commits are worth a batch while another is on its way to the disk. The bar rises
 /// with each more that is, since larger batches share more of their appends.
 const EAGER_COMMITS: usize = 64;
+const EAGER_GROWTH: usize = 16;
 /// While the disk is free and batches only wait for followers, this many may be on their way.
 const EAGER_DEPTH: u64 = 3;
 
@@ -305,7 +306,8 @@ impl State {
         let depth = self.ordered_index - self.saved_index;
         let unsynced = (self.ordered_index - self.durable_index) as usize;
         let worth_it = (unsynced == 0 && depth < EAGER_DEPTH)
-            || (self.queue.len() >= EAGER_COMMITS * unsynced.pow(2).clamp(1, 16) && depth < DEPTH);
+            || (self.queue.len() >= EAGER_COMMITS * unsynced.pow(2).clamp(1, EAGER_GROWTH)
+                && depth < DEPTH);
         !self.notes.is_empty() || (has_commits && worth_it)
     }
 }
