@@ -42,8 +42,17 @@ impl Core {
         };
         // Until recovery's trees have been relocated, they read copies in these segments.
         let relocating = self.checkpointer.relocations.lock().is_some();
-        let mut covered = self.segments.all();
-        covered.retain(|name| name.segment_number() < current.end.segment);
+        let (covered, later): (Vec<Name>, Vec<Name>) = self
+            .segments
+            .all()
+            .iter()
+            .partition(|name| name.segment_number() < current.end.segment);
+        // Counting the log after the manifest too makes segments expire as new ones fill, so each
+        // can be reused, and not a checkpoint's worth at once.
+        let last = self.ledger.lock().saved().end.segment;
+        let filled = later.into_iter().filter(|name| name.segment_number() < last);
+        let reuse = cap > 0 && !self.is_idle() && !self.is_closing();
+        let cap = cap.saturating_sub(filled.map(Name::segment_size).sum());
         let mut segment_bytes =
             current.end.offset + covered.iter().copied().map(Name::segment_size).sum::<u64>();
         let held = |reclaimer: &Reclaimer, segment_bytes| {
@@ -74,7 +83,7 @@ impl Core {
                 continue;
             }
             self.first_index.fetch_max(next.map_or(0, |next| next.index), Ordering::SeqCst);
-            self.segments.expire(name, cap > 0 && !self.is_idle() && !self.is_closing())?;
+            self.segments.expire(name, reuse)?;
             reclaimer.starts.remove(&number);
             overdue.drain(..).for_each(|name| reclaimer.keep_for_readers(name));
         }

@@ -4,6 +4,7 @@
 mod history;
 mod mend;
 mod reclaim;
+mod removals;
 mod run;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 
 pub(crate) use reclaim::{Garbage, Held, Reclaimer};
 
+use self::removals::Removals;
 use self::run::Run;
 use crate::catalog::Catalog;
 use crate::core::Core;
@@ -36,7 +38,8 @@ type Done = Box<dyn FnOnce(Result<()>) + Send>;
 pub(crate) struct Checkpointer {
     schedule: Mutex<Schedule>,
     published: Mutex<Arc<Published>>,
-    pub reclaimer: Mutex<Reclaimer>,
+    reclaimer: Mutex<Reclaimer>,
+    removals: Mutex<Removals>,
     /// Trees that recovery pointed at copies in the commit log, and where the same bytes are once
     /// a checkpoint has reached the index given.
     pub relocations: Mutex<Option<Relocations>>,
@@ -80,6 +83,7 @@ impl Checkpointer {
                 log_bytes: 0,
             })),
             reclaimer: Mutex::new(reclaimer),
+            removals: Mutex::default(),
             relocations: Mutex::default(),
         }
     }
@@ -140,7 +144,7 @@ impl Core {
             (schedule.running, schedule.last_reclaim) = (true, now);
             let core = self.clone();
             self.env.spawn(Pool::Checkpoint, move || {
-                core.reclaim();
+                core.reclaim(if core.is_idle() { Duration::ZERO } else { RECLAIM_GAP });
                 core.checkpointer.schedule.lock().running = false;
             });
         }
@@ -174,6 +178,8 @@ impl Core {
         let filled = self.segments.name(current - 1).map_or(0, Name::segment_size);
         let rate = (filled as f64 / took.as_secs_f64().max(0.001)) as u64;
         self.spawn(Pool::Checkpoint, move |core| {
+            // The oldest segment may expire now, and become the new spare.
+            core.reclaim(RECLAIM_GAP);
             // Without it, the record that needs the segment makes a plain one.
             if !core.space.is_full()
                 && let Err(error) = core.segments.prepare(current, rate)

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use super::history::Start;
 use crate::core::Core;
@@ -175,23 +176,21 @@ impl Reclaimer {
         Ok(kept_bytes)
     }
 
-    fn remove_garbage(&mut self, files: &Files, first_index: u64) -> Result<()> {
+    /// Gives up the files that neither a reader nor history needs.
+    fn take_dead(&mut self, files: &Files, first_index: u64) -> Result<Vec<Garbage>> {
         let was_history = |file: &Garbage| (1..first_index).contains(&file.history_index);
         if self.garbage.iter().any(|file| was_history(file) && !self.is_pinned(file)) {
             // A crash must not bring back a segment without the shard logs that it names.
             files.sync_dir(Dir::Commits)?;
         }
-        let mut at = 0;
-        while let Some(file) = self.garbage.get(at) {
-            if self.is_pinned(file) || file.history_index >= first_index {
-                at += 1;
-            } else {
-                files.remove(file.name)?;
-                self.starts.remove(&file.name.segment_number());
-                self.garbage.swap_remove(at);
-            }
+        let garbage = std::mem::take(&mut self.garbage).into_iter();
+        let (dead, kept): (Vec<_>, _) =
+            garbage.partition(|file| !self.is_pinned(file) && file.history_index < first_index);
+        self.garbage = kept;
+        for file in &dead {
+            self.starts.remove(&file.name.segment_number());
         }
-        Ok(())
+        Ok(dead)
     }
 
     /// Bytes of flushed shard logs that history from `first_index` on still needs.
@@ -205,27 +204,30 @@ impl Reclaimer {
 }
 
 impl Core {
-    pub(super) fn reclaim(self: &Arc<Self>) {
-        if let Err(error) = self.try_reclaim() {
+    /// The files that this frees go within `spread`, or at once on a full disk.
+    pub(super) fn reclaim(self: &Arc<Self>, spread: Duration) {
+        if let Err(error) = self.try_reclaim(spread) {
             tracing::warn!(%error, "could not reclaim space, and will try again");
         }
     }
 
-    fn try_reclaim(self: &Arc<Self>) -> Result<()> {
+    fn try_reclaim(self: &Arc<Self>, spread: Duration) -> Result<()> {
         let mut reclaimer = self.checkpointer.reclaimer.lock();
         let total = self.files.space()?.total;
-        let (history_cap, pin_cap) = match self.space.is_full() {
-            true => (0, 0),
+        let (history_cap, pin_cap, spread) = match self.space.is_full() {
+            true => (0, 0, Duration::ZERO),
             false => (
                 self.options.history.unwrap_or(total / 50),
                 self.options.pin_cap.unwrap_or(total / 10),
+                spread,
             ),
         };
         let mut force = false;
         loop {
             let manifest_bytes = reclaimer.remove_manifests(&self.files, force)?;
             let mut held = self.expire_history(&mut reclaimer, history_cap)?;
-            reclaimer.remove_garbage(&self.files, self.first_index.load(Ordering::SeqCst))?;
+            let dead = reclaimer.take_dead(&self.files, self.first_index.load(Ordering::SeqCst))?;
+            self.remove(dead, spread)?;
             held.pins = reclaimer.manifests.range(..reclaimer.current).count();
             let pinned = reclaimer.garbage.iter().filter(|file| reclaimer.is_pinned(file));
             held.pinned_bytes += manifest_bytes + pinned.map(|file| file.size).sum::<u64>();

@@ -124,7 +124,7 @@ impl Run {
     }
 
     fn end(mut self, result: Result<Option<Manifest>>) {
-        let core = self.core.clone();
+        let (core, spread) = (self.core.clone(), self.spread);
         let failure = match result {
             Ok(None) => None,
             Ok(Some(manifest)) => {
@@ -143,7 +143,7 @@ impl Run {
                 Some(error)
             }
         };
-        core.reclaim();
+        core.reclaim(spread);
         let mut schedule = core.checkpointer.schedule.lock();
         (schedule.running, schedule.last_failed) = (false, failure.is_some());
         let more = !schedule.requests.is_empty();
@@ -169,8 +169,10 @@ impl Core {
                 self.logs.release(shard, first_seq);
             }
         }
-        checkpointer.reclaimer.lock().published(published.manifest.generation, retired);
         self.segments.uncache(base.catalog.position().end.segment..position.end.segment);
+        // Held to the end, so that no segment expires while a tree still points into it.
+        let mut reclaimer = checkpointer.reclaimer.lock();
+        reclaimer.published(published.manifest.generation, retired);
         *checkpointer.published.lock() = Arc::new(published);
         let moved =
             checkpointer.relocations.lock().take_if(|(needed, _)| *needed <= position.index);

@@ -67,12 +67,14 @@ fn create(files: &Files, name: Name, prewrite: bool) -> Result<()> {
 }
 
 impl Segments {
-    /// Also gives the expired segments and those before a gap, which nothing needs.
+    /// Also gives the segments before a gap, which only a reader may need.
     pub fn open(files: Arc<Files>, largest: u64) -> Result<(Self, Vec<Name>)> {
         let mut listed = files.list(Dir::Commits)?;
         listed.retain(|name| matches!(name, Name::Segment { .. }));
-        let numbered = &listed[listed.partition_point(|name| name.segment_number() == 0)..];
-        let live = listed.split_off(listed.len() - unbroken_end(numbered).len());
+        // These waited to be reused, and their names will be.
+        let expired = listed.partition_point(|name| name.segment_number() == 0);
+        listed.drain(..expired).try_for_each(|name| files.remove(name))?;
+        let live = listed.split_off(listed.len() - unbroken_end(&listed).len());
         let (live, named) = (Mutex::new(live.into()), AtomicBool::new(false));
         Ok((Self { files, largest, live, making: Mutex::default(), named }, listed))
     }

@@ -63,11 +63,9 @@ impl Descriptors {
         let all = options
             .descriptors
             .unwrap_or_else(|| (raise_descriptor_limit() / 4 * 3).saturating_sub(64));
-        Self {
-            readers: (all / 4).max(2),
-            writers: (all / 3 * 2).max(2),
-            syncs: (all / 16).clamp(1, 256),
-        }
+        let (readers, syncs) = ((all / 4).max(2), (all / 16).clamp(1, 256));
+        // Flushes open as many files as syncs do, and a few more are always open.
+        Self { readers, writers: all.saturating_sub(readers + 2 * syncs + 8).max(1), syncs }
     }
 }
 
