@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Replica;
+use super::leader::Leader;
 use crate::NodeId;
 use crate::membership::Health;
 use crate::message::{Body, Verdict};
@@ -23,8 +24,14 @@ const STUCK: Duration = Duration::from_secs(2);
 /// doubles each time, so that a load which makes any leader slow does not pass leadership round and round.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// How long a healthy leader waits for the commits in flight before it hands over. One that changed
+/// nothing is in no log, so the next leader could not give its answer.
+pub(super) const LAST_ANSWERS: Duration = Duration::from_millis(25);
+
 pub(super) struct Handover {
     to: NodeId,
+    /// Commits still in flight then are answered *unknown*.
+    answer_by: Duration,
     /// The leader bids for a new term if nobody has taken over by then.
     until: Duration,
     /// The heir has been told.
@@ -103,23 +110,24 @@ impl Replica {
         tracked.is_some_and(|tracked| tracked.damaged)
     }
 
-    pub(super) fn hand_over(&mut self, to: NodeId, reason: &str) {
+    /// Takes no more commits, and gives those in flight `grace` to be answered.
+    pub(super) fn hand_over(&mut self, to: NodeId, grace: Duration, reason: &str) {
         if self.leader.as_ref().is_none_or(|leader| leader.handover.is_some()) {
             return;
         }
         tracing::info!(to, reason, "handing over");
-        self.stop_serving();
-        let until = self.now + self.config.timing.election;
+        let (answer_by, until) = (self.now + grace, self.now + self.config.timing.election);
         if let Some(leader) = &mut self.leader {
-            leader.handover = Some(Handover { to, until, told: false });
+            leader.handover = Some(Handover { to, answer_by, until, told: false });
         }
+        self.wind_down();
     }
 
     pub(super) fn consider_handover(&mut self) {
         let log = &self.raft.raft_log;
         let idling = log.committed == log.last_index() && self.log().has_work();
         let slow = self.disk_watch.observe(self.now, log.committed, log.persisted, idling);
-        let serving = self.leader.as_ref().is_some_and(|leader| leader.serving);
+        let serving = self.leader.as_ref().is_some_and(|it| it.serving && it.handover.is_none());
         if serving
             && (slow || !self.damaged.is_empty())
             && let Some(heir) = self.heir().filter(|&heir| !self.is_damaged(heir))
@@ -127,16 +135,24 @@ impl Replica {
             if slow {
                 self.disk_watch.give_way(self.now);
             }
-            self.hand_over(
-                heir,
-                if slow { "the disk is slow or full" } else { "a shard is damaged" },
-            );
+            let reason = if slow { "the disk is slow or full" } else { "a shard is damaged" };
+            self.hand_over(heir, Duration::ZERO, reason);
         }
+        self.wind_down();
         self.advance_handover();
     }
 
+    fn wind_down(&mut self) {
+        let Some(Leader { serving: true, handover: Some(handover), .. }) = &self.leader else {
+            return;
+        };
+        if self.now >= handover.answer_by || self.log().wind_down() {
+            self.stop_serving();
+        }
+    }
+
     fn advance_handover(&mut self) {
-        let Some(leader) = &mut self.leader else { return };
+        let Some(leader) = self.leader.as_mut().filter(|leader| !leader.serving) else { return };
         if leader.handover.as_ref().is_some_and(|handover| self.now >= handover.until) {
             // The store leads once in a term: batches that it gave up must not pass for new ones.
             self.stand_down(self.raft.term);

@@ -8,7 +8,7 @@ use shardroot_store::Event;
 
 use super::Replica;
 use super::feed::{self, Feed};
-use super::handover::Handover;
+use super::handover::{Handover, LAST_ANSWERS};
 use super::rounds::Waiter;
 use crate::NodeId;
 use crate::membership::{Health, Membership};
@@ -206,7 +206,7 @@ impl Replica {
 
     /// Whether the membership is committed, and the next can be proposed.
     pub(super) fn can_change_members(&self) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.serving && !leader.proposing)
+        self.leader.as_ref().is_some_and(|it| it.serving && !it.proposing && it.handover.is_none())
             && self.membership_index <= self.raft.raft_log.committed
     }
 
@@ -227,7 +227,7 @@ impl Replica {
         if next.seat(self.me()).is_some_and(|seat| seat.voter) {
             self.propose_members(&next);
         } else if let Some(heir) = self.heir() {
-            self.hand_over(heir, "this node is being replaced");
+            self.hand_over(heir, LAST_ANSWERS, "this node is being replaced");
         }
     }
 }

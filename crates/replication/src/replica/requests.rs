@@ -5,6 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use super::Replica;
+use super::handover::LAST_ANSWERS;
 use crate::log::Position;
 use crate::membership::{self, Health, Membership, VOTERS};
 use crate::{Member, NodeId, Refusal, Reply, Request};
@@ -146,7 +147,7 @@ impl Replica {
             );
         };
         *begun = true;
-        self.hand_over(heir, "an operator asked");
+        self.hand_over(heir, LAST_ANSWERS, "an operator asked");
         done_if(false)
     }
 

@@ -15,7 +15,8 @@ const DEPTH: u64 = 16;
 /// So many waiting commits are worth a batch while another is on its way to the disk. The bar rises
 /// with each more that is, since larger batches share more of their appends.
 const EAGER_COMMITS: usize = 64;
-const EAGER_GROWTH: usize = 16;
+/// A higher bar would save little, and make each stage take longer.
+const EAGER_GROWTH: usize = 2;
 /// While the disk is free and batches only wait for followers, this many may be on their way.
 const EAGER_DEPTH: u64 = 3;
 
@@ -80,6 +81,8 @@ pub(crate) struct State {
     /// Commits that wait for cold reads, or behind one that does.
     pub(super) parked: Load,
     pub(super) held: bool,
+    /// A leader is about to hand over, and orders nothing more.
+    pub is_winding_down: bool,
     pub(super) abandoned: bool,
 
     busy: [bool; 8],
@@ -124,6 +127,7 @@ impl State {
             warmed: false,
             parked: Load::default(),
             held: false,
+            is_winding_down: false,
             abandoned: false,
             busy: [false; 8],
             waiting,
@@ -237,6 +241,11 @@ impl State {
         !self.busy.contains(&true) && self.queue.is_empty() && self.parked.commits == 0
     }
 
+    /// Whether no caller waits for a commit that was ordered.
+    pub fn owes_no_answer(&self) -> bool {
+        self.replies.is_empty() && !self.busy[Stage::Order as usize]
+    }
+
     /// Whether the commit log may hold a record that could not be voided.
     pub fn is_stuck(&self) -> bool {
         self.failure.is_some()
@@ -299,14 +308,14 @@ impl State {
         if !self.appends.is_empty() {
             return true;
         }
-        if self.is_catching_up() {
+        if self.is_catching_up() || self.is_winding_down {
             return false;
         }
         // A batch cut while the disk is busy would only wait for it, and cost a record of its own.
         let depth = self.ordered_index - self.saved_index;
         let unsynced = (self.ordered_index - self.durable_index) as usize;
         let worth_it = (unsynced == 0 && depth < EAGER_DEPTH)
-            || (self.queue.len() >= EAGER_COMMITS * unsynced.pow(2).clamp(1, EAGER_GROWTH)
+            || (self.queue.len() >= EAGER_COMMITS * unsynced.clamp(1, EAGER_GROWTH)
                 && depth < DEPTH);
         !self.notes.is_empty() || (has_commits && worth_it)
     }

@@ -104,6 +104,7 @@ impl Core {
             state.truncate(proposed);
         }
         state.notes.clear();
+        state.is_winding_down = false;
         let answer = state.give_up_replies(cause, "this replica stopped leading".into());
         self.wake(state);
         answer();
@@ -186,6 +187,14 @@ impl ReplicaLog {
                     (Role::Leading { term, inherited: state.recent.last_index }, fence);
             }
         });
+    }
+
+    /// Orders nothing more until [`follow`](Self::follow). Says whether every commit that was
+    /// ordered has its answer, or is being given it.
+    pub fn wind_down(&self) -> bool {
+        let mut state = self.0.pipeline.state.lock();
+        state.is_winding_down = state.role != Role::Following;
+        state.owes_no_answer()
     }
 
     /// Stops taking commits. Those that wait are answered *unknown*.

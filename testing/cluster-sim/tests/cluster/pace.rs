@@ -32,7 +32,11 @@ fn commits_resume_within_a_second_of_losing_the_leader() {
 
 #[test]
 fn a_rolling_restart_pauses_for_under_50_ms_and_refuses_nothing() {
-    let (mut cluster, _) = loaded(1);
+    (0..12).for_each(restart_each_node_twice);
+}
+
+fn restart_each_node_twice(seed: u64) {
+    let (mut cluster, _) = loaded(seed);
     let start = cluster.world.now();
     for node in [0, 1, 2, 0, 1, 2] {
         let leader = cluster.await_health();
@@ -44,8 +48,8 @@ fn a_rolling_restart_pauses_for_under_50_ms_and_refuses_nothing() {
         cluster.start(node);
     }
     let pause = cluster.history.longest_gap(start, cluster.world.now());
-    assert!(pause < ms(50), "{pause:?}");
-    assert!(!cluster.counts.contains_key("refused"));
+    assert!(pause < ms(50), "seed {seed}: {pause:?}");
+    assert!(!cluster.counts.contains_key("refused"), "seed {seed}");
     cluster.finish();
 }
 
