@@ -1,20 +1,18 @@
 //! The one cache of blocks, for every table of every shard.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 
+use super::TableMeta;
 use super::frame::Location;
 use super::parts::{Cached, Part};
 use super::pins::Allowance;
-use super::{Sighting, Span, TableMeta};
-use crate::ShardId;
 
-/// A table's identity and a block's offset, or what [`Sighting::key`] gives.
-pub(super) type Key = (u64, u64);
+/// A table's identity and a block's offset.
+type Key = (u64, u64);
 
 pub(crate) struct Cache {
     blocks: quick_cache::sync::Cache<Key, Cached, ByMemory, FixedState>,
@@ -27,7 +25,7 @@ pub(crate) struct Cache {
 /// How much a new item deserves to stay.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Rank {
-    /// It leads reads to data, or spares them from it, so a flood of data must not wash it out.
+    /// It leads reads to data, so a flood of data must not wash it out.
     Guide,
     /// It stays only if it is read again.
     Data,
@@ -78,28 +76,12 @@ impl Cache {
         rank: Rank,
     ) {
         self.misses.fetch_add(1, Ordering::Relaxed);
-        self.keep(key(table, location), part.into_cached(), rank);
-    }
-
-    fn keep(&self, key: Key, item: Cached, rank: Rank) {
-        self.blocks.insert(key, item);
+        let key = key(table, location);
+        self.blocks.insert(key, part.into_cached());
         if rank == Rank::Guide {
             // The cache soon drops what is not used a second time.
             self.blocks.get(&key);
         }
-    }
-
-    /// What an earlier scan of exactly `span` left for the next.
-    pub fn sighting(&self, shard: ShardId, span: &Span) -> Option<Arc<Sighting>> {
-        match self.blocks.get(&Sighting::key(shard, span))? {
-            Cached::Sighting(sighting) if sighting.scanned == *span => Some(sighting),
-            _ => None,
-        }
-    }
-
-    pub fn keep_sighting(&self, shard: ShardId, sighting: Sighting) {
-        let key = Sighting::key(shard, &sighting.scanned);
-        self.keep(key, Cached::Sighting(Arc::new(sighting)), Rank::Guide);
     }
 
     /// Bytes in use.

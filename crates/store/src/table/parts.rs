@@ -16,9 +16,9 @@ use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use xorf::Xor8;
 
+use super::Ranges;
 use super::block::Block;
 use super::frame::Location;
-use super::{Ranges, Sighting};
 use crate::Seq;
 use crate::format::entry::{put_varint, take_varint};
 
@@ -44,13 +44,12 @@ pub(super) struct Partition {
     pub index: Location,
 }
 
-/// What the cache holds: a block of any kind, or what stands in for some.
+/// A block of any kind, as the cache holds it.
 #[derive(Clone)]
 pub(super) enum Cached {
     Block(Block),
     Top(Arc<Top>),
     Filter(Arc<Xor8>),
-    Sighting(Arc<Sighting>),
 }
 
 /// A kind of block.
@@ -107,7 +106,6 @@ impl Cached {
             Cached::Block(block) => block.bytes().len(),
             Cached::Top(top) => top.partitions.bytes().len() + 2 * top.ranges.memory(),
             Cached::Filter(filter) => filter.fingerprints.len(),
-            Cached::Sighting(sighting) => sighting.memory(),
         };
         own as u64 + OVERHEAD
     }

@@ -55,7 +55,6 @@ impl Edge {
 
 impl Span {
     pub const ALL: Span = Span { start: Edge::START, end: Edge::End };
-    pub const NONE: Span = Span { start: Edge::End, end: Edge::End };
 
     pub fn is_empty(&self) -> bool {
         self.start >= self.end
@@ -67,18 +66,6 @@ impl Span {
 
     pub fn overlaps(&self, other: &Span) -> bool {
         self.start < other.end && other.start < self.end
-    }
-
-    /// The keys that are in either, and those between.
-    pub fn hull(self, other: &Span) -> Span {
-        match (self.is_empty(), other.is_empty()) {
-            (_, true) => self,
-            (true, _) => other.clone(),
-            _ => Span {
-                start: self.start.min(other.start.clone()),
-                end: self.end.max(other.end.clone()),
-            },
-        }
     }
 
     /// The keys that are in both.

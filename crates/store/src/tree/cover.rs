@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use super::set::Run;
-use crate::Seq;
 use crate::table::{Moment, Ranges, Reader, Span, Step, overlapping};
 
 pub(super) struct Cover<'a> {
@@ -52,12 +51,6 @@ impl<'a> Cover<'a> {
             }
         }
         Ok(Self { reader, layers, last: None })
-    }
-
-    /// Where `key` and the keys around it have lost every version below `horizon`, if it has.
-    pub fn wiped_around(&mut self, key: &[u8], horizon: Seq) -> Step<Option<&Span>> {
-        let piece = self.at(key)?;
-        Ok((horizon <= piece.below.seq).then_some(&piece.reach))
     }
 
     /// The piece that holds `key`.

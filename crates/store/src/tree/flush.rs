@@ -34,7 +34,7 @@ impl Tree {
         let sorted: Box<dyn Source> = Box::new(sorted);
         let is_oldest = view.tables.depth() == 0;
         let mut input = Input {
-            keys: Merged::new(vec![sorted], view.reader, &[], &Span::ALL, Direction::Forward)?,
+            keys: Merged::new(vec![sorted], view.reader, &[], &Span::ALL, Direction::Forward, 0)?,
             cover: Cover::new(view.reader, vec![Arc::new(ranges)], &[]),
             is_oldest,
         };

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
+use super::recall::Recall;
 use crate::ShardId;
 use crate::disk::Files;
 use crate::table::{Access, Cache, Reader};
@@ -15,6 +16,7 @@ pub struct Forest {
     files: Arc<Files>,
     memory: u64,
     cache: Cache,
+    recall: Recall,
     /// Bytes in all memtables. The cache has the rest of the budget.
     logs: Arc<AtomicU64>,
     /// Bytes that appends have ever added to them.
@@ -38,6 +40,7 @@ impl Forest {
             files,
             memory,
             cache,
+            recall: Recall::new(memory / 6),
             logs: Arc::default(),
             growth: 0.into(),
             notices: Mutex::default(),
@@ -54,9 +57,9 @@ impl Forest {
         self.logs.load(Ordering::Relaxed)
     }
 
-    /// Bytes of cached blocks.
+    /// Bytes of cached blocks, and of what scans have learned.
     pub fn cache_memory(&self) -> u64 {
-        self.cache.memory()
+        self.cache.memory() + self.recall.memory()
     }
 
     /// How many blocks reads have fetched from tables because they were not cached.
@@ -79,13 +82,17 @@ impl Forest {
     /// Gives the cache what the logs leave of the budget. It may evict, so `append` never calls it.
     pub(crate) fn rebalance(&self) {
         let slack = self.memory / 64;
-        let left = self.memory.saturating_sub(self.log_memory() + slack);
+        let left = self.memory.saturating_sub(self.log_memory() + self.recall.memory() + slack);
         self.cache.resize(left.max(self.memory / 8), slack);
     }
 
     /// The shards whose logs have changed size, or that have changed since their last review.
     pub(crate) fn take_notices(&self) -> BTreeSet<ShardId> {
         std::mem::take(&mut self.notices.lock())
+    }
+
+    pub(super) fn recall(&self) -> &Recall {
+        &self.recall
     }
 
     pub(super) fn notice(&self, shard: ShardId) {

@@ -117,7 +117,7 @@ impl Tree {
         }
 
         let reader = forest.reader(self.shard, Access::Once);
-        let keys = Merged::new(Vec::new(), reader, runs, &span, Direction::Forward)?;
+        let keys = Merged::new(Vec::new(), reader, runs, &span, Direction::Forward, usize::MAX)?;
         let mut input = Input { keys, cover: Cover::new(reader, Vec::new(), runs), is_oldest };
         let (table, end) = output.write_table(forest, self.shard, &mut input, &span)?;
         let written = table.as_ref().map_or(0, |table| table.size);

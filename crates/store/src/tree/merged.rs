@@ -34,29 +34,26 @@ pub(super) struct Merged<'a> {
 }
 
 impl<'a> Merged<'a> {
-    /// The keys of `span` in the log's `sources` and the `runs` under them.
+    /// The keys of `span` in the log's `sources` and the `runs` under them, for a caller that
+    /// wants about `wanted` of them.
     pub fn new(
         mut sources: Vec<Box<dyn Source + 'a>>,
         reader: Reader<'a>,
         runs: &'a [Run],
         span: &Span,
         direction: Direction,
+        wanted: usize,
     ) -> Step<Self> {
         sources.reserve(runs.len());
         for run in runs {
-            let cursor = Cursor::new(reader, &run.tables, span, direction, usize::MAX)?;
+            let cursor = Cursor::new(reader, &run.tables, span, direction, wanted)?;
             if cursor.key().is_some() {
                 sources.push(Box::new(cursor));
             }
         }
-        Ok(Self::of(sources, direction))
-    }
-
-    /// The keys of `sources`, which are newest first.
-    pub fn of(sources: Vec<Box<dyn Source + 'a>>, direction: Direction) -> Self {
         let mut merged = Self { direction, sources, order: Vec::new() };
         merged.sort();
-        merged
+        Ok(merged)
     }
 
     /// The next key, and the source that has its newest version.

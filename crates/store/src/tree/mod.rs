@@ -3,7 +3,6 @@
 //! Only the log has more than one version of a key, so a tree can be read as of any `seq` from its
 //! last flush on. Nothing here schedules anything: `maintenance` decides when to flush and merge.
 
-mod aside;
 mod cover;
 mod deletes;
 mod flush;
@@ -18,6 +17,7 @@ mod merged;
 mod order;
 mod output;
 mod read;
+mod recall;
 mod scan;
 mod set;
 mod sorted;
@@ -26,7 +26,7 @@ mod survey;
 mod tests;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
@@ -74,6 +74,8 @@ pub struct Tree {
     state: RwLock<State>,
     /// Held while the cold log is read.
     loading: Mutex<()>,
+    /// How often it has forgotten entries. What scans learned before that may no longer hold.
+    rollbacks: AtomicU64,
 }
 
 /// What maintenance asks of a shard that it has had notice of.
@@ -128,7 +130,7 @@ impl Tree {
             waiting: Mutex::default(),
             has_waiting: false.into(),
         };
-        Self { shard, state: RwLock::new(state), loading: Mutex::new(()) }
+        Self { shard, state: RwLock::new(state), loading: Mutex::new(()), rollbacks: 0.into() }
     }
 
     /// Adds whole log entries, with rising `seq`. It only copies them, and waits for no read: on a
@@ -152,6 +154,7 @@ impl Tree {
         let kept = state.memtable(forest, self.shard).read().up_to(last_seq);
         if let Some(kept) = kept {
             state.memtable = kept.share(forest, self.shard);
+            self.rollbacks.fetch_add(1, Ordering::Relaxed);
         }
     }
 
@@ -183,7 +186,8 @@ impl Tree {
         at: Seq,
         reach: Reach,
     ) -> Result<Lookup<Page>> {
-        self.read(forest, at, reach, |view| view.scan(scan, at))
+        let rollbacks = self.rollbacks.load(Ordering::Relaxed);
+        self.read(forest, at, reach, |view| view.scan(scan, at, rollbacks))
     }
 
     /// The tables, and the `seq` up to which they hold everything.

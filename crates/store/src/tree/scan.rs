@@ -2,66 +2,89 @@
 
 use bytes::Bytes;
 
-use super::aside::Aside;
 use super::cover::Cover;
 use super::gaps::{self, Gap, WORTH_A_JUMP};
 use super::index::Need;
 use super::merged::Merged;
 use super::read::View;
+use super::recall::Question;
+use super::set::Run;
 use crate::table::{Direction, Edge, Span, Step};
 use crate::{Item, Page, Scan, Seq};
 
+/// What a walk over some of the runs found.
+#[derive(Default)]
+struct Walk {
+    page: Page,
+    /// The lowest version of the page's entries and its cursor, if it has any.
+    oldest: Option<Seq>,
+    /// Stretches with no live key.
+    gaps: Vec<Gap>,
+}
+
 impl View<'_> {
-    pub fn scan(&self, scan: &Scan, at: Seq) -> Step<Page> {
+    /// Walks the newer runs alone, if an earlier scan has shown that they are enough.
+    pub fn scan(&self, scan: &Scan, at: Seq, rollbacks: u64) -> Step<Page> {
+        // Later appends must not show, or the scan would mix two states.
+        let last = at.min(self.memtable.read().log.last_seq().max(self.flushed));
+        let (runs, recall) = (self.tables.runs(), self.forest.recall());
+        let question = (runs.len() > 1).then(|| Question::of(scan, rollbacks));
+        let fact = question.as_ref().and_then(|question| recall.get(question, at));
+        let newer = fact.map_or(runs, |fact| fact.runs(runs));
+        let mut walk = self.walk(scan, last, newer)?;
+        if let Some(question) = &question {
+            if newer.len() < runs.len() && !fact.is_some_and(|it| it.covers(question, &walk.page)) {
+                walk = self.walk(scan, last, runs)?;
+            }
+            let learned = question.fact(&walk.page, walk.oldest, at);
+            if let Some(learned) = learned.filter(|it| it.runs(runs).len() < runs.len()) {
+                recall.learn(learned);
+            }
+        }
+        if !walk.gaps.is_empty() {
+            self.memtable.write().learn(walk.gaps, last);
+        }
+        Ok(walk.page)
+    }
+
+    fn walk(&self, scan: &Scan, at: Seq, runs: &[Run]) -> Step<Walk> {
         let end = scan.end.clone().map_or(Edge::End, Edge::Before);
         let span = Span { start: Edge::Before(scan.start.clone()), end };
         let direction = if scan.reverse { Direction::Reverse } else { Direction::Forward };
         if span.is_empty() {
-            return Ok(Page::default());
+            return Ok(Walk::default());
         }
 
-        // Later appends must not show, or the scan would mix two states.
-        let at = at.min(self.memtable.read().log.last_seq().max(self.flushed));
         let memtable = self.indexed(at, Need::Order(0))?;
         let layers = memtable.index().into_iter().flat_map(|index| index.deletes.layers(at));
         let layers = layers.filter(|layer| layer.touches(&span)).cloned().collect();
         let known = memtable.index().map(|index| index.gaps.list());
         drop(memtable);
 
-        let runs = self.tables.runs();
-        let mut cover = Cover::within(self.reader, layers, runs, &span)?;
-        let mut aside = Aside::recall(self.reader, &span, direction, scan.limit);
-        loop {
-            let mut sources = self.log_cursors(at, &span, direction, scan.limit)?;
-            aside.open_others(runs, &mut cover, &mut sources)?;
-            let mut dead = DeadKeys { direction, at, streak: None, found: Vec::new() };
-            let known = known.as_deref().map_or(&[][..], Vec::as_slice);
-            let page = walk(Merged::of(sources, direction), &mut cover, &mut dead, known, scan)?;
-            if aside.confirm(page.cursor.as_deref(), &mut cover)? {
-                if !dead.found.is_empty() {
-                    self.memtable.write().learn(dead.found, at);
-                }
-                return Ok(page);
-            }
-        }
+        let cover = Cover::within(self.reader, layers, runs, &span)?;
+        let log = self.log_cursors(at, &span, direction, scan.limit)?;
+        let keys = Merged::new(log, self.reader, runs, &span, direction, scan.limit)?;
+        let dead = DeadKeys { direction, at, streak: None, found: Vec::new() };
+        take_page(keys, cover, dead, known.as_deref().map_or(&[], Vec::as_slice), scan)
     }
 }
 
 /// Takes a page of the live `keys`.
-fn walk(
+fn take_page(
     mut keys: Merged<'_>,
-    cover: &mut Cover<'_>,
-    dead: &mut DeadKeys,
+    mut cover: Cover<'_>,
+    mut dead: DeadKeys,
     known: &[Gap],
     scan: &Scan,
-) -> Step<Page> {
+) -> Step<Walk> {
     let mut page = Page { entries: Vec::with_capacity(scan.limit.min(64)), cursor: None };
-    let mut bytes = 0;
+    let (mut bytes, mut oldest) = (0, None);
     while let Some((key, source)) = keys.peek() {
         let (moment, record) = source.record()?;
         let piece = Some(cover.at(key)?).filter(|piece| moment < piece.below);
         if let (Some(value), None) = (record.value, piece) {
             dead.end_streak();
+            oldest = Some(record.seq.min(oldest.unwrap_or(Seq::MAX)));
             let key = Bytes::copy_from_slice(key);
             if page.entries.len() == scan.limit || bytes > scan.max_bytes {
                 page.cursor = Some(key);
@@ -78,7 +101,7 @@ fn walk(
         }
     }
     dead.end_streak();
-    Ok(page)
+    Ok(Walk { page, oldest, gaps: dead.found })
 }
 
 /// The deleted keys that one scan meets.

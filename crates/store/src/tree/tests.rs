@@ -27,6 +27,7 @@ struct Rig {
     history: Vec<(Model, Vec<u8>)>,
     /// Each with the step that it has made and not yet applied.
     merges: Vec<(Merge, Option<Stretch>)>,
+    scans: Vec<Scan>,
     ids: Cell<u64>,
     table_bytes: u64,
     dir: tempfile::TempDir,
@@ -42,12 +43,30 @@ enum Change {
 #[derive(Clone, Debug)]
 enum Action {
     Commit(Vec<Change>),
-    Read { start: u16, end: Option<u16>, reverse: bool, limit: usize, age: u64 },
-    Flush { age: u64 },
-    StartMerge { newest: usize, count: usize },
+    Read {
+        start: u16,
+        end: Option<u16>,
+        reverse: bool,
+        limit: usize,
+        age: u64,
+    },
+    /// Repeats earlier reads, which the tree may recall.
+    ReadAgain {
+        which: usize,
+        age: u64,
+    },
+    Flush {
+        age: u64,
+    },
+    StartMerge {
+        newest: usize,
+        count: usize,
+    },
     StepMerge(usize),
     Expire,
-    RollBack { age: u64 },
+    RollBack {
+        age: u64,
+    },
     Reopen,
 }
 
@@ -70,7 +89,8 @@ impl Rig {
         let (forest, tree) =
             (Forest::new(files, memory), Tree::new(SHARD, <_>::default(), 0, vec![]));
         let history = vec![Default::default()];
-        Self { forest, tree, history, merges: Vec::new(), ids: 0.into(), table_bytes, dir }
+        let (merges, scans) = Default::default();
+        Self { forest, tree, history, merges, scans, ids: 0.into(), table_bytes, dir }
     }
 
     fn last(&self) -> Seq {
@@ -176,7 +196,8 @@ impl Rig {
         let file = Name::Log { shard: SHARD, first_seq: flushed + 1 };
         self.forest.files().write_whole(file, &log).unwrap();
         let cold = vec![Extent { file, offset: 0, len: log.len() as u64 }];
-        self.tree = Tree::new(SHARD, tables, flushed, cold);
+        let rollbacks = std::mem::take(&mut self.tree.rollbacks);
+        self.tree = Tree { rollbacks, ..Tree::new(SHARD, tables, flushed, cold) };
         self.merges.clear();
     }
 
@@ -185,7 +206,12 @@ impl Rig {
             Action::Commit(changes) => self.commit(&changes),
             Action::Read { start, end, reverse, limit, age } => {
                 let (start, end) = (key(start), end.map(key));
-                self.check(Scan { start, end, reverse, limit, ..Scan::all(SHARD) }, self.back(age));
+                self.scans.push(Scan { start, end, reverse, limit, ..Scan::all(SHARD) });
+                self.check(self.scans[self.scans.len() - 1].clone(), self.back(age));
+            }
+            Action::ReadAgain { which, age } => {
+                let scans = self.scans.iter().rev().skip(which).take(8);
+                scans.for_each(|scan| self.check(scan.clone(), self.back(age)));
             }
             Action::Flush { age } => self.flush(self.back(age)),
             Action::StartMerge { newest, count } => {
@@ -287,6 +313,7 @@ fn action() -> impl Strategy<Value = Action> {
         20 => read.prop_map(|(start, end, reverse, limit, age)| {
             Action::Read { start, end, reverse, limit, age }
         }),
+        10 => (0..8usize, 0..4u64).prop_map(|(which, age)| Action::ReadAgain { which, age }),
         5 => (0..3u64).prop_map(|age| Action::Flush { age }),
         3 => (0..4usize, 1..6usize).prop_map(|(newest, count)| Action::StartMerge { newest, count }),
         10 => any::<usize>().prop_map(Action::StepMerge),
