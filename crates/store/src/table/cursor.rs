@@ -16,6 +16,10 @@ use crate::Seq;
 /// How much a merge reads of each input at a time.
 const READ_AHEAD: u64 = 64 << 10;
 
+/// How much a merge asks of the disk at a time. Left to itself the kernel asks for megabytes of each
+/// input, and reads and commits queue behind those.
+const DISK_AHEAD: u64 = 128 << 10;
+
 /// The most that a scan asks of the disk at a time.
 const SCAN_AHEAD: u64 = 256 << 10;
 
@@ -255,7 +259,9 @@ impl<'a> Cursor<'a> {
         let Location { offset, len } = location;
         if offset < self.ahead.0 || location.end() > self.ahead.0 + self.ahead.1.len() as u64 {
             let len = len.max(READ_AHEAD.min(table.size.saturating_sub(offset)));
-            self.ahead = (offset, self.reader.fetch(table, Location { offset, len })?);
+            let coming = offset..(offset + len + READ_AHEAD).next_multiple_of(DISK_AHEAD);
+            self.ahead =
+                (offset, self.reader.fetch_among(table, Location { offset, len }, coming)?);
         }
         let start = (offset - self.ahead.0) as usize;
         self.reader.parse(table, location, self.ahead.1.slice(start..start + len as usize))

@@ -230,10 +230,15 @@ impl Reader<'_> {
     }
 
     pub(super) fn fetch(&self, table: &TableMeta, at: Location) -> Step<Bytes> {
-        Ok(self.file_with(table, at)?.read(at.offset, at.len as usize)?.into())
+        self.fetch_among(table, at, at.offset..at.end())
     }
 
-    fn fetch_among(&self, table: &TableMeta, at: Location, among: Range<u64>) -> Step<Bytes> {
+    pub(super) fn fetch_among(
+        &self,
+        table: &TableMeta,
+        at: Location,
+        among: Range<u64>,
+    ) -> Step<Bytes> {
         let file = self.file_with(table, at)?;
         // Even for one block: a read that finds its pages missing lets the kernel guess at more.
         file.prefetch(among);
