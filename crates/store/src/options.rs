@@ -21,7 +21,8 @@ pub struct Options {
     /// A batch's part of a shard up to this size is copied into the commit record, and the shard's
     /// log is synced later. A larger part is synced in the shard's log before the record.
     pub carry_limit: u64,
-    /// The most bytes of such copies in one record. Parts beyond it are synced.
+    /// The most bytes of such copies in one record. Parts beyond it are synced. It is at
+    /// least 4 MiB, so that a full batch fits.
     pub carry_cap: u64,
     /// The most commit-log bytes between checkpoints, which bounds what a restart replays. Above
     /// 16 MiB, it is also held to half of `memory`. A quarter of it starts a checkpoint if the

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use futures_channel::oneshot;
 
 use super::Recovery;
+use super::resume::Tail;
 use crate::catalog::{Catalog, ShardState};
 use crate::checkpoint::Garbage;
 use crate::disk::{Files, Mode};
@@ -28,14 +29,22 @@ struct Leftovers {
     orphans: Vec<Garbage>,
 }
 
-/// Reads the log to its end, and repairs. Also gives the dead files that readers may still need.
+/// What a repair leaves for the store to start from.
+pub(super) struct Repaired {
+    pub recovery: Recovery,
+    pub tail: Tail,
+    /// Dead files that readers may still need.
+    pub orphans: Vec<Garbage>,
+}
+
+/// Reads the log to its end, and repairs.
 pub(super) fn repair(
     env: &Env,
     files: &Arc<Files>,
     sync_width: usize,
     layout: &mut Layout,
     replicated: bool,
-) -> Result<(Recovery, Vec<Garbage>)> {
+) -> Result<Repaired> {
     let mut remains = layout.read_to_end()?;
     if replicated && drop_unreadable(files, layout)? {
         remains = layout.reader.check_end(&layout.last(), layout.manifest.vouched)?;
@@ -56,9 +65,8 @@ pub(super) fn repair(
         dropped_records: remains.records,
         ..Recovery::default()
     };
-    let mut durable = layout.catalog.clone();
-    layout.unreturned.iter().for_each(|(record, _)| durable.apply(record));
-    let Leftovers { cuts, orphans } = survey(files, layout, &durable, &mut recovery)?;
+    let tail = Tail::replay(files, layout, replicated)?;
+    let Leftovers { cuts, orphans } = survey(files, layout, &tail.durable, &mut recovery)?;
     let dropped = remains.written || recovery.dropped_bytes > 0;
     recovery.clean = layout.closed_cleanly() && !dropped;
     if !recovery.clean {
@@ -72,7 +80,7 @@ pub(super) fn repair(
         tracing::warn!(after_seq, records, shard_bytes, "dropped the unsaved tail of the log");
     }
     recovery.damaged.iter().for_each(|error| tracing::error!(%error));
-    Ok((recovery, orphans))
+    Ok(Repaired { recovery, tail, orphans })
 }
 
 /// A replica must be able to take back what is not known to be saved, and so to read it. If it

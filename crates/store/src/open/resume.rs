@@ -1,20 +1,18 @@
 //! Brings a store's memory to where its repaired directory leaves off.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 
+use crate::Result;
 use crate::catalog::Catalog;
 use crate::core::Core;
 use crate::disk::Files;
 use crate::format::batch::Batch;
 use crate::format::record::Record;
-use crate::layout::Copies;
+use crate::layout::{Copies, Layout};
 use crate::ledger::Ledger;
 use crate::log::{ShardLogs, ShardTail, batch_of};
 use crate::pipeline::Flight;
 use crate::tree::Tree;
-use crate::{Result, Seq};
 
 /// The end of the commit log, parted into what is saved and what is only durable.
 pub(super) struct Tail {
@@ -23,37 +21,43 @@ pub(super) struct Tail {
     copies: Copies,
     /// Only a replica has any. A leader may yet replace them.
     unsaved: Vec<(Batch, Record)>,
+    /// The state at the last record.
+    pub durable: Catalog,
 }
 
 impl Tail {
-    /// Takes the records after `returned`, and enters those up to `saved_index` in the ledger.
-    pub fn replay(
-        files: &Files,
-        returned: Catalog,
-        copies: Copies,
-        records: VecDeque<(Record, Bytes)>,
-        saved_index: u64,
-        ledger: &mut Ledger,
-    ) -> Result<Self> {
-        let mut tail = Self { saved: returned, copies, unsaved: Vec::new() };
-        for (record, carried) in records {
+    /// Applies the records that `layout` has read and not absorbed, and takes its copies.
+    pub fn replay(files: &Files, layout: &mut Layout, replicated: bool) -> Result<Self> {
+        // A lone store has saved all that is durable. A replica waits for a leader's word on the rest.
+        let saved_index = if replicated { layout.vouched() } else { u64::MAX };
+        let (mut saved, mut copies) = (layout.catalog.clone(), std::mem::take(&mut layout.copies));
+        let mut unsaved = Vec::new();
+        for (record, carried) in &layout.unreturned {
             if record.header.index > saved_index {
-                tail.unsaved.push((batch_of(files, &record, &carried)?, record));
-                continue;
+                unsaved.push((batch_of(files, record, carried)?, record.clone()));
+            } else {
+                saved.apply(record);
+                copies.add(record);
             }
-            tail.saved.apply(&record);
-            tail.copies.add(&record);
-            ledger.save(record);
         }
-        ledger.absorb();
-        Ok(tail)
+        let mut durable = saved.clone();
+        unsaved.iter().for_each(|(_, record)| durable.apply(record));
+        Ok(Self { saved, copies, unsaved, durable })
     }
 
-    /// The state at the last record.
-    pub fn durable(&self) -> Catalog {
-        let mut durable = self.saved.clone();
-        self.unsaved.iter().for_each(|(_, record)| durable.apply(record));
-        durable
+    /// A ledger that goes on from `returned` with the saved ones among `records`.
+    pub fn ledger(
+        &self,
+        returned: Catalog,
+        records: impl IntoIterator<Item = (Record, Bytes)>,
+        replayed_bytes: u64,
+    ) -> Ledger {
+        let mut ledger = Ledger::new(returned, self.durable.position().head.seq, replayed_bytes);
+        let records = records.into_iter().map(|(record, _)| record);
+        let saved = records.take_while(|record| record.header.index <= self.saved.position().index);
+        saved.for_each(|record| ledger.save(record));
+        ledger.absorb();
+        ledger
     }
 
     /// The unsaved batches, as the pipeline holds them.
@@ -80,17 +84,18 @@ impl Tail {
             }
         }
     }
-}
 
-/// Tells each shard's log where its next part goes.
-pub(super) fn resume_logs(logs: &ShardLogs, durable: &Catalog, checkpointed: &Catalog, seq: Seq) {
-    for (shard, state) in durable.written() {
-        let tail = state.logs.last().map(|log| ShardTail {
-            first_seq: log.first_seq,
-            len: log.len,
-            named: checkpointed.shard(shard).log(log.first_seq).is_some(),
-        });
-        let closed_through = state.logs.iter().rev().nth(1).map_or(0, |log| log.last_seq);
-        logs.reset(shard, state.root, tail, closed_through, seq);
+    /// Tells each shard's log where its next part goes.
+    pub fn resume_logs(&self, logs: &ShardLogs, checkpointed: &Catalog) {
+        let seq = self.durable.position().head.seq;
+        for (shard, state) in self.durable.written() {
+            let tail = state.logs.last().map(|log| ShardTail {
+                first_seq: log.first_seq,
+                len: log.len,
+                named: checkpointed.shard(shard).log(log.first_seq).is_some(),
+            });
+            let closed_through = state.logs.iter().rev().nth(1).map_or(0, |log| log.last_seq);
+            logs.reset(shard, state.root, tail, closed_through, seq);
+        }
     }
 }

@@ -97,6 +97,16 @@ fn an_impossible_shard_count_makes_no_store() {
 }
 
 #[test]
+fn a_carry_cap_below_a_full_batch_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options { carry_cap: 64 << 10, shards: Some(1), ..Options::creating() };
+    let opened = Store::open(dir.path(), options.clone());
+    assert!(matches!(opened, Err(Error::Invalid(why)) if why.contains("carry_cap")));
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+    Store::open(dir.path(), Options { carry_limit: 0, ..options }).unwrap();
+}
+
+#[test]
 fn a_missing_or_empty_directory_is_no_store_and_stays_as_it_was() {
     let parent = tempfile::tempdir().unwrap();
     for dir in [parent.path().join("unmounted"), parent.path().into()] {

@@ -1,0 +1,113 @@
+//! Puts a store's parts together over its repaired directory, and sets them going.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+
+use super::Opening;
+use super::repair::Repaired;
+use super::resume::Tail;
+use crate::Result;
+use crate::checkpoint::{Checkpointer, Garbage, Reclaimer};
+use crate::core::Core;
+use crate::format::Name;
+use crate::format::record::Place;
+use crate::layout::Layout;
+use crate::log::{Segments, ShardLogs, Writer};
+use crate::maintenance::Maintenance;
+use crate::pipeline::{Pipeline, Role, State};
+use crate::replica::Recent;
+use crate::stats::Counters;
+use crate::tree::Forest;
+use crate::watermark::Watermark;
+
+impl Opening {
+    pub fn start(self, mut layout: Layout, repaired: Repaired) -> Result<Arc<Core>> {
+        let Repaired { mut recovery, tail, mut orphans } = repaired;
+        let segments = self.segments(&mut orphans)?;
+        let first_index = first_index(&segments, &mut layout);
+        let pipeline = self.pipeline(&layout, &tail, &segments)?;
+
+        let Self { env, options, events, descriptors, files, writer_lock, space, started } = self;
+        let Layout { manifest, checkpointed, catalog, unreturned, .. } = layout;
+        let info = tail.saved.overview.info;
+        let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes);
+        let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers);
+        tail.resume_logs(&logs, &checkpointed);
+        let reclaimer = Reclaimer::open(&files, &manifest, orphans)?;
+        let watermark = Watermark::take(&files, ledger.returned(), info.epoch, (env.random)())?;
+        recovery.took = env.clock.monotonic() - started;
+
+        let core = Arc::new(Core {
+            info,
+            epoch: AtomicU64::new(info.epoch),
+            recovery,
+            segments,
+            first_index: AtomicU64::new(first_index),
+            logs,
+            space,
+            sync_width: descriptors.syncs,
+            forest: Forest::new(files.clone(), options.memory),
+            trees: (0..info.shards).map(|_| OnceLock::new()).collect(),
+            next_table: AtomicU64::new(manifest.next_table),
+            visible: ledger.saved().head.into(),
+            returned: AtomicU64::new(ledger.returned()),
+            ledger: Mutex::new(ledger),
+            pipeline,
+            checkpointer: Checkpointer::new(manifest, checkpointed, reclaimer, started),
+            maintenance: Maintenance::new(
+                options.memory,
+                env.scheduler.cores(),
+                descriptors.syncs,
+                started,
+            ),
+            watermark: Mutex::new(Some(watermark)),
+            writer_lock: Mutex::new(Some(writer_lock)),
+            events,
+            counters: Counters::default(),
+            closer: Mutex::default(),
+            closing: AtomicBool::new(false),
+            busy: AtomicUsize::new(0),
+            files,
+            options,
+            env,
+        });
+        tail.plant_trees(&core);
+        core.recovery.damaged.iter().for_each(|error| core.report(error));
+        core.tick();
+        Ok(core)
+    }
+
+    fn segments(&self, orphans: &mut Vec<Garbage>) -> Result<Arc<Segments>> {
+        let (segments, stale) = Segments::open(self.files.clone(), self.options.segment_bytes)?;
+        // A reader that pinned a root before an image was installed may need copies in them.
+        orphans.extend(stale.into_iter().map(|name| Garbage::new(name, name.segment_size(), 0)));
+        Ok(Arc::new(segments))
+    }
+
+    fn pipeline(&self, layout: &Layout, tail: &Tail, segments: &Arc<Segments>) -> Result<Pipeline> {
+        let (manifest, last, hash_tree) =
+            (&layout.manifest, layout.last(), tail.durable.hash_tree());
+        if hash_tree.root() != last.head.root {
+            return Err(Name::Manifest(manifest.generation)
+                .damaged("its shard roots do not give the recorded root"));
+        }
+        let records = layout.unreturned.iter().map(|(record, _)| record);
+        let recent = Recent::new(&layout.catalog.overview, records);
+        let role = if self.events.is_some() { Role::Following } else { Role::Alone };
+        let saved_index = tail.saved.position().index;
+        let state = State::new(role, (self.env.random)(), saved_index, tail.flights(), recent);
+        let writer =
+            Writer::new(self.files.clone(), segments.clone(), manifest.overview.salt, last);
+        Ok(Pipeline::new(state, last, hash_tree, writer))
+    }
+}
+
+/// The oldest record that history still has.
+fn first_index(segments: &Segments, layout: &mut Layout) -> u64 {
+    let segment = segments.all().first().map_or(0, |name| name.segment_number());
+    let oldest = layout.reader.header(Place { segment, offset: 0 }).ok().flatten();
+    let after_manifest = layout.checkpointed.position().index + 1;
+    oldest.map_or(after_manifest, |header| header.index.min(after_manifest))
+}
