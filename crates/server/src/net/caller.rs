@@ -10,7 +10,7 @@ use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW};
 use tonic::Status;
 
 use super::Access;
-use super::intake::Holders;
+use super::room::Holders;
 use crate::monitor::Metrics;
 
 /// The most calls that one connection may have open.

@@ -4,6 +4,7 @@ mod access;
 mod caller;
 mod intake;
 pub(crate) mod outflow;
+mod room;
 mod streams;
 
 use std::convert::Infallible;
@@ -31,8 +32,9 @@ pub(crate) use streams::{Requests, frame};
 
 use crate::service::Service;
 use caller::Caller;
-use intake::Intake;
+use intake::Meter;
 use outflow::Outflow;
+use room::Rooms;
 
 /// The most connections to keep, if half of the process's descriptors is more.
 const MAX_CONNECTIONS: usize = 20_000;
@@ -44,7 +46,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Front {
     service: Arc<Service>,
     routes: Routes,
-    intake: Intake,
+    rooms: Arc<Rooms>,
     outflow: Outflow,
     cut: CancellationToken,
 }
@@ -55,7 +57,7 @@ impl Front {
         Arc::new(Self {
             service,
             routes,
-            intake: Intake::new(),
+            rooms: Rooms::new(),
             outflow: Outflow::new(outflow::NODE_ROOM),
             cut,
         })
@@ -77,7 +79,7 @@ impl Front {
                     access: None,
                     open,
                     spare: (open >= limit).then(Arc::default),
-                    holders: Arc::default(),
+                    holders: Default::default(),
                 };
                 let end = tokio::select! {
                     end = front.greet(socket, caller.clone()) => end,
@@ -141,8 +143,9 @@ impl Front {
         if let Err(refusal) = caller.admit(path, &self.service.metrics) {
             return Either::Left(ready(Ok(refusal.into_http())));
         }
-        let meter =
-            |request: Request<Incoming>| self.intake.meter(request.into_body(), &caller.holders);
+        let meter = |request: Request<Incoming>| {
+            Meter::new(request.into_body(), &self.rooms, &caller.holders)
+        };
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
                 let replies = self.service.commit_stream(streams::requests(meter(request)));
@@ -167,7 +170,7 @@ impl Front {
         let request = match Access::needed_for(path) {
             // Replication must not wait behind clients: they are waiting for it.
             Access::Peer => request.map(Body::new),
-            _ => request.map(|body| self.intake.meter(body, &caller.holders).into_body()),
+            _ => request.map(|body| Meter::new(body, &self.rooms, &caller.holders).into_body()),
         };
         self.routes.clone().call(request).map_ok(|response| match outflow {
             Some(outflow) => response.map(|body| outflow.meter(body)),

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use http_body_util::{Full, StreamBody};
 use hyper::body::Frame;
@@ -74,6 +75,37 @@ async fn many_large_calls_on_one_connection_do_not_wait_for_each_other() {
         ends.iter().partition(|why| why.contains("overloaded"));
     assert!(judged.iter().all(|why| why.contains("is absent")), "{judged:?}");
     assert!(!judged.is_empty(), "{turned_away:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_senders_give_way_to_those_that_wait_but_for_one() {
+    let rig = Rig::start().await;
+    let dripping = Arc::new(AtomicUsize::new(0));
+    let drip = |_| {
+        let prefix = [&[0][..], &(shardroot_wire::MAX_MESSAGE_BYTES as u32).to_be_bytes()].concat();
+        let dripping = dripping.clone();
+        let drops = stream::repeat(vec![0; 100]).then(|drop| async {
+            sleep(Duration::from_millis(10)).await;
+            drop
+        });
+        let drops = drops.inspect(move |_| _ = dripping.fetch_add(1, SeqCst));
+        let frames = stream::iter([prefix]).chain(drops).map(|it| Frame::data(Bytes::from(it)));
+        let body = Body::new(StreamBody::new(frames.map(Ok::<_, Status>)));
+        let call = hyper::Request::post("/shardroot.v1.Store/Commit").body(body).unwrap();
+        tokio::spawn(rig.channel().oneshot(call))
+    };
+    let mut slow: FuturesUnordered<_> = (0..3).map(drip).collect();
+    eventually("they hold all the room", async || dripping.load(SeqCst) > 150).await;
+    let put = |bytes| request(Commit::new().put(0, "k", vec![0; bytes]));
+
+    // An ordinary batch has room of its own, and costs them nothing.
+    rig.rpc().commit(put(1 << 20)).await.unwrap();
+    assert!(slow.iter().all(|call| !call.is_finished()));
+
+    rig.rpc().commit(put(limits::VALUE_BYTES)).await.unwrap();
+    let response = slow.next().await.unwrap().unwrap().unwrap();
+    assert_says(Status::from_header_map(response.headers()), "too slowly");
+    assert!(slow.iter().any(|call| !call.is_finished()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
