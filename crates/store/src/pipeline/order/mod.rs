@@ -43,6 +43,7 @@ pub(super) struct Sequencer {
     /// What `clients` is true for.
     role: Option<Role>,
     clients: HashMap<Bytes, Decided, foldhash::fast::RandomState>,
+    prune_at: usize,
     parked: Parked,
 }
 
@@ -52,6 +53,8 @@ struct Decided {
     number: u64,
     /// The batch that saves it, if it changed anything.
     saved_by: Option<u64>,
+    /// The last batch that has any commit of the client.
+    last_batch: u64,
     /// The last draft that lists the client, and where.
     slot: Option<(u64, usize)>,
 }
@@ -74,6 +77,7 @@ impl Sequencer {
             round: 0,
             role: None,
             clients: HashMap::default(),
+            prune_at: CLIENTS_KEPT,
             parked: Parked::default(),
         }
     }
@@ -116,15 +120,18 @@ impl Sequencer {
     /// Forgets clients, if there are too many. Says whether the fence must move, because a
     /// decision that only this table knew of is gone.
     fn prune(&mut self, saved_index: u64) -> bool {
-        if self.clients.len() < CLIENTS_KEPT {
+        if self.clients.len() < self.prune_at {
             return false;
         }
         self.clients.retain(|_, client| client.saved_by.is_none_or(|index| index > saved_index));
-        // An entry may hide an earlier commit that is still in flight, so wait until none is.
-        let crowded = self.clients.len() > CLIENTS_KEPT / 2 && self.index == saved_index;
+        let failed = self.clients.values().filter(|client| client.saved_by.is_none()).count();
+        let crowded = failed > CLIENTS_KEPT / 2;
         if crowded {
-            self.clients.clear();
+            // A failure may hide an earlier commit that the ledger does not have yet.
+            self.clients.retain(|_, client| client.last_batch > saved_index);
         }
+        // However many must stay, each pass is paid for by as many new clients.
+        self.prune_at = CLIENTS_KEPT.max(2 * self.clients.len());
         crowded
     }
 }
@@ -223,5 +230,24 @@ impl Core {
         })?;
         self.space.mend_reserve();
         Ok(sequencer.flight(entry.term, entry.note, batch, false))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_clients_are_forgotten_while_batches_are_in_flight() {
+        let mut sequencer = Sequencer::new(Position { index: 9, ..Position::default() }, 1);
+        for number in 0..CLIENTS_KEPT as u64 {
+            let name = Bytes::from(number.to_string());
+            let last_batch = if number == 0 { 9 } else { 8 };
+            let failed =
+                Decided { name: name.clone(), number, saved_by: None, last_batch, slot: None };
+            sequencer.clients.insert(name, failed);
+        }
+        assert!(sequencer.prune(8), "the fence must move");
+        assert_eq!(Vec::from_iter(sequencer.clients.keys()), ["0"]);
     }
 }

@@ -138,6 +138,7 @@ impl<'a> Round<'a> {
                     name,
                     number: 0,
                     saved_by: None,
+                    last_batch: 0,
                     slot: None,
                 })
             }
@@ -146,7 +147,7 @@ impl<'a> Round<'a> {
         if let Verdict::Applied(_) = verdict {
             let slot = client.slot.filter(|(listed, _)| listed == round).map(|(_, slot)| slot);
             client.slot = Some((*round, draft.identify(id, &client.name, slot)));
-            client.saved_by = Some(*index + 1);
+            (client.saved_by, client.last_batch) = (Some(*index + 1), *index + 1);
         }
     }
 
