@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
@@ -23,6 +23,8 @@ pub(crate) struct Fleet {
     pub runtime: Handle,
     connections: Mutex<HashMap<String, Rpc>>,
     map: Mutex<Arc<pb::PartitionMap>>,
+    /// When the map was last asked for.
+    map_asked: Mutex<Option<Instant>>,
     /// The highest generation that was seen of each partition that has been created again.
     generations: Mutex<HashMap<u32, u64>>,
     /// The members of the partition that was last heard from. They outlive the seeds.
@@ -31,8 +33,8 @@ pub(crate) struct Fleet {
 
 impl Fleet {
     pub fn new(seeds: Vec<String>, config: Config, runtime: Handle) -> Arc<Self> {
-        let (connections, map, generations, recent) = Default::default();
-        Arc::new(Self { seeds, config, runtime, connections, map, generations, recent })
+        let (connections, map, map_asked, generations, recent) = Default::default();
+        Arc::new(Self { seeds, config, runtime, connections, map, map_asked, generations, recent })
     }
 
     /// Addresses that lead into the cluster, and so to any partition.
@@ -97,10 +99,16 @@ impl Fleet {
 
     /// Asks `addr` for the map, and keeps it.
     pub async fn fetch_map(&self, addr: &str) -> Result<Arc<pb::PartitionMap>> {
+        *self.map_asked.lock() = Some(Instant::now());
         let map = Arc::new(ask(addr, self.rpc(addr)?.map(pb::MapRequest {})).await?);
         map.partitions.iter().for_each(|it| self.note_generation(it.id, it.generation));
         *self.map.lock() = map.clone();
         Ok(map)
+    }
+
+    /// Whether the map was not asked for within `span`.
+    pub fn map_is_older_than(&self, span: Duration) -> bool {
+        self.map_asked.lock().is_none_or(|asked| asked.elapsed() > span)
     }
 
     /// The addresses that the last map gave for `partition`.

@@ -194,7 +194,7 @@ async fn visit(route: &Route, addr: &str, lost: bool) -> Result<Found> {
     let info = fleet.locate(addr).await?;
     if route.includes(&info) {
         // A node that was replaced knows only the members of its day, but it still keeps the map.
-        if lost && !serves(&info) {
+        if lost && !serves(&info) && fleet.map_is_older_than(MAP_POLL) {
             fleet.fetch_map(addr).await?;
         }
         return Ok(Found::Member(info));
