@@ -22,9 +22,7 @@ fn model_at(seq: Seq) -> Model {
     model
 }
 
-fn assert_opens_at(dir: &Path, seq: Seq) {
-    // By default history lasts an hour, and these files are older.
-    let options = Options { history: Some(1 << 30), ..Options::default() };
+fn assert_opens_at(dir: &Path, seq: Seq, options: Options) {
     let (store, model) = (Store::open(dir, options).unwrap(), model_at(seq));
     assert_eq!(store.head(), model.head());
     for all in (0..SHARDS).map(Scan::all) {
@@ -41,9 +39,12 @@ fn assert_opens_at(dir: &Path, seq: Seq) {
 #[test]
 fn the_store_opens_with_its_tables_logs_receipts_and_history() {
     assert_eq!(model_at(LAST).head().root.to_string(), ROOT);
-    let dir = tempfile::tempdir().unwrap();
-    copy_dir(&Path::new(FIXTURE).join("store"), dir.path());
-    assert_opens_at(dir.path(), LAST);
+    let [expiring, dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    // By default history lasts an hour, and these files are older.
+    for (dir, history) in [(&expiring, None), (&dir, Some(1 << 30))] {
+        copy_dir(&Path::new(FIXTURE).join("store"), dir.path());
+        assert_opens_at(dir.path(), LAST, Options { history, ..Options::default() });
+    }
 
     let mut feed = Observer::open(dir.path()).unwrap().feed(Cursor::after(0), &[]).unwrap();
     let mut replayed = Model::new(SHARDS);
@@ -62,6 +63,6 @@ fn the_backups_check_and_restore() {
         let dir = tempfile::tempdir().unwrap();
         let target = Target { seq: Some(seq), backup: None };
         restore(&place, target, dir.path(), &Work::default()).unwrap();
-        assert_opens_at(dir.path(), seq);
+        assert_opens_at(dir.path(), seq, Options::default());
     }
 }

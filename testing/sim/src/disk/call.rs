@@ -36,6 +36,7 @@ pub enum CallKind {
     Read,
     Write,
     Sync,
+    WriteBack,
     SetSize,
     Punch,
     Allocate,
@@ -48,8 +49,8 @@ pub enum CallKind {
 pub enum Fault {
     /// It goes ahead.
     None,
-    /// It gives an I/O error and has no effect. But a file's sync drops the unsynced sectors for
-    /// good, and reads still show them.
+    /// It gives an I/O error and has no effect. But a file's sync or write-back drops the unsynced
+    /// sectors for good, and reads still show them.
     Fail,
     /// As `Fail`, with "no space left on device".
     Full,

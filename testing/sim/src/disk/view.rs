@@ -142,6 +142,23 @@ impl OpenFile {
         self.with(|volume, node| Ok(volume.edit(node, |content, _| edit(content))))
     }
 
+    /// Sends sectors to the disk. Like Linux, it reports an earlier failure, and only this once.
+    fn flush(&self, fault: Fault, succeed: impl FnOnce(&mut Content)) -> io::Result<()> {
+        let percent = match fault {
+            Fault::Fail | Fault::Full => Some(0),
+            Fault::Torn(_) => Some(50),
+            _ => None,
+        };
+        self.with(|volume, node| {
+            volume.edit(node, |content, rng| match percent {
+                Some(percent) => content.drop_unsynced(&mut Luck { rng, percent }),
+                None => succeed(content),
+            });
+            let failed_earlier = std::mem::take(&mut volume.node(node).unreported_error);
+            suffer(if failed_earlier { Fault::Fail } else { fault }, || Ok(()))
+        })
+    }
+
     /// Calls `take` with how much of `range` there is room for.
     fn with_room<T>(
         &self,
@@ -175,20 +192,12 @@ impl File for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let fault = self.admit(CallKind::Sync, 0..0)?;
-        let percent = match fault {
-            Fault::Fail | Fault::Full => Some(0),
-            Fault::Torn(_) => Some(50),
-            _ => None,
-        };
-        self.with(|volume, node| {
-            volume.edit(node, |content, rng| match percent {
-                Some(percent) => content.drop_unsynced(&mut Luck { rng, percent }),
-                None => content.sync(),
-            });
-            let failed_earlier = std::mem::take(&mut volume.node(node).unreported_error);
-            suffer(if failed_earlier { Fault::Fail } else { fault }, || Ok(()))
-        })
+        self.flush(self.admit(CallKind::Sync, 0..0)?, Content::sync)
+    }
+
+    fn write_back(&self, range: Range<u64>) -> io::Result<()> {
+        assert!(!range.is_empty(), "to the kernel, a length of 0 means the rest of the file");
+        self.flush(self.admit(CallKind::WriteBack, range)?, |_| ())
     }
 
     fn size(&self) -> io::Result<u64> {

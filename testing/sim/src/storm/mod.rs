@@ -94,7 +94,7 @@ impl Tally {
                 _ => "other files removed",
             },
             (Fault::Short(_) | Fault::None, ..) => "other disk calls",
-            (_, CallKind::Sync | CallKind::SyncDir, _) => "failed syncs",
+            (_, CallKind::Sync | CallKind::SyncDir | CallKind::WriteBack, _) => "failed syncs",
             _ => "other failed calls",
         });
     }

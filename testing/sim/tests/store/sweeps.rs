@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use shardroot_sim::{CARRY_LIMITS, Call, CallKind, Fault, Rig, Scene, Survival, tiny_options};
 use shardroot_store::format::Dir;
-use shardroot_store::{Error, Options, Result};
+use shardroot_store::{Commit, Error, Options, Result};
 
-use crate::Context;
+use crate::{Context, roomy_options};
 
 /// `None` is a kill, which leaves the page cache as it was.
 const CRASHES: [Option<Survival>; 5] = [
@@ -138,9 +138,19 @@ fn failures(call: &Call) -> Vec<(Fault, bool)> {
 /// Runs `action` on a fresh rig for each way to fail each of its calls. The store must then be
 /// right after a power loss, and must also come back by itself once the disk does.
 fn fail_each_call(fresh: impl Fn() -> Rig + Sync, action: impl Fn(&mut Rig) -> Result<()> + Sync) {
+    fail_calls(|_| true, fresh, action);
+}
+
+/// The same for only the `chosen` calls, which it gives.
+fn fail_calls(
+    chosen: impl Fn(&Call) -> bool,
+    fresh: impl Fn() -> Rig + Sync,
+    action: impl Fn(&mut Rig) -> Result<()> + Sync,
+) -> Vec<Call> {
     let mut rig = fresh();
-    let (result, calls) = rig.process.clone().trace(|| action(&mut rig));
+    let (result, mut calls) = rig.process.clone().trace(|| action(&mut rig));
     result.unwrap();
+    calls.retain(chosen);
     calls.par_iter().for_each(|target| {
         for (fault, for_good) in failures(target) {
             let (mut rig, number) = (fresh(), target.number);
@@ -153,9 +163,7 @@ fn fail_each_call(fresh: impl Fn() -> Rig + Sync, action: impl Fn(&mut Rig) -> R
                 if is_struck && !failures(call).is_empty() { fault } else { Fault::None }
             });
             if let Err(error) = action(&mut rig) {
-                // `compact` passes on that its own commit failed, or that earlier ones are stuck.
-let is_the_disk = |why: &str| why.starts_with("disk_") || why.contains("not confirmed");
-assert!(matches!(&error, Error::Io { .. }) || matches!(&error, Error::Unavailable(why) if is_the_disk(why)), "{error}");
+                assert!(is_the_disks(&error), "{error}");
             }
             let mut crashed = rig.fork();
             crashed.power_loss(Survival::Random);
@@ -171,6 +179,33 @@ assert!(matches!(&error, Error::Io { .. }) || matches!(&error, Error::Unavailabl
             rig.recover();
         }
     });
+    calls
+}
+
+fn is_the_disks(error: &Error) -> bool {
+    match error {
+        // `compact` passes on that its own commit failed, or that earlier ones are stuck.
+        Error::Unavailable(why) => why.starts_with("disk_") || why.contains("not confirmed"),
+        error => matches!(error, Error::Io { .. }),
+    }
+}
+
+/// Only logs and tables of some size are sent to the disk ahead of their sync.
+#[test]
+fn fail_every_write_back() {
+    let fresh = || Rig::opened(1, roomy_options(6, 1 << 20));
+    let action = |rig: &mut Rig| {
+        let mut rng = rig.world.rng();
+        for key in 0..12u8 {
+            let value: Vec<u8> = std::iter::repeat_with(|| rng.u8(..)).take(200 << 10).collect();
+            rig.commit(Commit::new().put(1, vec![key], value));
+        }
+        rig.store().checkpoint()?;
+        rig.store().compact(None).map(drop)
+    };
+    let calls = fail_calls(|call| call.kind == CallKind::WriteBack, fresh, action);
+    let dirs: BTreeSet<_> = calls.iter().filter_map(|call| Some(call.name()?.dir())).collect();
+    assert!(dirs.is_superset(&[Dir::Logs, Dir::Tables].into()), "{dirs:?}");
 }
 
 #[test]
