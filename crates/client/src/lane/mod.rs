@@ -4,6 +4,9 @@
 //! stream fails, or a silent node has been succeeded, it sends every unanswered request again, in
 //! order, on a new stream.
 
+mod inbox;
+mod watch;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,21 +19,22 @@ use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Response, Status, Streaming};
 
+use self::inbox::Inbox;
+use self::watch::{Alarm, Watch};
 use crate::fleet::Rpc;
-use crate::route::{Backoff, Node, Route, SUSPECT_AFTER};
+use crate::route::{Backoff, Node, Route};
 use crate::search::Want;
 use crate::window::{Slot, Window};
 use crate::{Error, Result};
 
 /// A batch holds requests up to this cost, or one larger request.
 const BATCH_COST: usize = 256 << 10;
-/// With this many requests in flight, new ones gather until the next answer or the timer's next
-/// millisecond. A message costs both sides several times what a request in it does.
-const BUSY: usize = 16;
+/// A message costs both sides several times what a request in it does, so a busy stream keeps about
+/// this many in flight. After each, new requests gather until they make up that share of those in
+/// flight, until an answer comes, or until the timer's next millisecond.
+const MESSAGES: usize = 32;
 /// How often deadlines and silence are checked.
 const TICK: Duration = Duration::from_millis(25);
-/// An idle stream is closed after this long, and one to a second-choice replica is moved.
-const LEASE: Duration = Duration::from_secs(5);
 
 /// What differs between commits and reads.
 pub(crate) trait Traffic: Send + 'static {
@@ -69,7 +73,7 @@ pub(crate) trait Traffic: Send + 'static {
 
 /// The callers' end of a lane. Its task ends once this is dropped and all is answered.
 pub(crate) struct Lane<T: Traffic> {
-    queue: mpsc::UnboundedSender<Slot<T::Request>>,
+    inbox: Arc<Inbox<Slot<T::Request>>>,
     load: Arc<Load>,
     timeout: Duration,
 }
@@ -83,15 +87,22 @@ struct Load {
 
 impl<T: Traffic> Lane<T> {
     pub fn start(route: &Arc<Route>, want: Want, traffic: T) -> Self {
-        let (queue, inbox) = mpsc::unbounded_channel();
+        let inbox = Arc::new(Inbox::new());
         let config = &route.fleet.config;
         let (cost, fell) = Default::default();
         let load = Arc::new(Load { cost, limit: config.queue_bytes.max(1), fell });
-        let inbox = Some(inbox);
-        let pump = Pump { want, traffic, inbox, window: Window::new(), load: load.clone() };
+        let window = Window::new();
+        let pump = Pump {
+            want,
+            traffic,
+            inbox: inbox.clone(),
+            has_callers: true,
+            window,
+            load: load.clone(),
+        };
         route.fleet.runtime.spawn(pump.run(route.clone()));
         // An instant cannot hold `Duration::MAX`, which callers use for "never".
-        Self { queue, load, timeout: config.timeout.min(Duration::from_secs(1 << 30)) }
+        Self { inbox, load, timeout: config.timeout.min(Duration::from_secs(1 << 30)) }
     }
 
     pub fn has_room(&self) -> bool {
@@ -110,18 +121,24 @@ impl<T: Traffic> Lane<T> {
     pub fn push(&self, request: T::Request, cost: usize) {
         self.load.cost.fetch_add(cost, Ordering::Relaxed);
         let slot = Slot { request, cost, deadline: Instant::now() + self.timeout, sends: 0 };
-        if let Err(mpsc::error::SendError(slot)) = self.queue.send(slot) {
+        if let Err(slot) = self.inbox.push(slot) {
             self.load.cost.fetch_sub(cost, Ordering::Relaxed);
             T::abandon(slot, &Error::stopped());
         }
     }
 }
 
+impl<T: Traffic> Drop for Lane<T> {
+    fn drop(&mut self) {
+        self.inbox.close();
+    }
+}
+
 struct Pump<T: Traffic> {
     want: Want,
     traffic: T,
-    /// `None` once the callers are gone.
-    inbox: Option<mpsc::UnboundedReceiver<Slot<T::Request>>>,
+    inbox: Arc<Inbox<Slot<T::Request>>>,
+    has_callers: bool,
     window: Window<T::Request>,
     load: Arc<Load>,
 }
@@ -137,7 +154,7 @@ enum Left {
 impl<T: Traffic> Pump<T> {
     async fn run(mut self, route: Arc<Route>) {
         let mut pause = Backoff::default();
-        while !self.window.is_empty() || self.receive().await {
+        while !self.window.is_empty() || self.receive(1).await {
             let Some(mut node) = self.find(&route, &mut pause).await else { continue };
             loop {
                 match self.stream(&route, &node, &mut pause).await {
@@ -156,18 +173,13 @@ impl<T: Traffic> Pump<T> {
         }
     }
 
-    /// Waits for new requests. False means that the callers are gone.
-    async fn receive(&mut self) -> bool {
-        let Some(inbox) = &mut self.inbox else { return false };
-        let Some(slot) = inbox.recv().await else {
-            self.inbox = None;
-            return false;
-        };
-        self.window.push(slot);
-        for _ in 0..inbox.len() {
-            inbox.try_recv().into_iter().for_each(|slot| self.window.push(slot));
-        }
-        true
+    /// Waits for `count` new requests. False means that there are none, and the callers are gone.
+    async fn receive(&mut self, count: usize) -> bool {
+        let (slots, has_callers) = self.inbox.gather(count).await;
+        self.has_callers = has_callers;
+        let received = !slots.is_empty();
+        slots.into_iter().for_each(|slot| self.window.push(slot));
+        received
     }
 
     /// Searches while requests come and run out of time. `None` means that none is left.
@@ -180,7 +192,7 @@ impl<T: Traffic> Pump<T> {
                 found = &mut search => {
                     return found.inspect_err(|error| self.abandon(error)).ok();
                 }
-                _ = self.receive(), if self.inbox.is_some() => {}
+                _ = self.receive(1), if self.has_callers => {}
                 () = &mut tick => {
                     self.expire(route);
                     tick.set(sleep(TICK));
@@ -198,12 +210,12 @@ impl<T: Traffic> Pump<T> {
         let mut answers = pin!(call.map_ok(Response::into_inner).try_flatten_stream());
         // After a fault nothing more is sent. The node answers what it took, and ends the stream.
         let mut sender = Ok(sender);
-        let mut rival = pin!(Fuse::terminated());
         let mut gathering = pin!(Fuse::terminated());
-        let mut tick = pin!(sleep(TICK));
-        let (opened, mut heard, mut idle) = (Instant::now(), Instant::now(), false);
+        let mut watch = Watch::new(route, node, self.want);
 
-        while self.inbox.is_some() || !self.window.is_empty() {
+        while self.has_callers || !self.window.is_empty() {
+            let share = self.window.in_flight() / MESSAGES;
+            let wanted = if gathering.is_terminated() { 1 } else { 1 + share };
             let sending = sender.as_ref().ok().filter(|_| self.may_send()).cloned();
             tokio::select! {
                 answer = answers.next() => {
@@ -211,8 +223,7 @@ impl<T: Traffic> Pump<T> {
                         let status = answer.and_then(Result::err);
                         return Left::Failed(sender.err().unwrap_or_else(|| self.ended(status)));
                     };
-                    heard = Instant::now();
-                    rival.set(Fuse::terminated());
+                    watch.note_answer();
                     gathering.set(Fuse::terminated());
                     match T::settle(answer, &mut self.window, route) {
                         Ok(()) if sender.is_ok() => *pause = Backoff::default(),
@@ -222,31 +233,20 @@ impl<T: Traffic> Pump<T> {
                 }
                 Some(room) = reserve(sending) => {
                     room.send(self.batch(route, node));
-                    if self.window.in_flight() >= BUSY && !self.may_send() {
+                    if self.window.in_flight() >= MESSAGES && gathering.is_terminated() {
                         gathering.set(sleep(Duration::from_micros(1)).fuse());
                     }
                 }
                 () = &mut gathering, if !gathering.is_terminated() => {}
-                _ = self.receive(), if self.inbox.is_some() && gathering.is_terminated() => if std::mem::take(&mut idle) {
-                    heard = Instant::now();
-                    tick.set(sleep(TICK));
+                _ = self.receive(wanted), if self.has_callers => watch.note_request(),
+                alarm = watch.alarm() => match alarm {
+                    Alarm::Tick => {
+                        self.expire(route);
+                        watch.rearm(self.window.is_empty());
+                    }
+                    Alarm::LeaseEnded => break,
+                    Alarm::Rival(found) => return found.map_or_else(Left::Failed, Left::For),
                 },
-                found = &mut rival, if !rival.is_terminated() => {
-                    return Result::map(found, Box::new).map_or_else(Left::Failed, Left::For);
-                }
-                () = &mut tick => {
-                    if idle || (opened.elapsed() >= LEASE && !self.want.prefers(&node.info)) {
-                        break;
-                    }
-                    self.expire(route);
-                    idle = self.window.is_empty();
-                    if idle {
-                        rival.set(Fuse::terminated());
-                    } else if heard.elapsed() >= SUSPECT_AFTER && rival.is_terminated() {
-                        rival.set(route.rival(node, self.want).fuse());
-                    }
-                    tick.set(sleep(if idle { LEASE } else { TICK }));
-                }
             }
         }
         Left::Freely
@@ -305,10 +305,8 @@ impl<T: Traffic> Pump<T> {
 /// When the runtime stops, every caller still gets its answer.
 impl<T: Traffic> Drop for Pump<T> {
     fn drop(&mut self) {
-        if let Some(inbox) = &mut self.inbox {
-            inbox.close();
-            std::iter::from_fn(|| inbox.try_recv().ok()).for_each(|slot| self.window.push(slot));
-        }
+        self.inbox.close();
+        self.inbox.take().into_iter().for_each(|slot| self.window.push(slot));
         self.abandon(&Error::stopped());
     }
 }
