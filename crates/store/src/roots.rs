@@ -118,6 +118,11 @@ impl HashTree {
         global(self.shards, self.nodes[1])
     }
 
+    /// One shard's root.
+    pub fn shard_root(&self, shard: ShardId) -> Root {
+        self.nodes[self.leaf(shard)]
+    }
+
     /// The siblings on the way up from `shard`, lowest first. [`Root::climb`] checks them.
     pub fn path(&self, shard: ShardId) -> Vec<Root> {
         let leaf = self.leaf(shard);

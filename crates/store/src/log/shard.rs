@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::disk::{Files, Handle, Mode};
 use crate::format::record::Placed;
-use crate::format::{Dir, Name, entry};
+use crate::format::{Dir, Name};
 use crate::{Result, Root, Seq, ShardId};
 
 /// Every shard's log, as far as batches have been written, saved or not.
@@ -38,7 +38,6 @@ struct Slot {
 
 #[derive(Default)]
 struct ShardLog {
-    root: Root,
     /// The file that takes appends. With none, the next append starts one.
     tail: Option<ShardTail>,
     /// No batch after this `seq` has a part in any file but the tail.
@@ -68,6 +67,7 @@ struct OpenLog {
 
 /// A part that has its place in a log.
 pub(crate) struct Appended {
+    /// Its root is left for the caller to fill in.
     pub placed: Placed,
     /// The logs' directory must be synced before the record.
     pub needs_name: bool,
@@ -84,20 +84,13 @@ impl ShardLogs {
 
     /// Says where a shard's log stands as of the batch that ends at `seq`. No batch after
     /// `closed_through` has a part in any file but `tail`.
-    pub fn reset(
-        &self,
-        shard: ShardId,
-        root: Root,
-        tail: Option<ShardTail>,
-        closed_through: Seq,
-        seq: Seq,
-    ) {
+    pub fn reset(&self, shard: ShardId, tail: Option<ShardTail>, closed_through: Seq, seq: Seq) {
         let mut log = self.slot(shard).log.lock();
-        (log.root, log.tail, log.closed_through, log.last_seq) = (root, tail, closed_through, seq);
+        (log.tail, log.closed_through, log.last_seq) = (tail, closed_through, seq);
     }
 
-    /// Advances the shard's root over `entries` and gives them their place. A carried part is
-    /// written now; any other waits for [`write_synced`](Self::write_synced).
+    /// Gives `entries` their place in the shard's log. A carried part is written now; any other
+    /// waits for [`write_synced`](Self::write_synced).
     pub fn append(
         &self,
         shard: ShardId,
@@ -106,12 +99,11 @@ impl ShardLogs {
         carried: bool,
     ) -> Appended {
         let mut log = self.slot(shard).log.lock();
-        log.root = entry::advance(log.root, entries);
         let tail =
             *log.tail.get_or_insert(ShardTail { first_seq: batch.start, len: 0, named: false });
         let placed = Placed {
             shard,
-            root: log.root,
+            root: Root::default(),
             log: tail.first_seq,
             offset: tail.len,
             len: entries.len() as u32,

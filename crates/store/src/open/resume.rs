@@ -95,7 +95,7 @@ impl Tail {
                 named: checkpointed.shard(shard).log(log.first_seq).is_some(),
             });
             let closed_through = state.logs.iter().rev().nth(1).map_or(0, |log| log.last_seq);
-            logs.reset(shard, state.root, tail, closed_through, seq);
+            logs.reset(shard, tail, closed_through, seq);
         }
     }
 }

@@ -3,8 +3,7 @@
 //! | Stage | Work |
 //! |---|---|
 //! | order | Judges commits, gives each its `seq`, and cuts them into per-shard parts |
-//! | write | Appends the parts to the shard logs and advances the shard roots, on several cores |
-//! | seal | Rehashes the dirty paths into the global root; a leader sends the batch from here |
+//! | write | Computes the roots and appends the parts to the shard logs, on several cores. A leader sends the batch as soon as it has the root |
 //! | settle | Writes and syncs the parts that are too large to carry |
 //! | record | Appends the commit record |
 //! | sync | Syncs every record that is waiting |
@@ -25,6 +24,7 @@ mod order;
 mod parking;
 mod resolve;
 mod rollback;
+mod seal;
 mod show;
 mod state;
 mod write;
@@ -134,7 +134,6 @@ impl Core {
             next = match task {
                 Task::Order => self.order(),
                 Task::Write(flight) => self.write(flight),
-                Task::Seal(flight) => self.seal(flight),
                 Task::Settle(flight) => self.settle(flight),
                 Task::Record(flight) => self.record(flight),
                 Task::Sync(flights) => self.sync(flights),

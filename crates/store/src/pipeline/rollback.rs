@@ -89,10 +89,10 @@ impl Core {
         let roots: Vec<_> = shards.into_iter().map(root_of).collect();
         drop(ledger);
 
-        for &(shard, root) in &roots {
+        for &(shard, _) in &roots {
             self.unshow(shard, last.head.seq);
             // With no tail, the next part starts a new file, whatever becomes of the old one.
-            self.logs.reset(shard, root, None, last.head.seq, last.head.seq);
+            self.logs.reset(shard, None, last.head.seq, last.head.seq);
         }
         for part in first_parts.into_values() {
             // No record names these bytes, so they do no harm until the next open removes them.

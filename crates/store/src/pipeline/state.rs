@@ -25,7 +25,6 @@ const EAGER_DEPTH: u64 = 3;
 pub(super) enum Stage {
     Order,
     Write,
-    Seal,
     Settle,
     Record,
     Sync,
@@ -36,7 +35,6 @@ pub(super) enum Stage {
 pub(super) enum Task {
     Order,
     Write(Flight),
-    Seal(Flight),
     Settle(Flight),
     Record(Flight),
     Sync(Vec<Flight>),
@@ -85,9 +83,9 @@ pub(crate) struct State {
     pub is_winding_down: bool,
     pub(super) abandoned: bool,
 
-    busy: [bool; 8],
+    busy: [bool; 7],
     /// The batches in front of each stage.
-    waiting: [VecDeque<Flight>; 7],
+    waiting: [VecDeque<Flight>; 6],
     /// The callers that wait, in order.
     pub(super) replies: VecDeque<Replies>,
     pub(super) failure: Option<Failure>,
@@ -116,7 +114,7 @@ impl State {
         recent: Recent,
     ) -> Self {
         let durable_index = saved_index + unsaved.len() as u64;
-        let mut waiting: [VecDeque<Flight>; 7] = Default::default();
+        let mut waiting: [VecDeque<Flight>; 6] = Default::default();
         waiting[Stage::Finish as usize] = unsaved.into();
         Self {
             role,
@@ -129,7 +127,7 @@ impl State {
             held: false,
             is_winding_down: false,
             abandoned: false,
-            busy: [false; 8],
+            busy: [false; 7],
             waiting,
             replies: VecDeque::new(),
             failure: None,
@@ -161,7 +159,6 @@ impl State {
             let stages = [
                 (Stage::Record, Task::Record as fn(Flight) -> Task),
                 (Stage::Settle, Task::Settle),
-                (Stage::Seal, Task::Seal),
                 (Stage::Write, Task::Write),
             ];
             for (stage, task) in stages {

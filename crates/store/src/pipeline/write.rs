@@ -1,42 +1,77 @@
-//! The stages that put a batch on disk: write, seal, settle, record and sync.
+//! The stages that put a batch on disk: write, settle, record and sync.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use super::Flight;
-use super::state::{Role, Stage, Task};
+use super::seal::{Sealed, Sealing};
+use super::state::{Stage, Task};
+use crate::Result;
 use crate::core::Core;
 use crate::env::Pool;
 use crate::format::Dir;
 use crate::format::batch::{Batch, Part};
 use crate::log::Appended;
-use crate::replica::{Event, LogEntry};
-use crate::{Error, Result};
+use crate::replica::Event;
 
-/// Parts that a core takes at a time.
-const CHUNK: usize = 8;
+/// Parts that a core hashes at a time, and parts that it appends.
+const HASH_CHUNK: usize = 32;
+const APPEND_CHUNK: usize = 8;
 /// Another core is worth waking for this many parts.
 const PARTS_PER_CORE: usize = 48;
 const MOST_CORES: usize = 16;
 
+/// The write stage's work on one batch, cut into pieces that any core may do. The hashing comes
+/// first, so that the root is ready before the last append.
+struct Writing {
+    core: Arc<Core>,
+    batch: Arc<Batch>,
+    carried: Vec<bool>,
+    sealing: Sealing,
+}
+
+enum Piece {
+    Hashed(Option<Box<Result<Sealed>>>),
+    Appended(Vec<Appended>),
+}
+
+impl Writing {
+    /// A batch with no parts is sealed too.
+    fn hash_pieces(&self) -> usize {
+        self.batch.parts.len().div_ceil(HASH_CHUNK).max(1)
+    }
+
+    fn pieces(&self) -> usize {
+        self.hash_pieces() + self.batch.parts.len().div_ceil(APPEND_CHUNK)
+    }
+
+    fn work(&self, piece: usize) -> Piece {
+        let Self { core, batch, carried, sealing } = self;
+        let chunk = |at: usize, size| at * size..batch.parts.len().min((at + 1) * size);
+        match piece.checked_sub(self.hash_pieces()) {
+            None => Piece::Hashed(
+                core.hash_parts(sealing, batch, chunk(piece, HASH_CHUNK)).map(Box::new),
+            ),
+            Some(at) => Piece::Appended(core.append_parts(batch, carried, chunk(at, APPEND_CHUNK))),
+        }
+    }
+}
+
 impl Core {
     pub(super) fn write(self: &Arc<Self>, flight: Flight) -> Option<Task> {
         let batch = flight.batch.clone();
-        let carried = self.choose_carried(&batch);
-        let count = batch.parts.len();
-        let width = (count / PARTS_PER_CORE).min(self.env.scheduler.cores()).min(MOST_CORES);
+        let width = batch.parts.len() / PARTS_PER_CORE;
+        let width = width.min(self.env.scheduler.cores()).min(MOST_CORES);
+        let (carried, sealing) = (self.choose_carried(&batch), self.begin_sealing(&flight));
+        let writing = Writing { core: self.clone(), batch, carried, sealing };
+        let (pieces, work) = (writing.pieces(), move |piece| writing.work(piece));
         if width <= 1 {
-            return self.written(flight, self.append_parts(&batch, &carried, 0..count));
+            return self.written(flight, (0..pieces).map(work));
         }
-        let (worker, core) = (self.clone(), self.clone());
-        let work = move |chunk| {
-            worker.append_parts(&batch, &carried, chunk * CHUNK..count.min((chunk + 1) * CHUNK))
-        };
-        self.env.fan_out(Pool::Commit, width, count.div_ceil(CHUNK), work, move |chunks| {
-            let next = core.written(flight, chunks.into_iter().flatten());
+        let core = self.clone();
+        self.env.fan_out(Pool::Commit, width, pieces, work, move |pieces| {
             // Left to run here, a busy pipeline would nest one call in the next without end.
-            core.spawn_task(next);
+            core.spawn_task(core.written(flight, pieces));
         });
         None
     }
@@ -62,57 +97,29 @@ impl Core {
     fn written(
         self: &Arc<Self>,
         mut flight: Flight,
-        parts: impl IntoIterator<Item = Appended>,
+        pieces: impl IntoIterator<Item = Piece>,
     ) -> Option<Task> {
-        let mut result = Ok(());
+        let (mut sealed, mut result) = (None, Ok(()));
         flight.placed.reserve(flight.batch.parts.len());
-        for part in parts {
-            flight.placed.push(part.placed);
-            flight.needs_names |= part.needs_name;
-            result = result.and(part.written);
+        for piece in pieces {
+            match piece {
+                Piece::Hashed(last) => sealed = sealed.or(last),
+                Piece::Appended(parts) => {
+                    for part in parts {
+                        flight.placed.push(part.placed);
+                        flight.needs_names |= part.needs_name;
+                        result = result.and(part.written);
+                    }
+                }
+            }
         }
-        self.pass(Stage::Write, flight, result, Stage::Seal)
-    }
-
-    pub(super) fn seal(self: &Arc<Self>, mut flight: Flight) -> Option<Task> {
-        let root = {
-            let mut tree = self.pipeline.hash_tree.lock();
-            tree.update(flight.placed.iter().map(|part| (part.shard, part.root)));
-            tree.root()
-        };
-        let summary = &mut Arc::make_mut(&mut flight.batch).summary;
-        let mut result = Ok(());
-        if !flight.own && summary.commits > 0 && summary.head.root != root {
-            let (seq, theirs) = (summary.head.seq, summary.head.root);
-            result = Err(Error::Invalid(format!(
-                "at seq {seq} the leader's root is {theirs}, and this one is {root}"
-            )));
-        }
-        summary.head.root = root;
-        if flight.own && summary.commits > 0 {
-            summary.returned_seq = self.returned.load(Ordering::SeqCst);
-        }
-        if flight.own && self.events.is_some() {
-            self.propose(&flight);
-        }
-        let next = if flight.placed.iter().all(|part| part.carried) {
-            Stage::Record
-        } else {
-            Stage::Settle
-        };
-        self.pass(Stage::Seal, flight, result, next)
-    }
-
-    /// Hands a leader's batch to replication, so that the followers write while this store does.
-    fn propose(&self, flight: &Flight) {
-        let entry = LogEntry::of(flight.index, flight.term, flight.note.clone(), &flight.batch);
-        let mut state = self.pipeline.state.lock();
-        if matches!(state.role, Role::Leading { term, .. } if term == flight.term)
-            && state.failure.is_none()
-        {
-            state.recent.push(entry.clone());
-            self.emit(Event::Proposed(entry));
-        }
+        let sealed = sealed.expect("one piece seals the batch").map(|Sealed { batch, roots }| {
+            flight.batch = Arc::new(batch);
+            flight.placed.iter_mut().zip(roots).for_each(|(part, root)| part.root = root);
+        });
+        let all_carried = flight.placed.iter().all(|part| part.carried);
+        let next = if all_carried { Stage::Record } else { Stage::Settle };
+        self.pass(Stage::Write, flight, result.and(sealed), next)
     }
 
     pub(super) fn settle(self: &Arc<Self>, flight: Flight) -> Option<Task> {
@@ -188,7 +195,7 @@ impl Core {
             state.fail(&error, false);
         }
         // A batch may skip the settle stage, but not pass one that is in it.
-        let next = if stage == Stage::Seal && state.is_settling() { Stage::Settle } else { next };
+        let next = if stage == Stage::Write && state.is_settling() { Stage::Settle } else { next };
         state.leave(stage, [flight], next);
         self.proceed(state)
     }

@@ -35,8 +35,8 @@ pub(super) struct Sequencer {
     seq: Seq,
     time: u64,
     draft: Draft,
-    /// Earlier batches that the write stage may not have shown to the trees. Sealing a batch moves
-    /// it, which ends these references.
+    /// Earlier batches that the write stage may not have shown to the trees. That stage ends by
+    /// replacing a batch, which ends these references.
     unsealed: VecDeque<Weak<Batch>>,
     /// Counts the drafts.
     round: u64,
