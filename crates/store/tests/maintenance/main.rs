@@ -285,10 +285,15 @@ fn a_damaged_table_stops_neither_its_shards_newer_runs_nor_other_shards() {
     node.fill(1, (0..300).map(|at| at * 100));
     node.store.compact(None).unwrap();
     node.machine.disk().flip_bit(node.files(&[Dir::Tables])[0].path(), 50, 1);
-    node.fill(1, (0..3000).map(|at| 1 + at * 700 % 30_000));
-    node.fill(2, 0..1000);
-    let stats = node.store.storage_stats();
-    assert!(stats.failures > 0 && stats.deepest < 20 && stats.pressure < 0.5, "{stats:?}");
+    for has_met_damage in [false, true] {
+        node.fill(1, (0..3000).map(|at| 1 + at * 700 % 30_000));
+        node.fill(2, 0..1000);
+        let stats = node.store.storage_stats();
+        assert!(stats.failures > 0 || !has_met_damage, "{stats:?}");
+        assert!(stats.deepest < 20 && stats.pressure < 0.5, "{stats:?}");
+        // Whether or not a merge has reached the damaged table by now, the shard's review does.
+        node.world.run_for(SETTLE);
+    }
     assert!(matches!(node.store.compact(None), Err(Error::Damaged { shard: Some(1), .. })));
     node.store.compact(Some(2)).unwrap();
 }
