@@ -28,7 +28,7 @@ impl Authority {
             let mut params = params("Shardroot test authority", &[], AUTHORITY_LIFE)?;
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-            let pair = KeyPair::generate().map_err(io::Error::other)?;
+            let pair = new_key()?;
             let signed = params.self_signed(&pair).map_err(io::Error::other)?;
             fs::create_dir_all(dir).map_err(|error| blame(dir, error))?;
             save(&key, &pair.serialize_pem(), 0o600)?;
@@ -50,7 +50,7 @@ impl Authority {
         // Only a node's certificate can serve, so no client can pose as a node.
         params.extended_key_usages =
             if role == Access::Peer { vec![ClientAuth, ServerAuth] } else { vec![ClientAuth] };
-        let pair = KeyPair::generate().map_err(io::Error::other)?;
+        let pair = new_key()?;
         let signed = params.signed_by(&pair, &self.issuer).map_err(io::Error::other)?;
 
         let path = |extension| self.dir.join(format!("{role}.{extension}"));
@@ -59,6 +59,11 @@ impl Authority {
         save(&files.cert, &signed.pem(), 0o644)?;
         Ok(files)
     }
+}
+
+/// P-256, because with P-384 a handshake costs several times as much CPU.
+fn new_key() -> io::Result<KeyPair> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)
 }
 
 fn params(name: &str, hosts: &[String], life: Duration) -> io::Result<CertificateParams> {

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 use std::{error::Error, fmt, fs, io};
 
 use parking_lot::Mutex;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto::ring};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// The files are read again for a new connection, but no more often than this.
@@ -129,9 +130,11 @@ fn configs(
     key: PrivateKeyDer<'static>,
 ) -> Result<Configs, Box<dyn Error>> {
     #[allow(deprecated, reason = "it lacks post-quantum key exchange, but needs only a C compiler")]
-    let provider = Arc::new(ring::default_provider());
+    let (provider, x25519) = (Arc::new(ring::default_provider()), ring::kx_group::X25519);
+    // Offered P-384 too, a node would choose it, and a handshake would cost three times as much.
+    let offered = CryptoProvider { kx_groups: vec![x25519], ..(*provider).clone() };
     let own = chain[0].as_ref().into();
-    let mut client = ClientConfig::builder_with_provider(provider.clone())
+    let mut client = ClientConfig::builder_with_provider(offered.into())
         .with_protocol_versions(&[&TLS13])?
         .with_root_certificates(roots.clone())
         .with_client_auth_cert(chain.clone(), key.clone_key())?;
