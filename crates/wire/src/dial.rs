@@ -18,13 +18,28 @@ pub const CONNECTION_WINDOW: u32 = 8 * STREAM_WINDOW;
 /// The largest HTTP/2 frame.
 pub const FRAME_BYTES: u32 = 256 << 10;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long [`dial`] gives a node to accept a connection.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_AFTER: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A channel to `addr`, which is `HOST:PORT`. It connects on first use and after each failure, and
 /// fails its calls once the node has been silent for four seconds. Call this within a runtime.
 pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
+    channel(addr, tls, |endpoint| {
+        endpoint
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(PING_AFTER)
+            .keep_alive_timeout(PING_TIMEOUT)
+    })
+}
+
+/// The same with no time limits, for a caller that judges for itself how long is too long.
+pub fn dial_untimed(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
+    channel(addr, tls, |endpoint| endpoint)
+}
+
+fn channel(addr: &str, tls: Option<&Tls>, limit: fn(Endpoint) -> Endpoint) -> io::Result<Channel> {
     let invalid = || {
         let message = format!("\"{addr}\" is not an address: write HOST:PORT, as in 10.0.0.1:7400");
         io::Error::new(io::ErrorKind::InvalidInput, message)
@@ -32,11 +47,7 @@ pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
     let (host, port) = addr.rsplit_once(':').ok_or_else(invalid)?;
     port.parse::<u16>().map_err(|_| invalid())?;
     let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(|_| invalid())?;
-    let endpoint = Endpoint::from_shared(format!("http://{addr}"))
-        .map_err(|_| invalid())?
-        .connect_timeout(CONNECT_TIMEOUT)
-        .http2_keep_alive_interval(PING_AFTER)
-        .keep_alive_timeout(PING_TIMEOUT)
+    let endpoint = limit(Endpoint::from_shared(format!("http://{addr}")).map_err(|_| invalid())?)
         .initial_stream_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .max_frame_size(FRAME_BYTES);

@@ -15,7 +15,9 @@ use tonic::Status;
 
 pub use codec::decode;
 pub use commit::is_undecided;
-pub use dial::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW, dial};
+pub use dial::{
+    CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW, dial, dial_untimed,
+};
 pub use history::parse_cursor;
 pub use status::{commit_status, status_of, trailers};
 pub use tls::{Tls, TlsFiles};

@@ -1,42 +1,130 @@
 //! Many nodes with little to do: what each costs, and how long the commands take.
 
 use std::fs;
-use std::thread::sleep;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+use serde_json::Value;
+
 use crate::rig::{Rig, faults};
-use crate::support::Signal;
+use crate::support::{Call, Signal, eventually, shardroot};
 use crate::{cpu_time, proc_field};
 
 const IDLE: Duration = Duration::from_secs(20);
 
-pub fn run(nodes: usize) {
+struct Fleet {
+    rig: Rig,
+    nodes: usize,
+    /// The operator's TLS flags, if any.
+    admin: Vec<String>,
+}
+
+pub fn run(nodes: usize, tls: bool) {
     shardroot_store::env::raise_descriptor_limit();
-    let partitions = nodes / 3;
-    let mut rig = Rig::blank(nodes, &[]);
-    timed("init", || rig.init(partitions, 3).run().success());
-    timed("a new client writes to each partition, one by one", || {
-        (0..partitions as u32).for_each(|at| drop(rig.put(nodes - 1, at, "kept").run().success()));
+    let mut fleet = Fleet::blank(nodes, tls);
+    let partitions = nodes as u32 / 3;
+    timed("init", || fleet.rig.init(nodes / 3, 3).args(&fleet.admin).run().success());
+    timed("a new client writes to each partition, one by one, from one address", || {
+        for partition in 0..partitions {
+            fleet.rig.put(nodes - 1, partition, "kept").args(&fleet.admin).run().success();
+        }
     });
-    idle(&rig, nodes);
-    let status = |rig: &Rig| rig.call_at(nodes - 1, &["cluster", "status"]).run().success().last();
-    println!("  healthy: {}", timed("status", || status(&rig))["healthy"]);
+    idle(&fleet.rig, nodes);
+    fleet.time_status("at rest", 0);
+    let dead = fleet.hurt_under_load();
 
-    // One node in twenty is dead, and another hangs.
-    let (dead, hung) = ((0..nodes - 3).step_by(20), (10..nodes - 3).step_by(20));
-    dead.clone().for_each(|machine| rig.kill(machine));
-    hung.clone().for_each(|machine| rig.signal(machine, Signal::STOP));
-    sleep(Duration::from_secs(2));
-    let hurt = timed("status, a tenth down", || status(&rig));
-    assert_eq!(faults(&hurt).len(), dead.len() + hung.len(), "{}", hurt["problems"]);
-
-    (0..nodes).filter(|at| !dead.clone().any(|it| it == *at)).for_each(|it| rig.kill(it));
+    (0..nodes).filter(|it| !dead.contains(it)).for_each(|it| fleet.rig.kill(it));
     timed("all start at once after a kill, until healthy", || {
-        rig.start_all(0..nodes);
-        rig.healthy()
+        fleet.rig.start_all(0..nodes);
+        eventually("the cluster is healthy", || fleet.status().filter(|it| it["healthy"] == true))
     });
-    (0..partitions as u32).for_each(|partition| assert_eq!(rig.get(0, partition), "kept"));
-    (0..nodes).for_each(|machine| rig.signal(machine, Signal::TERM));
+    for partition in 0..partitions {
+        let apply = fleet.call(0, &["apply", "--partition", &partition.to_string()]);
+        let read = apply.input(r#"{"get":{"shard":1,"key":"k"}}"#).run().success().last();
+        assert_eq!(read["value"], "kept");
+    }
+    (0..nodes).for_each(|machine| fleet.rig.signal(machine, Signal::TERM));
+}
+
+impl Fleet {
+    fn blank(nodes: usize, tls: bool) -> Self {
+        let (mut rig, mut admin) = (Rig::blank(0, &[]), Vec::new());
+        if tls {
+            let (addr, dir) = (rig.addr(0), rig.path("certs"));
+            let host = addr.split(':').next().unwrap();
+            shardroot(["certs", "--hosts", host]).dir(&dir).run().success();
+            let flags = |role: &str| {
+                let dir = dir.display();
+                vec![
+                    format!("--tls-ca={dir}/ca.pem"),
+                    format!("--tls-cert={dir}/{role}.pem"),
+                    format!("--tls-key={dir}/{role}.key"),
+                ]
+            };
+            (rig.flags, admin) = (flags("peer"), flags("admin"));
+        }
+        rig.start_all(0..nodes);
+        Self { rig, nodes, admin }
+    }
+
+    fn call(&self, machine: usize, args: &[&str]) -> Call {
+        self.rig.call_at(machine, args).args(&self.admin)
+    }
+
+    fn status(&self) -> Option<Value> {
+        self.call(self.nodes - 1, &["cluster", "status"]).run().lines().pop()
+    }
+
+    /// Times `cluster status` on a busy core. It must find exactly `down` nodes down.
+    fn time_status(&self, when: &str, down: usize) {
+        for _ in 0..3 {
+            let what = format!("status on a busy core, {when}");
+            let call = self.call(self.nodes - 1, &["cluster", "status"]);
+            let status = on_a_busy_core(|| timed(&what, || call.run())).success().last();
+            let found = faults(&status).into_iter().filter(|it| it.to_string().contains("is down"));
+            assert_eq!(found.count(), down, "{}", status["problems"]);
+        }
+    }
+
+    /// Kills all of partition 0 and one other node in twenty, and hangs as many, while a client
+    /// that knew only a node of partition 0 commits to the last partition. Gives the dead.
+    fn hurt_under_load(&mut self) -> Vec<usize> {
+        let last = (self.nodes / 3 - 1).to_string();
+        let mut load = self.call(0, &["bench", "--partition", &last, "--duration=1h"]).spawn();
+        load.line();
+        let dead: Vec<_> = (0..3).chain((20..self.nodes - 3).step_by(20)).collect();
+        let hung = (10..self.nodes - 3).step_by(20);
+        dead.iter().for_each(|&machine| self.rig.kill(machine));
+        hung.clone().for_each(|machine| self.rig.signal(machine, Signal::STOP));
+        sleep(Duration::from_secs(2));
+        self.time_status("a tenth down, under load", dead.len() + hung.len());
+        assert_eq!(self.status().unwrap()["problems"][0]["severity"], "critical");
+        self.rig.put(3, self.nodes as u32 / 3 - 1, "kept").args(&self.admin).run().success();
+
+        load.stop(Signal::TERM);
+        let report = load.last_lines().pop().unwrap();
+        assert_eq!((&report["errors"], &report["wrong"]), (&0.into(), &0.into()));
+        println!("the load meanwhile: {}/s, p99 {} ms", report["commits_per_s"], report["p99_ms"]);
+        dead
+    }
+}
+
+/// Runs `work`, and the processes that it starts, on one core beside a thread that never rests.
+fn on_a_busy_core<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let (mut core, done) = (CpuSet::new(), AtomicBool::new(false));
+    core.set(sched_getcpu());
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            sched_setaffinity(None, &core).unwrap();
+            while !done.load(Ordering::Relaxed) {}
+        });
+        let worker = scope.spawn(|| sched_setaffinity(None, &core).map(|()| work()).unwrap());
+        let result = worker.join();
+        done.store(true, Ordering::Relaxed);
+        result.unwrap()
+    })
 }
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {

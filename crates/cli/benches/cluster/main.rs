@@ -1,7 +1,7 @@
 //! Clusters of real processes on this machine. See `docs/operations.md`.
 //!
 //!     cargo bench -p shardroot --bench cluster -- faults [SECONDS [SCENARIO...]]
-//!     cargo bench -p shardroot --bench cluster -- fleet NODES
+//!     cargo bench -p shardroot --bench cluster -- fleet NODES [tls]
 
 mod faults;
 mod fleet;
@@ -20,7 +20,7 @@ fn main() {
     let number = |usual| args.get(1).map_or(usual, |text| text.parse().expect("a number"));
     match args.first().map_or("faults", String::as_str) {
         "faults" => faults::run(number(10), args.get(2..).unwrap_or_default()),
-        "fleet" => fleet::run(number(30) as usize),
+        "fleet" => fleet::run(number(30) as usize, args.get(2).is_some_and(|it| it == "tls")),
         other => panic!("no benchmark `{other}`: there are `faults` and `fleet`"),
     }
 }

@@ -13,7 +13,7 @@ use shardroot_wire::{Malformed, status_of};
 use tonic::{Request, Response, Status};
 
 use super::driver::{host, member};
-use super::{Shared, blocking, map, seat};
+use super::{Shared, blocking, map, relay, seat};
 
 /// How long a node that has just taken its seat may take to open its store.
 const OPENING: Duration = Duration::from_secs(30);
@@ -55,12 +55,18 @@ impl Service {
 
 #[tonic::async_trait]
 impl Cluster for Service {
+    type RelayStream = relay::Descriptions;
+
     async fn describe(&self, request: Request<pb::DescribeRequest>) -> Answer<Description> {
         let mut description = describe(&self.0).await;
         if request.get_ref().with_map && description.seat.is_some() {
             description.map = Some(self.0.load_map().await);
         }
         Ok(Response::new(description))
+    }
+
+    async fn relay(&self, request: Request<pb::RelayRequest>) -> Answer<relay::Descriptions> {
+        relay::describe(&self.0, &request.get_ref().partitions).await.map(Response::new)
     }
 
     async fn share_map(&self, request: Request<ClusterMap>) -> Answer {

@@ -12,7 +12,7 @@
 //! | `transfer` | Fetches what a store lacks from a peer |
 //! | `scrub` | Looks for damage |
 //! | `map`, `gossip` | Where every partition lives |
-//! | `control` | The operator's requests |
+//! | `control`, `relay` | The operator's requests |
 
 mod control;
 mod driver;
@@ -23,6 +23,7 @@ mod link;
 pub mod map;
 mod pace;
 mod peer;
+mod relay;
 mod scrub;
 mod seat;
 mod transfer;

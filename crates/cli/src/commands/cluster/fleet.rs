@@ -8,10 +8,11 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use shardroot_wire::pb::cluster_client::ClusterClient;
 use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Host, Placement, Role};
-use shardroot_wire::{Tls, dial};
+use shardroot_wire::{CONNECT_TIMEOUT, Tls, dial, dial_untimed};
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
+use super::silence;
 use crate::args::{Span, TlsArgs};
 
 /// How long a healthy node may take over a call that changes something.
@@ -90,12 +91,17 @@ impl Fleet {
         within: Duration,
         call: impl FnOnce(ClusterClient<Channel>) -> F,
     ) -> Result<T, Status> {
+        // On a short call, the channel's own limits could only fire when this process is slow.
+        let dial = if within <= CONNECT_TIMEOUT { dial_untimed } else { dial };
         let channel = dial(addr, self.tls.as_ref());
         let client =
             ClusterClient::new(channel.map_err(|it| Status::invalid_argument(it.to_string()))?);
-        match tokio::time::timeout(within, call(client)).await {
-            Ok(answer) => answer.map(Response::into_inner).map_err(plain),
-            Err(_) => Err(Status::unavailable(format!("no answer in {}", Span(within)))),
+        tokio::select! {
+            biased;
+            answer = call(client) => answer.map(Response::into_inner).map_err(plain),
+            () = silence::lasts(within) => {
+                Err(Status::unavailable(format!("no answer in {}", Span(within))))
+            }
         }
     }
 
@@ -118,10 +124,23 @@ impl Fleet {
 
     /// Asks a partition's nodes how they are. If it has a leader, that one says who they are.
     pub async fn survey(&self, placement: &Placement, within: Duration) -> Vec<Report> {
+        self.survey_rest(placement, &[], within).await
+    }
+
+    /// The same, without asking again the nodes that have been `heard`.
+    pub async fn survey_rest(
+        &self,
+        placement: &Placement,
+        heard: &[Description],
+        within: Duration,
+    ) -> Vec<Report> {
         let ask = |host: &Host, within| {
             let host = host.clone();
             async move {
-                let answer = self.describe(&host.addr, within).await;
+                let answer = match heard.iter().find(|it| it.addr == host.addr) {
+                    Some(description) => Ok(description.clone()),
+                    None => self.describe(&host.addr, within).await,
+                };
                 let answer = answer.map_err(|status| status.message().to_owned());
                 Report { answer: answer.and_then(|it| if_expected(it, &host)), host }
             }

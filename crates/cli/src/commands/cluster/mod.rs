@@ -1,6 +1,7 @@
 //! `shardroot cluster`
 
 mod add_partition;
+mod census;
 mod create;
 mod drain;
 pub mod fleet;
@@ -8,6 +9,7 @@ mod force_recover;
 mod health;
 pub mod init;
 mod replace;
+mod silence;
 mod status;
 pub mod topology;
 mod up;

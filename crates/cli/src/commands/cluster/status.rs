@@ -1,17 +1,13 @@
 //! `shardroot cluster status`
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use shardroot_wire::pb::Placement;
 
+use super::census;
 use super::fleet::{Report, Seeds};
 use super::health::{self, Problem, Severity};
 use crate::output::Output;
 
-/// How long a node has to answer. All are asked at once, so dead ones cost this much in all.
-const PATIENCE: Duration = Duration::from_secs(1);
 /// In a cluster with more partitions than this, people see only the problems unless they ask.
 const SCREENFUL: usize = 10;
 
@@ -20,6 +16,9 @@ pub struct Args {
     /// List every node, even in a large cluster. JSON always does
     #[arg(long)]
     all: bool,
+    /// Ask only this partition's nodes
+    #[arg(long, value_name = "N")]
+    partition: Option<u32>,
     /// Fail if there is any problem worse than a warning
     #[arg(long)]
     check: bool,
@@ -54,23 +53,22 @@ struct Node {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let status = crate::runtime::block_on(gather(&args.seeds))?;
+    let status = crate::runtime::block_on(gather(&args.seeds, args.partition))?;
     out.line_as(&status, || status.text(args.all))?;
     ensure!(status.healthy || !args.check, "the cluster has problems");
     Ok(())
 }
 
-async fn gather(seeds: &Seeds) -> Result<Status> {
-    let (fleet, map) = seeds.connect().await?;
-    let survey = |placement: Placement| {
-        let fleet = fleet.clone();
-        tokio::spawn(async move { (fleet.survey(&placement, PATIENCE).await, placement) })
-    };
-    let surveys: Vec<_> = map.placements.into_iter().map(survey).collect();
+async fn gather(seeds: &Seeds, only: Option<u32>) -> Result<Status> {
+    let (fleet, mut map) = seeds.connect().await?;
+    if let Some(only) = only {
+        map.placements.retain(|placement| placement.partition == only);
+        ensure!(!map.placements.is_empty(), "the cluster has no partition {only}");
+    }
+    let surveys = census::take(&fleet, &map.placements).await?;
     let (mut problems, mut partitions) = (Vec::new(), Vec::new());
-    for survey in surveys {
-        let (reports, placement) = survey.await?;
-        problems.extend(health::problems(&placement, &reports));
+    for (placement, reports) in map.placements.iter().zip(surveys) {
+        problems.extend(health::problems(placement, &reports));
         let nodes = reports.into_iter().map(Node::from).collect();
         partitions.push(Partition { partition: placement.partition, nodes });
     }

@@ -2,7 +2,10 @@
 
 use std::fs;
 
+use futures_util::TryStreamExt;
 use serde_json::json;
+use shardroot_wire::pb::RelayRequest;
+use shardroot_wire::pb::cluster_client::ClusterClient;
 
 use super::rig::{Rig, copy_dir, faults, reports};
 use crate::support::{Cluster, Signal, eventually, shardroot};
@@ -28,6 +31,38 @@ fn any_node_leads_a_client_to_any_partition_while_others_are_down() {
     );
     assert_eq!(problems[4]["severity"], "degraded");
     assert!(problems.len() == 5 && reports(&status, &rig.addr(8)), "{status}");
+
+    let only = |partition| rig.call_at(3, &["cluster", "status", "--partition", partition]).run();
+    let status = only("2").success().last();
+    assert!(faults(&status).len() == 1 && status["partitions"][0]["partition"] == 2, "{status}");
+    only("3").fails_with("no partition 3");
+}
+
+#[test]
+fn a_large_cluster_is_surveyed_through_relays_and_dead_ones_hide_nothing() {
+    let mut rig = Rig::blank(12, &["--shards=8"]);
+    rig.init(12, 1).run().success();
+    rig.kill(1);
+    rig.signal(2, Signal::STOP);
+
+    let relayed = |partitions| {
+        shardroot_server::runtime().unwrap().block_on(async {
+            let mut node = ClusterClient::new(shardroot_wire::dial(&rig.addr(0), None).unwrap());
+            let answers = node.relay(RelayRequest { partitions }).await?.into_inner();
+            answers.map_ok(|it| it.addr).try_collect::<Vec<_>>().await
+        })
+    };
+    assert_eq!(relayed(vec![1, 2, 3, 99]).unwrap(), [rig.addr(3)]);
+    assert!(relayed((0..33).collect()).unwrap_err().message().contains("at most 32"));
+
+    // The second group now has no node that could relay.
+    rig.kill(10);
+    rig.signal(11, Signal::STOP);
+    let status = rig.call_at(0, &["cluster", "status"]).run().success().last();
+    let partitions = status["partitions"].as_array().unwrap();
+    let down = partitions.iter().filter(|it| it["nodes"][0]["role"] == "down");
+    assert_eq!(down.map(|it| &it["partition"]).collect::<Vec<_>>(), [1, 2, 10, 11]);
+    assert_eq!(partitions.len(), 12);
 }
 
 #[test]

@@ -1,0 +1,37 @@
+//! Asks a few partitions' nodes how they are, so that an operator need not connect to each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::{BoxStream, FuturesUnordered};
+use shardroot_wire::Malformed;
+use shardroot_wire::pb::cluster_client::ClusterClient;
+use shardroot_wire::pb::{DescribeRequest, Description};
+use tokio::time::timeout;
+use tonic::Status;
+
+use super::Shared;
+
+/// Each node that is asked costs a handshake on the threads that also carry commits.
+const MOST_PARTITIONS: usize = 32;
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub type Descriptions = BoxStream<'static, Result<Description, Status>>;
+
+/// The descriptions of those of the partitions' nodes that answer, as they come.
+pub async fn describe(shared: &Arc<Shared>, partitions: &[u32]) -> Result<Descriptions, Status> {
+    if partitions.len() > MOST_PARTITIONS {
+        return Err(Malformed("a node asks at most 32 partitions at a time").into());
+    }
+    let placements = shared.load_map().await.placements.into_iter();
+    let hosts = placements.filter(|it| partitions.contains(&it.partition)).flat_map(|it| it.hosts);
+    let calls: FuturesUnordered<_> = hosts.map(|host| ask(shared.clone(), host.addr)).collect();
+    Ok(calls.filter_map(std::future::ready).map(Ok).boxed())
+}
+
+async fn ask(shared: Arc<Shared>, addr: String) -> Option<Description> {
+    let mut node = ClusterClient::new(shared.dial(&addr).ok()?);
+    let answer = timeout(PATIENCE, node.describe(DescribeRequest::default())).await.ok()?;
+    Some(answer.ok()?.into_inner()).filter(|description| description.addr == addr)
+}
