@@ -106,6 +106,12 @@ def observer(lines: list[Record], history: list[Record]) -> Iterator[Broken]:
             yield Broken("observed", f"{line} is not stale, and seq {due} is over a second old")
 
 
+def fresh_at_end(lines: list[Record], since: float) -> Iterator[Broken]:
+    """Check that a resting node's observer spoke from `since` on, and did not stay stale."""
+    if all(line["stale"] for line in lines if line["at"] >= since):
+        yield Broken("observed", f"an observer is stale or silent from second {since} on")
+
+
 def roots(
     returned: list[Record], shown: list[Record], blind: list[tuple[float, float]]
 ) -> Iterator[Broken]:
@@ -124,3 +130,16 @@ def roots(
             start <= record["at"] <= end for start, end in blind
         ):
             yield Broken("observed", f"{record} was shown and never returned")
+
+
+def healed(status: Record, partition: int, addrs: set[str]) -> Iterator[Broken]:
+    """Check the last `cluster status`: the partition has the right nodes, well and at one root."""
+    found = [it["nodes"] for it in status.get("partitions", []) if it["partition"] == partition]
+    nodes = found[0] if found else []
+    if {node["addr"] for node in nodes} != addrs:
+        yield Broken("replicated", f"it ends with {nodes}, and not with {sorted(addrs)}")
+    elif len({(node["seq"], node["root"]) for node in nodes}) > 1:
+        yield Broken("replicated", f"its copies differ at the end: {nodes}")
+    for problem in status.get("problems", []):
+        if problem["partition"] == partition and problem["severity"] != "warning":
+            yield Broken("replicated", f"it did not heal: {problem['message']}")

@@ -1,62 +1,108 @@
 """One run: who runs what, when, and which faults hit whom.
 
-Every machine works the whole plan out from the same arguments, so none needs to hear from another.
-That takes clocks that agree to within a second while the nodes are measured at rest.
+Every machine works the whole plan out from the same arguments, and needs only the time from the
+others. All times are in seconds from the start of the load.
 """
 
 import argparse
+import hashlib
 import json
 import random
-from dataclasses import dataclass, field, fields
+import re
+from dataclasses import MISSING, dataclass, field, fields
 from functools import cached_property
 
 FAULT_KINDS = ("kill", "pause", "old-disk", "empty-disk")
 
-# Seconds before the load. The witnesses start first, and then all is quiet but for empty commits.
-WITNESS_LEAD = 22
-QUIET = (12, 5)
+WITNESSES_START = -22
+# Nodes that get only empty commits are measured for this long, before the load and after it.
+REST = 7
+FIRST_REST = -12
 WARMUP = 3
+
+
+def listen_host(host: str) -> str:
+    """Give the address to listen on. Loopback hosts share a machine, so each takes only its own."""
+    return host if host.startswith("127.") else "0.0.0.0"
 
 
 @dataclass(frozen=True)
 class Node:
     """One `shardroot serve`."""
 
-    machine: int
+    host: str
+    port: int
     partition: int
-    addr: str
+
+    @property
+    def addr(self) -> str:
+        """Its address and name."""
+        return f"{self.host}:{self.port}"
 
 
 @dataclass(frozen=True)
 class Fault:
-    """What the rig does to a node, and for how long."""
+    """What the rig does to a node. It starts from `at` on, once the partition is healthy."""
 
     kind: str
     node: Node
     at: float
-    until: float
+
+
+@dataclass(frozen=True)
+class Move:
+    """A `cluster replace`, and when to run it."""
+
+    old: Node
+    new: Node
+    at: int
 
 
 @dataclass(frozen=True)
 class Plan:
     """The arguments that all machines share."""
 
-    hosts: list[str] = field(metadata={"help": "the machines that run nodes, with commas"})
-    start_at: int = field(metadata={"help": "when the load starts, in seconds since 1970"})
+    hosts: list[str] = field(
+        default_factory=list, metadata={"help": "the machines that run nodes, with commas"}
+    )
+    loaders: list[str] = field(
+        default_factory=list,
+        metadata={"help": "machines that send the load; without any, the hosts do"},
+    )
+    lose: list[str] = field(
+        default_factory=list,
+        metadata={
+            "help": "hosts that will be destroyed: HOST for one that returns with an empty disk, "
+            "and HOST=SPARE@SECOND for one that another machine replaces"
+        },
+    )
+    lead: int = field(
+        default=35, metadata={"help": "seconds from the first machine's start to the load"}
+    )
     duration: int = field(default=60, metadata={"help": "seconds of load"})
+    settle: int = field(
+        default=40, metadata={"help": "seconds after it, by which all must be healthy and at rest"}
+    )
     rate: int = field(default=25000, metadata={"help": "commits a second for each partition"})
     workload: str = field(default="standard", metadata={"help": "as for `shardroot bench`"})
     replicas: int = field(default=3, metadata={"help": "1 or 3"})
     nodes_per_host: int = field(default=1, metadata={"help": "each has its own port"})
-    port: int = field(default=7400, metadata={"help": "the first port on each host"})
+    port: int = field(
+        default=7400,
+        metadata={"help": "the first port on each host. The rig tells the time on it, over UDP"},
+    )
     shards: int = field(default=4096, metadata={"help": "in each store"})
     serve: str = field(default="--fsync-delay=1ms", metadata={"help": "more flags for each node"})
-    load_machines: int = field(
-        default=0, metadata={"help": "machines after the hosts that send the load; 0: the hosts do"}
+    faults: list[str] = field(
+        default_factory=list, metadata={"help": f"any of {','.join(FAULT_KINDS)}"}
     )
-    faults: str = field(default="", metadata={"help": f"any of {','.join(FAULT_KINDS)}"})
+    fault_partitions: int = field(
+        default=0, metadata={"help": "only the first so many partitions get them; 0: all do"}
+    )
     fail_share: float = field(default=0.05, metadata={"help": "of the nodes, in each wave"})
-    fault_seconds: int = field(default=8, metadata={"help": "a wave's length; twice that apart"})
+    fault_seconds: int = field(
+        default=8, metadata={"help": "a fault's length; waves are twice that apart"}
+    )
     root_sample: int = field(default=16, metadata={"help": "record one root in this many"})
     seed: int = field(default=0, metadata={"help": "decides the faults"})
 
@@ -64,13 +110,12 @@ class Plan:
     def add_arguments(parser: argparse.ArgumentParser) -> None:
         """Give `parser` a flag for each field."""
         for item in fields(Plan):
-            needed = item.name in ("hosts", "start_at")
-            kinds = {"hosts": lambda text: text.split(","), "start_at": int}
+            is_list = item.default is MISSING
             parser.add_argument(
                 "--" + item.name.replace("_", "-"),
-                type=kinds.get(item.name, type(item.default)),
-                required=needed,
-                default=None if needed else item.default,
+                type=(lambda text: text.split(",")) if is_list else type(item.default),
+                required=item.name == "hosts",
+                default=[] if is_list else item.default,
                 help=item.metadata["help"],
             )
 
@@ -82,33 +127,66 @@ class Plan:
     def __post_init__(self) -> None:
         if len(self.hosts) * self.nodes_per_host % self.replicas:
             raise SystemExit(f"the count of nodes must be a multiple of {self.replicas}")
-        if unknown := set(self.fault_kinds) - set(FAULT_KINDS):
+        if unknown := set(self.faults) - set(FAULT_KINDS):
             raise SystemExit(f"no such fault: {', '.join(unknown)}")
-        if self.replicas == 1 and {"old-disk", "empty-disk"} & set(self.fault_kinds):
+        if self.replicas == 1 and (self.lose or {"old-disk", "empty-disk"} & set(self.faults)):
             raise SystemExit("a lone node cannot survive losing its disk")
+        if self.lose and (not self.loaders or self.nodes_per_host > 1):
+            raise SystemExit("--lose needs --loaders, and one node on each host")
+        for loss in self.lose:
+            if not re.fullmatch(r"[^=]+(=[^@]+@\d+)?", loss) or self.lost - set(self.hosts):
+                raise SystemExit("--lose takes HOST or HOST=SPARE@SECOND, with a HOST of --hosts")
+        if self.lead <= -WITNESSES_START or self.settle <= REST:
+            raise SystemExit(f"--lead must be above {-WITNESSES_START}, and --settle above {REST}")
+
+    @cached_property
+    def digest(self) -> bytes:
+        """Tells this run from others on the same machines."""
+        return hashlib.sha256(repr(self).encode()).digest()
 
     @property
-    def fault_kinds(self) -> list[str]:
-        """The faults that the rig causes itself."""
-        return [kind for kind in self.faults.split(",") if kind]
+    def end(self) -> int:
+        """When the last checks are made."""
+        return self.duration + self.settle
 
     @property
-    def end_at(self) -> int:
-        """When the load ends."""
-        return self.start_at + self.duration
+    def machines(self) -> list[str]:
+        """Every machine that runs the rig."""
+        return [*self.loaders, *self.hosts, *(move.new.host for move in self.moves)]
+
+    @property
+    def admin(self) -> str:
+        """The machine that starts the clock, and creates and watches the cluster."""
+        return self.machines[0]
 
     @cached_property
     def nodes(self) -> list[Node]:
-        """Neighbouring hosts share a partition."""
+        """The nodes that the cluster starts with. Neighbouring hosts share a partition."""
         count = len(self.hosts)
         return [
-            Node(
-                at % count,
-                at // self.replicas,
-                f"{self.hosts[at % count]}:{self.port + at // count}",
-            )
+            Node(self.hosts[at % count], self.port + at // count, at // self.replicas)
             for at in range(count * self.nodes_per_host)
         ]
+
+    @property
+    def lost(self) -> set[str]:
+        """The hosts that are destroyed, with all that they recorded."""
+        return {loss.partition("=")[0] for loss in self.lose}
+
+    @cached_property
+    def moves(self) -> list[Move]:
+        """The lost nodes that spares replace."""
+        moves = []
+        for host, spare, at in (re.split("[=@]", loss) for loss in self.lose if "=" in loss):
+            old = self.nodes[self.hosts.index(host)]
+            moves.append(Move(old, Node(spare, old.port, old.partition), int(at)))
+        return moves
+
+    @property
+    def last_nodes(self) -> list[Node]:
+        """The nodes that the cluster ends with."""
+        moved = {move.old: move.new for move in self.moves}
+        return [moved.get(node, node) for node in self.nodes]
 
     @property
     def partitions(self) -> range:
@@ -116,32 +194,44 @@ class Plan:
         return range(len(self.nodes) // self.replicas)
 
     def members(self, partition: int) -> list[Node]:
-        """Give a partition's nodes."""
+        """Give a partition's first nodes. A client must find any later one by itself."""
         return self.nodes[partition * self.replicas : (partition + 1) * self.replicas]
 
-    def loads(self, machine: int) -> dict[int, float]:
-        """Give the rate that `machine` sends to each partition."""
-        if self.load_machines:
-            mine = machine - len(self.hosts)
-            return {p: self.rate for p in self.partitions if p % self.load_machines == mine}
+    def target(self, partition: int) -> list[str]:
+        """Give the flags that aim a command at a partition."""
+        addrs = ",".join(node.addr for node in self.members(partition))
+        return [f"--addr={addrs}", f"--partition={partition}"]
+
+    def nodes_on(self, host: str) -> list[Node]:
+        """Give the nodes that `host` runs."""
+        spares = [move.new for move in self.moves]
+        return [node for node in self.nodes + spares if node.host == host]
+
+    def loads(self, host: str) -> dict[int, float]:
+        """Give the rate that `host` sends to each partition."""
+        if self.loaders:
+            count = len(self.loaders)
+            return {p: self.rate for p in self.partitions if self.loaders[p % count] == host}
         rates: dict[int, float] = {}
-        for node in self.nodes:
-            if node.machine == machine:
-                rates[node.partition] = rates.get(node.partition, 0) + self.rate / self.replicas
+        for node in self.nodes_on(host):
+            rates[node.partition] = rates.get(node.partition, 0) + self.rate / self.replicas
         return rates
+
+    def witnessed(self, host: str) -> set[int]:
+        """Give the partitions that `host` has a witness for."""
+        return {node.partition for node in self.nodes_on(host)} | self.loads(host).keys()
 
     def schedule(self) -> list[Fault]:
         """Draw waves of faults, each with at most one node of a partition."""
         draw = random.Random(self.seed)
-        hit = min(len(self.partitions), max(1, round(self.fail_share * len(self.nodes))))
+        partitions = self.partitions[: self.fault_partitions or None]
+        hit = min(len(partitions), max(1, round(self.fail_share * len(self.nodes))))
         length = self.fault_seconds
-        waves = range(self.start_at + length, self.end_at - 2 * length + 1, 2 * length)
+        waves = range(length, self.duration - 2 * length + 1, 2 * length)
         return [
-            Fault(
-                draw.choice(self.fault_kinds), draw.choice(self.members(partition)), at, at + length
-            )
-            for at in (waves if self.fault_kinds else ())
-            for partition in draw.sample(self.partitions, hit)
+            Fault(draw.choice(self.faults), draw.choice(self.members(partition)), at)
+            for at in (waves if self.faults else ())
+            for partition in draw.sample(partitions, hit)
         ]
 
     def topology(self) -> str:

@@ -10,9 +10,12 @@ import json
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
-from .plan import QUIET, WITNESS_LEAD, Plan
+from . import records
+from .plan import FIRST_REST, REST, WITNESSES_START
 from .records import Record, Recorder
+from .site import Site
 
 GAP = 0.1
 
@@ -51,10 +54,16 @@ class Ledger:
         }
 
 
-def _requests(plan: Plan, ledger: Ledger) -> Iterator[Record]:
+def history_path(site: Site, partition: int) -> Path:
+    """Give the file with all that this machine's witnesses of `partition` sent and got."""
+    return site.work / f"{partition}.witnessed"
+
+
+def _requests(site: Site, ledger: Ledger) -> Iterator[Record]:
     n = 0
-    while (now := time.time()) < plan.end_at:
-        if QUIET[0] + 4 > plan.start_at - now > QUIET[1] - 1:
+    while (now := site.clock.now()) < site.plan.end:
+        # A node's last checkpoint takes the 4 s before the first rest.
+        if FIRST_REST - 4 < now < FIRST_REST + REST + 1 or now >= site.plan.duration:
             yield {"ops": []}
             continue
         n += 1
@@ -65,33 +74,40 @@ def _requests(plan: Plan, ledger: Ledger) -> Iterator[Record]:
             yield ledger.commit(n - 9)
 
 
-async def run(
-    plan: Plan, apply: list[str], ledger: Ledger, earlier: list[Ledger], log: Recorder
-) -> None:
-    """Send requests one at a time until the load ends, and then read every ledger whole."""
-    await asyncio.sleep(plan.start_at - WITNESS_LEAD - time.time())
+async def run(site: Site, partition: int) -> None:
+    """Send requests one at a time until the end, and then read every ledger whole."""
+    path = history_path(site, partition)
+    log = Recorder(path)
+    earlier = sorted({record["ledger"] for record in records.read(path)})
+    ledgers = [
+        Ledger(name, site.plan.shards)
+        for name in (*earlier, f"witness-{site.host}-{time.monotonic_ns()}")
+    ]
+    apply = [site.binary, "apply", *site.plan.target(partition)]
     pipe = asyncio.subprocess.PIPE
     process = None
 
-    async def ask(name: str, request: Record, *, final: bool = False) -> Record:
+    async def ask(ledger: Ledger, request: Record, *, final: bool = False) -> None:
         nonlocal process
         if process is None or process.stdout is None or process.stdout.at_eof():
             process = await asyncio.create_subprocess_exec(
                 *apply, stdin=pipe, stdout=pipe, limit=1 << 26
             )
         assert process.stdin and process.stdout
-        log.write(ledger=name, at=time.time(), sent=request, final=final)
+        log.write(ledger=ledger.name, at=site.clock.now(), sent=request, final=final)
         process.stdin.write(json.dumps(request).encode() + b"\n")
         line = await process.stdout.readline()
         result: Record = json.loads(line) if line else {"error": "unknown"}
-        log.write(ledger=name, at=time.time(), got=result)
-        return result
+        log.write(ledger=ledger.name, at=site.clock.now(), got=result)
+        if "root_seq" in result:
+            site.sample("returned", partition, result["root_seq"], result["root"])
 
-    for request in _requests(plan, ledger):
-        await ask(ledger.name, request)
+    await site.clock.until(WITNESSES_START)
+    for request in _requests(site, ledgers[-1]):
+        await ask(ledgers[-1], request)
         await asyncio.sleep(GAP)
-    for each in [*earlier, ledger]:
-        await ask(each.name, each.read(1_000_000), final=True)
+    for ledger in ledgers:
+        await ask(ledger, ledger.read(1_000_000), final=True)
     if process and process.stdin:
         process.stdin.close()
         await process.wait()

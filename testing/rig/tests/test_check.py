@@ -80,6 +80,9 @@ def test_an_observer_may_not_go_back_or_lag_in_silence():
     )
     assert list(check.observer([line(1.5, 10), line(3, 10)], history()))
     assert list(check.observer([line(0, 20), line(0.5, 10)], history()))
+    assert not list(check.fresh_at_end([line(8, 20, stale=True), line(9, 20)], 8))
+    assert list(check.fresh_at_end([line(7, 20), line(9, 20, stale=True)], 8))
+    assert list(check.fresh_at_end([line(7, 20)], 8))
 
 
 def test_a_root_must_have_been_returned_and_be_the_only_one():
@@ -88,3 +91,18 @@ def test_a_root_must_have_been_returned_and_be_the_only_one():
     assert not list(check.roots([], [shown], [(8, 10)]))
     assert promises(check.roots([], [shown], [(1, 2)])) == {"observed"}
     assert promises(check.roots(returned, [{**shown, "root": "b"}], [])) == {"replicated"}
+
+
+def test_a_partition_must_end_well_on_the_right_nodes_at_one_root():
+    def ends(second, problems=()):
+        nodes = [
+            {"addr": "a", "seq": 4, "root": "x"},
+            {"addr": "b", "seq": 4, "root": "x"} | second,
+        ]
+        status = {"partitions": [{"partition": 0, "nodes": nodes}], "problems": list(problems)}
+        return promises(check.healed(status, 0, {"a", "b"}))
+
+    sick = {"partition": 0, "severity": "degraded", "message": "b does not vote yet"}
+    assert ends({}) == ends({}, [sick | {"partition": 1}]) == set()
+    assert ends({"addr": "c"}) == ends({"seq": 3}) == ends({}, [sick]) == {"replicated"}
+    assert promises(check.healed({}, 0, {"a"})) == {"replicated"}

@@ -1,0 +1,61 @@
+"""The operator's part: creates the cluster, watches its health, and replaces lost machines."""
+
+import asyncio
+
+from . import check
+from .plan import WITNESSES_START, Move
+from .records import Record
+from .site import Site
+
+
+async def run(site: Site) -> None:
+    """Do all of that, and check at the end that every partition is whole again."""
+    plan = site.plan
+    if site.started < 0:
+        await _create(site)
+    await asyncio.gather(_watch(site), *(_replace(site, move) for move in plan.moves))
+    status = await _status(site)
+    for partition in plan.partitions:
+        addrs = {node.addr for node in plan.last_nodes if node.partition == partition}
+        for broken in check.healed(status, partition, addrs):
+            site.broken(partition, broken)
+    site.out.write(kind="ended")
+
+
+async def _create(site: Site) -> None:
+    topology = site.work / "topology.toml"
+    topology.write_text(site.plan.topology())
+    while site.clock.now() < 0 and not await site.result("cluster", "init", str(topology)):
+        await asyncio.sleep(1)
+    site.out.write(kind="created", took=site.clock.now() - site.started)
+
+
+def _seeds(site: Site) -> str:
+    return "--addr=" + ",".join(node.addr for node in site.plan.nodes[:3])
+
+
+async def _status(site: Site) -> Record:
+    began = site.clock.now()
+    status = await site.result("cluster", "status", _seeds(site))
+    if status:
+        sick = {it["partition"] for it in status["problems"] if it["severity"] != "warning"}
+        site.out.write(kind="status", at=began, took=site.clock.now() - began, sick=sorted(sick))
+    return status
+
+
+async def _watch(site: Site) -> None:
+    gap = max(0.5, len(site.plan.nodes) / 100)
+    await site.clock.until(WITNESSES_START)
+    while site.clock.now() + gap < site.plan.end:
+        await _status(site)
+        await asyncio.sleep(gap)
+
+
+async def _replace(site: Site, move: Move) -> None:
+    await site.clock.until(move.at)
+    command = ["cluster", "replace", move.old.addr, move.new.addr, _seeds(site)]
+    while site.clock.now() < site.plan.end:
+        if await site.result(*command):
+            site.out.write(kind="replaced", took=site.clock.now() - move.at)
+            return
+        await asyncio.sleep(1)
