@@ -118,7 +118,9 @@ fn on_a_busy_core<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     thread::scope(|scope| {
         scope.spawn(|| {
             sched_setaffinity(None, &core).unwrap();
-            while !done.load(Ordering::Relaxed) {}
+            while !done.load(Ordering::Relaxed) {
+                std::hint::spin_loop();
+            }
         });
         let worker = scope.spawn(|| sched_setaffinity(None, &core).map(|()| work()).unwrap());
         let result = worker.join();
