@@ -27,7 +27,7 @@ use crate::{Error, Result, ShardId};
 const LONGEST_GAP: Duration = Duration::from_secs(60);
 /// A checkpoint costs a sync for each dirty shard, however little it covers. One that comes sooner
 /// than this must be forced by the full `checkpoint_bytes`.
-const SHORTEST_EASY_GAP: Duration = Duration::from_secs(6);
+const SHORTEST_EASY_GAP: Duration = Duration::from_secs(15);
 /// The longest that one checkpoint's syncs are spread over.
 const LONGEST_SPREAD: Duration = Duration::from_secs(4);
 /// How often pins and history are looked at.

@@ -18,6 +18,8 @@ use crate::format::{Dir, Name};
 
 /// The size of a quiet store's segments.
 const SMALL: u64 = 1 << 20;
+/// Zeros go to the disk this many at a time, so that a record's sync never queues behind them all.
+const STEP: u64 = 256 << 10;
 /// Above this many bytes a second, writing a segment twice costs more than its syncs save.
 const PREWRITE_RATE: u64 = 64 << 20;
 /// Unused segments to keep: one to move to, and the one that must always follow it.
@@ -32,6 +34,8 @@ pub(crate) struct Segments {
     making: Mutex<Option<Name>>,
     /// The names found at open are durable. A writer that died may have left one only in the cache.
     named: AtomicBool,
+    /// A record waits for the segment that is being made.
+    is_awaited: AtomicBool,
 }
 
 /// Makes the blank segments that a new log starts with, from `first` on, and makes them durable.
@@ -40,26 +44,23 @@ pub fn create_segments(files: &Files, first: u64, largest: u64) -> Result<()> {
     for number in first..=first + SPARES {
         // They may follow an older log's segments, where a crash must not leave a gap.
         files.sync_dir(Dir::Commits)?;
-        create(files, Name::Segment { number, size }, false)?;
+        create(files, Name::Segment { number, size }, || false)?;
     }
     files.sync_dir(Dir::Commits)
 }
 
-fn create(files: &Files, name: Name, prewrite: bool) -> Result<()> {
+/// Fills the segment with zeros for as long as `prewrite` says to, and leaves the rest a hole.
+fn create(files: &Files, name: Name, prewrite: impl Fn() -> bool) -> Result<()> {
     let draft = Name::Draft(Dir::Commits);
     let size = name.segment_size();
     files.remove(draft)?;
     let file = files.open(draft, Mode::Create)?;
     file.set_size(size)?;
-    if prewrite {
-        let zeros = vec![0; SMALL.min(size) as usize];
-        for offset in (0..size).step_by(zeros.len()) {
-            file.write(&zeros[..zeros.len().min((size - offset) as usize)], offset)?;
-            // In small steps, so that a record's sync never queues behind the whole file.
-            if offset % (4 * SMALL) == 3 * SMALL {
-                file.sync()?;
-            }
-        }
+    let zeros = vec![0; STEP.min(size) as usize];
+    for offset in (0..size).step_by(zeros.len()).take_while(|_| prewrite()) {
+        let end = size.min(offset + STEP);
+        file.write(&zeros[..(end - offset) as usize], offset)?;
+        file.write_back(offset..end)?;
     }
     file.sync()?;
     file.uncache();
@@ -75,8 +76,11 @@ impl Segments {
         let expired = listed.partition_point(|name| name.segment_number() == 0);
         listed.drain(..expired).try_for_each(|name| files.remove(name))?;
         let live = listed.split_off(listed.len() - unbroken_end(&listed).len());
-        let (live, named) = (Mutex::new(live.into()), AtomicBool::new(false));
-        Ok((Self { files, largest, live, making: Mutex::default(), named }, listed))
+        let (making, named, is_awaited) = Default::default();
+        Ok((
+            Self { files, largest, live: Mutex::new(live.into()), making, named, is_awaited },
+            listed,
+        ))
     }
 
     pub fn all(&self) -> Vec<Name> {
@@ -102,7 +106,15 @@ impl Segments {
             self.files.sync_dir(Dir::Commits)?;
             self.named.store(true, Ordering::SeqCst);
         }
-        if self.name(number + 1).is_some() { Ok(()) } else { self.extend(number + 1, SMALL, false) }
+        if self.name(number + 1).is_some() {
+            return Ok(());
+        }
+        // The log has outrun its spares, so the next must last longer.
+        let size = self.name(number).map_or(SMALL, |last| 4 * last.segment_size());
+        self.is_awaited.store(true, Ordering::Relaxed);
+        let made = self.extend(number + 1, size, false);
+        self.is_awaited.store(false, Ordering::Relaxed);
+        made
     }
 
     /// Makes the spares after `current`, large enough for `bytes_per_second`.
@@ -127,7 +139,9 @@ impl Segments {
                 let new = Name::Segment { number, size: old.map_or(size, Name::segment_size) };
                 match old {
                     Some(old) => self.files.rename(old, new)?,
-                    None => create(&self.files, new, prewrite)?,
+                    None => create(&self.files, new, || {
+                        prewrite && !self.is_awaited.load(Ordering::Relaxed)
+                    })?,
                 }
                 name = Some(new);
             }
