@@ -16,6 +16,10 @@ pub struct Options {
     pub identity: Option<Info>,
     /// Bytes for all shards' recent writes, cached blocks and queued commits together.
     pub memory: u64,
+    /// For a process that does little but run this store: what tells its resident bytes, such as
+    /// [`resident_bytes`](crate::env::resident_bytes). The store then gives up as much of `memory`
+    /// as it takes, up to half, to keep the whole process within `memory` and 128 MiB.
+    pub resident: Option<fn() -> u64>,
     /// Bytes of history to keep. By default, an hour of it or 2% of the disk, whichever is less.
     pub history: Option<u64>,
     /// A batch's part of a shard up to this size is copied into the commit record, and the shard's
@@ -55,6 +59,7 @@ impl Default for Options {
             shards: None,
             identity: None,
             memory: 1 << 30,
+            resident: None,
             history: None,
             carry_limit: 1 << 20,
             carry_cap: 8 << 20,

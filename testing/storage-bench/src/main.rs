@@ -21,7 +21,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
 use shardroot_store::disk::OsDisk;
-use shardroot_store::env::Env;
+use shardroot_store::env::{Env, resident_bytes};
 use shardroot_store::{Options, Store};
 
 use crate::traffic::Traffic;
@@ -88,6 +88,7 @@ impl Args {
         let options = Options {
             shards: Some(self.shards),
             memory: self.memory.0,
+            resident: Some(resident_bytes),
             history: Some(self.live.0 / 50),
             ..Options::creating()
         };

@@ -52,6 +52,7 @@ impl StoreArgs {
             create,
             shards: self.shards,
             memory: self.memory.map_or(defaults.memory, |size| size.0),
+            resident: Some(shardroot_store::env::resident_bytes),
             history: self.history.map(|size| size.0),
             carry_limit: self.carry_limit.map_or(defaults.carry_limit, |size| size.0),
             pin_cap: self.pin_cap.map(|size| size.0),

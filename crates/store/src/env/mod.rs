@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 
-pub use os::raise_descriptor_limit;
+pub use os::{raise_descriptor_limit, resident_bytes};
 
 use crate::disk::{Disk, OsDisk};
 

@@ -31,6 +31,14 @@ pub(super) fn random() -> u64 {
     getrandom::u64().expect("Linux always has random numbers")
 }
 
+/// This process's resident memory, or 0 if `/proc` does not say.
+#[expect(clippy::disallowed_methods, reason = "this is no file of a store")]
+pub fn resident_bytes() -> u64 {
+    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0u64);
+    pages * rustix::param::page_size() as u64
+}
+
 /// Raises the process's soft limit on open files to its hard limit, and gives the limit in force.
 pub fn raise_descriptor_limit() -> usize {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);

@@ -27,6 +27,7 @@ pub use stats::{ShardStats, StorageStats};
 
 use self::pace::Throttle;
 use self::planner::Planner;
+use self::policy::Budget;
 use crate::ShardId;
 use crate::core::Core;
 use crate::env::Pool;
@@ -83,8 +84,11 @@ impl Core {
         self.maintenance.throttle.lock().wait(&self.forest, self.now())
     }
 
-    /// Starts whatever was waiting only for time to pass.
+    /// Looks at the process's memory, and starts whatever was waiting only for time to pass.
     pub fn tick_maintenance(self: &Arc<Self>) {
+        if let Some(resident) = self.options.resident {
+            self.forest.withhold(Budget(self.options.memory).withheld(resident()));
+        }
         let (now, planner) = (self.now(), self.maintenance.planner.try_lock());
         if planner.is_some_and(|planner| planner.is_due(now, self.maintenance.is_idle(now))) {
             self.poke_planner();
@@ -111,7 +115,7 @@ impl Core {
             planner.noticed(shard, self.tree(shard).status(&self.forest), now);
         }
 
-        let limit = planner.budget.logs(self.forest.cache_memory());
+        let limit = planner.budget.logs(self.forest.cache_memory() + self.forest.withheld());
         planner.choose_logs(limit, now);
         self.close_logs(&mut planner, now);
         let jobs: Vec<_> = std::iter::from_fn(|| planner.next_job(limit, now, is_idle)).collect();

@@ -97,9 +97,6 @@ fn fit(mut options: Options, total: u64) -> Options {
     // On a small disk, the commit log must leave room for the data.
     options.segment_bytes = options.segment_bytes.min(total / 128);
     options.checkpoint_bytes = options.checkpoint_bytes.min(total / 16);
-    // Logs and cached blocks cost about a quarter more than is counted for them, in the allocator's
-    // slack and the cache's own entries. For a small budget, the process's allowance covers that.
-    options.memory -= options.memory.saturating_sub(256 << 20) / 4;
     options
 }
 

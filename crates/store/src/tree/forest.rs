@@ -15,6 +15,8 @@ use crate::table::{Access, Cache, Reader};
 pub struct Forest {
     files: Arc<Files>,
     memory: u64,
+    /// The part of `memory` that is left unspent, for what the process takes uncounted.
+    withheld: AtomicU64,
     cache: Cache,
     recall: Recall,
     /// Bytes in all memtables. The cache has the rest of the budget.
@@ -39,6 +41,7 @@ impl Forest {
         Arc::new(Self {
             files,
             memory,
+            withheld: 0.into(),
             cache,
             recall: Recall::new(memory / 6),
             logs: Arc::default(),
@@ -67,6 +70,15 @@ impl Forest {
         self.cache.misses.load(Ordering::Relaxed)
     }
 
+    pub(crate) fn withheld(&self) -> u64 {
+        self.withheld.load(Ordering::Relaxed)
+    }
+
+    /// Takes effect at the next [`rebalance`](Self::rebalance).
+    pub(crate) fn withhold(&self, bytes: u64) {
+        self.withheld.store(bytes, Ordering::Relaxed);
+    }
+
     pub(crate) fn log_growth(&self) -> u64 {
         self.growth.load(Ordering::Relaxed)
     }
@@ -82,7 +94,8 @@ impl Forest {
     /// Gives the cache what the logs leave of the budget. It may evict, so `append` never calls it.
     pub(crate) fn rebalance(&self) {
         let slack = self.memory / 64;
-        let left = self.memory.saturating_sub(self.log_memory() + self.recall.memory() + slack);
+        let taken = self.log_memory() + self.recall.memory() + self.withheld();
+        let left = self.memory.saturating_sub(taken + slack);
         self.cache.resize(left.max(self.memory / 8), slack);
     }
 

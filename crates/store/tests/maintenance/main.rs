@@ -319,6 +319,27 @@ fn a_shard_whose_log_is_damaged_is_refused_before_it_outgrows_the_budget() {
 }
 
 #[test]
+fn a_process_that_outgrows_its_allowance_takes_it_out_of_the_cache() {
+    static RESIDENT: AtomicU64 = AtomicU64::new(0);
+    let memory = 1 << 20;
+    let mut node = Node::new(9, memory);
+    node.fill(1, 0..10_000);
+    node.store.compact(None).unwrap();
+    node.store.close().unwrap();
+    node.options.resident = Some(|| RESIDENT.load(Relaxed));
+    node.reopen();
+    let cached_at = |resident| {
+        RESIDENT.store(resident, Relaxed);
+        node.world.run_for(Duration::from_secs(1));
+        node.check();
+        node.store.storage_stats().cache_memory
+    };
+    assert!(cached_at(memory + (50 << 20)) > memory / 8 * 7);
+    assert!(cached_at(memory + (128 << 20)) <= memory / 2);
+    assert!(cached_at(memory) > memory / 8 * 7, "it comes back if the process shrinks");
+}
+
+#[test]
 fn slow_flushes_slow_commits_down_and_memory_stays_within_the_budget() {
     let memory = 1 << 20;
     let mut node = Node::new(7, memory);
