@@ -20,6 +20,8 @@ const WRITE_BYTES: usize = 128 << 10;
 /// Bytes sent to the disk at a time. A commit's sync can queue behind them, so they stay few.
 const STEP_BYTES: u64 = 256 << 10;
 
+const PAGE: usize = 4 << 10;
+
 /// After a block that would not compress, this many are stored without trying.
 const PLAIN_STREAK: u32 = 7;
 
@@ -164,6 +166,13 @@ impl<'a> Writer<'a> {
         })
     }
 
+    /// An index should about fill a page, which is what the kernel reads and caches. Large blocks
+    /// take many keys to fill one, and their large filter is seldom read.
+    fn is_partition_full(&self) -> bool {
+        let keys = if self.block_bytes > PAGE { 2 * self.block_bytes } else { self.block_bytes };
+        self.hashes.len() >= keys || self.index.size() >= self.block_bytes.min(PAGE)
+    }
+
     /// Ends the data block before the `next` key, and its partition too if that is full.
     fn finish_data(&mut self, next: Option<&[u8]>) -> Result<()> {
         if self.data.is_empty() {
@@ -174,8 +183,7 @@ impl<'a> Writer<'a> {
         let bound = next.map_or(&self.last_key[..], |next| bound(&self.last_key, next));
         self.index.add(bound, |out| location.encode(out));
 
-        let partition_bytes = self.block_bytes.min(4 << 10);
-        if next.is_none() || self.hashes.len().max(self.index.size()) >= partition_bytes {
+        if next.is_none() || self.is_partition_full() {
             encode_filter(&mut self.hashes, &mut self.body);
             let filter = self.output.frame(&mut self.body, false)?;
             self.index.finish(&mut self.body);
