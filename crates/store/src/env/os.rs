@@ -32,7 +32,6 @@ pub(super) fn random() -> u64 {
 }
 
 /// This process's resident memory, or 0 if `/proc` does not say.
-#[expect(clippy::disallowed_methods, reason = "this is no file of a store")]
 pub fn resident_bytes() -> u64 {
     let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
     let pages = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0u64);
