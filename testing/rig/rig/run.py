@@ -48,12 +48,10 @@ class Run:
 
     def _outage(self, fault: Record) -> Outage:
         partition, until = fault["partition"], fault["until"]
-        well = (
-            status["at"]
-            for status in self.by_kind["status"]
-            if status["at"] >= until and partition not in status["sick"]
-        )
-        healed = min(well, default=self.plan.end)
+        well = [it["at"] for it in self.by_kind["status"] if partition not in it["sick"]]
+        # The rig's own faults begin when they find the partition well, which may be for a moment.
+        well += [it["at"] for it in self.by_partition["fault", partition] if "due" in it]
+        healed = min((at for at in well if at >= until), default=self.plan.end)
         return Outage(fault["what"], partition, fault["at"], until, healed)
 
     def blind(self, partition: int) -> list[tuple[float, float]]:

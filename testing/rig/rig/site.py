@@ -37,8 +37,9 @@ class Site:
             async for line in process.stdout:
                 yield json.loads(line)
         finally:
-            with contextlib.suppress(ProcessLookupError):
-                process.kill()
+            if not process.stdout.at_eof():
+                with contextlib.suppress(ProcessLookupError):
+                    process.kill()
             await process.wait()
 
     async def result(self, *args: str) -> Record:
