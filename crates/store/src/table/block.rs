@@ -8,6 +8,7 @@
 //! that leaves every entry readable by itself, so a search decodes nothing that it passes over and
 //! a reverse scan costs the same as a forward one.
 
+use std::hint::black_box;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -17,6 +18,9 @@ use crate::format::entry::{put_bytes, take_bytes};
 
 /// A builder that has passed this size must take no more entries: their starts would not fit.
 pub(super) const LIMIT: usize = 60 << 10;
+
+/// The entries that a search looks at in one step.
+const FAN_OUT: usize = 15;
 
 /// A block in memory. Malformed entries read as empty ones.
 #[derive(Clone, Default)]
@@ -82,10 +86,32 @@ impl Block {
             return if key < prefix { 0 } else { self.count };
         };
         let (body, starts) = self.split();
-        starts.partition_point(|start| {
+        let is_lower = |start: &[u8; 2]| {
             let mut entry = body.get(position(start)..).unwrap_or_default();
             take_bytes(&mut entry).unwrap_or_default() < suffix
-        })
+        };
+        // A binary search would wait for memory at every step. Touching several entries first
+        // makes those waits overlap.
+        let (mut lower, mut rest) = (0, starts);
+        while !rest.is_empty() {
+            let stride = rest.len().div_ceil(FAN_OUT);
+            let mut pivots = [[0; 2]; FAN_OUT];
+            let pivots = &mut pivots[..rest.len() / stride];
+            for (pivot, group) in pivots.iter_mut().zip(rest.chunks_exact(stride)) {
+                *pivot = group[stride - 1];
+                touch(body, pivot);
+            }
+            let passed = stride * pivots.partition_point(is_lower);
+            lower += passed;
+            rest = &rest[passed..rest.len().min(passed + stride - 1)];
+        }
+        lower
+    }
+
+    /// Lets the waits for the memory of these `entries` overlap. Those beyond its end are ignored.
+    pub fn touch(&self, entries: impl Iterator<Item = usize>) {
+        let (body, starts) = self.split();
+        entries.map_while(|at| starts.get(at)).for_each(|start| touch(body, start));
     }
 
     /// How many keys lie below `edge`.
@@ -105,6 +131,11 @@ impl Block {
         let (suffix, payload) = self.entry(at);
         (key.strip_prefix(self.prefix()) == Some(suffix)).then_some(payload)
     }
+}
+
+/// Starts to bring the entry at `start` into the processor's cache.
+fn touch(body: &[u8], start: &[u8; 2]) {
+    black_box(body.get(position(start)).copied());
 }
 
 fn position(start: &[u8; 2]) -> usize {

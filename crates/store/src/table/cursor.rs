@@ -1,6 +1,7 @@
 //! Walks a run of tables in either direction.
 
 use std::borrow::Cow;
+use std::iter::successors;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,6 +23,9 @@ const DISK_AHEAD: u64 = 128 << 10;
 
 /// The most that a scan asks of the disk at a time.
 const SCAN_AHEAD: u64 = 256 << 10;
+
+/// The most entries of a cached block that a scan asks of memory at a time.
+const TOUCH_AHEAD: u64 = 48;
 
 /// A position in tables that are sorted and disjoint.
 pub(crate) struct Cursor<'a> {
@@ -180,7 +184,16 @@ impl<'a> Cursor<'a> {
             return Err(self.reader.malformed(table));
         }
         self.data.at = self.direction.first(self.data.block.below(edge));
-        self.settle(table)
+        let is_in_span = self.settle(table)?;
+        if is_in_span {
+            self.touch_ahead();
+        }
+        Ok(is_in_span)
+    }
+
+    fn touch_ahead(&self) {
+        let entries = successors(Some(self.data.at), |&at| Some(self.direction.step(at)));
+        self.data.block.touch(entries.take(self.wanted.min(TOUCH_AHEAD) as usize));
     }
 
     /// Moves on from the end of a block, and says if it is then at a key that it should visit.
@@ -193,6 +206,7 @@ impl<'a> Cursor<'a> {
                     return Ok(false);
                 }
             }
+            self.touch_ahead();
         }
         self.next.clear();
         self.next.extend_from_slice(self.data.block.prefix());
@@ -214,7 +228,7 @@ impl<'a> Cursor<'a> {
         let Some(partition) = self.reader.partition(table, top, self.partition)? else {
             return Ok(false);
         };
-        self.index = self.level(self.reader.part(table, partition.index)?);
+        self.index = self.level(self.reader.index(table, self.partition, &partition)?.into_owned());
         Ok(true)
     }
 

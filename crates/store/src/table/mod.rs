@@ -18,6 +18,7 @@ mod pins;
 mod ranges;
 mod reader;
 mod span;
+mod stems;
 mod verify;
 mod writer;
 
@@ -30,6 +31,7 @@ pub(crate) use parts::{Record, key_hash};
 pub(crate) use ranges::{Moment, Ranges};
 pub(crate) use reader::{Access, Reader, Step, Stop};
 pub(crate) use span::{Direction, Edge, Span};
+pub(crate) use stems::Stems;
 pub use verify::verify_table;
 pub(crate) use writer::Writer;
 

@@ -16,9 +16,9 @@ use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use xorf::Xor8;
 
-use super::Ranges;
 use super::block::Block;
 use super::frame::Location;
+use super::{Ranges, Stems};
 use crate::Seq;
 use crate::format::entry::{put_varint, take_varint};
 
@@ -36,6 +36,7 @@ pub(crate) struct Record<'a> {
 /// A table's range deletes, and where its partitions are.
 pub(super) struct Top {
     pub ranges: Ranges,
+    pub stems: Stems,
     pub partitions: Block,
 }
 
@@ -104,7 +105,9 @@ impl Cached {
     pub fn memory(&self) -> u64 {
         let own = match self {
             Cached::Block(block) => block.bytes().len(),
-            Cached::Top(top) => top.partitions.bytes().len() + 2 * top.ranges.memory(),
+            Cached::Top(top) => {
+                top.partitions.bytes().len() + 2 * top.ranges.memory() + top.stems.memory()
+            }
             Cached::Filter(filter) => filter.fingerprints.len(),
         };
         own as u64 + OVERHEAD
@@ -129,7 +132,8 @@ impl Part for Arc<Top> {
     fn parse(body: Bytes) -> Option<Self> {
         let mut rest = &body[..];
         let ranges = Ranges::decode(&body, &mut rest)?;
-        Some(Arc::new(Top { ranges, partitions: Block::parse(body.slice_ref(rest))? }))
+        let partitions = Block::parse(body.slice_ref(rest))?;
+        Some(Arc::new(Top { stems: ranges.stems(), ranges, partitions }))
     }
 
     fn into_cached(self) -> Cached {

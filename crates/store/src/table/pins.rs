@@ -2,8 +2,9 @@
 //!
 //! A point read passes through every run of its shard, and each visit to the cache writes to lines
 //! that other cores want. Top blocks and small tables' filters are most of those visits and few of
-//! the bytes, so they are kept where reading them writes nothing. Once their share of the budget
-//! is used up, further ones go through the cache like any other block.
+//! the bytes, so they are kept where reading them writes nothing. Index blocks join them while there
+//! is room to spare. Once their share of the budget is used up, further ones go through the cache
+//! like any other block.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 
 use xorf::Xor8;
 
+use super::block::Block;
 use super::parts::{Part, Top};
 
 /// Only a table with at most this many partitions keeps its filters.
@@ -23,6 +25,7 @@ pub(crate) struct Pins(Arc<OnceLock<Pinned<Table>>>);
 struct Table {
     top: Arc<Top>,
     filters: Box<[OnceLock<Pinned<Arc<Xor8>>>]>,
+    indexes: Box<[OnceLock<Pinned<Block>>]>,
 }
 
 struct Pinned<T> {
@@ -44,6 +47,10 @@ impl Allowance {
 
     pub fn used(&self) -> u64 {
         self.used.load(Relaxed)
+    }
+
+    fn has_spare(&self) -> bool {
+        self.used() < self.most / 2
     }
 
     fn pin<T>(&self, slot: &OnceLock<Pinned<T>>, bytes: u64, value: impl FnOnce() -> T) {
@@ -69,12 +76,27 @@ impl Pins {
         Some(&self.0.get()?.value.filters.get(partition)?.get()?.value)
     }
 
+    pub(super) fn index(&self, partition: usize) -> Option<&Block> {
+        Some(&self.0.get()?.value.indexes.get(partition)?.get()?.value)
+    }
+
     pub(super) fn offer_top(&self, top: &Arc<Top>, allowance: &Allowance) {
-        let slots = Some(top.partitions.len()).filter(|&len| len <= SMALL_TABLE).unwrap_or(0);
-        let bytes =
-            top.clone().into_cached().memory() + (slots * size_of::<Pinned<Table>>()) as u64;
-        let filters = || (0..slots).map(|_| OnceLock::new()).collect();
-        allowance.pin(&self.0, bytes, || Table { top: top.clone(), filters: filters() });
+        let partitions = top.partitions.len();
+        let filters = if partitions <= SMALL_TABLE { partitions } else { 0 };
+        let indexes = if allowance.has_spare() { partitions } else { 0 };
+        let slots = (filters + indexes) * size_of::<OnceLock<Pinned<Block>>>();
+        allowance.pin(&self.0, top.clone().into_cached().memory() + slots as u64, || Table {
+            top: top.clone(),
+            filters: (0..filters).map(|_| OnceLock::new()).collect(),
+            indexes: (0..indexes).map(|_| OnceLock::new()).collect(),
+        });
+    }
+
+    pub(super) fn offer_index(&self, partition: usize, index: &Block, allowance: &Allowance) {
+        let slot = self.0.get().and_then(|table| table.value.indexes.get(partition));
+        if let Some(slot) = slot.filter(|_| allowance.has_spare()) {
+            allowance.pin(slot, index.clone().into_cached().memory(), || index.clone());
+        }
     }
 
     pub(super) fn offer_filter(&self, partition: usize, filter: &Arc<Xor8>, allowance: &Allowance) {

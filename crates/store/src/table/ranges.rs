@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Edge, Span};
+use super::{Edge, Span, Stems};
 use crate::Seq;
 use crate::format::entry::{put_bytes, put_varint, take_bytes, take_varint};
 
@@ -118,6 +118,17 @@ impl Ranges {
         let last = self.steps.len().checked_sub(1)?;
         let open = self.steps[last].1 != Moment::default();
         Some(Span { start: self.edge(0), end: self.edge(last + usize::from(open)) })
+    }
+
+    /// The stems of the ranges that it deletes.
+    pub(super) fn stems(&self) -> Stems {
+        let mut stems = Stems::default();
+        for (at, (start, below)) in self.steps.iter().enumerate() {
+            if *below != Moment::default() {
+                stems.add(start, self.steps.get(at + 1).map(|next| &next.0[..]));
+            }
+        }
+        stems
     }
 
     /// The highest step.

@@ -55,11 +55,13 @@ pub(crate) struct Reader<'a> {
     pub access: Access,
 }
 
+/// The `seq` that wrote a key, and its value unless that deleted it.
+type Version = (Seq, Option<Bytes>);
+
 /// What one table knows of a key.
 #[derive(Default)]
 pub(crate) struct Probe {
-    /// The `seq` that wrote it, and its value unless that deleted it.
-    pub record: Option<(Seq, Option<Bytes>)>,
+    pub record: Option<Version>,
     /// Its versions below this, in older tables, are deleted.
     pub below: Moment,
 }
@@ -86,41 +88,70 @@ impl Reader<'_> {
     /// filters. So they are fetched only as reads turn out to miss.
     pub fn probe(&self, table: &TableMeta, key: &[u8], hash: u64, last: bool) -> Step<Probe> {
         let top = self.top(table)?;
-        let mut probe = Probe { record: None, below: top.ranges.below(key) };
+        let mut probe = Probe::default();
+        if top.stems.may_hold(key) {
+            probe.below = top.ranges.below(key);
+        }
         let number = top.partitions.rank(key);
+        if let Some(data) = last.then(|| self.cached_data(table, number, key)).flatten() {
+            return Ok(Probe { record: self.find(table, &data, key)?, ..probe });
+        }
         let Some(partition) = self.partition(table, &top, number)? else {
             return Ok(probe);
         };
-        let filter = match table.pins.filter(number) {
-            Some(pinned) => Some(Cow::Borrowed(pinned)),
-            None if last => self.cache.get(table, partition.filter).map(Cow::Owned),
-            None => {
-                let filter = self.part(table, partition.filter)?;
-                if self.access != Access::Once {
-                    table.pins.offer_filter(number, &filter, &self.cache.pins);
-                }
-                Some(Cow::Owned(filter))
-            }
-        };
+        let filter = self.filter(table, number, &partition, last)?;
         if filter.as_ref().is_some_and(|filter| !filter.contains(&hash)) {
             return Ok(probe);
         }
 
-        let index: Block = self.part(table, partition.index)?;
+        let index = self.index(table, number, &partition)?;
         if let Some(location) = self.data_location(table, &index, index.rank(key))? {
             let alone = || location.offset..location.end();
-            let data: Block = self.part_among(table, location, Rank::Data, alone)?;
-            if let Some(payload) = data.find(key) {
-                let record = Record::decode(payload).ok_or_else(|| self.malformed(table))?;
-                let value = record.value.map(|value| detach(data.bytes(), value));
-                probe.record = Some((record.seq, value));
-            }
+            let data = self.part_among(table, location, Rank::Data, alone)?;
+            probe.record = self.find(table, &data, key)?;
         }
         let missed = filter.is_none() && probe.record.is_none();
-        if missed && matches!(self.access, Access::Light | Access::Disk) && hash.is_multiple_of(8) {
-            self.part::<Arc<Xor8>>(table, partition.filter)?;
+        if missed && self.access != Access::Once && hash.is_multiple_of(8) {
+            // The answer is known already, so it does not matter if this would have to wait.
+            match self.part::<Arc<Xor8>>(table, partition.filter) {
+                Ok(_) | Err(Stop::NeedsDisk) => {}
+                Err(failed) => return Err(failed),
+            }
         }
         Ok(probe)
+    }
+
+    /// The block of partition `number` that would hold `key`, if it is quicker to reach than a filter.
+    fn cached_data(&self, table: &TableMeta, number: usize, key: &[u8]) -> Option<Block> {
+        let index = table.pins.index(number)?;
+        self.cache.get(table, self.data_location(table, index, index.rank(key)).ok()??)
+    }
+
+    fn find(&self, table: &TableMeta, data: &Block, key: &[u8]) -> Step<Option<Version>> {
+        let Some(payload) = data.find(key) else { return Ok(None) };
+        let record = Record::decode(payload).ok_or_else(|| self.malformed(table))?;
+        Ok(Some((record.seq, record.value.map(|value| detach(data.bytes(), value)))))
+    }
+
+    /// The filter of `partition`, which is the table's `number`th. The `last` table's is not fetched.
+    fn filter<'t>(
+        &self,
+        table: &'t TableMeta,
+        number: usize,
+        partition: &Partition,
+        last: bool,
+    ) -> Step<Option<Cow<'t, Arc<Xor8>>>> {
+        if let Some(pinned) = table.pins.filter(number) {
+            return Ok(Some(Cow::Borrowed(pinned)));
+        }
+        if last {
+            return Ok(self.cache.get(table, partition.filter).map(Cow::Owned));
+        }
+        let filter = self.part(table, partition.filter)?;
+        if self.access != Access::Once {
+            table.pins.offer_filter(number, &filter, &self.cache.pins);
+        }
+        Ok(Some(Cow::Owned(filter)))
     }
 
     /// What `table` deletes of `key` in older tables, and of which keys around it the same.
@@ -136,7 +167,8 @@ impl Reader<'_> {
 
     /// Whether `table` deletes any of `span` in older tables.
     pub fn deletes_in(&self, table: &TableMeta, span: &Span) -> Step<bool> {
-        Ok(table.has_ranges && self.top(table)?.ranges.touches(span))
+        let touches = |top: Cow<Arc<Top>>| top.stems.may_touch(span) && top.ranges.touches(span);
+        Ok(table.has_ranges && touches(self.top(table)?))
     }
 
     /// The key and version that take up about the byte at `offset` of the file.
@@ -175,6 +207,23 @@ impl Reader<'_> {
             table.pins.offer_top(&top, &self.cache.pins);
         }
         Ok(Cow::Owned(top))
+    }
+
+    /// The index of `partition`, which is the table's `number`th.
+    pub(super) fn index<'t>(
+        &self,
+        table: &'t TableMeta,
+        number: usize,
+        partition: &Partition,
+    ) -> Step<Cow<'t, Block>> {
+        if let Some(pinned) = table.pins.index(number) {
+            return Ok(Cow::Borrowed(pinned));
+        }
+        let index = self.part(table, partition.index)?;
+        if self.access != Access::Once {
+            table.pins.offer_index(number, &index, &self.cache.pins);
+        }
+        Ok(Cow::Owned(index))
     }
 
     /// Partition number `at`, if there are that many.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use crate::Seq;
-use crate::table::{Moment, Ranges};
+use crate::table::{Moment, Ranges, Span, Stems};
 
 const GROUP: usize = 16;
 const LEVELS: usize = 4;
@@ -17,17 +17,19 @@ pub(crate) struct Deletes {
     seqs: Vec<Seq>,
     /// Single deletes, then ever larger groups.
     levels: Vec<Vec<Arc<Ranges>>>,
+    stems: Stems,
     memory: usize,
 }
 
 impl Deletes {
     pub fn memory(&self) -> usize {
-        self.memory
+        self.memory + self.stems.memory()
     }
 
     /// Adds the range delete that was logged at `moment`.
     pub fn push(&mut self, moment: Moment, start: &[u8], end: Option<&[u8]>, before_seq: Seq) {
         self.seqs.push(moment.seq);
+        self.stems.add(start, end);
         self.levels.resize_with(LEVELS, Vec::new);
         self.memory += start.len() + end.map_or(0, <[u8]>::len) + 128;
         let mut ranges = Ranges::one(start, end, moment, before_seq);
@@ -43,7 +45,18 @@ impl Deletes {
 
     /// As of `at`, versions of `key` below this are deleted.
     pub fn below(&self, key: &[u8], at: Seq) -> Moment {
+        if !self.stems.may_hold(key) {
+            return Moment::default();
+        }
         self.layers(at).map(|layer| layer.below(key)).max().unwrap_or_default()
+    }
+
+    /// Those of the [`layers`](Self::layers) that delete any of `span`.
+    pub fn touching(&self, span: &Span, at: Seq) -> Vec<Arc<Ranges>> {
+        if !self.stems.may_touch(span) {
+            return Vec::new();
+        }
+        self.layers(at).filter(|layer| layer.touches(span)).cloned().collect()
     }
 
     /// Layers that together delete what was deleted as of `at`.

@@ -195,11 +195,14 @@ impl Log {
         std::hint::black_box(lines.fold(0, |all, byte| all | byte));
     }
 
-    /// `part` of the operation at `place`, to keep. Only a large one shares its chunk.
+    /// `part` of the operation at `place`, if it is large enough to be worth keeping its chunk for.
+    pub fn share(&self, place: Place, part: &[u8]) -> Option<Bytes> {
+        let chunk = self.sealed.get(place.chunk as usize)?;
+        (8 * part.len() > chunk.len()).then(|| chunk.slice_ref(part))
+    }
+
+    /// `part` of the operation at `place`, to keep.
     pub fn keep(&self, place: Place, part: &[u8]) -> Bytes {
-        match self.sealed.get(place.chunk as usize) {
-            Some(chunk) if 8 * part.len() > chunk.len() => chunk.slice_ref(part),
-            _ => Bytes::copy_from_slice(part),
-        }
+        self.share(place, part).unwrap_or_else(|| Bytes::copy_from_slice(part))
     }
 }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
+use super::copies::Copies;
 use super::index::{Index, Need, SLICE};
 use super::memtable::Memtable;
 use super::merged::Source;
@@ -31,6 +32,7 @@ struct LogCursor<'a> {
     rest: Option<Span>,
     batch: usize,
     copied: VecDeque<(Bytes, Moment, Option<Bytes>)>,
+    copies: Copies,
 }
 
 impl View<'_> {
@@ -50,8 +52,15 @@ impl View<'_> {
         let ordered = unordered(&self.memtable.read()).start;
         let unordered = unordered(&*self.indexed(at, Need::Order(ordered + ORDER_STEP))?);
         let (memtable, batch) = (&*self.memtable, limit.saturating_add(1).min(FIRST_BATCH));
-        let new =
-            |rest| LogCursor { memtable, at, direction, rest, batch, copied: VecDeque::new() };
+        let new = |rest| LogCursor {
+            memtable,
+            at,
+            direction,
+            rest,
+            batch,
+            copied: VecDeque::new(),
+            copies: Copies::default(),
+        };
 
         let mut sources: Vec<Box<dyn Source>> = Vec::new();
         if self.reader.access == Access::Memory && unordered.len() > QUICK_SIFT {
@@ -100,8 +109,10 @@ impl LogCursor<'_> {
         let log = &memtable.log;
         if let Some(place) = memtable.index().and_then(|index| index.version(log, id, self.at)) {
             let (moment, record) = log.record(place);
-            let value = record.value.map(|value| log.keep(place, value));
-            self.copied.push_back((Bytes::copy_from_slice(log.key(place)), moment, value));
+            let value = record
+                .value
+                .map(|value| log.share(place, value).unwrap_or_else(|| self.copies.of(value)));
+            self.copied.push_back((self.copies.of(log.key(place)), moment, value));
         }
     }
 

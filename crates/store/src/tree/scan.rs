@@ -1,7 +1,6 @@
 //! Scans.
 
-use bytes::Bytes;
-
+use super::copies::Copies;
 use super::cover::Cover;
 use super::gaps::{self, Gap, WORTH_A_JUMP};
 use super::index::Need;
@@ -56,8 +55,7 @@ impl View<'_> {
         }
 
         let memtable = self.indexed(at, Need::Order(0))?;
-        let layers = memtable.index().into_iter().flat_map(|index| index.deletes.layers(at));
-        let layers = layers.filter(|layer| layer.touches(&span)).cloned().collect();
+        let layers = memtable.index().map_or(Vec::new(), |index| index.deletes.touching(&span, at));
         let known = memtable.index().map(|index| index.gaps.list());
         drop(memtable);
 
@@ -78,14 +76,14 @@ fn take_page(
     scan: &Scan,
 ) -> Step<Walk> {
     let mut page = Page { entries: Vec::with_capacity(scan.limit.min(64)), cursor: None };
-    let (mut bytes, mut oldest) = (0, None);
+    let (mut bytes, mut oldest, mut copies) = (0, None, Copies::default());
     while let Some((key, source)) = keys.peek() {
         let (moment, record) = source.record()?;
         let piece = Some(cover.at(key)?).filter(|piece| moment < piece.below);
         if let (Some(value), None) = (record.value, piece) {
             dead.end_streak();
             oldest = Some(record.seq.min(oldest.unwrap_or(Seq::MAX)));
-            let key = Bytes::copy_from_slice(key);
+            let key = copies.of(key);
             if page.entries.len() == scan.limit || bytes > scan.max_bytes {
                 page.cursor = Some(key);
                 break;
