@@ -100,10 +100,18 @@ impl Client {
     /// Answers `reads` at one root, which holds every commit that was saved before this call. They
     /// are queued by the call. Scans that together pass 32 MiB end early, with a cursor.
     pub fn read(&self, reads: Vec<Read>) -> impl Future<Output = Result<Reads>> + Send + use<> {
+        let (done, answers) = oneshot::channel();
+        self.submit_read(reads, move |answers| drop(done.send(answers)));
+        async { answers.await.unwrap_or_else(|_| Err(Error::stopped())) }
+    }
+
+    /// Like [`read`](Self::read), with a callback. It must be quick, and must not block.
+    pub fn submit_read(&self, reads: Vec<Read>, done: impl FnOnce(Result<Reads>) + Send + 'static) {
         let Session { route, queries, turn, .. } = &*self.session;
         let spread = route.fleet.config.follower_reads;
         let turn = if spread { turn.fetch_add(1, Ordering::Relaxed) % REPLICAS } else { 0 };
-        queries[turn].get_or_init(|| Lane::start(route, route.reader(turn), Queries)).query(reads)
+        let lane = queries[turn].get_or_init(|| Lane::start(route, route.reader(turn), Queries));
+        lane.query(reads, done);
     }
 
     /// Reads one key.

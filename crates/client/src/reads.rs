@@ -2,7 +2,6 @@
 
 use shardroot_store::limits;
 use shardroot_wire::{pb, repeated};
-use tokio::sync::oneshot;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Response, Status, Streaming};
 
@@ -19,16 +18,19 @@ pub(crate) struct Queries;
 
 pub(crate) struct Request {
     reads: Vec<pb::Read>,
-    done: oneshot::Sender<Result<Reads>>,
+    done: Box<dyn FnOnce(Result<Reads>) + Send>,
 }
 
 impl Lane<Queries> {
-    pub fn query(&self, reads: Vec<Read>) -> impl Future<Output = Result<Reads>> + use<> {
-        let queued = self.enqueue(reads);
-        async { queued?.await.unwrap_or_else(|_| Err(Error::stopped())) }
+    pub fn query(&self, reads: Vec<Read>, done: impl FnOnce(Result<Reads>) + Send + 'static) {
+        match self.admit(&reads) {
+            Ok(cost) => self.push(Request { reads: repeated(reads), done: Box::new(done) }, cost),
+            Err(error) => done(Err(error)),
+        }
     }
 
-    fn enqueue(&self, reads: Vec<Read>) -> Result<oneshot::Receiver<Result<Reads>>> {
+    /// What `reads` cost the queue, if it can take them.
+    fn admit(&self, reads: &[Read]) -> Result<usize> {
         let keys = reads.iter().map(|read| match read {
             Read::Get { key, .. } => key.len(),
             Read::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, |end| end.len()),
@@ -50,9 +52,7 @@ impl Lane<Queries> {
             let why = "overloaded: the client's queue of reads is full; wait for some answers";
             return Err(Error::Unavailable(why.into()));
         }
-        let (done, answer) = oneshot::channel();
-        self.push(Request { reads: repeated(reads), done }, cost);
-        Ok(answer)
+        Ok(cost)
     }
 }
 
@@ -95,13 +95,13 @@ impl Traffic for Queries {
                 Err(_) => {}
             }
             if let Some(slot) = window.take(tag) {
-                slot.request.done.send(reads.map_err(Error::from)).ok();
+                (slot.request.done)(reads.map_err(Error::from));
             }
         }
         result
     }
 
     fn abandon(slot: Slot<Request>, error: &Error) {
-        slot.request.done.send(Err(error.clone())).ok();
+        (slot.request.done)(Err(error.clone()));
     }
 }

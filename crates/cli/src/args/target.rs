@@ -19,7 +19,7 @@ const RETRY: Duration = Duration::from_millis(50);
 #[command(group(clap::ArgGroup::new("target").required(true).args(["dir", "addr"])))]
 pub struct Target {
     /// A store's directory
-    #[arg(long, conflicts_with_all = ["partition", "timeout", "tls_ca", "tls_cert", "tls_key"])]
+    #[arg(long, conflicts_with_all = ["partition", "timeout", "follower_reads", "tls_ca", "tls_cert", "tls_key"])]
     pub dir: Option<PathBuf>,
     /// The cluster, when there is no `dir`.
     #[command(flatten)]
@@ -38,6 +38,9 @@ pub struct Remote {
     /// How long to keep retrying a request, through failovers [default: 30s, and 3s for the first answer]
     #[arg(long, value_name = "DURATION")]
     pub timeout: Option<Span>,
+    /// Spread reads over all of a partition's replicas. They stay linearizable
+    #[arg(long)]
+    pub follower_reads: bool,
     /// Certificates.
     #[command(flatten)]
     pub tls: TlsArgs,
@@ -80,6 +83,7 @@ impl Remote {
             partition: self.partition.unwrap_or(0),
             tls: self.tls.load()?,
             timeout: self.timeout.map_or(usual.timeout, |span| span.0),
+            follower_reads: self.follower_reads,
             ..usual
         };
         let (started, patience) =

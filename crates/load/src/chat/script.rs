@@ -274,10 +274,11 @@ impl Author {
     }
 
     fn key(self, kind: u8, step: u32) -> Key {
-        let digits = u128::from(self.name) << 32 | u128::from(step);
-        let mut key: Key = std::array::from_fn(|place| {
-            b"0123456789abcdef"[(digits >> (4 * (KEY_BYTES - 1 - place))) as usize & 15]
-        });
+        let mut key = [0; KEY_BYTES];
+        let bytes = self.name.to_be_bytes().into_iter().chain(step.to_be_bytes());
+        for (digits, byte) in key.as_chunks_mut().0.iter_mut().zip(bytes) {
+            *digits = [byte >> 4, byte & 15].map(|digit| b"0123456789abcdef"[usize::from(digit)]);
+        }
         key[16] = kind;
         key
     }

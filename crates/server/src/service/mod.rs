@@ -6,6 +6,7 @@ mod health;
 mod history;
 mod outbox;
 mod queue;
+mod read_stream;
 mod reads;
 mod rpc;
 mod status;
@@ -41,9 +42,8 @@ pub(crate) struct Service {
     pub stopping: CancellationToken,
     pub queue: Queue,
     history: History,
-    /// One permit for each thread that may be reading from disk.
-    cold_reads: Arc<Semaphore>,
-    /// The same for compactions, each of which may take hours.
+    cold_threads: reads::ColdThreads,
+    /// One permit for each thread that may be compacting, which can take hours.
     compactions: Arc<Semaphore>,
     /// Room for the large answers of all read streams.
     streamed: Outflow,
@@ -58,7 +58,7 @@ impl Service {
             stopping: CancellationToken::new(),
             queue: Queue::new(),
             history: History::new(),
-            cold_reads: Arc::new(Semaphore::new(reads::COLD_THREADS)),
+            cold_threads: reads::ColdThreads::new(),
             compactions: Arc::new(Semaphore::new(COMPACTIONS)),
             streamed: Outflow::new(NODE_ROOM),
         })

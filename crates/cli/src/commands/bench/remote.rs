@@ -47,7 +47,6 @@ impl Session for Remote {
     }
 
     fn read(&mut self, reads: Vec<Read>, reply: Reply) {
-        let reads = self.0.read(reads);
-        runtime::get().spawn(async move { reply.reads(reads.await.map(|reads| reads.answers)) });
+        self.0.submit_read(reads, move |reads| reply.reads(reads.map(|reads| reads.answers)));
     }
 }
