@@ -179,7 +179,9 @@ impl Core {
         let rate = (filled as f64 / took.as_secs_f64().max(0.001)) as u64;
         self.spawn(Pool::Checkpoint, move |core| {
             // The oldest segment may expire now, and become the new spare.
-            core.reclaim(RECLAIM_GAP);
+            if !core.checkpointer.reclaimer.is_locked() {
+                core.reclaim(RECLAIM_GAP);
+            }
             // Without it, the record that needs the segment makes a plain one.
             if !core.space.is_full()
                 && let Err(error) = core.segments.prepare(current, rate)

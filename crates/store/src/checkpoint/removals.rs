@@ -15,8 +15,8 @@ use crate::env::Pool;
 
 /// What removing a file costs whatever its size, in bytes.
 const FILE_COST: u64 = 256 << 10;
-/// A shorter pause is not worth a timer.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
+/// With this many waiting, the caller waits too, which holds checkpoints and so commits back.
+const MOST_WAITING: usize = 1 << 15;
 
 /// No name here is ever used again, so a file may go at any time, or be left to the next open.
 #[derive(Default)]
@@ -43,28 +43,19 @@ impl Removals {
         }
         Ok(cost)
     }
-
-    /// Removes some files, and gives how long to pause before the next; `None` if none is left.
-    fn step(&mut self, files: &Files, now: Duration) -> Result<Option<Duration>> {
-        let for_each_byte = self.deadline.saturating_sub(now).as_secs_f64() / self.cost as f64;
-        let mut pause = Duration::ZERO;
-        while !self.files.is_empty() && pause < SHORTEST_PAUSE {
-            pause += Duration::from_secs_f64(self.remove_next(files)? as f64 * for_each_byte);
-        }
-        Ok((!self.files.is_empty()).then_some(pause))
-    }
 }
 
 impl Core {
     /// Has `dead` removed within `spread`. With none, all that waits is gone when this returns.
     pub(super) fn remove(self: &Arc<Self>, dead: Vec<Garbage>, spread: Duration) -> Result<()> {
         let mut removals = self.checkpointer.removals.lock();
+        let hurry = spread.is_zero() || removals.files.len() > MOST_WAITING;
         if !dead.is_empty() {
             removals.deadline = removals.deadline.max(self.now() + spread);
         }
         removals.cost += dead.iter().map(|file| file.size + FILE_COST).sum::<u64>();
         removals.files.extend(dead);
-        if spread.is_zero() {
+        if hurry {
             while removals.remove_next(&self.files)? > 0 {}
         } else if !removals.files.is_empty() && !std::mem::replace(&mut removals.is_running, true) {
             self.remove_after(Duration::ZERO);
@@ -73,16 +64,23 @@ impl Core {
     }
 
     fn remove_after(self: &Arc<Self>, pause: Duration) {
-        self.spawn_after(pause, Pool::Checkpoint, |core| {
-            let (mut removals, started) = (core.checkpointer.removals.lock(), core.now());
-            let pause = removals.step(&core.files, started).unwrap_or_else(|error| {
-                tracing::warn!(%error, "could not remove a dead file, and will try again");
-                None
-            });
-            match pause {
-                Some(pause) => core.remove_after((started + pause).saturating_sub(core.now())),
-                None => removals.is_running = false,
+        self.spawn_after(pause, Pool::Checkpoint, |core| core.remove_next_share());
+    }
+
+    /// Removes a file, and comes back once that file's share of the time has passed.
+    fn remove_next_share(self: &Arc<Self>) {
+        let (mut removals, started) = (self.checkpointer.removals.lock(), self.now());
+        let (time, all) = (removals.deadline.saturating_sub(started), removals.cost);
+        match removals.remove_next(&self.files) {
+            Ok(0) => removals.is_running = false,
+            Ok(cost) => {
+                let until = started + time.mul_f64(cost as f64 / all as f64);
+                self.remove_after(until.saturating_sub(self.now()));
             }
-        });
+            Err(error) => {
+                tracing::warn!(%error, "could not remove a dead file, and will try again");
+                removals.is_running = false;
+            }
+        }
     }
 }
