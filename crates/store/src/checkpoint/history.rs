@@ -3,6 +3,7 @@
 //! It expires a segment at a time. A record's uncarried parts lie only in shard logs, so those
 //! files count toward history, and stay after their flush for as long as the record does.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -27,6 +28,12 @@ pub(super) struct Start {
     time: u64,
 }
 
+/// How much history may be kept before the manifest in force.
+struct Allowance {
+    bytes: u64,
+    since: u64,
+}
+
 impl Core {
     /// Drops the oldest segments while history is over `cap` bytes or too old.
     pub(super) fn expire_history(
@@ -34,71 +41,57 @@ impl Core {
         reclaimer: &mut Reclaimer,
         cap: u64,
     ) -> Result<Held> {
-        let published = self.checkpointer.published();
-        let current = published.manifest.overview.position;
-        let oldest_time = match self.options.history {
-            Some(_) => 0,
-            None => self.env.clock.wall_micros().saturating_sub(HOUR_MICROS),
-        };
+        let manifest = &self.checkpointer.published().manifest;
+        let current = manifest.overview.position;
+        let allowed = self.allowance(cap, current.end.segment);
+        let is_busy = !self.is_idle() && !self.is_closing();
         // Until recovery's trees have been relocated, they read copies in these segments.
         let relocating = self.checkpointer.relocations.lock().is_some();
-        let (covered, later): (Vec<Name>, Vec<Name>) = self
-            .segments
-            .all()
-            .iter()
-            .partition(|name| name.segment_number() < current.end.segment);
-        // Counting the log after the manifest too makes segments expire as new ones fill, so each
-        // can be reused, and not a checkpoint's worth at once.
-        let last = self.ledger.lock().saved().end.segment;
-        let filled = later.into_iter().filter(|name| name.segment_number() < last);
-        let reuse = cap > 0 && !self.is_idle() && !self.is_closing();
-        let cap = cap.saturating_sub(filled.map(Name::segment_size).sum());
-        let mut segment_bytes =
-            current.end.offset + covered.iter().copied().map(Name::segment_size).sum::<u64>();
-        let held = |reclaimer: &Reclaimer, segment_bytes| {
-            let logs = reclaimer.history_logs(self.first_index.load(Ordering::SeqCst));
-            Held { history_bytes: segment_bytes + logs, ..Held::default() }
-        };
+        let first_index = || self.first_index.load(Ordering::SeqCst);
 
+        let mut kept = self.segments.within(0..current.end.segment);
+        let mut kept_bytes = current.end.offset + size_of_all(&kept);
         // Past their time, but pinned. They stay history until a later one goes and cuts them off.
-        let mut overdue: Vec<Name> = Vec::new();
-        let with_overdue = |held: Held, overdue: &[Name]| Held {
-            pinned_bytes: overdue.iter().copied().map(Name::segment_size).sum(),
-            ..held
-        };
-        for name in covered {
-            let (number, held) = (name.segment_number(), held(reclaimer, segment_bytes));
-            let next = self.start_of(reclaimer, &published.manifest, number + 1)?;
+        let mut overdue = VecDeque::new();
+        while let Some(&name) = kept.front().filter(|_| !relocating) {
+            let next = self.start_of(reclaimer, manifest, name.segment_number() + 1)?;
+            let fits = kept_bytes + reclaimer.history_logs(first_index()) <= allowed.bytes;
             // An expiry that failed half way is finished, since its shard logs are about to go.
-            let is_wanted = |next: Start| {
-                next.time >= oldest_time && next.index > self.first_index.load(Ordering::SeqCst)
-            };
-            if relocating || (held.history_bytes <= cap && next.is_none_or(is_wanted)) {
-                return Ok(with_overdue(held, &overdue));
+            let is_wanted = |next: Start| next.time >= allowed.since && next.index > first_index();
+            if fits && next.is_none_or(is_wanted) {
+                break;
             }
-            segment_bytes -= name.segment_size();
-            self.start_of(reclaimer, &published.manifest, number)?;
+            kept.pop_front();
+            kept_bytes -= name.segment_size();
+            self.start_of(reclaimer, manifest, name.segment_number())?;
             if reclaimer.is_segment_pinned(name) {
-                overdue.push(name);
+                overdue.push_back(name);
                 continue;
             }
             self.first_index.fetch_max(next.map_or(0, |next| next.index), Ordering::SeqCst);
-            self.segments.expire(name, reuse)?;
-            reclaimer.starts.remove(&number);
+            self.segments.expire(name, cap > 0 && is_busy)?;
+            reclaimer.starts.remove(&name.segment_number());
             overdue.drain(..).for_each(|name| reclaimer.keep_for_readers(name));
         }
 
         // Only commits fill a segment, so without them the last one would never expire.
-        let held = held(reclaimer, segment_bytes);
-        let logs = held.history_bytes - segment_bytes;
-        if self.is_idle()
-            && !self.is_closing()
-            && logs > 0
-            && (held.history_bytes > cap || current.time < oldest_time)
-        {
+        let logs = reclaimer.history_logs(first_index());
+        let is_over = kept_bytes + logs > allowed.bytes || current.time < allowed.since;
+        if kept.is_empty() && logs > 0 && is_over && self.is_idle() && !self.is_closing() {
             self.end_segment()?;
         }
-        Ok(with_overdue(held, &overdue))
+        Ok(Held { history_bytes: kept_bytes + logs, pinned_bytes: size_of_all(&overdue), pins: 0 })
+    }
+
+    /// The segments filled since `checkpointed` count against `cap` too. So old ones expire as new
+    /// ones fill, and each can be reused, where a checkpoint's worth at once could not.
+    fn allowance(&self, cap: u64, checkpointed: u64) -> Allowance {
+        let in_use = self.ledger.lock().saved().end.segment;
+        let hour_ago = self.env.clock.wall_micros().saturating_sub(HOUR_MICROS);
+        Allowance {
+            bytes: cap.saturating_sub(size_of_all(&self.segments.within(checkpointed..in_use))),
+            since: if self.options.history.is_some() { 0 } else { hour_ago },
+        }
     }
 
     /// Moves the log on to its next segment, so that the present one becomes history at the next
@@ -149,4 +142,8 @@ impl Core {
         reclaimer.starts.extend(start.map(|start| (segment, start)));
         Ok(start)
     }
+}
+
+fn size_of_all(segments: &VecDeque<Name>) -> u64 {
+    segments.iter().copied().map(Name::segment_size).sum()
 }

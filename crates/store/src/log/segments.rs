@@ -87,6 +87,11 @@ impl Segments {
         self.live.lock().iter().copied().collect()
     }
 
+    pub fn within(&self, numbers: Range<u64>) -> VecDeque<Name> {
+        let live = self.live.lock();
+        live.iter().copied().filter(|name| numbers.contains(&name.segment_number())).collect()
+    }
+
     pub fn name(&self, number: u64) -> Option<Name> {
         let live = self.live.lock();
         live.get(number.checked_sub(live.front()?.segment_number())? as usize).copied()
@@ -94,8 +99,8 @@ impl Segments {
 
     /// Leaves the page cache to the tables, now that these segments are only history.
     pub fn uncache(&self, numbers: Range<u64>) {
-        let names = numbers.filter_map(|number| self.name(number));
-        names
+        self.within(numbers)
+            .into_iter()
             .filter_map(|name| self.files.open(name, Mode::Read).ok())
             .for_each(|file| file.uncache());
     }
