@@ -1,8 +1,10 @@
 //! What the network path costs: `cargo bench -p shardroot-server [-- CASE...]`.
 //!
 //! Each case gets a fresh node in its own process. CPU is per request: on the node's network
-//! threads, in the whole node, and in this process.
+//! threads, in the whole node, and in this process. `flood-streams` and `flood-calls` take
+//! minutes, and run only by name.
 
+mod flood;
 mod rig;
 
 use std::time::{Duration, Instant};
@@ -34,6 +36,13 @@ fn main() {
     {
         runtime.block_on(run(case, &Node::start()));
     }
+    for arg in args {
+        match &*arg {
+            "flood-streams" => runtime.block_on(flood::streams()),
+            "flood-calls" => runtime.block_on(flood::calls()),
+            _ => {}
+        }
+    }
 }
 
 async fn run(case: &str, node: &Node) {
@@ -46,7 +55,7 @@ async fn run(case: &str, node: &Node) {
         seed(&clients(1).next().unwrap()).await;
     }
     match case {
-        "idle" => node.measure("idle", async |_| tokio::time::sleep(LENGTH).await).await,
+        "idle" => _ = node.measure("idle", async |_| tokio::time::sleep(LENGTH).await).await,
         "lone" => {
             node.measure("lone commit", |tally| closed(clients(1), 1, tally, commit)).await;
             node.measure("lone unary commit", |tally| closed(rpcs(1), 1, tally, unary_commit))
@@ -59,7 +68,9 @@ async fn run(case: &str, node: &Node) {
                 node.measure(&name, |tally| paced(clients(1), rate, tally)).await;
             }
         }
-        "peak" => node.measure("commits", |tally| closed(clients(4), 2048, tally, commit)).await,
+        "peak" => {
+            _ = node.measure("commits", |tally| closed(clients(4), 2048, tally, commit)).await
+        }
         "unary" => {
             node.measure("unary commits", |tally| closed(rpcs(16), 64, tally, unary_commit)).await;
             node.measure("unary gets", |tally| closed(rpcs(16), 64, tally, unary_get)).await;
@@ -84,7 +95,7 @@ async fn run(case: &str, node: &Node) {
         }
         _ => {
             node.measure("500 x 8 MiB", |tally| closed(clients(500), 1, tally, large_conflict))
-                .await
+                .await;
         }
     }
 }

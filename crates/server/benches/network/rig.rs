@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use procfs::process::{Process, Stat};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use shardroot_server::{Config, Listener, Lone};
 use shardroot_store::disk::OsDisk;
 use shardroot_store::env::Env;
@@ -34,9 +35,9 @@ pub struct Node {
     child: Child,
 }
 
-/// The waits of the requests that succeeded, in microseconds, and how many failed.
+/// The waits of the requests that succeeded and of those that failed, in microseconds.
 #[derive(Clone)]
-pub struct Tally(Arc<Mutex<(Histogram<u64>, u64)>>);
+pub struct Tally(Arc<Mutex<[Histogram<u64>; 2]>>);
 
 impl Node {
     pub fn start() -> Self {
@@ -47,8 +48,18 @@ impl Node {
         Self { addr, child }
     }
 
-    /// Runs `load`, and prints its line of the table.
-    pub async fn measure(&self, name: &str, load: impl AsyncFnOnce(Tally)) {
+    /// A node on two cores, which the rest of the machine can outrun.
+    pub fn start_small() -> Self {
+        let (all, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+        (0..CpuSet::MAX_CPU).filter(|&it| all.is_set(it)).take(2).for_each(|it| two.set(it));
+        sched_setaffinity(None, &two).unwrap();
+        let node = Self::start();
+        sched_setaffinity(None, &all).unwrap();
+        node
+    }
+
+    /// Runs `load`, prints its line of the table, and gives how many succeeded a second.
+    pub async fn measure(&self, name: &str, load: impl AsyncFnOnce(Tally)) -> f64 {
         let (node, own) =
             (Process::new(self.child.id() as i32).unwrap(), Process::myself().unwrap());
         let cpu = || [network_micros(&node), process_micros(&node), process_micros(&own)];
@@ -56,16 +67,20 @@ impl Node {
         load(tally.clone()).await;
         let (seconds, after) = (started.elapsed().as_secs_f64(), cpu());
 
-        let (waits, failed) = &*tally.0.lock();
+        let [waits, failures] = &*tally.0.lock();
         let [network, all, client] =
             [0, 1, 2].map(|kind| (after[kind] - before[kind]) / waits.len().max(1) as f64);
-        let [p50, p99] = [0.5, 0.99].map(|share| waits.value_at_quantile(share) as f64 / 1e3);
+        let [[p50, p99], [failed_p50, failed_p99]] =
+            [waits, failures].map(|it| [0.5, 0.99].map(|at| it.value_at_quantile(at) as f64 / 1e3));
         let (rate, memory) = (waits.len() as f64 / seconds, node.status().unwrap().vmhwm.unwrap());
         println!(
             "{name:<18} {rate:>8.0}/s  p50 {p50:>7.2} p99 {p99:>7.2} ms  us each: network \
-             {network:>5.1} node {all:>6.1} client {client:>5.1}  peak {:>4} MiB  failed {failed}",
-            memory >> 10
+             {network:>5.1} node {all:>6.1} client {client:>5.1}  peak {:>4} MiB  failed {} \
+             (p50 {failed_p50:.2} p99 {failed_p99:.2} ms)",
+            memory >> 10,
+            failures.len()
         );
+        rate
     }
 }
 
@@ -77,15 +92,12 @@ impl Drop for Node {
 
 impl Tally {
     pub fn new() -> Self {
-        Self(Arc::new(Mutex::new((Histogram::new(3).unwrap(), 0))))
+        Self(Arc::new(Mutex::new([3; 2].map(|digits| Histogram::new(digits).unwrap()))))
     }
 
     pub fn record(&self, due: Instant, succeeded: bool) {
         let micros = due.elapsed().as_micros() as u64;
-        match &mut *self.0.lock() {
-            (waits, _) if succeeded => waits.record(micros).unwrap(),
-            (_, failed) => *failed += 1,
-        }
+        self.0.lock()[usize::from(!succeeded)].record(micros).unwrap();
     }
 }
 
