@@ -14,7 +14,11 @@ use super::room::Holders;
 use crate::monitor::Metrics;
 
 /// The most calls that one connection may have open.
-const MAX_CALLS: u32 = 1024;
+const MAX_CALLS: usize = 1024;
+/// It may have this many, divided by the number of connections open when it came. A refusal costs
+/// the node half as much as an answer, so a flood of calls is better left to queue at its callers.
+const SHARED_CALLS: usize = 32_768;
+const FEWEST_CALLS: usize = 16;
 /// A connection may send this much ahead of the node, divided by the number open when it came.
 const SHARED_WINDOW: usize = 128 << 20;
 /// HTTP/2 allows no smaller window for a connection.
@@ -69,18 +73,19 @@ impl Caller {
     }
 
     /// What a caller may send ahead is memory that the node holds while it pushes back, so the
-    /// windows shrink as connections multiply.
+    /// windows, and the calls, shrink as connections multiply.
     pub fn settings(&self) -> http2::Builder<TokioExecutor> {
         let maybe_peer = self.access.map_or(self.spare.is_some(), |role| role == Access::Peer);
-        let share = SHARED_WINDOW / if maybe_peer { 1 } else { self.open + 1 };
-        let window = share.clamp(SMALLEST_WINDOW, CONNECTION_WINDOW as usize) as u32;
+        let among = if maybe_peer { 1 } else { self.open + 1 };
+        let window =
+            (SHARED_WINDOW / among).clamp(SMALLEST_WINDOW, CONNECTION_WINDOW as usize) as u32;
         let mut settings = http2::Builder::new(TokioExecutor::new());
         settings
             .timer(TokioTimer::new())
             .keep_alive_interval(PING_AFTER)
-            .max_concurrent_streams(MAX_CALLS)
+            .max_concurrent_streams((SHARED_CALLS / among).clamp(FEWEST_CALLS, MAX_CALLS) as u32)
             // A caller may cancel all of its calls at once.
-            .max_pending_accept_reset_streams(MAX_CALLS as usize)
+            .max_pending_accept_reset_streams(MAX_CALLS)
             .initial_connection_window_size(window)
             .initial_stream_window_size(STREAM_WINDOW.min(window / 2))
             .max_frame_size(FRAME_BYTES.min(window / 4))

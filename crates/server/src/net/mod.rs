@@ -22,9 +22,10 @@ use hyper_util::rt::TokioIo;
 use shardroot_store::env::raise_descriptor_limit;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
-use tonic::{body::Body, service::Routes};
+use tonic::{Status, body::Body, service::Routes};
 use tower::Service as _;
 
 pub use access::Access;
@@ -40,6 +41,8 @@ use room::Rooms;
 const MAX_CONNECTIONS: usize = 20_000;
 /// Connections beyond the limit, which only peers may keep.
 const SPARE_CONNECTIONS: usize = 16;
+/// The most single commits and reads under way. Each holds up to 20 KiB, however small it is.
+const MAX_SINGLE_CALLS: usize = 65_536;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What all of a node's connections share.
@@ -47,6 +50,7 @@ pub(crate) struct Front {
     service: Arc<Service>,
     routes: Routes,
     rooms: Arc<Rooms>,
+    single_calls: Arc<Semaphore>,
     outflow: Outflow,
     cut: CancellationToken,
 }
@@ -58,6 +62,7 @@ impl Front {
             service,
             routes,
             rooms: Rooms::new(),
+            single_calls: Arc::new(Semaphore::new(MAX_SINGLE_CALLS)),
             outflow: Outflow::new(outflow::NODE_ROOM),
             cut,
         })
@@ -154,7 +159,10 @@ impl Front {
             "/shardroot.v1.Store/ReadStream" => {
                 streams::respond(self.service.read_stream(streams::requests(meter(request))))
             }
-            _ => return Either::Right(self.route(request, caller)),
+            _ => match self.route(request, caller) {
+                Ok(answer) => return Either::Right(answer),
+                Err(refusal) => refusal.into_http(),
+            },
         })))
     }
 
@@ -163,19 +171,28 @@ impl Front {
         &self,
         request: Request<Incoming>,
         caller: &Caller,
-    ) -> impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<> {
+    ) -> Result<impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<>, Status>
+    {
         let path = request.uri().path();
         let call = path.strip_prefix("/shardroot.v1.Store/");
         let outflow = matches!(call, Some("Get" | "Scan" | "Read")).then(|| self.outflow.clone());
+        // Before the request is read, so that a refusal costs as little as it can.
+        let is_single = outflow.is_some() || call == Some("Commit");
+        let turn = is_single.then(|| self.single_calls.clone().try_acquire_owned()).transpose();
+        let turn =
+            turn.map_err(|_| Status::unavailable("overloaded: too many calls; slow down"))?;
         let request = match Access::needed_for(path) {
             // Replication must not wait behind clients: they are waiting for it.
             Access::Peer => request.map(Body::new),
             _ => request.map(|body| Meter::new(body, &self.rooms, &caller.holders).into_body()),
         };
-        self.routes.clone().call(request).map_ok(|response| match outflow {
-            Some(outflow) => response.map(|body| outflow.meter(body)),
-            None => response,
-        })
+        Ok(self.routes.clone().call(request).map_ok(|response| {
+            drop(turn);
+            match outflow {
+                Some(outflow) => response.map(|body| outflow.meter(body)),
+                None => response,
+            }
+        }))
     }
 }
 
