@@ -1,7 +1,6 @@
 //! A node's config file. Its keys are the flags of `serve`, so the two cannot drift apart.
 
 use std::collections::BTreeMap;
-use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -11,11 +10,7 @@ use toml::{Spanned, Value};
 
 /// Makes the file's settings the defaults of `serve`, so that flags still win.
 pub fn apply(mut cli: Command, file: &Path) -> Result<Command> {
-    let mut text = String::new();
-    let decoded = |bytes| DecodeReaderBytesBuilder::new().utf8_passthru(true).build(bytes);
-    std::fs::File::open(file)
-        .and_then(|bytes| decoded(bytes).read_to_string(&mut text))
-        .with_context(|| format!("cannot read {} as UTF-8 text", file.display()))?;
+    let text = read_text(file)?;
     let settings: BTreeMap<Spanned<String>, Value> =
         toml::from_str(&text).with_context(|| format!("{} is not valid TOML", file.display()))?;
 
@@ -36,6 +31,14 @@ pub fn apply(mut cli: Command, file: &Path) -> Result<Command> {
         seen.push(flag);
     }
     Ok(cli)
+}
+
+/// Reads UTF-8, or UTF-16 if a byte order mark says so.
+pub fn read_text(file: &Path) -> Result<String> {
+    let decoded = |bytes| DecodeReaderBytesBuilder::new().utf8_passthru(true).build(bytes);
+    std::fs::File::open(file)
+        .and_then(|bytes| std::io::read_to_string(decoded(bytes)))
+        .with_context(|| format!("cannot read {} as UTF-8 text", file.display()))
 }
 
 fn find(cli: &Command, key: &str) -> Result<Arg> {

@@ -93,6 +93,7 @@ fn every_replica_comes_to_the_new_epoch_and_keeps_it() {
         assert_ne!(new, old);
         put(&mut cluster, leader, 100, "new");
         restart_leader(&mut cluster, leader);
+        assert_eq!(epoch(&cluster, leader), new);
 
         [emptied, behind].into_iter().for_each(|node| cluster.start(node));
         let role = |it: &Cluster, node: usize| it.nodes[node].status().map(|it| it.role);

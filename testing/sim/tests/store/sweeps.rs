@@ -194,18 +194,21 @@ fn is_the_disks(error: &Error) -> bool {
 #[test]
 fn fail_every_write_back() {
     let fresh = || Rig::opened(1, roomy_options(6, 1 << 20));
-    let action = |rig: &mut Rig| {
+    let fill = |rig: &mut Rig| {
         let mut rng = rig.world.rng();
         for key in 0..12u8 {
             let value: Vec<u8> = std::iter::repeat_with(|| rng.u8(..)).take(200 << 10).collect();
             rig.commit(Commit::new().put(1, vec![key], value));
         }
-        rig.store().checkpoint()?;
-        rig.store().compact(None).map(drop)
+        rig.store().checkpoint()
     };
-    let calls = fail_calls(|call| call.kind == CallKind::WriteBack, fresh, action);
-    let dirs: BTreeSet<_> = calls.iter().filter_map(|call| Some(call.name()?.dir())).collect();
-    assert!(dirs.is_superset(&[Dir::Logs, Dir::Tables].into()), "{dirs:?}");
+    // Apart, since a table that is made from the page cache would hide a hole in the log.
+    let to = |dir: Dir| {
+        move |call: &Call| call.kind == CallKind::WriteBack && call.path.starts_with(dir.path())
+    };
+    assert!(!fail_calls(to(Dir::Logs), fresh, fill).is_empty());
+    let compact = |rig: &mut Rig| fill(rig).and_then(|()| rig.store().compact(None).map(drop));
+    assert!(!fail_calls(to(Dir::Tables), fresh, compact).is_empty());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use serde::Deserialize;
 use shardroot_store::limits;
 use toml::Spanned;
@@ -51,8 +51,7 @@ type Mistake = (usize, String);
 impl Topology {
     /// Reads a topology file, and places its nodes. The same file always gives the same placement.
     pub fn read(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read the topology {}", path.display()))?;
+        let text = crate::config::read_text(path)?;
         Self::parse(&text).map_err(|(line, why)| anyhow!("{} line {line}: {why}", path.display()))
     }
 
