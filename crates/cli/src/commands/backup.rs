@@ -161,7 +161,11 @@ struct Joined {
 }
 
 fn list(place: &Place, out: Output) -> Result<()> {
-    for Listed { number, state } in shardroot_backup::list(place)? {
+    let listed = shardroot_backup::list(place)?;
+    if listed.is_empty() {
+        tracing::warn!("{place} has no backups");
+    }
+    for Listed { number, state } in listed {
         match state {
             State::Complete { head, epoch, from_seq, time, store_bytes } => {
                 let time = UNIX_EPOCH + Duration::from_micros(time);

@@ -1,14 +1,19 @@
 //! `shardroot dump`
 
+use std::path::Path;
+
 use anyhow::{Result, bail};
 use serde::Serialize;
 use shardroot_store::observer::Observer;
-use shardroot_store::{Item, Scan, ShardId};
+use shardroot_store::{Item, ShardId};
 
-use crate::args::{Place, Target};
+use crate::args::{Place, Remote, Target};
 use crate::json::{Field, HeadLine};
 use crate::output::Output;
 use crate::{progress, runtime};
+
+/// About how much of a shard's tables one thread reads at a time.
+const PART_BYTES: u64 = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,42 +34,42 @@ struct Entry<'a> {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let mut lines = out.lines();
     match args.target.place() {
-        Place::Dir(dir) => {
-            let snapshot = Observer::open(dir)?.snapshot()?;
-            if let Some(stale) = snapshot.status().stale.filter(|_| !args.allow_stale) {
-                let seq = snapshot.head().seq;
-                bail!(
-                    "the directory is stale: {stale}. To dump it at seq {seq}, add --allow-stale"
-                );
-            }
-            lines.push(&HeadLine::from(snapshot.status()))?;
-            lines.flush()?;
-            let shards = snapshot.written_shards();
-            let bar = progress::beside_results(progress::items("shards", shards.len() as u64));
-            for shard in bar.wrap_iter(shards.into_iter()) {
-                for item in snapshot.items(Scan::all(shard)) {
-                    lines.push(&Entry::new(shard, &item?))?;
-                }
-            }
-        }
-        Place::Remote(remote) => runtime::block_on(async {
-            let mut dump = remote.connect().await?.dump().await?;
-            lines.push(&HeadLine::new(dump.head))?;
-            lines.flush()?;
-            let _spinner = progress::beside_results(progress::spinner("dump"));
-            while let Some((shard, item)) = dump.next().await? {
-                lines.push(&Entry::new(shard, &item))?;
-            }
-            anyhow::Ok(())
-        })?,
+        Place::Dir(dir) => dump_dir(dir, args.allow_stale, out),
+        Place::Remote(remote) => runtime::block_on(dump_cluster(remote, out)),
+    }
+}
+
+fn dump_dir(dir: &Path, allow_stale: bool, out: Output) -> Result<()> {
+    let snapshot = Observer::open(dir)?.snapshot()?;
+    if let Some(stale) = snapshot.status().stale.filter(|_| !allow_stale) {
+        let seq = snapshot.head().seq;
+        bail!("the directory is stale: {stale}. To dump it at seq {seq}, add --allow-stale");
+    }
+    out.line(&HeadLine::from(snapshot.status()))?;
+    let shards = snapshot.written_shards();
+    let bar = progress::beside_results(progress::items("shards", shards.len() as u64));
+    let scans =
+        bar.wrap_iter(shards.into_iter()).flat_map(|shard| snapshot.split(shard, PART_BYTES));
+    out.in_parallel(scans, |scan, lines| {
+        let shard = scan.shard;
+        snapshot.items(scan).try_for_each(|item| lines.push(&Entry::new(shard, &item?)))
+    })
+}
+
+async fn dump_cluster(remote: &Remote, out: Output) -> Result<()> {
+    let mut dump = remote.connect().await?.dump().await?;
+    out.line(&HeadLine::new(dump.head))?;
+    let _spinner = progress::beside_results(progress::spinner("dump"));
+    let mut lines = out.lines();
+    while let Some((shard, item)) = dump.next().await? {
+        lines.push(&Entry::new(shard, &item))?;
     }
     lines.flush()
 }
 
 impl<'a> Entry<'a> {
     fn new(shard: ShardId, item: &'a Item) -> Self {
-        Self { shard, key: Field("key", &item.key), value: Field("value", &item.value) }
+        Self { shard, key: Field::Key(&item.key), value: Field::Value(&item.value) }
     }
 }

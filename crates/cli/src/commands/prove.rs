@@ -83,8 +83,9 @@ fn check(args: &Args, proof: &Proof, out: Output) -> Result<()> {
         proof.holds(),
         "the proof is false: shard {shard}'s root and path do not lead to {root}"
     );
-    if let Some(trusted) = args.root {
-        ensure!(root == trusted, "the proof is for root {root}, not {trusted}");
+    match args.root {
+        Some(trusted) => ensure!(root == trusted, "the proof is for root {root}, not {trusted}"),
+        None => tracing::warn!("anyone can make a proof for a root of their own: give --root"),
     }
     if let Some(wanted) = args.shard {
         ensure!(shard == wanted, "the proof is for shard {shard}, not {wanted}");

@@ -175,13 +175,11 @@ impl<'a> From<&'a Op> for OpLine<'a> {
             before_seq: None,
         };
         match op {
-            Op::Put { key, value, .. } => {
-                line("put", Field("key", key), Some(Field("value", value)))
-            }
-            Op::Delete { key, .. } => line("delete", Field("key", key), None),
+            Op::Put { key, value, .. } => line("put", Field::Key(key), Some(Field::Value(value))),
+            Op::Delete { key, .. } => line("delete", Field::Key(key), None),
             Op::DeleteRange { start, end, before_seq, .. } => {
-                let bound = end.as_deref().map(|end| Field("end", end));
-                let range = line("delete_range", Field("start", start), bound);
+                let bound = end.as_deref().map(Field::End);
+                let range = line("delete_range", Field::Start(start), bound);
                 OpLine { end: end.is_none().then_some(()), before_seq: *before_seq, ..range }
             }
             Op::Add { .. } | Op::Append { .. } => unreachable!("these are logged as puts"),

@@ -9,7 +9,18 @@ use shardroot_store::{Answer, CommitError, Head, Item, Reads, Receipt, Seq};
 
 /// Bytes under a name: `"key":"text"` when they are UTF-8, and otherwise `"key_base64":"…"`. Put it
 /// in a struct with `#[serde(flatten)]`.
-pub struct Field<'a>(pub &'static str, pub &'a [u8]);
+pub enum Field<'a> {
+    /// `key`
+    Key(&'a [u8]),
+    /// `value`
+    Value(&'a [u8]),
+    /// `start`
+    Start(&'a [u8]),
+    /// `end`
+    End(&'a [u8]),
+    /// `cursor`
+    Cursor(&'a [u8]),
+}
 
 /// `seq` and `root`, and for an observer `stale` and its `reason`.
 #[derive(Serialize)]
@@ -61,12 +72,16 @@ impl Serialize for Field<'_> {
 
 impl Field<'_> {
     fn add_to<M: SerializeMap>(&self, map: &mut M) -> Result<(), M::Error> {
-        let Field(name, bytes) = *self;
+        let (name, base64_name, bytes) = match *self {
+            Field::Key(bytes) => ("key", "key_base64", bytes),
+            Field::Value(bytes) => ("value", "value_base64", bytes),
+            Field::Start(bytes) => ("start", "start_base64", bytes),
+            Field::End(bytes) => ("end", "end_base64", bytes),
+            Field::Cursor(bytes) => ("cursor", "cursor_base64", bytes),
+        };
         match str::from_utf8(bytes) {
             Ok(text) => map.serialize_entry(name, text),
-            Err(_) => {
-                map.serialize_entry(&format!("{name}_base64"), &BASE64_STANDARD.encode(bytes))
-            }
+            Err(_) => map.serialize_entry(base64_name, &BASE64_STANDARD.encode(bytes)),
         }
     }
 }
@@ -74,8 +89,8 @@ impl Field<'_> {
 impl Serialize for ItemLine<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut map = serializer.serialize_map(None)?;
-        Field("key", &self.0.key).add_to(&mut map)?;
-        Field("value", &self.0.value).add_to(&mut map)?;
+        Field::Key(&self.0.key).add_to(&mut map)?;
+        Field::Value(&self.0.value).add_to(&mut map)?;
         map.serialize_entry("version", &self.0.version)?;
         map.end()
     }
@@ -87,14 +102,14 @@ impl Serialize for AnswerLine<'_> {
         match self.0 {
             Answer::Value(None) => map.serialize_entry("value", &())?,
             Answer::Value(Some(found)) => {
-                Field("value", &found.value).add_to(&mut map)?;
+                Field::Value(&found.value).add_to(&mut map)?;
                 map.serialize_entry("version", &found.version)?;
             }
             Answer::Page(page) => {
                 let entries: Vec<_> = page.entries.iter().map(ItemLine).collect();
                 map.serialize_entry("entries", &entries)?;
                 if let Some(cursor) = &page.cursor {
-                    Field("cursor", cursor).add_to(&mut map)?;
+                    Field::Cursor(cursor).add_to(&mut map)?;
                 }
             }
         }

@@ -192,3 +192,27 @@ fn a_proof_from_a_directory_or_a_node_is_checked_offline() {
     check(&json!({ "seq": 1 }), &[]).fails_with("is not one proof");
     shardroot(["prove", "--shard=8"]).dir(&dir).run().fails_with("shard 8");
 }
+
+#[test]
+fn a_large_dump_is_in_order_and_ends_at_the_first_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let load = ["bench", "--create", "--shards=3", "--preload=20000", "--duration=1ms"];
+    shardroot(load).dir(&dir).run().success();
+    shardroot(["compact"]).dir(&dir).run().success();
+    let whole = shardroot(["dump"]).dir(&dir).run().success().stdout;
+    // A node reads each shard in one pass, and prints from one thread.
+    let mut node = Node::start(&dir, &[]);
+    let served = node.call(["dump"]).run().success().stdout;
+    node.process.stop(Signal::TERM);
+    assert!(whole.len() > 8 << 20 && whole.lines().skip(1).eq(served.lines().skip(1)));
+
+    let tables = fs::read_dir(dir.path().join("tables")).unwrap().map(|it| it.unwrap().path());
+    let table = tables.max_by_key(|table| table.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&table).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(&table, bytes).unwrap();
+    let name = table.file_name().unwrap().to_str().unwrap();
+    let part = shardroot(["dump"]).dir(&dir).run().fails_with(name).stdout;
+    assert!(part.len() > 1000 && part.ends_with('\n') && whole.starts_with(&part));
+}

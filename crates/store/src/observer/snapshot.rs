@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
+
 use super::follower::is_final;
 use super::pin::{Pin, look_again};
 use super::source::{Context, Source};
@@ -15,7 +17,9 @@ use crate::format::{Extent, Name};
 use crate::layout::Layout;
 use crate::log::Reader;
 use crate::roots::HashTree;
-use crate::{Error, Head, Item, Page, Read, Reads, Result, Scan, ShardId, Versioned, watermark};
+use crate::{
+    Error, Head, Item, Page, Read, Reads, Result, Scan, ShardId, Versioned, table, watermark,
+};
 
 /// Bytes that [`Snapshot::items`] reads at a time.
 const PAGE_BYTES: usize = 1 << 20;
@@ -145,6 +149,26 @@ impl Snapshot {
             }
             page.next().map(Ok)
         })
+    }
+
+    /// Cuts all of `shard` into ranges, in order, so that threads can share it. Each takes up about
+    /// `bytes` of its tables. It is only a guess, so a table that cannot be read is left to the scans.
+    pub fn split(&self, shard: ShardId, bytes: u64) -> Vec<Scan> {
+        let (files, cache) = (self.files(), &table::Cache::new(0));
+        let reader = table::Reader { files, cache, shard, access: table::Access::Once };
+        let (mut cuts, mut offset, bytes) = (Vec::new(), bytes, bytes.max(1));
+        for table in self.catalog().shard(shard).tables.tables() {
+            while offset < table.size {
+                let sample = reader.sample(table, offset).ok().flatten();
+                cuts.extend(sample.map(|(key, _)| Bytes::from(key)));
+                offset = offset.saturating_add(bytes);
+            }
+            offset -= table.size;
+        }
+        cuts.sort_unstable();
+        let starts = std::iter::once(Bytes::new()).chain(cuts.clone());
+        let ends = cuts.into_iter().map(Some).chain([None]);
+        starts.zip(ends).map(|(start, end)| Scan { start, end, ..Scan::all(shard) }).collect()
     }
 
     /// The proof that `shard`'s root is part of this root.

@@ -70,13 +70,20 @@ impl Trees {
     fn load(&self, view: &View, shard: ShardId) -> Result<Arc<Loaded>> {
         let state = view.catalog.shard(shard);
         let key = (shard, state.tables.tables().map(|table| table.id).collect(), state.flushed_seq);
-        let cached = self.loaded.lock().get(&key).map(|(loaded, _)| loaded.clone());
-        let is_new = cached.is_none();
-        let loaded = cached.unwrap_or_else(|| Arc::new(Loaded::new(shard, state)));
-        if self.catch_up(&loaded, view, shard)? || is_new {
-            // A log over the budget is kept all the same, or each page of a scan would read it anew.
-            let weight = OVERHEAD + 2 * state.logs.iter().map(|log| log.len).sum::<u64>();
-            self.loaded.lock().insert(key, (loaded.clone(), weight.min(self.heaviest)));
+        // A log over the budget is kept all the same, or each page of a scan would read it anew.
+        let weight = OVERHEAD + 2 * state.logs.iter().map(|log| log.len).sum::<u64>();
+        let weighed = |loaded: &Arc<Loaded>| (loaded.clone(), weight.min(self.heaviest));
+        // It is entered before its log is read, so that threads which want it share that work.
+        let mut cache = self.loaded.lock();
+        let cached = cache.get(&key).map(|(loaded, _)| loaded.clone());
+        let loaded = cached.unwrap_or_else(|| {
+            let loaded = Arc::new(Loaded::new(shard, state));
+            cache.insert(key.clone(), weighed(&loaded));
+            loaded
+        });
+        drop(cache);
+        if self.catch_up(&loaded, view, shard)? {
+            self.loaded.lock().insert(key, weighed(&loaded));
         }
         Ok(loaded)
     }

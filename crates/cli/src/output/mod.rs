@@ -1,10 +1,14 @@
 //! Results, on standard output: JSON Lines for programs, text for people.
 
+mod parallel;
+
 use std::io::{self, BufWriter, IsTerminal, StdoutLock, Write};
 
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::Value;
+
+pub use parallel::PartLines;
 
 /// Where a command prints its results.
 #[derive(Clone, Copy)]
@@ -13,9 +17,9 @@ pub struct Output {
 }
 
 /// Prints many lines with few system calls. Flush it before waiting for anything, and at the end.
-pub struct Lines {
+pub struct Lines<W = BufWriter<StdoutLock<'static>>> {
     json: bool,
-    writer: BufWriter<StdoutLock<'static>>,
+    writer: W,
 }
 
 /// The program that read standard output has closed it.
@@ -47,13 +51,13 @@ impl Output {
         lines.flush()
     }
 
-    /// Starts printing in bulk.
+    /// Starts printing many results.
     pub fn lines(self) -> Lines {
         Lines { json: self.json, writer: BufWriter::with_capacity(64 << 10, io::stdout().lock()) }
     }
 }
 
-impl Lines {
+impl<W: Write> Lines<W> {
     /// Adds a result. People see its fields as `name: value`.
     pub fn push(&mut self, result: &impl Serialize) -> Result<()> {
         self.push_as(result, || text(&serde_json::to_value(result).unwrap_or_default()))
