@@ -1,7 +1,6 @@
 //! The client's handle: commits and reads.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -22,6 +21,8 @@ use crate::{
 
 /// Streams to spread reads over: one for each of a partition's replicas.
 const REPLICAS: usize = 3;
+/// The cost of the reads that a replica may be behind by, and keep its shards: about 150 gets.
+const REPLICA_SLACK: usize = 32 << 10;
 /// The size of the pages that a long scan is fetched in.
 const PAGE_BYTES: usize = 1 << 20;
 
@@ -36,7 +37,6 @@ struct Session {
     route: Arc<Route>,
     commits: OnceLock<Lane<Commits>>,
     queries: [OnceLock<Lane<Queries>>; REPLICAS],
-    turn: AtomicUsize,
 }
 
 impl Client {
@@ -107,9 +107,8 @@ impl Client {
 
     /// Like [`read`](Self::read), with a callback. It must be quick, and must not block.
     pub fn submit_read(&self, reads: Vec<Read>, done: impl FnOnce(Result<Reads>) + Send + 'static) {
-        let Session { route, queries, turn, .. } = &*self.session;
-        let spread = route.fleet.config.follower_reads;
-        let turn = if spread { turn.fetch_add(1, Ordering::Relaxed) % REPLICAS } else { 0 };
+        let Session { route, queries, .. } = &*self.session;
+        let turn = if route.fleet.config.follower_reads { self.replica_for(&reads) } else { 0 };
         let lane = queries[turn].get_or_init(|| Lane::start(route, route.reader(turn), Queries));
         lane.query(reads, done);
     }
@@ -148,6 +147,15 @@ impl Client {
         &self.session.route
     }
 
+    /// Each shard has its usual replica, so that three caches hold three different thirds of the
+    /// data. One that falls behind the others loses reads to the least busy.
+    fn replica_for(&self, reads: &[Read]) -> usize {
+        let waiting = self.session.queries.each_ref().map(|lane| lane.get().map_or(0, Lane::cost));
+        let usual = reads.first().map_or(0, Read::shard) as usize % REPLICAS;
+        let idlest = (0..REPLICAS).min_by_key(|&at| waiting[at]).unwrap_or(usual);
+        if waiting[usual] > 2 * waiting[idlest] + REPLICA_SLACK { idlest } else { usual }
+    }
+
     fn commits(&self) -> &Lane<Commits> {
         self.session.commits.get_or_init(|| Lane::start(self.route(), Want::LEADER, Commits::new()))
     }
@@ -158,8 +166,8 @@ impl Client {
         partition: u32,
     ) -> Self {
         let new = || {
-            let (commits, queries, turn) = Default::default();
-            Arc::new(Session { route: Route::new(fleet, partition), commits, queries, turn })
+            let (commits, queries) = Default::default();
+            Arc::new(Session { route: Route::new(fleet, partition), commits, queries })
         };
         let session = sessions.lock().entry(partition).or_insert_with(new).clone();
         Self { session, sessions }

@@ -49,7 +49,7 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// How long a request may take, over all of its retries.
     pub timeout: Duration,
-    /// Spreads reads over all replicas. They stay linearizable.
+    /// Spreads reads over all replicas, by shard and by how busy each is. They stay linearizable.
     pub follower_reads: bool,
     /// How many bytes of unanswered commits to hold for a partition, and separately of reads.
     pub queue_bytes: usize,

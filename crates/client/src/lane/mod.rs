@@ -105,8 +105,13 @@ impl<T: Traffic> Lane<T> {
         Self { inbox, load, timeout: config.timeout.min(Duration::from_secs(1 << 30)) }
     }
 
+    /// The cost of its unanswered requests.
+    pub fn cost(&self) -> usize {
+        self.load.cost.load(Ordering::Relaxed)
+    }
+
     pub fn has_room(&self) -> bool {
-        self.load.cost.load(Ordering::Relaxed) < self.load.limit
+        self.cost() < self.load.limit
     }
 
     pub async fn ready(&self) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join;
 use futures_util::{FutureExt, TryStreamExt};
 use prost::Message;
 use shardroot_store::{Bytes, Read, Reads, Scan, Store};
@@ -45,6 +46,13 @@ struct Outlet {
     cold_turns: Semaphore,
 }
 
+/// Queries that `store` may answer: it shows all that was saved before they came.
+struct Cleared {
+    store: Store,
+    queries: Vec<pb::Query>,
+    since: Instant,
+}
+
 impl Service {
     pub fn read_stream(
         self: &Arc<Self>,
@@ -60,23 +68,36 @@ impl Service {
         mut batches: Requests<pb::ReadBatch>,
         outlet: &Arc<Outlet>,
     ) -> Result<(), Status> {
-        while let Some(mut batch) = batches.try_next().await? {
-            let started = Instant::now();
-            // Whatever came during the last barrier shares the next one.
-            let mut bytes = batch.encoded_len();
-            while bytes < GATHER_BYTES
-                && let Some(Some(more)) = batches.try_next().now_or_never().transpose()?
-            {
-                bytes += more.encoded_len();
-                self.serving(&batch.header.unwrap_or_default())?;
-                batch.header = more.header;
-                batch.queries.extend(more.queries);
-            }
-            let store = self.for_reads(&batch.header.unwrap_or_default()).await?;
-            self.answer_in_shares(&store, batch.queries, outlet).await;
-            self.metrics.read_seconds.observe(started.elapsed().as_secs_f64());
+        let mut next = self.next_batch(&mut batches).await;
+        while let Some(Cleared { store, queries, since }) = next? {
+            let answering = async {
+                self.answer_in_shares(&store, queries, outlet).await;
+                drop(store);
+                self.metrics.read_seconds.observe(since.elapsed().as_secs_f64());
+            };
+            // A barrier is a wait for other nodes, so the next one starts meanwhile.
+            (next, ()) = join(self.next_batch(&mut batches), answering).await;
         }
         Ok(())
+    }
+
+    /// Takes whatever has come, which shares one barrier.
+    async fn next_batch(
+        &self,
+        batches: &mut Requests<pb::ReadBatch>,
+    ) -> Result<Option<Cleared>, Status> {
+        let Some(mut batch) = batches.try_next().await? else { return Ok(None) };
+        let (since, mut bytes) = (Instant::now(), batch.encoded_len());
+        while bytes < GATHER_BYTES
+            && let Some(Some(more)) = batches.try_next().now_or_never().transpose()?
+        {
+            bytes += more.encoded_len();
+            self.serving(&batch.header.unwrap_or_default())?;
+            batch.header = more.header;
+            batch.queries.extend(more.queries);
+        }
+        let store = self.for_reads(&batch.header.unwrap_or_default()).await?;
+        Ok(Some(Cleared { store, queries: batch.queries, since }))
     }
 
     /// Spreads a long batch over several tasks, so that one stream is not held to one core.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use shardroot_client::{Client, Commit, Config};
+use shardroot_client::{Client, Commit, Config, Read};
 use shardroot_server::{Node, Replica, Standing};
 use shardroot_store::Store;
 use shardroot_wire::pb::{self, Role, store_client::StoreClient};
@@ -175,16 +175,25 @@ async fn reads_spread_over_followers_only_on_request() {
 
     let client = trio.client(1, Config { follower_reads: true, ..Config::default() });
     eventually("each replica takes a third", async || {
-        for _ in 0..6 {
-            client.get(0, "k").await.unwrap();
+        for shard in 0..6 {
+            client.get(shard, "k").await.unwrap();
         }
         barriers() == [2, 2, 2]
     })
     .await;
 
+    // A shard keeps to one replica, until that one has a backlog.
+    let get = || client.read(vec![Read::Get { shard: 4, key: "k".into() }]);
+    for _ in 0..6 {
+        get().await.unwrap();
+    }
+    assert_eq!(barriers(), [0, 6, 0]);
+    try_join_all(Vec::from_iter((0..1000).map(|_| get()))).await.unwrap();
+    assert!(barriers().iter().all(|&count| count > 0));
+
     trio.proxy(2).set(Flow::Frozen);
     trio.members[1].0.standing.lock().role = Role::Recovering;
-    try_join_all((0..6).map(|_| client.get(0, "k"))).await.unwrap();
+    try_join_all((0..6).map(|shard| client.get(shard, "k"))).await.unwrap();
     assert_eq!(barriers()[1..], [0, 0]);
 }
 
