@@ -25,7 +25,7 @@ pub fn status_of(error: Error) -> Status {
         Error::Damaged { .. } => Code::DataLoss,
         _ => Code::Internal,
     };
-    Status::new(code, error.to_string())
+    Status::new(code, clipped(error.to_string()))
 }
 
 /// The status of a commit that was not saved.
@@ -39,12 +39,24 @@ pub fn commit_status(error: &CommitError) -> Status {
         CommitError::Refused(cause, _) => (Code::FailedPrecondition, Some(cause)),
         CommitError::Unknown(cause, _) => (Code::Unavailable, Some(cause)),
     };
-    let mut status = Status::new(code, error.to_string());
+    let mut status = Status::new(code, clipped(error.to_string()));
     status.metadata_mut().insert(trailers::ERROR, MetadataValue::from_static(error.kind()));
     if let Some(Ok(cause)) = cause.map(|cause| cause.to_string().parse()) {
         status.metadata_mut().insert(trailers::CAUSE, cause);
     }
     status
+}
+
+/// A message travels in a header, at up to three times its size, and gRPC libraries drop headers over
+/// 8 KiB. One that quotes a long key loses its middle.
+fn clipped(mut message: String) -> String {
+    const KEPT: usize = 1 << 10;
+    if message.len() > 2 * KEPT {
+        let middle =
+            message.floor_char_boundary(KEPT)..message.ceil_char_boundary(message.len() - KEPT);
+        message.replace_range(middle, "...");
+    }
+    message
 }
 
 impl From<Status> for pb::Failure {

@@ -190,3 +190,13 @@ async fn reflection_serves_the_schema_with_its_comments() {
     let file = prost::Message::encode_to_vec(&answers.message().await.unwrap().unwrap());
     assert!(String::from_utf8_lossy(&file).contains("Saves one commit."));
 }
+
+#[tokio::test]
+async fn a_conflict_over_the_longest_key_still_fits_in_a_header() {
+    let rig = Rig::start().await;
+    let key = vec![0xff; shardroot_store::limits::KEY_BYTES];
+    let commit = Commit::new().when(0, key, Expect::Present).put(0, "k", "v");
+    let status = rig.rpc().commit(request(commit)).await.unwrap_err();
+    assert_eq!(status.metadata().get(trailers::ERROR).unwrap(), "conflict");
+    assert!(status.message().contains("is absent") && 3 * status.message().len() < 8 << 10);
+}
