@@ -1,5 +1,7 @@
 //! `shardroot cluster force-recover`
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use shardroot_server::cluster::map;
@@ -8,6 +10,9 @@ use shardroot_wire::pb::{ForceRecoverRequest, Placement};
 use super::create;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
 use crate::output::Output;
+
+/// How long a node may take to open its store. One that is damaged never does.
+const STARTING: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +41,7 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
     let (fleet, mut map) = args.seeds.connect().await?;
     let placement = map::placement(&map, number).cloned();
     let placement = placement.with_context(|| format!("the cluster has no partition {number}"))?;
-    let reports = fleet.survey(&placement, ASKING).await;
+    let reports = survey_once_started(&fleet, &placement).await;
     if let Some((leader, _)) = fleet::leader(&reports) {
         bail!("partition {number} needs no recovery: {} leads it", leader.addr);
     }
@@ -59,6 +64,19 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
     map::merge(&mut map, [placement.clone()]);
     fleet.spread(&map).await;
     leader_and_seq(&fleet, &placement, args.patience).await
+}
+
+/// A node that is still opening its store may hold the most, so it gets a while to show that.
+async fn survey_once_started(fleet: &Fleet, placement: &Placement) -> Vec<Report> {
+    let deadline = Instant::now() + STARTING;
+    loop {
+        let reports = fleet.survey(placement, ASKING).await;
+        let mut nodes = reports.iter().flat_map(|it| &it.answer);
+        if !nodes.any(|it| it.seat.is_some() && it.head.is_none()) || Instant::now() > deadline {
+            return reports;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 /// The nodes that have a log, longest first.
