@@ -10,6 +10,10 @@ client name from a pool, which needs no stream, no background task and no resend
 *unknown* is never used again, so its receipt stays for whoever asks. One process made 6,800 commits a second from 100
 tasks, on a busy machine. A stream was not built.
 
+**Members, while idle.** At first nothing ran in the background, and a client that slept through the replacement of all three
+nodes knew only dead addresses. No search can mend that, so a thread or a task now asks. It starts with the first request,
+because gRPC must not be in use when a process forks.
+
 **No generated code in the repository.** The build compiles the `.proto` files, so they cannot drift.
 
 **A wrong guess.** The client took `invalid` to mean that no try of a commit could have been saved. A test that swaps

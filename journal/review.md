@@ -79,6 +79,47 @@ behind twice. So this still needs a quiet machine.
 - **A commit with 100,000 conditions** took 0.2 to 0.6 s, with the tables in the page cache. If its blocks outgrow the
   store's cache, the order stage reads them again itself, and other commits wait for that disk.
 - **Up to 128 cold reads build their answers at once**, before any has asked for room.
-- **Three slow senders** of the largest messages can hold all the room for receiving, 30 s at a time.
-- **Over 131,072 clients whose last commit failed** are forgotten only when the pipeline is empty, and are looked over
-  at each batch until then.
+
+## A second review
+
+Again by a model that had written none of the code, and aimed at what the first left or did not read.
+
+| Bug | Harm | Fix | Shown |
+|---|---|---|---|
+| A status quoted a whole key, and gRPC carries it in a header | A conflict on a 4 KiB binary key made a 19 KB header, over gRPC's limit of 16 KiB. Python reported "Stream removed" | Long messages lose their middle | yes |
+| Three slow senders held all the room for large messages | Every batch over 16 KiB waited up to 30 s | See below | no |
+| Over 131,072 failed clients were forgotten only with an empty pipeline | Under load, never. Each batch looked them all over | Each entry knows its client's last batch | no |
+| A `carry_cap` below one batch was accepted | Its parts are synced one by one, so the next batch is full too | At least 4 MiB | no |
+| `force-recover` took a node that was opening its store for one that holds nothing | It could leave out the most complete log | It waits up to 20 s | no |
+| A topology file in UTF-16 was refused, and a config file was not | | One reader | yes |
+
+`sync_file_range` with `WAIT_AFTER` takes the file's write error, so the sync that follows succeeds. Both callers handled
+that, but no test could show it. The simulated disk now does the same, and a sweep fails each write-back. Its first form
+missed a planted bug: a compaction made its table from the page cache, and so hid the hole in the log.
+
+### Slow senders
+
+| Option | Verdict |
+|---|---|
+| Take room as the bytes come | Senders that are all half done then wait for each other, and need a reserve that the slow ones can hold again |
+| Drop any sender below a rate, while others wait | On a link that is slow for all, none ever finishes |
+| The same, but one slow sender may stay | Chosen, with separate room for messages of an ordinary batch's size |
+
+### Three changed tests
+
+| Test | Verdict |
+|---|---|
+| The format-1 store is opened with a history that never expires | Right, but nothing then opened it with the defaults. It now does both |
+| `a_stopped_node_is_named` listens on 127.0.0.2 | As strict |
+| The rig counts stale lines only before a partition's first fault | Weaker: an observer that stayed stale after a failover did not show. That now breaks the run |
+
+### Also read, with nothing found
+
+- `F_OFD_GETLK` reports any one conflicting lock, and the watermark's ranges have gaps. The clock runs during a suspend.
+- The `member` and `map` files are synced, renamed, and their directory synced.
+- tonic's 4 MiB limit is raised wherever a message can pass it, and the map of 1,000 nodes is far below it.
+- Request, config and topology files in about a hundred forms. Each was read rightly, or refused with its cause.
+- The systemd unit's command line serves, stops and restarts as an unprivileged user with no new privileges, a read-only
+  root, and a private `/tmp` and `/dev`. Those were set up by hand: it has not been run under systemd itself.
+
+No copy of the RustSec database was within reach, so advisories are still unchecked.
