@@ -2,6 +2,7 @@
 //!
 //! The load is open-loop, so the longest wait in a run covers an outage and the backlog after it.
 
+use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -9,36 +10,37 @@ use serde_json::{Value, json};
 
 use crate::proc_field;
 use crate::rig::Rig;
-use crate::support::Signal;
+use crate::support::{Running, Signal, signal};
+
+/// The least that an empty node must fetch.
+const REBUILT_BYTES: u64 = 3 << 30;
 
 /// The leader and its followers.
 type Roles = [usize; 3];
 /// Gives the figures of one run. It leaves every node running.
 type Scenario = fn(&mut Rig, Roles, u64) -> Value;
 
-const SCENARIOS: [(&str, Scenario); 11] = [
-    ("healthy", |rig, _, seconds| under_load(rig, seconds, |_| {})),
+const SCENARIOS: [(&str, Scenario); 13] = [
+    ("healthy", |rig, _, seconds| Load::standard(seconds).during(rig, |_| {})),
     ("follower-dead", |rig, [_, follower, _], seconds| {
-        let figures = under_load(rig, seconds, |rig| rig.kill(follower));
-        rig.start(follower);
-        figures
+        killed(rig, follower, Load::standard(seconds))
     }),
-    ("follower-paused", |rig, [_, follower, _], seconds| paused(rig, follower, seconds)),
+    ("follower-paused", |rig, [_, follower, _], seconds| {
+        paused(rig, follower, Load::standard(seconds))
+    }),
     ("follower-slow", |rig, [_, follower, _], seconds| {
         restart_with_delay(rig, follower, "50ms");
-        let figures = under_load(rig, seconds, |_| {});
+        let figures = Load::standard(seconds).during(rig, |_| {});
         restart_with_delay(rig, follower, "1ms");
         figures
     }),
-    ("leader-killed", |rig, [leader, ..], _| {
-        let figures = under_load(rig, 3, |rig| rig.kill(leader));
-        rig.start(leader);
-        figures
-    }),
-    ("leader-paused", |rig, [leader, ..], _| paused(rig, leader, 3)),
-    ("handover", |rig, [leader, ..], _| under_load(rig, 2, |rig| drain(rig, leader))),
-    ("rolling-restart", |rig, roles, seconds| {
-        timed_under_load(rig, seconds, |rig| {
+    ("leader-killed", |rig, [leader, ..], _| killed(rig, leader, Load::standard(3))),
+    ("leader-paused", |rig, [leader, ..], _| paused(rig, leader, Load::standard(3))),
+    ("leader-killed-at-peak", |rig, [leader, ..], _| killed(rig, leader, Load::peak(3))),
+    ("leader-paused-at-peak", |rig, [leader, ..], _| paused(rig, leader, Load::peak(3))),
+    ("handover", |rig, [leader, ..], _| Load::standard(2).during(rig, |rig| drain(rig, leader))),
+    ("rolling-restart", |rig, roles, _| {
+        until_healthy(rig, |rig| {
             for machine in roles {
                 drain(rig, machine);
                 assert!(rig.take(machine).stop(Signal::TERM).success());
@@ -46,14 +48,14 @@ const SCENARIOS: [(&str, Scenario); 11] = [
             }
         })
     }),
-    ("rebuild", |rig, [_, follower, _], seconds| {
+    ("rebuild", |rig, [leader, follower, _], _| {
         rig.destroy(follower);
-        timed_under_load(rig, 4 * seconds, |rig| rig.start(follower))
+        let stored = fill(rig, leader);
+        let mut figures = until_healthy(rig, |rig| rig.start(follower));
+        figures["table_mib"] = json!(stored >> 20);
+        figures
     }),
-    ("peak", |rig, _, seconds| {
-        let bench = rig.call(&["bench", "--peak", "--duration", &format!("{}s", seconds / 2)]);
-        figures(&bench.run().success().last())
-    }),
+    ("peak", |rig, _, seconds| Load::peak(seconds).during(rig, |_| {})),
     ("idle", |rig, roles, _| idle(rig, roles)),
 ];
 
@@ -69,35 +71,80 @@ pub fn run(seconds: u64, wanted: &[String]) {
     }
 }
 
-/// Runs the load, and `fault` one second into it.
-fn under_load(rig: &mut Rig, seconds: u64, fault: impl FnOnce(&mut Rig)) -> Value {
-    let duration = format!("{seconds}s");
-    let bench = rig.call(&["bench", "--warmup", "500ms", "--duration", &duration]).spawn();
-    sleep(Duration::from_millis(1500));
-    fault(rig);
-    let mut lines = std::iter::repeat_with(|| bench.line());
-    figures(&lines.find(|line| line["second"].is_null()).unwrap())
+/// Flags of `shardroot bench`.
+struct Load {
+    pace: &'static str,
+    seconds: u64,
 }
 
-/// Also says how long it took until the partition was healthy again, and whether the load lasted.
-fn timed_under_load(rig: &mut Rig, seconds: u64, fault: impl FnOnce(&mut Rig)) -> Value {
-    let mut took = Duration::ZERO;
-    let mut figures = under_load(rig, seconds, |rig| {
-        let started = Instant::now();
+impl Load {
+    fn standard(seconds: u64) -> Self {
+        Self { pace: "--rate=25000", seconds }
+    }
+
+    fn peak(seconds: u64) -> Self {
+        Self { pace: "--peak", seconds }
+    }
+
+    /// Returns one second into the timed part.
+    fn start(self, rig: &Rig) -> Running {
+        let duration = format!("--duration={}s", self.seconds);
+        let bench = rig.call(&["bench", "--warmup=500ms", self.pace, &duration]).spawn();
+        sleep(Duration::from_millis(1500));
+        bench
+    }
+
+    fn during(self, rig: &mut Rig, fault: impl FnOnce(&mut Rig)) -> Value {
+        let bench = self.start(rig);
         fault(rig);
-        rig.healthy();
-        took = started.elapsed();
-    });
+        figures(&bench)
+    }
+}
+
+/// Runs the standard load from a second before `fault` until the partition is healthy again.
+fn until_healthy(rig: &mut Rig, fault: impl FnOnce(&mut Rig)) -> Value {
+    let bench = Load::standard(3600).start(rig);
+    let started = Instant::now();
+    fault(rig);
+    // Not `Rig::healthy`, which asks often enough to be a load of its own, and gives up too soon.
+    while status(rig)["healthy"] != true {
+        assert!(started.elapsed() < Duration::from_secs(1800), "the partition does not recover");
+        sleep(Duration::from_millis(500));
+    }
+    let took = started.elapsed();
+    signal(bench.pid(), Signal::TERM);
+    let mut figures = figures(&bench);
     figures["healthy_after_ms"] = json!(took.as_millis());
-    figures["all_under_load"] = json!(took.as_secs() + 1 < seconds);
     figures
 }
 
-fn figures(report: &Value) -> Value {
+fn status(rig: &Rig) -> Value {
+    rig.call(&["cluster", "status"]).run().lines().pop().unwrap_or_default()
+}
+
+/// Commits until the leader's tables hold [`REBUILT_BYTES`], and gives what they hold.
+fn fill(rig: &mut Rig, leader: usize) -> u64 {
+    loop {
+        let tables = fs::read_dir(rig.path(leader).join("tables")).unwrap();
+        let stored = tables.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
+        if stored >= REBUILT_BYTES {
+            // The backlog of flushes and merges is no part of the rebuild.
+            sleep(Duration::from_secs(10));
+            return stored;
+        }
+        Load::peak(5).during(rig, |_| {});
+    }
+}
+
+/// Waits for the end of a load.
+fn figures(bench: &Running) -> Value {
+    let mut lines = std::iter::repeat_with(|| bench.line());
+    let report = lines.find(|line| line["second"].is_null()).unwrap();
     let names = [
         ("rate", "commits_per_s"),
         ("p50", "p50_ms"),
         ("p99", "p99_ms"),
+        ("p999", "p999_ms"),
         ("max", "max_ms"),
         ("errors", "errors"),
         ("wrong", "wrong"),
@@ -106,8 +153,14 @@ fn figures(report: &Value) -> Value {
     names.into_iter().map(|(short, name)| (short, report[name].clone())).collect()
 }
 
-fn paused(rig: &mut Rig, machine: usize, seconds: u64) -> Value {
-    let figures = under_load(rig, seconds, |rig| rig.signal(machine, Signal::STOP));
+fn killed(rig: &mut Rig, machine: usize, load: Load) -> Value {
+    let figures = load.during(rig, |rig| rig.kill(machine));
+    rig.start(machine);
+    figures
+}
+
+fn paused(rig: &mut Rig, machine: usize, load: Load) -> Value {
+    let figures = load.during(rig, |rig| rig.signal(machine, Signal::STOP));
     rig.signal(machine, Signal::CONT);
     figures
 }
