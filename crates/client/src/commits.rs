@@ -5,11 +5,10 @@
 //! client's highest saved one, so a resent commit cannot land behind a later one.
 
 use shardroot_store::limits;
-use shardroot_wire::{parse_root, pb};
+use shardroot_wire::{EncodedBatch, EncodedCommit, parse_root, pb};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Response, Streaming};
 
-use crate::fleet::Rpc;
 use crate::lane::{Lane, Traffic};
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
@@ -27,7 +26,9 @@ pub(crate) struct Commits {
 }
 
 pub(crate) struct Request {
-    commit: pb::Commit,
+    commit: EncodedCommit,
+    /// It has nothing to check or to apply, so it is safe to repeat with no identity.
+    is_empty: bool,
     /// The identity is the caller's, so an earlier process may have sent the commit already.
     foreign: bool,
     /// Whether it may change nothing, as when a condition fails.
@@ -67,21 +68,23 @@ impl Lane<Commits> {
             && (commit.skip_unchanged
                 || !commit.conditions.is_empty()
                 || commit.ops.iter().any(|op| matches!(op, Op::Add { .. })));
-        let request = Request { commit: commit.into(), foreign, may_be_void, done: Box::new(done) };
+        let is_empty = commit.ops.is_empty() && commit.conditions.is_empty();
+        let request =
+            Request { commit: commit.into(), is_empty, foreign, may_be_void, done: Box::new(done) };
         self.push(request, cost);
     }
 }
 
 impl Traffic for Commits {
     type Request = Request;
-    type Batch = pb::CommitBatch;
+    type Batch = EncodedBatch;
     type Answers = pb::OutcomeBatch;
 
     async fn open(
-        mut rpc: Rpc,
-        batches: ReceiverStream<pb::CommitBatch>,
+        node: &Node,
+        batches: ReceiverStream<EncodedBatch>,
     ) -> tonic::Result<Response<Streaming<pb::OutcomeBatch>>> {
-        rpc.commit_stream(batches).await
+        shardroot_wire::commit_stream(node.channel.clone(), batches).await
     }
 
     fn may_send(&mut self, request: &Request, window: &Window<Request>) -> bool {
@@ -93,21 +96,21 @@ impl Traffic for Commits {
         self.traceless = None;
     }
 
-    fn new_batch(route: &Route, node: &Node) -> pb::CommitBatch {
+    fn new_batch(route: &Route, node: &Node) -> EncodedBatch {
         let fence = Some(node.info.fence);
-        pb::CommitBatch { header: route.header(), commits: Vec::new(), fence }
+        let head = pb::CommitBatch { header: route.header(), commits: Vec::new(), fence };
+        EncodedBatch { head, commits: Vec::new() }
     }
 
-    fn add(&mut self, window: &mut Window<Request>, batch: &mut pb::CommitBatch) {
+    fn add(&mut self, window: &mut Window<Request>, batch: &mut EncodedBatch) {
         let settled_below = window.first_index();
         let Some((number, _, request)) = window.advance() else { return };
         if request.may_be_void {
             self.traceless = Some((number, self.client(request).clone()));
         }
-        // With nothing to check or to apply, a commit is safe to repeat as it is.
         let commit = &mut request.commit;
-        if !request.foreign && (!commit.ops.is_empty() || !commit.conditions.is_empty()) {
-            let since: Option<Seq> = batch.header.as_ref().map(|header| header.seen_seq);
+        if !request.foreign && !request.is_empty {
+            let since: Option<Seq> = batch.head.header.as_ref().map(|header| header.seen_seq);
             let client = || self.name.clone();
             let new = || pb::Identity { client: client(), number, settled_below, since };
             commit.id.get_or_insert_with(new).settled_below = settled_below;

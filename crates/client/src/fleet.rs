@@ -14,6 +14,10 @@ use crate::{Config, Error, Result};
 
 pub(crate) type Rpc = StoreClient<Channel>;
 
+pub(crate) fn rpc(channel: Channel) -> Rpc {
+    StoreClient::new(channel).max_decoding_message_size(usize::MAX)
+}
+
 /// A node that takes longer than this to say what it is counts as down.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -21,7 +25,7 @@ pub(crate) struct Fleet {
     pub seeds: Vec<String>,
     pub config: Config,
     pub runtime: Handle,
-    connections: Mutex<HashMap<String, Rpc>>,
+    connections: Mutex<HashMap<String, Channel>>,
     map: Mutex<Arc<pb::PartitionMap>>,
     /// When the map was last asked for.
     map_asked: Mutex<Option<Instant>>,
@@ -75,18 +79,21 @@ impl Fleet {
         fork
     }
 
-    /// The connection to `addr`, which is made when it is first used.
     pub fn rpc(&self, addr: &str) -> Result<Rpc> {
+        self.channel(addr).map(rpc)
+    }
+
+    /// The connection to `addr`, which is made when it is first used.
+    pub fn channel(&self, addr: &str) -> Result<Channel> {
         let mut connections = self.connections.lock();
-        if let Some(rpc) = connections.get(addr) {
-            return Ok(rpc.clone());
+        if let Some(channel) = connections.get(addr) {
+            return Ok(channel.clone());
         }
         let _runtime = self.runtime.enter();
         let channel = shardroot_wire::dial(addr, self.config.tls.as_ref())
             .map_err(|error| Error::Invalid(error.to_string()))?;
-        let rpc = StoreClient::new(channel).max_decoding_message_size(usize::MAX);
-        connections.insert(addr.to_owned(), rpc.clone());
-        Ok(rpc)
+        connections.insert(addr.to_owned(), channel.clone());
+        Ok(channel)
     }
 
     /// Asks `addr` what it is.

@@ -30,9 +30,9 @@ impl Client {
     /// Fetches and checks the proof that a shard's root is part of the latest global root.
     pub async fn prove(&self, shard: ShardId) -> Result<Proof> {
         let route = self.route();
-        let call = |mut node: Node| async move {
+        let call = |node: Node| async move {
             let request = pb::ProveRequest { header: route.header(), shard };
-            let proof = Proof::try_from(node.rpc.prove(request).await?.into_inner())?;
+            let proof = Proof::try_from(node.rpc().prove(request).await?.into_inner())?;
             if proof.shard != shard || !proof.holds() {
                 let why =
                     format!("{} gave a proof that does not hold: verify its store", node.addr);
@@ -74,10 +74,10 @@ impl Watch {
 
     async fn reopen(&mut self) -> Result<pb::ChangeBatch> {
         let (route, cursor, shards) = (&self.route, self.cursor, &self.shards);
-        let call = |mut node: Node| async move {
+        let call = |node: Node| async move {
             let (cursor, shards) = (cursor.to_string(), shards.clone());
             let request = pb::WatchRequest { header: route.header(), cursor, shards };
-            let mut batches = node.rpc.watch(request).await?.into_inner();
+            let mut batches = node.rpc().watch(request).await?.into_inner();
             let first = batches.message().await?;
             Ok((first.ok_or(Error::Unavailable("the feed ended".into()))?, (node, batches)))
         };

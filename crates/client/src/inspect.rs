@@ -92,9 +92,9 @@ impl Client {
     /// The `seq` that the store had reached at a time, in microseconds since 1970.
     pub async fn seq_at(&self, time_micros: u64) -> Result<Seq> {
         let route = self.route();
-        let call = |mut node: Node| async move {
+        let call = |node: Node| async move {
             let request = pb::SeqAtRequest { header: route.header(), time_micros };
-            Ok(node.rpc.seq_at(request).await?.into_inner().seq)
+            Ok(node.rpc().seq_at(request).await?.into_inner().seq)
         };
         route.retry(route.reader(0), call).await
     }
@@ -102,9 +102,9 @@ impl Client {
     /// Starts to list everything, at a root that holds every commit saved before this call.
     pub async fn dump(&self) -> Result<Dump> {
         let route = self.route();
-        let call = |mut node: Node| async move {
+        let call = |node: Node| async move {
             let request = pb::DumpRequest { header: route.header() };
-            let mut chunks = node.rpc.dump(request).await?.into_inner();
+            let mut chunks = node.rpc().dump(request).await?.into_inner();
             let head = parse_head(chunks.message().await?.and_then(|chunk| chunk.head).as_ref())?;
             route.saw(head.seq);
             Ok(Dump { head, chunks, last: false, shard: 0, entries: Default::default() })

@@ -5,7 +5,6 @@ use shardroot_wire::{pb, repeated};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Response, Status, Streaming};
 
-use crate::fleet::Rpc;
 use crate::lane::{Lane, Traffic};
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
@@ -62,10 +61,10 @@ impl Traffic for Queries {
     type Answers = pb::AnswerBatch;
 
     async fn open(
-        mut rpc: Rpc,
+        node: &Node,
         batches: ReceiverStream<pb::ReadBatch>,
     ) -> tonic::Result<Response<Streaming<pb::AnswerBatch>>> {
-        rpc.read_stream(batches).await
+        node.rpc().read_stream(batches).await
     }
 
     fn new_batch(route: &Route, _: &Node) -> pb::ReadBatch {

@@ -8,8 +8,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardroot_wire::{PROTOCOL_VERSION, pb};
 use tokio::time::{Instant, sleep, timeout};
+use tonic::transport::Channel;
 
-use crate::fleet::{Fleet, Rpc};
+use crate::fleet::{self, Fleet, Rpc};
 use crate::search::{Search, Want, serves};
 use crate::{Error, Result, Seq};
 
@@ -23,8 +24,14 @@ const MEMBERS_POLL: Duration = Duration::from_secs(1);
 pub(crate) struct Node {
     /// The address that it answered at.
     pub addr: String,
-    pub rpc: Rpc,
+    pub channel: Channel,
     pub info: pb::NodeInfo,
+}
+
+impl Node {
+    pub fn rpc(&self) -> Rpc {
+        fleet::rpc(self.channel.clone())
+    }
 }
 
 pub(crate) struct Route {

@@ -144,7 +144,8 @@ impl<'a> Search<'a> {
                 pause = MAP_POLL;
             }
             Ok(Found::Member(info)) => {
-                let node = Node { rpc: self.route.fleet.rpc(&addr)?, addr: addr.clone(), info };
+                let node =
+                    Node { channel: self.route.fleet.channel(&addr)?, addr: addr.clone(), info };
                 if self.accepts(&node)? {
                     return Ok(Some(node));
                 }

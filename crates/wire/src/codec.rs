@@ -22,6 +22,7 @@ const PARTS_FIELD: u32 = 2;
 /// Encodes `T` and decodes `U`.
 pub(crate) struct Codec<T, U>(PhantomData<(T, U)>);
 
+#[derive(Default)]
 pub(crate) struct Decoder<U>(PhantomData<U>);
 
 impl<T, U> Default for Codec<T, U> {

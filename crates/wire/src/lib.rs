@@ -4,6 +4,7 @@
 
 mod codec;
 mod commit;
+mod commit_stream;
 mod dial;
 mod history;
 mod read;
@@ -15,6 +16,7 @@ use tonic::Status;
 
 pub use codec::decode;
 pub use commit::is_undecided;
+pub use commit_stream::{EncodedBatch, EncodedCommit, commit_stream};
 pub use dial::{
     CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW, dial, dial_untimed,
 };

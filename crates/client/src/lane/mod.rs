@@ -21,7 +21,6 @@ use tonic::{Response, Status, Streaming};
 
 use self::inbox::Inbox;
 use self::watch::{Alarm, Watch};
-use crate::fleet::Rpc;
 use crate::route::{Backoff, Node, Route};
 use crate::search::Want;
 use crate::window::{Slot, Window};
@@ -43,7 +42,7 @@ pub(crate) trait Traffic: Send + 'static {
     type Answers: Send;
 
     fn open(
-        rpc: Rpc,
+        node: &Node,
         batches: ReceiverStream<Self::Batch>,
     ) -> impl Future<Output = tonic::Result<Response<Streaming<Self::Answers>>>> + Send;
 
@@ -211,7 +210,7 @@ impl<T: Traffic> Pump<T> {
         self.window.rewind();
         self.traffic.restart();
         let (sender, batches) = mpsc::channel(2);
-        let call = T::open(node.rpc.clone(), ReceiverStream::new(batches));
+        let call = T::open(node, ReceiverStream::new(batches));
         let mut answers = pin!(call.map_ok(Response::into_inner).try_flatten_stream());
         // After a fault nothing more is sent. The node answers what it took, and ends the stream.
         let mut sender = Ok(sender);
