@@ -15,8 +15,14 @@ change has to reach running replicas, late ones, empty ones, and the observers o
 | Derive it from the term's high bits, since a recovery skips terms | No new bytes anywhere, and my first choice. **Unsound:** lost nodes that were running after all take up the survivor's term from one message, elect one of their own, and are then in the new epoch with the old history |
 | Put it in the recovery's log entry | Chosen. Exactly the logs that hold the entry have the epoch, and replay, checkpoints and images carry it for free |
 
-Epochs only rise within a partition, by a random step of up to 2⁴⁰. So two recoveries from one log differ, and of two
-sides that meet, the later wins: a node that has heard of a later epoch neither leads nor obeys an earlier one.
+That labels each history. It does not keep them apart when the lost nodes are running after all.
+
+| Option | Verdict |
+|---|---|
+| Each message names its sender's epoch, and a node that has heard of a later one neither leads nor obeys an earlier (`6003efd`) | It passed five scripted stories, and I judged what was left, two leaders of one term, too remote to matter. Then a test that forces at random found two such leaders in dozens of its first 1,000 runs, and two roots for one `seq` of one epoch. A restart forgets the epoch that was heard, and keeps the term |
+| Cut the terms into eras. A recovery moves to a random later era, and only a log with its entry may lead there | Chosen. The term is already on disk and in every message, so nothing is added to either. Two recoveries from one log draw the same era once in 2²⁴ |
+
+The price is that a recovery which is interrupted must be run again, even if the missing nodes come back.
 
 Observers follow record headers and skip the rest, and the recovery's entry changes no root, so they would not see it until
 the next checkpoint. The node says its epoch in a fourth lock on the watermark. Reading that at each poll took an idle poll
@@ -24,7 +30,7 @@ from five calls to six, which a test refused. Now a new epoch also counts as a n
 
 ## Found on the way
 
-- Two recoveries from one log, as after a second disaster, led the same term with different logs. The skip is now random.
+- Two recoveries from one log, as after a second disaster, led the same term with different logs.
 - A node with lost commits was protected only while the leader's history reached back to it. After that it was sent an image.
 - A read that waits for a slow caller is made again later, with no new look at its header. Its handle is now tied to its epoch.
 
@@ -43,4 +49,5 @@ generation; it now comes from the clock, which needs to be right only for the la
 
 - A cursor that is a bare `seq` names no epoch.
 - A backup of a node that a recovery left behind is labelled with the old epoch, but it does become the place's newest.
-- Random storms force no recoveries, since their checker requires that nothing saved is lost. Scripted stories cover them.
+- Random storms force no recoveries, since their checker requires that nothing saved is lost. The test that forces at
+  random checks only that an epoch and a `seq` name one root, and that a term has one leader.

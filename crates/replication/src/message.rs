@@ -7,7 +7,7 @@ use crate::log::Position;
 use crate::{Member, NodeId};
 
 /// The first byte of every message.
-const VERSION: u8 = 2;
+const VERSION: u8 = 1;
 
 /// A message between two replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,8 +29,6 @@ pub(crate) struct Envelope {
     pub term: u64,
     /// Whether the sender was trusted when it sent this.
     pub trusted: bool,
-    /// The epoch of the last forced recovery in the sender's log, or 0.
-    pub epoch: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

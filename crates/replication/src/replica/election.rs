@@ -25,6 +25,8 @@ pub(super) struct Election {
     pub take_over: Option<u64>,
     /// The membership that an operator asked for, to be the first entry if this node wins.
     pub charter: Option<Membership>,
+    /// The term that it was adopted in.
+    pub charter_term: u64,
     /// Who has granted the present round.
     grants: BTreeMap<NodeId, Grant>,
     /// Rounds of real votes that have come to nothing. Each doubles the next one's time.

@@ -1,46 +1,45 @@
 //! Keeping apart the histories before and after a forced recovery.
 //!
 //! A forced recovery may give lost `seq`s to new commits, so its entry starts a new epoch. The lost
-//! nodes may be running after all, and terms cannot tell the two sides apart, since each takes up
-//! the other's. Epochs can: they only rise, and the later one wins.
+//! nodes may be running after all, and each side takes up any higher term that it hears of. Were
+//! both to lead one term, Raft would take their different entries for the same.
+//!
+//! So the terms are cut into eras. A recovery moves to a later one, drawn at random, and only a log
+//! that has its entry may lead there. Whoever has heard of it can never lead the old history again.
 
 use super::Replica;
-use crate::message::{Body, Envelope};
+use crate::log::Position;
+
+/// A term's bits above these are its era.
+const ELECTION_BITS: u32 = 28;
+/// A recovery skips up to this many eras, so that two recoveries from one log differ.
+const MOST_SKIPPED: u64 = 1 << 24;
+
+fn era(term: u64) -> u64 {
+    term >> ELECTION_BITS
+}
 
 impl Replica {
-    /// The latest epoch that a forced recovery is known to have started, or 0.
-    fn forced_epoch(&self) -> u64 {
-        self.heard_epoch.max(self.membership.epoch)
-    }
-
     /// The epoch that the store will be in once its whole log is saved.
     pub(super) fn log_epoch(&self) -> u64 {
         self.store.info().epoch.max(self.membership.epoch)
     }
 
-    /// Random, so that two recoveries from one log differ.
-    pub(super) fn draw_epoch(&self) -> u64 {
-        self.log_epoch().max(self.heard_epoch) + 1 + ((self.env.random)() >> 24)
+    /// The epoch of a forced recovery, and the first place that its entry could have.
+    pub(super) fn draw_epoch(&self) -> (u64, Position) {
+        let next = era(self.raft.term) + 1 + (self.env.random)() % MOST_SKIPPED;
+        let first = Position { term: (next << ELECTION_BITS) + 1, index: self.last().index + 1 };
+        (self.log_epoch() + next - era(self.last().term), first)
     }
 
-    /// Whether a forced recovery went on without this log, which therefore must not lead.
+    /// Whether a forced recovery has begun that this log lacks, and so must not lead in.
     pub(super) fn is_left_behind(&self) -> bool {
-        self.electorate().epoch < self.heard_epoch
+        let charter = self.election.charter.as_ref().map(|_| self.election.charter_term);
+        era(self.raft.term) > era(charter.unwrap_or(self.last().term))
     }
 
     /// Whether the store is in the latest epoch, so that clients may be told of it.
     pub(super) fn is_in_epoch(&self) -> bool {
-        self.store.info().epoch >= self.forced_epoch()
-    }
-
-    /// Takes note of the sender's epoch, and says whether its message may be acted on.
-    pub(super) fn hear_epoch(&mut self, envelope: &Envelope, body: &Body) -> bool {
-        if envelope.epoch > self.forced_epoch() {
-            self.heard_epoch = envelope.epoch;
-            self.stand_down(self.raft.term);
-        }
-        let leads =
-            matches!(body, Body::Beat(_) | Body::Append { .. } | Body::Answer(_) | Body::TakeOver);
-        !leads || envelope.epoch >= self.forced_epoch()
+        !self.is_left_behind() && self.store.info().epoch == self.log_epoch()
     }
 }

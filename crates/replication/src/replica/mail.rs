@@ -23,10 +23,6 @@ impl Replica {
         if envelope.to_incarnation != self.incarnation || !self.peers.hear(&envelope, self.now) {
             return self.greet(envelope.from);
         }
-        if !self.hear_epoch(&envelope, &body) {
-            // The sender leads what a forced recovery left behind, and any reply tells it so.
-            return self.send_echo(envelope.from, 0);
-        }
         match body {
             Body::Hello(_) => unreachable!("handled above"),
             Body::Vote { round, last } => self.receive_vote(&envelope, round, last),
@@ -152,9 +148,7 @@ impl Replica {
         let is_hello = matches!(body, Body::Hello(_));
         let Some(to_incarnation) = peer.incarnation.or(is_hello.then_some(0)) else { return };
         let (from, from_incarnation, trusted) = (self.me(), self.incarnation, self.trusted);
-        let epoch = self.membership.epoch;
-        let envelope =
-            Envelope { from, from_incarnation, to, to_incarnation, term, trusted, epoch };
+        let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };
         let message = Message::encode(envelope, &body, batches);
         let output = Output::Send { to, address: peer.member.address.clone(), message };
         self.unsent.push((if is_hello { 0 } else { self.raft.term }, output));

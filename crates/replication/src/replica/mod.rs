@@ -63,8 +63,6 @@ pub struct Replica {
     /// The last membership in the log, and its index.
     membership: Membership,
     membership_index: u64,
-    /// The latest forced recovery's epoch that any peer has shown since this start.
-    heard_epoch: u64,
     peers: Peers,
     /// Set exactly while Raft leads.
     leader: Option<Leader>,
@@ -136,7 +134,6 @@ impl Replica {
             trusted: false,
             membership,
             membership_index,
-            heard_epoch: 0,
             peers: Peers::default(),
             leader: None,
             follower: Follower::default(),

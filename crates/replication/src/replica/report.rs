@@ -128,7 +128,10 @@ impl Replica {
             "this node is empty, and waits to be filled by its partition or for `cluster init`"
                 .into()
         } else if self.is_left_behind() {
-            format!("a forced recovery went on without this node. Start its survivors, or {force}")
+            format!(
+                "a forced recovery has begun without this node's log. Start its survivors; if there \
+                 are none, {force}"
+            )
         } else if self.membership.is_empty() && !missing.is_empty() {
             format!("creating the partition needs every member: start {missing}")
         } else if self.membership.is_empty() || self.membership.is_quorum(trusted) {

@@ -6,16 +6,11 @@ use std::time::Duration;
 
 use super::Replica;
 use super::handover::LAST_ANSWERS;
-use crate::log::Position;
 use crate::membership::{self, Health, Membership, VOTERS};
 use crate::{Member, NodeId, Refusal, Reply, Request};
 
 /// How long a request may take.
 const TIME_LIMIT: Duration = Duration::from_secs(10);
-
-/// A forced recovery skips this many terms, so as not to reuse one that only the lost nodes saw,
-/// and up to as many again at random, so that two recoveries from one log differ.
-const FORCED_TERMS: u64 = 1 << 20;
 
 pub(super) struct Pending {
     request: Request,
@@ -71,7 +66,7 @@ impl Replica {
 
     fn adopt_charter(&mut self, charter: Membership, term: u64) {
         self.stand_down(term);
-        self.election.charter = Some(charter);
+        (self.election.charter, self.election.charter_term) = (Some(charter), term);
         self.seat_voters();
         self.election.due = self.now;
     }
@@ -219,7 +214,8 @@ impl Replica {
     }
 
     fn force(&mut self, begun: &mut bool) -> Progress {
-        if *begun {
+        // A survivor may know of a later era, from a recovery that was never finished.
+        if *begun && !self.is_left_behind() {
             return done_if(self.is_serving());
         } else if let Some(leader) = self.leading_member() {
             return Err(Refusal::Invalid(format!(
@@ -246,10 +242,9 @@ impl Replica {
         let survivors: BTreeSet<NodeId> =
             [self.me()].into_iter().chain(others).take(VOTERS).collect();
         tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");
-        let term = self.raft.term + FORCED_TERMS + (self.env.random)() % FORCED_TERMS;
-        let first = Position { term: term + 1, index: self.last().index + 1 };
+        let (epoch, first) = self.draw_epoch();
         let forced = self.membership.forced(&survivors, first);
-        self.adopt_charter(Membership { epoch: self.draw_epoch(), ..forced }, term);
+        self.adopt_charter(Membership { epoch, ..forced }, first.term - 1);
         *begun = true;
         done_if(false)
     }

@@ -1,10 +1,13 @@
 //! A forced recovery may give lost `seq`s to new commits. Nothing may mix the two histories.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use rayon::prelude::*;
 use shardroot_cluster_sim::{Cluster, ms};
-use shardroot_replication::{Request, Role};
+use shardroot_replication::{Input, Request, Role};
 use shardroot_sim::Survival;
 use shardroot_store::observer::{Cursor, Observer, Stale};
-use shardroot_store::{Commit, Store};
+use shardroot_store::{Commit, Head, Store};
 
 /// A partition with no clients, whose history the checker would rightly call broken.
 fn quiet(seed: u64, history: Option<u64>) -> (Cluster, [usize; 3]) {
@@ -143,11 +146,12 @@ fn nodes_that_were_running_after_all_yield_and_never_lead_again() {
             assert_eq!(cluster.nodes[node].status().unwrap().role, Role::Recovering);
         }
 
-        // A restart makes them forget, and they lead a later term. Even so they cannot prevail.
+        // Nor does a restart make them forget.
         [leader, follower].into_iter().for_each(|node| cluster.stop(node));
         [leader, follower].into_iter().for_each(|node| cluster.start(node));
         cluster.run_for(ms(3000));
-        assert_ne!(cluster.leader(), Some(survivor));
+        assert_eq!(cluster.leader(), Some(survivor));
+        assert!(cluster.nodes[follower].waiting().contains("forced recovery"));
         cluster.network.heal();
         cluster.run_for(ms(3000));
         assert_eq!((cluster.leader(), store(&cluster, survivor).head()), (Some(survivor), head));
@@ -166,4 +170,44 @@ fn two_recoveries_from_one_log_are_two_epochs() {
     assert_ne!(epoch(&cluster, first), epoch(&cluster, second));
     let term = |node: usize| cluster.nodes[node].status().unwrap().term;
     assert_ne!(term(first), term(second));
+}
+
+/// An operator who forces at will, on any node, while the others may be running.
+#[test]
+fn whatever_is_forced_an_epoch_and_a_seq_name_one_root() {
+    let runs = std::env::var("FORCED_RUNS").map_or(150, |runs| runs.parse().unwrap());
+    let epochs: usize = (0..runs).into_par_iter().map(force_at_will).sum();
+    assert!(epochs as u64 > 2 * runs, "only {epochs} epochs");
+}
+
+/// Gives how many epochs there were.
+fn force_at_will(seed: u64) -> usize {
+    let (mut cluster, _) = quiet(seed, Some(0).filter(|_| seed.is_multiple_of(2)));
+    let mut rng = cluster.world.rng();
+    let mut observers = [0, 1, 2].map(|node| observer(&cluster, node));
+    let mut roots = BTreeMap::new();
+    for step in 0..150u64 {
+        let node = rng.usize(..3);
+        match rng.u8(..12) {
+            0 => cluster.power_loss(node, Survival::Random),
+            1 => cluster.network.isolate(node),
+            2 => cluster.network.heal(),
+            3 | 4 => cluster.deliver(node, Input::Request(Request::ForceRecover, Box::new(drop))),
+            5 => observers[node] = observer(&cluster, node),
+            _ => cluster.start(node),
+        }
+        for store in cluster.nodes.iter().filter_map(|node| node.store()) {
+            store.submit(Commit::new().put(0, "k", rng.u64(..).to_string().repeat(99)), drop);
+        }
+        cluster.run_for(ms(rng.u64(..800) >> rng.u8(..8)));
+
+        let stores = cluster.nodes.iter().filter_map(|node| node.store());
+        let saved = stores.map(|store| (store.info().epoch, store.head()));
+        let shown = observers.iter().map(|it| (it.info().epoch, it.poll().unwrap().head));
+        for (epoch, Head { seq, root }) in saved.chain(shown) {
+            let first = *roots.entry((epoch, seq)).or_insert(root);
+            assert_eq!(first, root, "seed {seed}, step {step}: seq {seq} of epoch {epoch}");
+        }
+    }
+    BTreeSet::from_iter(roots.keys().map(|(epoch, _)| epoch)).len()
 }

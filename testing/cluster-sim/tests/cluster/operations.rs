@@ -127,7 +127,7 @@ fn messages_that_cannot_be_read_do_no_harm() {
     let mut rng = cluster.world.rng();
     for length in 0..2000 {
         let head: Vec<u8> =
-            [2, 0].into_iter().chain((0..length % 80).map(|_| rng.u8(..6))).collect();
+            [1, 0].into_iter().chain((0..length % 80).map(|_| rng.u8(..6))).collect();
         cluster.deliver(
             length % 3,
             Input::Message(Message { head: head.into(), batches: Vec::new() }),
