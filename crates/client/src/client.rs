@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use shardroot_wire::Malformed;
@@ -14,15 +15,12 @@ use crate::lane::Lane;
 use crate::reads::Queries;
 use crate::route::Route;
 use crate::search::Want;
+use crate::spread::{REPLICAS, Spread};
 use crate::{
     Answer, Bytes, Cause, Commit, CommitError, Config, Error, Outcome, Page, Read, Reads, Result,
     Scan, ShardId, Versioned,
 };
 
-/// Streams to spread reads over: one for each of a partition's replicas.
-const REPLICAS: usize = 3;
-/// The cost of the reads that a replica may be behind by, and keep its shards: about 150 gets.
-const REPLICA_SLACK: usize = 32 << 10;
 /// The size of the pages that a long scan is fetched in.
 const PAGE_BYTES: usize = 1 << 20;
 
@@ -37,6 +35,7 @@ struct Session {
     route: Arc<Route>,
     commits: OnceLock<Lane<Commits>>,
     queries: [OnceLock<Lane<Queries>>; REPLICAS],
+    spread: Arc<Spread>,
 }
 
 impl Client {
@@ -107,10 +106,19 @@ impl Client {
 
     /// Like [`read`](Self::read), with a callback. It must be quick, and must not block.
     pub fn submit_read(&self, reads: Vec<Read>, done: impl FnOnce(Result<Reads>) + Send + 'static) {
-        let Session { route, queries, .. } = &*self.session;
-        let turn = if route.fleet.config.follower_reads { self.replica_for(&reads) } else { 0 };
-        let lane = queries[turn].get_or_init(|| Lane::start(route, route.reader(turn), Queries));
-        lane.query(reads, done);
+        let Session { route, queries, spread, .. } = &*self.session;
+        if !route.fleet.config.follower_reads {
+            return self.queries(0).query(reads, done);
+        }
+        let backlogs = queries.each_ref().map(|lane| lane.get().map_or(0, Lane::cost));
+        let (replica, is_timed) = spread.choose(reads.first().map_or(0, Read::shard), backlogs);
+        let timing = is_timed.then(|| (spread.clone(), Instant::now()));
+        self.queries(replica).query(reads, move |answers| {
+            if let Some((spread, sent)) = timing {
+                spread.note(replica, sent.elapsed());
+            }
+            done(answers);
+        });
     }
 
     /// Reads one key.
@@ -147,13 +155,9 @@ impl Client {
         &self.session.route
     }
 
-    /// Each shard has its usual replica, so that three caches hold three different thirds of the
-    /// data. One that falls behind the others loses reads to the least busy.
-    fn replica_for(&self, reads: &[Read]) -> usize {
-        let waiting = self.session.queries.each_ref().map(|lane| lane.get().map_or(0, Lane::cost));
-        let usual = reads.first().map_or(0, Read::shard) as usize % REPLICAS;
-        let idlest = (0..REPLICAS).min_by_key(|&at| waiting[at]).unwrap_or(usual);
-        if waiting[usual] > 2 * waiting[idlest] + REPLICA_SLACK { idlest } else { usual }
+    fn queries(&self, replica: usize) -> &Lane<Queries> {
+        let Session { route, queries, .. } = &*self.session;
+        queries[replica].get_or_init(|| Lane::start(route, route.reader(replica), Queries))
     }
 
     fn commits(&self) -> &Lane<Commits> {
@@ -166,8 +170,8 @@ impl Client {
         partition: u32,
     ) -> Self {
         let new = || {
-            let (commits, queries) = Default::default();
-            Arc::new(Session { route: Route::new(fleet, partition), commits, queries })
+            let (commits, queries, spread) = Default::default();
+            Arc::new(Session { route: Route::new(fleet, partition), commits, queries, spread })
         };
         let session = sessions.lock().entry(partition).or_insert_with(new).clone();
         Self { session, sessions }

@@ -23,6 +23,7 @@ mod lane;
 mod reads;
 mod route;
 mod search;
+mod spread;
 mod window;
 
 use std::time::Duration;
