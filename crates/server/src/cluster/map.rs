@@ -142,6 +142,17 @@ mod tests {
     }
 
     #[test]
+    fn loading_a_large_copy_leaves_its_access_time_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, path) = (MapFile::open(dir.path()), dir.path().join("map"));
+        let map = file.absorb(merged((0..2000).map(|at| placed(at, 0, 1, 7)))).unwrap();
+        let long_ago = std::fs::FileTimes::new().set_accessed(std::time::UNIX_EPOCH);
+        std::fs::File::open(&path).unwrap().set_times(long_ago).unwrap();
+        assert_eq!(file.load(), map);
+        assert_eq!(path.metadata().unwrap().accessed().unwrap(), std::time::UNIX_EPOCH);
+    }
+
+    #[test]
     fn a_damaged_copy_is_filled_again() {
         let dir = tempfile::tempdir().unwrap();
         let map = merged([placed(0, 0, 1, 7)]);
