@@ -29,7 +29,9 @@ async def suffer(site: Site, server: Server, fault: Fault) -> None:
         server.process.send_signal(signal.SIGSTOP)
         await asyncio.to_thread(shutil.copytree, server.directory, old)
         server.process.send_signal(signal.SIGCONT)
-        site.out.write(kind="fault", **about | {"what": "pause"}, at=began, until=site.clock.now())
+        site.out.write(
+            kind="fault", **about | {"what": "pause to copy"}, at=began, until=site.clock.now()
+        )
         await asyncio.sleep(AGE)
         about["due"] = site.clock.now()
         ready = await _healthy(site, fault)

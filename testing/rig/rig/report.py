@@ -47,15 +47,19 @@ def _speed(run: Run) -> Record:
 
 
 def _isolation(run: Run) -> Record:
-    """Compare the seconds of partitions with no fault, while others have one and while none has."""
+    """Compare the seconds of partitions with no fault: as a fault strikes another, and the rest.
+
+    In a busy run some partition is always healing, so the only seconds with no fault at all are the
+    first. Those have no background work yet, and would be no fair comparison.
+    """
     p99s: dict[bool, list[float]] = {True: [], False: []}
     for second in run.by_kind["second"]:
         if not run.blind(second["partition"]) and second["commits"]:
             at = second["second"]
-            p99s[any(o.at - 1 < at <= o.healed for o in run.outages)].append(second["p99_ms"])
+            p99s[any(0 <= at - int(o.at) <= 1 for o in run.outages)].append(second["p99_ms"])
     return {
         f"a spared partition's p99 in a second, {when}": _spread(p99s[is_hit])
-        for when, is_hit in (("others hit", True), ("none hit", False))
+        for when, is_hit in (("as another is hit", True), ("at other times", False))
     }
 
 
@@ -113,7 +117,7 @@ def _checks(run: Run) -> Record:
 
 def _outage_row(run: Run, outage: Outage) -> str:
     seconds = run.by_partition["second", outage.partition]
-    own = [second for second in seconds if outage.covers(second["second"])]
+    own = [second for second in seconds if outage.at - 1 < second["second"] <= outage.healed]
     cells = [
         outage.what,
         outage.partition,
