@@ -132,7 +132,7 @@ impl Files {
     /// Makes `name` hold `bytes`, and syncs it. Its directory entry is not yet durable.
     pub fn write_whole(&self, name: Name, bytes: &[u8]) -> Result<()> {
         let file = self.open(name, Mode::Create)?;
-        file.write(bytes, 0)?;
+        file.write_in_steps(bytes, 0)?;
         file.set_size(bytes.len() as u64)?;
         file.sync()
     }
@@ -249,6 +249,19 @@ impl Handle {
             match self.relief.retry(self.name, write)? {
                 0 => return Err(self.name.failed(io::ErrorKind::WriteZero.into())),
                 count => written += count,
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes `bytes`, and has each whole step of them reach the device before the next. The sync
+    /// that follows is then short, and so is a record's that queues behind it.
+    pub fn write_in_steps(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        const STEP: usize = 256 << 10;
+        for (step, offset) in bytes.chunks(STEP).zip((offset..).step_by(STEP)) {
+            self.write(step, offset)?;
+            if step.len() == STEP {
+                self.write_back(offset..offset + STEP as u64)?;
             }
         }
         Ok(())

@@ -139,7 +139,7 @@ impl Staging {
                 Some(file) => file,
                 None => self.files.open(partial_name(want), Mode::Create)?,
             };
-            file.write(bytes, at)?;
+            file.write_in_steps(bytes, at)?;
             let end = arrival.runs.entry(at).or_default();
             *end = (*end).max(at + bytes.len() as u64);
             if arrival.unbroken() < len {
