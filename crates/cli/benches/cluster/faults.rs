@@ -60,7 +60,8 @@ const SCENARIOS: [(&str, Scenario); 13] = [
 ];
 
 pub fn run(seconds: u64, wanted: &[String]) {
-    let mut rig = Rig::three(&["--fsync-delay", "1ms"]);
+    // As on a full node, history is a small part of the store, so a rebuild needs an image.
+    let mut rig = Rig::three(&["--fsync-delay", "1ms", "--history", "1GiB"]);
     // The first write to each shard makes its file.
     rig.call(&["bench", "--workload", "even", "--duration", "2s"]).run().success();
     for (name, scenario) in SCENARIOS {
@@ -132,7 +133,8 @@ fn fill(rig: &mut Rig, leader: usize) -> u64 {
             sleep(Duration::from_secs(10));
             return stored;
         }
-        Load::peak(5).during(rig, |_| {});
+        let filled = Load::peak(5).during(rig, |_| {});
+        assert_eq!(filled["errors"], 0, "is the disk full? The rebuild needs 20 GB");
     }
 }
 
