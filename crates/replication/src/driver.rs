@@ -18,6 +18,8 @@ pub struct Config {
     pub me: Member,
     /// Its timers.
     pub timing: Timing,
+    /// The most bytes of entries a second by which a follower that is fed from history catches up.
+    pub replay_rate: u64,
 }
 
 /// A replica's timers. They decide how soon a partition recovers, never whether it is right.

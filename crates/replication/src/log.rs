@@ -26,6 +26,8 @@ pub(crate) struct Log {
     base: Position,
     recent: VecDeque<Entry>,
     recent_bytes: usize,
+    /// The weight of all entries that were taken in since the start.
+    pub grown: usize,
     /// Where the store's history started at the last [`trim`](Self::trim). It moves in the
     /// background, and Raft must see it stand still.
     history_start: u64,
@@ -60,6 +62,7 @@ impl Log {
             base: Position { term, index: bounds.saved_index },
             recent: VecDeque::new(),
             recent_bytes: 0,
+            grown: 0,
             history_start: bounds.first_index,
             lent: Vec::new(),
         };
@@ -85,7 +88,8 @@ impl Log {
             self.recent_bytes -= weight(&entry);
         }
         assert!(!self.is_old(first.index), "a saved entry is never replaced");
-        self.recent_bytes += entries.iter().map(weight).sum::<usize>();
+        let added: usize = entries.iter().map(weight).sum();
+        (self.recent_bytes, self.grown) = (self.recent_bytes + added, self.grown + added);
         self.recent.extend(entries.iter().cloned());
     }
 

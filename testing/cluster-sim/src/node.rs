@@ -43,7 +43,13 @@ impl Node {
         let process = machine.process();
         process.kill();
         Self {
-            config: Config { cluster: "sim".into(), partition: 0, me, timing: Timing::default() },
+            config: Config {
+                cluster: "sim".into(),
+                partition: 0,
+                me,
+                timing: Timing::default(),
+                replay_rate: 32 << 20,
+            },
             machine,
             process,
             paused: false,

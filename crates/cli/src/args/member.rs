@@ -17,7 +17,8 @@ pub struct MemberArgs {
     /// The address that others reach this node at, which is also its name [default: --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// The most to fetch from a peer each second, when far behind or damaged
+    /// The most to fetch from a peer each second, when far behind or damaged. A follower that
+    /// replays this node's history gains on it at a quarter of this
     #[arg(long, value_name = "SIZE", default_value = "128MiB")]
     fetch_rate: Size,
     /// The most to read each second in search of damage; 0 turns the scrub off

@@ -1,7 +1,8 @@
 //! Getting entries to each follower, and deciding when only an image will do.
 //!
 //! A leader keeps nothing for the sake of a slow follower. One that falls out of the entries in
-//! memory is fed from the store's history, by jobs, as fast as it acknowledges.
+//! memory is fed from the store's history, by jobs, a fixed rate faster than the log grows. It
+//! then catches up under any load that it can take, and leaves the disks to the commits.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -35,8 +36,28 @@ pub(super) struct Feed {
     reading: bool,
     /// No history is read before then, after a read has failed.
     rest_until: Duration,
+    allowance: Allowance,
     /// The last index and the size of each message of history that is in flight.
     history: VecDeque<(u64, usize)>,
+}
+
+/// The bytes of history that a follower may be sent. Time earns them, and so does the log's growth.
+#[derive(Default)]
+struct Allowance {
+    bytes: f64,
+    /// When it was last counted, and how much the log had grown by then.
+    counted: (Duration, usize),
+}
+
+impl Allowance {
+    /// An idle leader looks once a heartbeat, so that much time may be saved up.
+    fn is_left(&mut self, now: Duration, grown: usize, rate: u64, heartbeat: Duration) -> bool {
+        let (then, grown_then) = std::mem::replace(&mut self.counted, (now, grown));
+        let earned = |time: Duration| rate as f64 * time.as_secs_f64();
+        self.bytes += earned(now - then) + (grown - grown_then) as f64;
+        self.bytes = self.bytes.min(earned(heartbeat));
+        self.bytes >= 0.0
+    }
 }
 
 /// Stops Raft from sending to a follower, and from counting what it has acknowledged.
@@ -181,10 +202,13 @@ impl Replica {
             return self.set_verdict(follower, Verdict::Behind);
         }
         let (now, matched) = (self.now, self.matched(follower));
+        let (grown, rate, heartbeat) =
+            (self.raft.store().grown, self.config.replay_rate, self.heartbeat());
         let Some(feed) = self.tracked(follower).map(|tracked| &mut tracked.feed) else { return };
         feed.history.retain(|&(last, _)| matched < last && last < next);
         let in_flight: usize = feed.history.iter().map(|&(_, bytes)| bytes).sum();
-        if feed.reading || now < feed.rest_until || in_flight >= HISTORY_IN_FLIGHT {
+        let is_busy = feed.reading || now < feed.rest_until || in_flight >= HISTORY_IN_FLIGHT;
+        if is_busy || !feed.allowance.is_left(now, grown, rate, heartbeat) {
             return;
         }
         feed.reading = true;
@@ -216,7 +240,9 @@ impl Replica {
             Ok(entries) => {
                 let entries: Vec<_> = entries.into_iter().map(log::to_raft).collect();
                 let last = entries.last().map_or(0, |entry| entry.index);
-                feed.history.push_back((last, entries.iter().map(log::weight).sum()));
+                let bytes: usize = entries.iter().map(log::weight).sum();
+                feed.history.push_back((last, bytes));
+                feed.allowance.bytes -= bytes as f64;
                 self.raft.mut_store().lent = entries;
                 self.raft.send_append(id);
                 self.raft.mut_store().lent.clear();
@@ -228,6 +254,29 @@ impl Replica {
                 tracing::warn!(follower = id, %error, "cannot read history");
                 feed.rest_until = rest_until;
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn history_gains_on_the_log_at_its_rate_under_any_load() {
+        const RATE: f64 = 32e6;
+        for load in [0.0, 0.3 * RATE, RATE, 10.0 * RATE] {
+            let (mut allowance, mut sent) = (Allowance::default(), 0.0);
+            let (turn, heartbeat) = (if load == 0.0 { 100 } else { 2 }, Duration::from_millis(100));
+            for now in (0..10_000).step_by(turn).map(Duration::from_millis) {
+                let grown = (load * now.as_secs_f64()) as usize;
+                while allowance.is_left(now, grown, RATE as u64, heartbeat) {
+                    allowance.bytes -= MESSAGE_BYTES as f64;
+                    sent += MESSAGE_BYTES as f64;
+                }
+            }
+            let gain = sent / 10.0 - load;
+            assert!((0.9 * RATE..1.1 * RATE).contains(&gain), "{gain} under {load}");
         }
     }
 }

@@ -21,6 +21,9 @@ use crate::Standing;
 
 /// The most inputs in one turn.
 const TURN: usize = 256;
+/// A byte of entries costs a disk about this many times what a byte of an image does: it is read
+/// with its record, and written to a record, a shard's log and a table.
+const REPLAY_COST: u64 = 4;
 /// How long a stopping leader tries to hand over.
 const HANDOVER: Duration = Duration::from_secs(2);
 
@@ -92,7 +95,8 @@ impl Driver {
     pub async fn open(shared: &Arc<Shared>, seat: &Seat) -> Result<Self> {
         let cluster = seat.cluster.clone().unwrap_or_default().name;
         let me = Member { id: seat.id, address: seat.addr.clone(), zone: seat.zone.clone() };
-        let config = Config { cluster, partition: seat.partition, me, timing: Default::default() };
+        let (timing, replay_rate) = (Default::default(), shared.settings.fetch_rate / REPLAY_COST);
+        let config = Config { cluster, partition: seat.partition, me, timing, replay_rate };
         let (sender, events) = mpsc::unbounded_channel();
         let inbox = Inbox(sender);
         let options = Options { identity: seat.store.map(seat::info), ..shared.options.clone() };

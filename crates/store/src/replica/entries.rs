@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
+
 use super::{LogEntry, ReplicaLog};
+use crate::format::record::Record;
 use crate::log::{Reader, batch_of};
 use crate::{Error, Result};
 
@@ -40,18 +43,10 @@ impl ReplicaLog {
     }
 
     fn read(&self, taken: &mut Taken, end: u64) -> Result<()> {
-        let files = &self.0.files;
+        let (files, saved) = (&self.0.files, self.bounds().saved_index);
         let mut reader =
             Reader::new(files.clone(), &self.0.checkpointer.published().manifest.overview);
-        let first = taken.next;
-        let found = reader
-            .find(|header| header.index >= first)?
-            .filter(|(record, _)| record.header.index == first);
-        let (mut record, mut copies) = found.ok_or_else(|| Error::Damaged {
-            file: crate::format::Dir::Commits.path().into(),
-            shard: None,
-            detail: format!("record {first} cannot be found"),
-        })?;
+        let (mut record, mut copies) = self.find(&mut reader, taken.next)?;
         loop {
             let batch = batch_of(files, &record, &copies)?;
             taken.push(LogEntry::of(
@@ -61,10 +56,28 @@ impl ReplicaLog {
                 &batch,
             ));
             if taken.next == end || taken.is_full() {
-                return Ok(());
+                break;
             }
             (record, copies) = reader.next_saved(&record.position())?;
         }
+        let mut state = self.0.pipeline.state.lock();
+        state.recent.last_read = Some(record.position()).filter(|_| record.header.index <= saved);
+        Ok(())
+    }
+
+    fn find(&self, reader: &mut Reader, index: u64) -> Result<(Record, Bytes)> {
+        let last_read = self.0.pipeline.state.lock().recent.last_read;
+        // Its segment may have expired.
+        let before = last_read.filter(|last| last.index + 1 == index);
+        if let Some(Ok(Some(found))) = before.map(|before| reader.next(&before)) {
+            return Ok(found);
+        }
+        let found = reader.find(|header| header.index >= index)?;
+        found.filter(|(record, _)| record.header.index == index).ok_or_else(|| Error::Damaged {
+            file: crate::format::Dir::Commits.path().into(),
+            shard: None,
+            detail: format!("record {index} cannot be found"),
+        })
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::LogEntry;
 use crate::catalog::Overview;
-use crate::format::record::Record;
+use crate::format::record::{Position, Record};
 use crate::pipeline::State;
 
 /// Saved entries stay in memory up to this size, for followers that are a little behind.
@@ -20,6 +20,9 @@ pub(crate) struct Recent {
     pub(super) terms: Vec<(u64, u64)>,
     /// Terms are known from this index on.
     pub(super) known_from: u64,
+    /// The last saved record that was read from history. The next read usually follows it, and
+    /// finding its place anew would take a read of every header before it in its segment.
+    pub(super) last_read: Option<Position>,
 }
 
 impl Recent {
@@ -32,6 +35,7 @@ impl Recent {
             bytes: 0,
             terms,
             known_from,
+            last_read: None,
         };
         later.for_each(|record| recent.extend_terms(record.header.term));
         recent
