@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 
+pub(crate) use os::trim_heap;
 pub use os::{raise_descriptor_limit, resident_bytes};
 
 use crate::disk::{Disk, OsDisk};

@@ -38,6 +38,16 @@ pub fn resident_bytes() -> u64 {
     pages * rustix::param::page_size() as u64
 }
 
+/// Has the C library give its free pages back to the system.
+#[cfg_attr(target_env = "gnu", expect(unsafe_code, reason = "only libc has it"))]
+pub(crate) fn trim_heap() {
+    // SAFETY: it takes no pointer, and locks each arena itself.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0)
+    };
+}
+
 /// Raises the process's soft limit on open files to its hard limit, and gives the limit in force.
 pub fn raise_descriptor_limit() -> usize {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);

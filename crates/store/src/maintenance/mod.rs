@@ -12,6 +12,7 @@ mod merges;
 mod pace;
 mod planner;
 mod policy;
+mod resident;
 mod reviews;
 mod stats;
 
@@ -27,7 +28,6 @@ pub use stats::{ShardStats, StorageStats};
 
 use self::pace::Throttle;
 use self::planner::Planner;
-use self::policy::Budget;
 use crate::ShardId;
 use crate::core::Core;
 use crate::env::Pool;
@@ -46,6 +46,8 @@ pub(crate) struct Maintenance {
     is_poked: AtomicBool,
     /// When the last batch was saved, in microseconds.
     last_batch: AtomicU64,
+    /// When the heap may be trimmed again, likewise.
+    next_trim: AtomicU64,
 }
 
 impl Maintenance {
@@ -58,6 +60,7 @@ impl Maintenance {
             overfull: Mutex::default(),
             is_poked: AtomicBool::new(false),
             last_batch: AtomicU64::new(0),
+            next_trim: AtomicU64::new(0),
         }
     }
 
@@ -86,10 +89,9 @@ impl Core {
 
     /// Looks at the process's memory, and starts whatever was waiting only for time to pass.
     pub fn tick_maintenance(self: &Arc<Self>) {
-        if let Some(resident) = self.options.resident {
-            self.forest.withhold(Budget(self.options.memory).withheld(resident()));
-        }
-        let (now, planner) = (self.now(), self.maintenance.planner.try_lock());
+        let now = self.now();
+        self.watch_resident(now);
+        let planner = self.maintenance.planner.try_lock();
         if planner.is_some_and(|planner| planner.is_due(now, self.maintenance.is_idle(now))) {
             self.poke_planner();
         }

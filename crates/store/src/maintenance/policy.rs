@@ -25,10 +25,6 @@ const LEAST_UPPER_SHARE: f64 = 0.35;
 /// Bytes of filter for each key.
 const FILTER_BYTES: f64 = 1.23;
 
-/// How far above its budget a process may be before the store has given up all that it will. It is
-/// short of the 128 MiB that are promised, since memory is looked at only now and then.
-const RESIDENT_ALLOWANCE: u64 = 104 << 20;
-
 /// Sizes that scale with the memory budget, down to the few kilobytes that tests use.
 #[derive(Clone, Copy)]
 pub(super) struct Budget(pub u64);
@@ -42,16 +38,6 @@ impl Budget {
     /// Commits slow down from nothing to a crawl as the logs grow through this range.
     pub fn push_back(self) -> Range<u64> {
         self.0 / 4 * 3..self.0 / 8 * 7
-    }
-
-    /// How much of the budget to leave unspent in a process of `resident` bytes.
-    ///
-    /// An allocator keeps a tenth to a third more than is in use, depending on the traffic, and
-    /// seldom gives it back. So this rises steeply near the limit: the holes that it frees stop
-    /// the growth, and a process that stays at its size loses no more.
-    pub fn withheld(self, resident: u64) -> u64 {
-        let calm = (self.0 / 8 * 7).saturating_add(RESIDENT_ALLOWANCE);
-        resident.saturating_sub(calm).min(self.0 / 8) * 4
     }
 
     /// One shard's log is flushed at this size, which bounds what a read must load and index.

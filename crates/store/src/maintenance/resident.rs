@@ -1,0 +1,43 @@
+//! Keeps the whole process within the budget and its allowance, if the store was asked to.
+//!
+//! The store's accounts are close, but an allocator keeps a tenth to a third more than is in use,
+//! depending on the traffic, and the rest of the process has buffers too. So what the store spends
+//! falls steeply as the process nears its limit: the holes that this frees stop the growth.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use crate::core::Core;
+use crate::env::{Pool, trim_heap};
+
+/// How far above its budget a process is when the store has given up all that it will. It is short
+/// of the 128 MiB that are promised, since memory is looked at only now and then.
+const ALLOWANCE: u64 = 104 << 20;
+
+/// A trim holds up other threads' allocations, so it is a last resort and not done more often.
+const TRIM_GAP: Duration = Duration::from_secs(1);
+
+/// How much of `budget` to leave unspent in a process of `resident` bytes: at most half.
+fn withheld(budget: u64, resident: u64) -> u64 {
+    let calm = (budget / 8 * 7).saturating_add(ALLOWANCE);
+    resident.saturating_sub(calm).min(budget / 8) * 4
+}
+
+impl Core {
+    pub(super) fn watch_resident(self: &Arc<Self>, now: Duration) {
+        let Some(resident) = self.options.resident.map(|resident| resident()) else { return };
+        let budget = self.options.memory;
+        self.forest.withhold(withheld(budget, resident));
+
+        // After a burst, the allocator may be holding on to far more than the store can give up.
+        let (now, next_trim) = (now.as_micros() as u64, &self.maintenance.next_trim);
+        if resident.saturating_sub(ALLOWANCE) > budget && now >= next_trim.load(Ordering::Relaxed) {
+            next_trim.store(now + TRIM_GAP.as_micros() as u64, Ordering::Relaxed);
+            self.spawn(Pool::Background, |core| {
+                core.forest.rebalance();
+                trim_heap();
+            });
+        }
+    }
+}
