@@ -20,11 +20,14 @@ use crate::writes::{REPORTS, expect_seq};
 
 /// With this many commits or cold reads waiting, arrivals wait too, which counts against them.
 const MOST_QUEUED: usize = 20_000;
-const LANES: usize = 4;
+const LANES: usize = 8;
 const COLD_THREADS: usize = 64;
 
 /// The share of the live commits that count as recent.
 const RECENT: f64 = 0.001;
+
+/// Waking for each arrival would cost more than serving it. The lateness counts against the store.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(250);
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -80,7 +83,9 @@ impl Steady<'_> {
     ) -> Result<()> {
         let (mut rng, mut due) = (Rng::new(), Instant::now());
         while due < self.end {
-            thread::sleep(due.saturating_duration_since(Instant::now()));
+            if let Some(early) = due.checked_duration_since(Instant::now()) {
+                thread::sleep(early.max(SHORTEST_SLEEP));
+            }
             request(due, &mut rng)?;
             due += Duration::from_secs_f64(-(1.0 - rng.f64()).ln() / rate);
         }
