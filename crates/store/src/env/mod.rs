@@ -69,6 +69,8 @@ pub trait Scheduler: Send + Sync {
     fn is_simulated(&self) -> bool {
         true
     }
+    /// Lets a long job leave the machine to others for a while. Where jobs take no time, it need not.
+    fn rest(&self, _length: Duration) {}
     /// A scheduler with no threads of its own runs one job here, letting time pass if it must, and
     /// says true. That is how blocking calls make progress in a simulation.
     fn run_one(&self) -> bool {

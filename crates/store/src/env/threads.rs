@@ -92,6 +92,10 @@ impl Scheduler for Threads {
     fn is_simulated(&self) -> bool {
         false
     }
+
+    fn rest(&self, length: Duration) {
+        thread::sleep(length);
+    }
 }
 
 fn start(name: &str, body: impl FnOnce() + Send + 'static) -> std::io::Result<()> {

@@ -1,6 +1,8 @@
 //! Does the planner's jobs. Each works with no lock held, and takes the planner's to report.
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::MutexGuard;
 
@@ -12,13 +14,16 @@ use crate::core::Core;
 use crate::tree::{Merge, Output, TableMeta, TableSet, Unreviewed};
 use crate::{Error, Result, Seq, ShardId};
 
+/// A stretch of work that took longer than this was held up, and has rested already.
+const LONGEST_STRETCH: Duration = Duration::from_millis(5);
+
 type Locked<'a> = MutexGuard<'a, Planner>;
 
 impl Core {
     pub(super) fn run_job(self: &Arc<Self>, job: Job) {
         let mut planner = match &job {
             Job::Flush(shard, seq) => self.flush(*shard, *seq),
-            Job::Merge(shard, merge) => self.merge(*shard, merge.clone()),
+            Job::Merge { shard, merge, rest } => self.merge(*shard, merge.clone(), *rest),
             Job::Review(shard, flushed) => self.review(*shard, *flushed),
         };
         planner.job_ended(&job);
@@ -28,7 +33,7 @@ impl Core {
     fn flush(&self, shard: ShardId, seq: Seq) -> Locked<'_> {
         let tree = self.tree(shard);
         let flushed =
-            self.write_tables(shard, false, |output| tree.flush(&self.forest, seq, output));
+            self.write_tables(shard, false, 0.0, |output| tree.flush(&self.forest, seq, output));
         let mut planner = self.maintenance.planner.lock();
         match flushed {
             Ok(run) => {
@@ -64,10 +69,10 @@ impl Core {
         }
     }
 
-    fn merge(&self, shard: ShardId, mut merge: Merge) -> Locked<'_> {
+    fn merge(&self, shard: ShardId, mut merge: Merge, rest: f64) -> Locked<'_> {
         let tree = self.tree(shard);
         let holds_most = merge.takes_oldest(&tree.tables().0);
-        let step = self.write_tables(shard, holds_most, |output| {
+        let step = self.write_tables(shard, holds_most, rest, |output| {
             tree.merge_step(&self.forest, &merge, output)
         });
         let mut planner = self.maintenance.planner.lock();
@@ -126,17 +131,26 @@ impl Core {
         }
     }
 
+    /// Each stretch of the work is followed by `rest` times its length.
     fn write_tables<T>(
         &self,
         shard: ShardId,
         holds_most: bool,
+        rest: f64,
         work: impl Fn(&Output<'_>) -> Result<T>,
     ) -> Result<T> {
         let budget = Budget(self.options.memory);
         let usual = budget.table(self.tree(shard).tables().0.bytes());
         // On a disk that is nearly full, small steps free space where one large one would fail.
         let room = self.files.space().map_or(usual, |space| space.free / 8);
+        let resumed = Cell::new(self.now());
+        let pause = || {
+            let worked = (self.now() - resumed.get()).min(LONGEST_STRETCH);
+            self.env.scheduler.rest(worked.mul_f64(rest));
+            resumed.set(self.now());
+        };
         let output = Output {
+            pause: &pause,
             next_id: &|| self.new_table_id(),
             table_bytes: usual.min(room.max(usual / 64)),
             block_bytes: budget.block(holds_most),

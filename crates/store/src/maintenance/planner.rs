@@ -19,6 +19,10 @@ const LONGEST_CLOSING: Duration = Duration::from_secs(10);
 /// Merges get one more worker for each such time that the next of them has waited.
 const WAIT_PER_WORKER: Duration = Duration::from_millis(500);
 
+/// A merge that is on time rests this many times as long as it works, so that it takes a steady
+/// share of the disk and not all of it in bursts. The rest is gone once four workers have joined.
+const MERGE_REST: f64 = 2.0;
+
 /// Commits slow down as merges fall behind: by a shard's runs, and by seconds of waiting.
 const TOO_DEEP: std::ops::Range<u64> = 26..52;
 const TOO_LATE_MS: std::ops::Range<u64> = 10_000..40_000;
@@ -60,7 +64,12 @@ pub(super) struct Closing {
 
 pub(super) enum Job {
     Flush(ShardId, Seq),
-    Merge(ShardId, Merge),
+    Merge {
+        shard: ShardId,
+        merge: Merge,
+        /// How long it rests for each second of work.
+        rest: f64,
+    },
     Review(ShardId, Unreviewed),
 }
 
@@ -176,7 +185,8 @@ impl Planner {
             && let Some((shard, merge)) = self.merges.next(now)
         {
             self.running.merges += 1;
-            return Some(Job::Merge(shard, merge));
+            let rest = if hurry || is_deep { 0.0 } else { (MERGE_REST - late / 2.0).max(0.0) };
+            return Some(Job::Merge { shard, merge, rest });
         }
 
         let reviewers =
@@ -192,7 +202,7 @@ impl Planner {
     pub fn job_ended(&mut self, job: &Job) {
         match job {
             Job::Flush(..) => self.running.flushes -= 1,
-            Job::Merge(..) => self.running.merges -= 1,
+            Job::Merge { .. } => self.running.merges -= 1,
             Job::Review(..) => self.running.reviews -= 1,
         }
     }

@@ -9,6 +9,9 @@ use crate::format::Name;
 use crate::table::{Edge, Span, Step, TableMeta, Writer};
 use crate::{Error, Result, ShardId};
 
+/// Bytes of input from one pause to the next.
+const STRETCH: u64 = 256 << 10;
+
 /// How to write tables.
 pub(crate) struct Output<'a> {
     /// Gives the id of each new table.
@@ -17,6 +20,8 @@ pub(crate) struct Output<'a> {
     pub table_bytes: u64,
     /// The size at which a data block ends.
     pub block_bytes: usize,
+    /// Called after each stretch of work, so that its caller can pace it.
+    pub pause: &'a dyn Fn(),
     /// Set from outside to abandon the work.
     pub cancelled: &'a AtomicBool,
 }
@@ -53,14 +58,14 @@ impl Output<'_> {
         // Range deletes have been written up to here.
         let mut ranges = if input.is_oldest { Edge::End } else { span.start.clone() };
         // Input that is mostly deleted must not make one step last for ever.
-        let mut budget = self.table_bytes.saturating_mul(8);
+        let (mut taken, most) = (0, self.table_bytes.saturating_mul(8));
         // A table can end only at a key that it has nothing of, and only above its start.
         let mut latest = span.start.clone();
         loop {
             if self.cancelled.load(Ordering::Relaxed) {
                 return Err(Error::Unavailable("the store is closing".into()).into());
             }
-            let is_full = budget == 0 || writer.is_full(self.table_bytes);
+            let is_full = taken >= most || writer.is_full(self.table_bytes);
             let next = input.keys.peek();
             if ranges < span.end && next.is_none_or(|(key, _)| !ranges.is_above(key)) {
                 if is_full {
@@ -81,8 +86,11 @@ impl Output<'_> {
             if piece.is_none() && (record.value.is_some() || !input.is_oldest) {
                 writer.add(key, record)?;
             }
-            budget =
-                budget.saturating_sub((key.len() + record.value.map_or(0, <[u8]>::len)) as u64);
+            let size = (key.len() + record.value.map_or(0, <[u8]>::len)) as u64;
+            if taken % STRETCH + size >= STRETCH {
+                (self.pause)();
+            }
+            taken += size;
             input.keys.advance(piece)?;
         }
     }

@@ -137,6 +137,7 @@ impl Rig {
             next_id: &|| self.ids.replace(self.ids.get() + 1),
             table_bytes: self.table_bytes,
             block_bytes: 128,
+            pause: &|| {},
             cancelled: &AtomicBool::new(false),
         })
     }
