@@ -44,6 +44,7 @@ impl Default for Config {
 pub struct Listener {
     tls: Option<Tls>,
     max_connections: usize,
+    memory: u64,
     port: Port,
     metrics: Option<Port>,
 }
@@ -77,7 +78,8 @@ impl Listener {
             None => None,
         };
         let max_connections = net::connection_limit();
-        Ok(Self { tls: config.tls, max_connections, port: Port::bind(addr)?, metrics })
+        let memory = shardroot_store::Options::default().memory;
+        Ok(Self { tls: config.tls, max_connections, memory, port: Port::bind(addr)?, metrics })
     }
 
     /// The address that it listens on.
@@ -91,9 +93,14 @@ impl Listener {
         Self { max_connections, ..self }
     }
 
+    /// Fits the node's queues and threads to its store's memory budget, if that is not the default.
+    pub fn memory(self, memory: u64) -> Self {
+        Self { memory, ..self }
+    }
+
     /// Starts serving `replica`, on the current runtime.
     pub fn serve(self, replica: Arc<dyn Replica>) -> Node {
-        let service = Service::new(replica, self.tls);
+        let service = Service::new(replica, self.tls, self.memory);
         let (connections, cut) = (TaskTracker::new(), CancellationToken::new());
         let front = net::Front::new(&service, cut.clone());
         connections.spawn(front.accept(

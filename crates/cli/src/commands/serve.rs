@@ -64,7 +64,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         Config { listen: args.listen, tls, insecure: args.insecure, metrics: args.metrics };
     runtime::block_on(async {
         // A mistake in the address must not leave a new store behind.
-        let listener = Listener::bind(config).await?;
+        let listener = Listener::bind(config).await?.memory(args.store.options(false).memory);
         let addr = settings.as_ref().map_or(listener.addr().to_string(), |it| it.advertise.clone());
         let ready = |head: Head| {
             tracing::info!(addr, dir = %dir.display(), head.seq, %head.root, "serving");

@@ -50,15 +50,15 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(replica: Arc<dyn Replica>, tls: Option<Tls>) -> Arc<Self> {
+    pub fn new(replica: Arc<dyn Replica>, tls: Option<Tls>, memory: u64) -> Arc<Self> {
         Arc::new(Self {
             replica,
             tls,
             metrics: Metrics::default(),
             stopping: CancellationToken::new(),
-            queue: Queue::new(),
+            queue: Queue::new(memory),
             history: History::new(),
-            cold_threads: reads::ColdThreads::new(),
+            cold_threads: reads::ColdThreads::new(memory),
             compactions: Arc::new(Semaphore::new(COMPACTIONS)),
             streamed: Outflow::new(NODE_ROOM),
         })

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use shardroot_store::{Commit, limits};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// The largest commit fits, with as much again for the small ones beside it.
-const ROOM: usize = 2 * limits::COMMIT_BYTES;
+/// The room is an eighth of the memory budget, within these. With the most, the largest commit fits
+/// with as much again beside it. A commit that does not fit has the queue to itself.
+const LEAST_ROOM: usize = 8 << 20;
+const MOST_ROOM: usize = 2 * limits::COMMIT_BYTES;
 /// What a commit costs besides its parts. It keeps the count within the store's own queue, which
 /// would refuse where a stream should push back.
 const COMMIT_COST: usize = 1 << 10;
@@ -14,11 +16,15 @@ const COMMIT_COST: usize = 1 << 10;
 const PART_COST: usize = 200;
 
 /// Callers get room in the order that they asked, so a large commit cannot starve.
-pub(crate) struct Queue(Arc<Semaphore>);
+pub(crate) struct Queue {
+    free: Arc<Semaphore>,
+    room: usize,
+}
 
 impl Queue {
-    pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(ROOM)))
+    pub fn new(memory: u64) -> Self {
+        let room = (memory as usize / 8).clamp(LEAST_ROOM, MOST_ROOM);
+        Self { free: Arc::new(Semaphore::new(room)), room }
     }
 
     pub fn cost(commit: &Commit) -> usize {
@@ -27,17 +33,17 @@ impl Queue {
 
     /// Waits for room, which is given back when the permit is dropped.
     pub async fn reserve(&self, cost: usize) -> OwnedSemaphorePermit {
-        let permit = self.0.clone().acquire_many_owned(cost.min(ROOM) as u32).await;
+        let permit = self.free.clone().acquire_many_owned(cost.min(self.room) as u32).await;
         permit.expect("the queue is never closed")
     }
 
     /// Waits until every commit taken so far has been answered.
     pub async fn drained(&self) {
-        drop(self.reserve(ROOM).await);
+        drop(self.reserve(self.room).await);
     }
 
     /// The share of the room that is in use.
     pub fn fullness(&self) -> f64 {
-        1.0 - self.0.available_permits() as f64 / ROOM as f64
+        1.0 - self.free.available_permits() as f64 / self.room as f64
     }
 }

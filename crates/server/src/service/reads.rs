@@ -1,5 +1,6 @@
 //! Reads. One that memory can answer runs where it arrived, and any other on a blocking thread.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,8 +12,10 @@ use tonic::Status;
 
 use super::{Service, blocking};
 
-/// The most reads that may wait for the disk at once, each holding little memory.
-const LIGHT_THREADS: usize = 128;
+/// The most reads that may wait for the disk at once, each holding little memory. With what the
+/// allocator keeps for a thread that is still about a megabyte, so a small budget has fewer.
+const LIGHT_THREADS: RangeInclusive<usize> = 32..=128;
+const MEMORY_PER_THREAD: u64 = 4 << 20;
 /// The same for reads with large answers, which can be 32 MiB each.
 const HEAVY_THREADS: usize = 4;
 /// How long a read waits for one of those threads before it is turned away.
@@ -27,8 +30,10 @@ pub(super) struct ColdThreads {
 }
 
 impl ColdThreads {
-    pub fn new() -> Self {
-        let [light, heavy] = [LIGHT_THREADS, HEAVY_THREADS].map(Semaphore::new).map(Arc::new);
+    pub fn new(memory: u64) -> Self {
+        let light = (memory / MEMORY_PER_THREAD) as usize;
+        let light = light.clamp(*LIGHT_THREADS.start(), *LIGHT_THREADS.end());
+        let [light, heavy] = [light, HEAVY_THREADS].map(Semaphore::new).map(Arc::new);
         Self { light, heavy }
     }
 }
