@@ -58,6 +58,9 @@ struct Args {
     /// The length of `steady`.
     #[arg(long, default_value = "30min", value_parser = humantime::parse_duration)]
     length: Duration,
+    /// Added before that length, while the caches fill. It is reported, but not in the total.
+    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
+    warm_up: Duration,
     /// Added to every sync.
     #[arg(long, default_value = "1ms", value_parser = humantime::parse_duration)]
     fsync_delay: Duration,

@@ -1,11 +1,13 @@
 //! What the process and the store have used.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hdrhistogram::Histogram;
 use procfs::process::Process;
+use procfs::{CurrentSI, KernelStats};
 use serde_json::{Value, json};
 use shardroot_store::{Seq, StorageStats, Store};
 
@@ -16,6 +18,10 @@ pub struct Meter {
     at: Instant,
     seq: Seq,
     cpu_ticks: u64,
+    /// Time that the machine's host kept its cores from it.
+    stolen_ticks: u64,
+    /// Requests to read that the store's device has served.
+    disk_reads: u64,
     /// Bytes given to write calls.
     written: u64,
     /// Bytes of pages made dirty. Where the cache uses large pages, far less reaches the disk.
@@ -39,14 +45,21 @@ impl Meter {
             at: Instant::now(),
             seq: store.head().seq,
             cpu_ticks: stat.utime + stat.stime,
+            stolen_ticks: KernelStats::current()?.total.steal.unwrap_or(0),
+            disk_reads: disk_reads(store.env().disk.location())?,
             written: io.wchar,
             dirtied: io.write_bytes,
             storage: store.storage_stats(),
         })
     }
 
-    pub fn block_reads_since(&self, store: &Store) -> u64 {
-        store.storage_stats().block_reads - self.storage.block_reads
+    /// For each of `reads` since: the blocks that the store's cache lacked, and the requests that
+    /// the disk got. The second includes merges' and other processes'.
+    pub fn reads_for_each(&self, store: &Store, reads: u64) -> Result<(Value, Value)> {
+        let now = Self::now(store)?;
+        let each = |count: u64| round(count as f64 / reads as f64).into();
+        let blocks = now.storage.block_reads - self.storage.block_reads;
+        Ok((each(blocks), each(now.disk_reads - self.disk_reads)))
     }
 
     /// What has happened since, and how things stand.
@@ -54,7 +67,8 @@ impl Meter {
         let now = Self::now(store)?;
         let commits = (now.seq - self.seq) as f64;
         let per_byte = |bytes: u64| round(bytes as f64 / commits / COMMIT_BYTES as f64);
-        let cpu = (now.cpu_ticks - self.cpu_ticks) as f64 / procfs::ticks_per_second() as f64;
+        let [cpu, stolen] = [now.cpu_ticks - self.cpu_ticks, now.stolen_ticks - self.stolen_ticks]
+            .map(|ticks| ticks as f64 / procfs::ticks_per_second() as f64);
         let live = now.seq.min(traffic.window) * COMMIT_BYTES;
         let space = bytes_under(dir).saturating_sub(store.stats().history_bytes);
         let (status, storage) = (Process::myself()?.status()?, &now.storage);
@@ -62,6 +76,7 @@ impl Meter {
             "seq": now.seq,
             "commits_per_s": (commits / (now.at - self.at).as_secs_f64()) as u64,
             "cpu_us_per_commit": round(cpu * 1e6 / commits),
+            "stolen_cores": round(stolen / (now.at - self.at).as_secs_f64()),
             "written": per_byte(now.written - self.written),
             "dirtied": per_byte(now.dirtied - self.dirtied),
             "written_by_flushes": per_byte(storage.flushed_bytes - self.storage.flushed_bytes),
@@ -80,9 +95,15 @@ impl Meter {
     }
 }
 
+fn disk_reads(dir: &Path) -> Result<u64> {
+    let id = dir.metadata()?.dev();
+    let is_ours =
+        |disk: &procfs::DiskStat| libc::makedev(disk.major as u32, disk.minor as u32) == id;
+    Ok(procfs::diskstats()?.into_iter().find(is_ours).map_or(0, |disk| disk.reads))
+}
+
 /// Disk space in use. Files that go while it looks are left out.
 fn bytes_under(dir: &Path) -> u64 {
-    use std::os::unix::fs::MetadataExt;
     let size = |entry: std::fs::DirEntry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => bytes_under(&entry.path()),
         Ok(metadata) => metadata.blocks() * 512,

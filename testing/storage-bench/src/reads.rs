@@ -8,7 +8,7 @@ use fastrand::Rng;
 use serde_json::json;
 use shardroot_store::Store;
 
-use crate::meter::{Waits, round};
+use crate::meter::{Meter, Waits};
 use crate::traffic::{Ask, Traffic};
 
 const THREADS: usize = 8;
@@ -32,11 +32,10 @@ pub fn all(store: &Store, traffic: &Traffic) -> Result<()> {
             let run =
                 |length| repeat(length, |rng| timed(pick(rng), |message| message.read(ask, store)));
             run(warm_up)?;
-            let before = store.storage_stats().block_reads;
-            let waits = run(LENGTH)?;
-            let disk_reads =
-                (store.storage_stats().block_reads - before) as f64 / waits.len() as f64;
-            let line = json!({ "disk_reads": round(disk_reads), "us": waits.quantiles(US) });
+            let (before, waits) = (Meter::now(store)?, run(LENGTH)?);
+            let (blocks, disk) = before.reads_for_each(store, waits.len())?;
+            let line =
+                json!({ "block_reads": blocks, "disk_reads": disk, "us": waits.quantiles(US) });
             println!("{}", json!({ format!("{spread}_{kind}"): line }));
         }
     }

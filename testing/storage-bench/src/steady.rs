@@ -14,7 +14,7 @@ use serde_json::json;
 use shardroot_store::{Commit, Store};
 
 use crate::Args;
-use crate::meter::{Meter, Waits, round};
+use crate::meter::{Meter, Waits};
 use crate::traffic::{Ask, Message, Traffic};
 use crate::writes::{REPORTS, expect_seq};
 
@@ -56,7 +56,7 @@ impl Recorder {
 
 pub fn run(store: &Store, traffic: &Traffic, args: &Args) -> Result<()> {
     ensure!(store.head().seq > 0, "there is nothing to read: run `write` first");
-    let steady = &Steady { store, traffic, args, end: Instant::now() + args.length };
+    let steady = &Steady { store, traffic, args, end: Instant::now() + args.warm_up + args.length };
     let commits = &Arc::new(Recorder::default());
     let reads: [Recorder; LANES] = Default::default();
     thread::scope(|scope| {
@@ -130,25 +130,29 @@ impl Steady<'_> {
     }
 
     fn report(&self, commits: &Recorder, reads: &[Recorder]) -> Result<()> {
-        let Self { store, traffic, args, end } = *self;
-        let print = |name: &str, since: &Meter, [commits, reads]: &[Waits; 2]| -> Result<()> {
-            let mut line = since.report(store, traffic, &args.dir)?;
-            (line["commit_ms"], line["read_ms"]) = (commits.quantiles(MS), reads.quantiles(MS));
-            let block_reads = since.block_reads_since(store) as f64;
-            line["disk_reads"] = round(block_reads / reads.len() as f64).into();
-            println!("{}", json!({ name: line }));
-            Ok(())
-        };
-        let (start, mut total) = (Meter::now(store)?, <[Waits; 2]>::default());
-        for _ in 0..REPORTS {
-            let last = Meter::now(store)?;
-            let left = end.saturating_duration_since(Instant::now());
-            thread::sleep((args.length / REPORTS).min(left));
+        let watch = |name, until: Instant| -> Result<[Waits; 2]> {
+            let since = Meter::now(self.store)?;
+            thread::sleep(until.saturating_duration_since(Instant::now()));
             let mut waits = [commits.take(), Waits::default()];
             reads.iter().for_each(|reads| waits[1].add(&reads.take()));
+            self.print(name, &since, &waits).map(|()| waits)
+        };
+        let length = self.args.length;
+        watch("warm_up", self.end - length)?;
+        let (start, mut total) = (Meter::now(self.store)?, <[Waits; 2]>::default());
+        for left in (0..REPORTS).rev() {
+            let waits = watch("steady", self.end - length / REPORTS * left)?;
             total.iter_mut().zip(&waits).for_each(|(total, waits)| total.add(waits));
-            print("steady", &last, &waits)?;
         }
-        print("steady_total", &start, &total)
+        self.print("steady_total", &start, &total)
+    }
+
+    fn print(&self, name: &str, since: &Meter, [commits, reads]: &[Waits; 2]) -> Result<()> {
+        let mut line = since.report(self.store, self.traffic, &self.args.dir)?;
+        (line["commit_ms"], line["read_ms"]) = (commits.quantiles(MS), reads.quantiles(MS));
+        (line["block_reads"], line["disk_reads"]) =
+            since.reads_for_each(self.store, reads.len())?;
+        println!("{}", json!({ name: line }));
+        Ok(())
     }
 }
