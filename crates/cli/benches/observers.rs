@@ -2,6 +2,8 @@
 //!
 //! The store runs in this process, which notes when each root is returned. The observers are other
 //! processes. A root's lag ends when a line that covers it arrives here through a pipe.
+//!
+//! Each round runs the load alone, and then with the observers and backups beside it.
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -15,7 +17,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use shardroot_load::{Control, Library, LoadArgs, Reply, Session, Target, Usage};
+use shardroot_load::{Control, Library, LoadArgs, Reply, Report, Session, Target, Usage};
 use shardroot_store::disk::OsDisk;
 use shardroot_store::env::Env;
 use shardroot_store::observer::{Observer, POLL_INTERVAL};
@@ -26,8 +28,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_shardroot");
 
-/// A new store spends its first seconds making files, which would drown out all else.
+/// Lets the observers start, and a new store make its files.
 const WARMUP: Duration = Duration::from_secs(5);
+const SETTLE: Duration = Duration::from_secs(10);
 
 /// When each `seq` was returned, or shown. Both rise.
 type Moments = Vec<(Seq, Instant)>;
@@ -44,11 +47,11 @@ struct Args {
     #[arg(long, default_value_t = 0)]
     readers: usize,
     /// Run one backup after another, to a folder on the same disk
-    #[arg(long)]
-    backup: bool,
-    /// The backups' `--rate`, in place of their default
-    #[arg(long, requires = "backup")]
-    backup_rate: Option<String>,
+    #[arg(long, value_name = "KIND", num_args = 0..=1, default_missing_value = "full")]
+    backup: Option<Backups>,
+    /// How many times to run the load alone, and then with company
+    #[arg(long, default_value_t = 3)]
+    rounds: usize,
     #[arg(long, default_value_t = Options::default().carry_limit)]
     carry_limit: u64,
     #[command(flatten)]
@@ -59,6 +62,14 @@ struct Args {
     /// Cargo passes this
     #[arg(long, hide = true)]
     bench: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Backups {
+    /// Each copies the whole store, and the one before it is pruned
+    Full,
+    /// Each copies what is new since the one before
+    Incremental,
 }
 
 /// The store as a target that notes each root as it is returned.
@@ -154,73 +165,108 @@ fn read_forever(dir: &Path) -> Result<()> {
     }
 }
 
-/// Says how many backups it finished.
-fn back_up_until(stop: &AtomicBool, dir: &Path, rate: Option<&str>) -> Result<usize> {
+fn shardroot(args: &[&str], dir: &Path) -> Command {
     let mut command = Command::new(BINARY);
-    command.arg("backup").arg("--dir").arg(dir).arg("--to").arg(dir.with_file_name("backups"));
-    command.args(rate.map(|rate| format!("--rate={rate}")));
-    let mut count = 0;
+    command.args(args).arg(dir);
+    command
+}
+
+fn start_observers(args: &Args, dir: &Path, seq: Seq) -> Result<Vec<Group>> {
+    let mut reader = Command::new(std::env::current_exe()?);
+    let from = format!("--from={seq}");
+    let groups = [
+        ("followers", args.followers, &mut shardroot(&["observe", "--follow", "--dir"], dir)),
+        ("watchers", args.watchers, &mut shardroot(&["watch", &from, "--dir"], dir)),
+        ("readers", args.readers, reader.arg("--read").arg(dir)),
+    ];
+    let started = groups.map(|(name, count, command)| Group::start(name, count, command));
+    started.into_iter().filter_map(Result::transpose).collect()
+}
+
+/// Says how many backups it made, and how fast.
+fn back_up_until(stop: &AtomicBool, dir: &Path, kind: Backups) -> Result<Value> {
+    let place = tempfile::tempdir_in(dir.join(".."))?;
+    let mut backup = shardroot(&["backup", "--dir"], dir);
+    backup.arg("--to").arg(place.path()).args((kind == Backups::Full).then_some("--full"));
+    let mut prune = shardroot(&["backup", "prune", "--keep=1", "--from"], place.path());
+    let (start, mut count, mut bytes) = (Instant::now(), 0, 0);
     while !stop.load(Ordering::Relaxed) {
-        ensure!(command.stdout(Stdio::null()).status()?.success(), "a backup failed");
+        bytes += result_of(&mut backup)?["bytes_copied"].as_u64().unwrap_or(0);
         count += 1;
+        if kind == Backups::Full {
+            result_of(&mut prune)?;
+        }
     }
-    Ok(count)
+    let mb_per_s = (bytes as f64 / 1e6 / start.elapsed().as_secs_f64()).round();
+    Ok(json!({ "kind": "backups", "count": count, "mb_per_s": mb_per_s }))
+}
+
+fn result_of(command: &mut Command) -> Result<Value> {
+    let output = command.stderr(Stdio::inherit()).output()?;
+    ensure!(output.status.success(), "{command:?} failed");
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+impl Noting {
+    fn new(store: &Store) -> Self {
+        Self(store.clone(), Library::new(store.clone(), 8), Arc::default())
+    }
+
+    fn run(&self, load: &LoadArgs) -> Report {
+        load.run(self, self.0.shards(), Control { warmup: WARMUP, ..Control::default() })
+    }
+}
+
+/// Runs the load with the observers and backups beside it, and prints how they did.
+fn run_in_company(args: &Args, store: &Store, dir: &Path) -> Result<Report> {
+    let groups = start_observers(args, dir, store.head().seq)?;
+    thread::sleep(Duration::from_millis(500));
+    let (target, start, stop) = (Noting::new(store), Instant::now(), &AtomicBool::new(false));
+    thread::scope(|scope| {
+        let backups = args.backup.map(|kind| scope.spawn(move || back_up_until(stop, dir, kind)));
+        let report = target.run(&args.load);
+        stop.store(true, Ordering::Relaxed);
+        thread::sleep(Duration::from_secs(1));
+        let stopped = groups.into_iter().map(|group| group.stop(&target.2.lock(), start.elapsed()));
+        let mut lines: Vec<_> = stopped.collect();
+        lines.extend(backups.map(|backups| backups.join().expect("it does not panic")));
+        lines.into_iter().try_for_each(|line| line.map(|line| println!("{line}")))?;
+        Ok(report)
+    })
+}
+
+fn print_commits(kind: &str, report: &Report) {
+    let Report { commits_per_s, p50_ms, p99_ms, p999_ms, errors, wrong, .. } = report;
+    let line = json!({
+        "kind": kind, "commits_per_s": commits_per_s, "p50_ms": p50_ms, "p99_ms": p99_ms,
+        "p999_ms": p999_ms, "errors": errors, "wrong": wrong,
+    });
+    println!("{line}");
 }
 
 fn main() -> Result<()> {
-    let args = Args::parse();
+    let mut args = Args::parse();
     if let Some(dir) = &args.read {
         return read_forever(dir);
     }
+    shardroot_store::env::raise_descriptor_limit();
     let home = tempfile::tempdir()?;
     let dir = home.path().join("store");
     let disk = OsDisk::new(&dir).with_sync_delay(Duration::from_millis(1));
     let options = Options { carry_limit: args.carry_limit, ..Options::creating() };
     let store = Store::open_in(Env::os_with(Arc::new(disk)), options)?;
-    let groups = [
-        Group::start(
-            "followers",
-            args.followers,
-            Command::new(BINARY).args(["observe", "--follow", "--dir"]).arg(&dir),
-        )?,
-        Group::start(
-            "watchers",
-            args.watchers,
-            Command::new(BINARY).args(["watch", "--from=0", "--dir"]).arg(&dir),
-        )?,
-        Group::start(
-            "readers",
-            args.readers,
-            Command::new(std::env::current_exe()?).arg("--read").arg(&dir),
-        )?,
-    ];
-    thread::sleep(Duration::from_millis(500));
-
-    let target = Noting(store.clone(), Library::new(store.clone(), 8), Arc::default());
-    let (start, stop) = (Instant::now(), AtomicBool::new(!args.backup));
-    let (report, backups) = thread::scope(|scope| {
-        let backups = scope.spawn(|| back_up_until(&stop, &dir, args.backup_rate.as_deref()));
-        let report = args.load.run(
-            &target,
-            store.shards(),
-            Control { warmup: WARMUP, ..Control::default() },
-        );
-        stop.store(true, Ordering::Relaxed);
-        (report, backups.join().expect("it does not panic"))
-    });
-    thread::sleep(Duration::from_secs(1));
-    let stopped: Vec<_> = groups
-        .into_iter()
-        .flatten()
-        .map(|group| group.stop(&target.2.lock(), start.elapsed()))
-        .collect();
-    for line in stopped {
-        println!("{}", line?);
+    if let Some(preload) = args.load.preload.take() {
+        // The untimed run after it lets compaction catch up.
+        let first = LoadArgs { preload: Some(preload), duration: SETTLE, ..args.load.clone() };
+        Noting::new(&store).run(&first);
     }
-    let line = json!({
-        "commits_per_s": report.commits_per_s, "p50_ms": report.p50_ms, "p99_ms": report.p99_ms, "p999_ms": report.p999_ms,
-        "errors": report.errors, "wrong": report.wrong, "backups": backups?,
-    });
-    println!("{line}");
+    for _ in 0..args.rounds {
+        args.load.seed += 1;
+        let alone = Noting::new(&store).run(&args.load);
+        print_commits("alone", &alone);
+        let beside = run_in_company(&args, &store, &dir)?;
+        print_commits("in company", &beside);
+        println!("p99 rose by {:.1}%", (beside.p99_ms / alone.p99_ms - 1.0) * 100.0);
+    }
     Ok(store.close()?)
 }
