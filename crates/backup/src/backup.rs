@@ -56,6 +56,7 @@ struct Copier<'a> {
 
 /// Backs up the root of `snapshot`. If it is interrupted, the next one reuses what it copied.
 pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> Result<Made> {
+    let snapshot = snapshot.in_turns()?;
     let source = Source::new(snapshot.clone());
     let (image, numbers) = (source.image(), Numbers::list(place)?);
     let number = numbers.newest() + 1;
@@ -75,13 +76,13 @@ pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> R
         return Ok(Made::of(same, &numbers, 0));
     }
 
-    work.run(|meter| {
+    work.run_in_background(|meter| {
         let mut held = Held::default();
         if !scope.full {
             parent.iter().for_each(|(record, contents)| held.add_backup(&stock, record, contents));
             held.add_unfinished(place, &stock, number)?;
         }
-        let packer = Packer::new(place, number, held.chunks);
+        let packer = Packer::new(place, &snapshot, number, held.chunks);
         let copier = Copier { source: &source, packer: &packer, meter, held: &held.blobs };
         let lacking = image.blobs().filter(|blob| copier.holds(blob).is_none());
         meter.expect(lacking.map(|blob| blob.len).sum());
@@ -209,10 +210,13 @@ impl Copier<'_> {
         let (mut chunks, mut hasher) = (Vec::new(), blake3::Hasher::new());
         for offset in (0..blob.len).step_by(step as usize) {
             let bytes = self.read(blob, offset, step.min(blob.len - offset))?;
-            hasher.update(&bytes);
+            if step < blob.len {
+                hasher.update(&bytes);
+            }
             chunks.push(self.packer.add(Class::Table, &bytes)?);
         }
-        if hasher.finalize() != blob.id.0 {
+        let hash = if let [only] = chunks[..] { only.hash } else { Root(hasher.finalize().into()) };
+        if hash != blob.id {
             return Err(blob.file.damaged("it has the wrong hash").into());
         }
         Ok(chunks)

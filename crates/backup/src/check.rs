@@ -123,7 +123,7 @@ fn check_once(place: &Place, numbers: &Numbers, work: &Work) -> Result<Checked> 
         }
     }
     let bytes = uses.keys().filter_map(|pack| stock.0.get(pack)).sum();
-    let in_packs: Vec<Vec<Damage>> = work.run(|meter| {
+    let in_packs: Vec<Vec<Damage>> = work.run_in_background(|meter| {
         meter.expect(bytes);
         uses.par_iter().map(|(&pack, uses)| check_pack(place, pack, uses, meter)).collect()
     })?;

@@ -28,6 +28,7 @@
 mod backup;
 mod check;
 mod error;
+mod folder;
 mod history;
 mod pack;
 mod place;

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardroot_store::Root;
 use shardroot_store::format::{seal, unseal};
+use shardroot_store::observer::Snapshot;
 
 use crate::{Error, Place, Result};
 
@@ -65,6 +66,7 @@ pub enum Class {
 /// Stores the chunks of one backup.
 pub struct Packer<'a> {
     place: &'a Place,
+    snapshot: &'a Snapshot,
     backup: u64,
     /// Chunks that are in the place already.
     known: HashMap<Root, Chunk>,
@@ -186,9 +188,21 @@ impl Stock {
 }
 
 impl<'a> Packer<'a> {
-    pub fn new(place: &'a Place, backup: u64, known: impl IntoIterator<Item = Chunk>) -> Self {
+    pub fn new(
+        place: &'a Place,
+        snapshot: &'a Snapshot,
+        backup: u64,
+        known: impl IntoIterator<Item = Chunk>,
+    ) -> Self {
         let known = known.into_iter().map(|chunk| (chunk.hash, chunk)).collect();
-        Self { place, backup, known, shared: Default::default(), written: AtomicU64::new(0) }
+        Self {
+            place,
+            snapshot,
+            backup,
+            known,
+            shared: Default::default(),
+            written: AtomicU64::new(0),
+        }
     }
 
     /// Stores `bytes` unless they are there already. They are durable after [`finish`](Self::finish).
@@ -218,6 +232,7 @@ impl<'a> Packer<'a> {
     pub fn finish(self) -> Result<u64> {
         let mut open = self.shared.iter().filter_map(|shared| shared.lock().take());
         open.try_for_each(|draft| self.write(draft))?;
+        self.place.sync_packs()?;
         Ok(self.written.load(Ordering::Relaxed))
     }
 
@@ -226,7 +241,7 @@ impl<'a> Packer<'a> {
         bytes.extend_from_slice(&list);
         bytes.extend_from_slice(&(list.len() as u32).to_le_bytes());
         self.written.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        self.place.put(&id.to_string(), bytes.into())
+        self.place.put_pack(&id.to_string(), bytes.into(), self.snapshot)
     }
 }
 

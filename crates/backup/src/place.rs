@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,9 +12,11 @@ use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
 use shardroot_store::disk::{Disk, OsDisk};
+use shardroot_store::observer::Snapshot;
 use tokio::runtime::Runtime;
 
-use crate::{Error, Result};
+use crate::folder::Folder;
+use crate::{Error, Result, pack};
 
 /// A folder or a prefix in a bucket. It holds the backups of one store.
 ///
@@ -22,7 +24,7 @@ use crate::{Error, Result};
 pub struct Place {
     name: String,
     objects: Arc<dyn ObjectStore>,
-    folder: Option<PathBuf>,
+    folder: Option<Folder>,
     runtime: Runtime,
 }
 
@@ -41,7 +43,7 @@ impl Place {
 
     /// As [`open`](Self::open), but a missing folder is made.
     pub fn create(text: &str) -> Result<Self> {
-        if !text.contains("://") {
+        if !text.contains("://") && !text.is_empty() && !Path::new(text).is_file() {
             OsDisk::new(text).create_dir(Path::new("")).map_err(failure(text))?;
         }
         Self::open(text)
@@ -64,7 +66,7 @@ impl Place {
         let objects = LocalFileSystem::new_with_prefix(path).map_err(failure(path))?;
         // By default object_store syncs nothing.
         let place = Self::with(path, Arc::new(objects.with_fsync(true)))?;
-        Ok(Self { folder: Some(path.into()), ..place })
+        Ok(Self { folder: Some(Folder::new(path)), ..place })
     }
 
     fn bucket(url: &str, path: &str) -> Result<Self> {
@@ -108,6 +110,18 @@ impl Place {
         put.map(drop).map_err(self.write_failure(object))
     }
 
+    /// Writes a pack of the backup of `snapshot`, in one step. It is durable after
+    /// [`sync_packs`](Self::sync_packs).
+    pub(crate) fn put_pack(&self, object: &str, bytes: Bytes, snapshot: &Snapshot) -> Result<()> {
+        let Some(folder) = &self.folder else { return self.put(object, bytes) };
+        folder.put(object, &bytes, snapshot).map_err(failure(&format!("{self}/{object}")))
+    }
+
+    /// Makes every pack durable, also those of a backup that was killed.
+    pub(crate) fn sync_packs(&self) -> Result<()> {
+        self.folder.iter().try_for_each(|it| it.sync(pack::DIR)).map_err(failure(&self.name))
+    }
+
     /// As [`put`](Self::put), but false if the name holds other bytes already.
     pub(crate) fn put_new(&self, object: &str, bytes: Bytes) -> Result<bool> {
         let (path, payload) = (object.into(), bytes.clone().into());
@@ -121,6 +135,11 @@ impl Place {
 
     /// Removes objects, if they are there. After a power loss they may be back.
     pub(crate) fn remove(&self, objects: Vec<String>) -> Result<()> {
+        if let Some(folder) = &self.folder {
+            // One at a time: on a disk that is told of freed blocks, each holds up the node's writes.
+            let removed = objects.iter().try_for_each(|object| folder.remove(object));
+            return removed.map_err(failure(&self.name));
+        }
         let paths = stream::iter(objects).map(|object| Ok(object.into())).boxed();
         let removing = self.objects.delete_stream(paths).map(|removed| match removed {
             Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
@@ -130,17 +149,9 @@ impl Place {
     }
 
     /// Removes what killed puts left in a folder, for the objects in `dir` that are `abandoned`.
-    /// object_store names such a file `OBJECT#N`, and hides it from every call.
     pub(crate) fn remove_drafts(&self, dir: &str, abandoned: impl Fn(&str) -> bool) -> Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
-        let disk = OsDisk::new(folder);
-        for file in disk.list(Path::new(dir)).map_err(failure(&self.name))? {
-            let draft = format!("{dir}/{file}");
-            if draft.split_once('#').is_some_and(|(object, _)| abandoned(object)) {
-                disk.remove(Path::new(&draft)).map_err(failure(&self.name))?;
-            }
-        }
-        Ok(())
+        folder.remove_drafts(dir, abandoned).map_err(failure(&self.name))
     }
 
     /// For reads: a missing object is damage.

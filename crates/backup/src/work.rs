@@ -4,6 +4,8 @@ use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rayon::ThreadPoolBuilder;
+use shardroot_store::observer::give_way;
 
 use crate::{Error, Result};
 
@@ -39,7 +41,23 @@ struct Metered {
 impl Work {
     /// Runs `job`, whose parallel iterators share `jobs` threads.
     pub(crate) fn run<T: Send>(&self, job: impl FnOnce(&Meter) -> Result<T> + Send) -> Result<T> {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(self.jobs.max(1)).build();
+        self.run_on(ThreadPoolBuilder::new(), job)
+    }
+
+    /// As [`run`](Self::run), but its threads give way to a node's.
+    pub(crate) fn run_in_background<T: Send>(
+        &self,
+        job: impl FnOnce(&Meter) -> Result<T> + Send,
+    ) -> Result<T> {
+        self.run_on(ThreadPoolBuilder::new().start_handler(|_| give_way()), job)
+    }
+
+    fn run_on<T: Send>(
+        &self,
+        pool: ThreadPoolBuilder,
+        job: impl FnOnce(&Meter) -> Result<T> + Send,
+    ) -> Result<T> {
+        let pool = pool.num_threads(self.jobs.max(1)).build();
         let pool = pool.map_err(|error| Error::Invalid(format!("{error}: ask for fewer jobs")))?;
         let state = Mutex::new(Metered { done: 0, total: 0, due: Instant::now() });
         pool.install(|| job(&Meter { work: self, state }))

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use shardroot_store::observer::Observer;
+use shardroot_store::observer::{Observer, give_way};
 use shardroot_store::{Item, ShardId};
 
 use crate::args::{Place, Remote, Target};
@@ -41,6 +41,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 fn dump_dir(dir: &Path, allow_stale: bool, out: Output) -> Result<()> {
+    give_way();
     let snapshot = Observer::open(dir)?.snapshot()?;
     if let Some(stale) = snapshot.status().stale.filter(|_| !allow_stale) {
         let seq = snapshot.head().seq;

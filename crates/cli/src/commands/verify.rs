@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::json;
 use shardroot_store::audit::{self, Damage};
 use shardroot_store::env::Env;
-use shardroot_store::observer::{Observer, ObserverOptions, Snapshot};
+use shardroot_store::observer::{Observer, ObserverOptions, Snapshot, give_way};
 
 use crate::json::HeadLine;
 use crate::output::Output;
@@ -33,6 +33,7 @@ struct Summary {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    give_way();
     let mut damage = Vec::new();
     // If the commit log is damaged, the last checkpoint can still be checked.
     let snapshot =

@@ -23,6 +23,7 @@ mod snapshot;
 mod source;
 mod status;
 mod trees;
+mod turns;
 mod view;
 
 use std::path::PathBuf;
@@ -37,6 +38,7 @@ pub use feed::{Change, Feed, changes_of};
 pub(crate) use pin::{look_again, pinned_through};
 pub use snapshot::Snapshot;
 pub use status::{Observed, Stale, Status};
+pub use turns::{TURN_BYTES, give_way};
 
 use self::follower::{Follower, Sight};
 use self::pin::{Pin, moved_on};

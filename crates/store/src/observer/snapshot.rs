@@ -7,6 +7,7 @@ use bytes::Bytes;
 use super::follower::is_final;
 use super::pin::{Pin, look_again};
 use super::source::{Context, Source};
+use super::turns::Turns;
 use super::view::{LogPlace, View};
 use super::{Cursor, Feed, ObserverOptions, Stale, Status};
 use crate::audit::Proof;
@@ -36,15 +37,17 @@ pub struct Snapshot {
 }
 
 struct Pinned {
-    pin: Pin,
+    pin: Arc<Pin>,
     view: Arc<View>,
     hash_tree: OnceLock<HashTree>,
+    turns: Option<Arc<Turns>>,
 }
 
 impl Snapshot {
     pub(super) fn new(pin: Pin, view: Arc<View>, status: Status) -> Result<Self> {
         pin.narrow(status.head.seq)?;
-        Ok(Self { pinned: Arc::new(Pinned { pin, view, hash_tree: OnceLock::new() }), status })
+        let pinned = Pinned { pin: Arc::new(pin), view, hash_tree: OnceLock::new(), turns: None };
+        Ok(Self { pinned: Arc::new(pinned), status })
     }
 
     /// The root that a node would report if it opened the directory now. After a crash that may be
@@ -85,6 +88,30 @@ impl Snapshot {
         let source = Source::new(context.clone(), manifest.overview.clone());
         let view = View::new(source, &pin, manifest, None)?;
         Ok((pin, view))
+    }
+
+    /// The same snapshot, for a job that reads whole files on many threads. While a node is live,
+    /// those reads go to the disk one small step at a time, so that they do not hold up its commits.
+    pub fn in_turns(&self) -> Result<Self> {
+        let turns = Turns::new(self.files().clone())?;
+        let Source { context, overview, .. } = &**self.source();
+        let disk = Arc::new(turns.around(context.env.disk.clone()));
+        let options = ObserverOptions { memory: context.memory };
+        let context = Context::new(Env { disk, ..context.env.clone() }, &options);
+        let mut view = View::clone(&self.pinned.view);
+        view.source = Source::new(context, overview.clone());
+        let (pin, view) = (self.pinned.pin.clone(), Arc::new(view));
+        let pinned = Pinned { pin, view, hash_tree: OnceLock::new(), turns: Some(turns) };
+        Ok(Self { pinned: Arc::new(pinned), status: self.status })
+    }
+
+    /// Runs `step` in turn with the reads of [`in_turns`](Self::in_turns). It is for the job's own
+    /// disk work, [`TURN_BYTES`](super::TURN_BYTES) at a time, and must not read the snapshot.
+    pub fn take_turn<T>(&self, step: impl FnOnce() -> T) -> T {
+        match &self.pinned.turns {
+            Some(turns) => turns.take(step),
+            None => step(),
+        }
     }
 
     /// Its root, and that root's freshness when the snapshot was taken.
