@@ -51,6 +51,18 @@ load rose faster than the spares, a record waited up to 38 ms for that. The fill
 **Checkpoints were too frequent at the customer's rate.** One each 6 s took 11% of the CPU and most of 3,800 disk
 writes a second. They now wait 15 s unless the log's size forces them. The price is a longer replay at a restart.
 
+## Starting a record's write early
+
+While one sync runs, the next records' bytes could already be on their way to the disk
+([early-write.patch](early-write.patch)). Three alternating runs of 8 s at 200,000 a second, on 32 shared cores:
+
+| | A sync's median, ms | A commit's median, ms | p99 ms | CPU µs a commit | Disk writes a second |
+|---|---|---|---|---|---|
+| As it is | 1.62, 1.62, 1.90 | 4.06, 4.02, 4.96 | 7.5, 7.2, 10.6 | 26, 26, 31 | 6,400 to 7,000 |
+| Early | 1.42, 1.43, 1.38 | 3.97, 3.98, 3.82 | 7.0, 8.2, 6.8 | 29, 29, 28 | 8,100 to 8,200 |
+
+The sync gets shorter and the record stage longer. A tenth of a millisecond is not worth a tenth of the CPU.
+
 ## Cheaper appends
 
 An append to each dirty shard is the largest cost that RocksDB does not have. [append-cost.c](append-cost.c) makes a
