@@ -43,7 +43,7 @@ impl Core {
     ) -> Result<Held> {
         let manifest = &self.checkpointer.published().manifest;
         let current = manifest.overview.position;
-        let allowed = self.allowance(cap, current.end.segment);
+        let allowed = self.allowance(cap, current.end);
         let is_busy = !self.is_idle() && !self.is_closing();
         // Until recovery's trees have been relocated, they read copies in these segments.
         let relocating = self.checkpointer.relocations.lock().is_some();
@@ -83,13 +83,13 @@ impl Core {
         Ok(Held { history_bytes: kept_bytes + logs, pinned_bytes: size_of_all(&overdue), pins: 0 })
     }
 
-    /// The segments filled since `checkpointed` count against `cap` too. So old ones expire as new
+    /// The segments filled since `checkpoint` count against `cap` too. So old ones expire as new
     /// ones fill, and each can be reused, where a checkpoint's worth at once could not.
-    fn allowance(&self, cap: u64, checkpointed: u64) -> Allowance {
-        let in_use = self.ledger.lock().saved().end.segment;
+    fn allowance(&self, cap: u64, checkpoint: Place) -> Allowance {
+        let filled = size_of_all(&self.segments.within(checkpoint.segment..self.segments.in_use()));
         let hour_ago = self.env.clock.wall_micros().saturating_sub(HOUR_MICROS);
         Allowance {
-            bytes: cap.saturating_sub(size_of_all(&self.segments.within(checkpointed..in_use))),
+            bytes: cap.saturating_sub(filled.saturating_sub(checkpoint.offset)),
             since: if self.options.history.is_some() { 0 } else { hour_ago },
         }
     }

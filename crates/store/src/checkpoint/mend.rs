@@ -26,6 +26,13 @@ pub(super) struct Mender {
     copies: OnceLock<Result<Copies>>,
 }
 
+/// How much of one of those files has been sent to the disk.
+#[derive(Clone, Copy)]
+pub(super) struct Progress {
+    file: usize,
+    sent: u64,
+}
+
 impl Mender {
     pub fn new(core: Arc<Core>, from: &Catalog, to: &Catalog) -> Self {
         let mut files = Vec::new();
@@ -42,19 +49,37 @@ impl Mender {
         Self { core, files, records: *from.position()..*to.position(), copies: OnceLock::new() }
     }
 
-    pub fn count(&self) -> usize {
-        self.files.len()
+    /// Where each file starts.
+    pub fn starts(&self) -> Vec<Progress> {
+        let start = |(file, (.., range)): (usize, &(_, _, Range<u64>))| Progress {
+            file,
+            sent: range.start,
+        };
+        self.files.iter().enumerate().map(start).collect()
     }
 
-    pub fn make_durable(&self, at: usize) -> Result<()> {
-        let (shard, log, ref range) = self.files[at];
-        self.core.logs.sync(shard, log, |file, trusted_from| {
+    /// About how many calls of [`step`](Self::step) all the files need.
+    pub fn steps(&self) -> u64 {
+        self.files.iter().map(|(.., range)| 1 + (range.end - range.start) / STEP_BYTES).sum()
+    }
+
+    /// Takes a file a step toward being durable, and gives `None` once it is.
+    pub fn step(&self, progress: Progress) -> Result<Option<Progress>> {
+        let (shard, log, ref range) = self.files[progress.file];
+        self.core.logs.take_turn(shard, log, |file, trusted_from| {
+            // Up to the present end, since the sync will also write what was appended since.
             if range.start < trusted_from {
                 self.rewrite(file, shard, log, trusted_from)?;
+                let steps = range.start / STEP_BYTES..file.size()? / STEP_BYTES;
+                steps
+                    .map(|at| at * STEP_BYTES)
+                    .try_for_each(|at| file.write_back(at..at + STEP_BYTES))?;
+            } else if progress.sent + STEP_BYTES < file.size()? {
+                let sent = progress.sent + STEP_BYTES;
+                file.write_back(progress.sent..sent)?;
+                return Ok(Some(Progress { sent, ..progress }));
             }
-            // Up to the present end, since the sync will also write what was appended since.
-            let steps = range.start / STEP_BYTES..file.size()? / STEP_BYTES;
-            steps.map(|at| at * STEP_BYTES).try_for_each(|at| file.write_back(at..at + STEP_BYTES))
+            file.sync().map(|()| None)
         })
     }
 

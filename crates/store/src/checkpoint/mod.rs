@@ -178,15 +178,15 @@ impl Core {
         let filled = self.segments.name(current - 1).map_or(0, Name::segment_size);
         let rate = (filled as f64 / took.as_secs_f64().max(0.001)) as u64;
         self.spawn(Pool::Checkpoint, move |core| {
-            // The oldest segment may expire now, and become the new spare.
-            if !core.checkpointer.reclaimer.is_locked() {
-                core.reclaim(RECLAIM_GAP);
-            }
             // Without it, the record that needs the segment makes a plain one.
             if !core.space.is_full()
                 && let Err(error) = core.segments.prepare(current, rate)
             {
                 tracing::warn!(%error, "could not prepare the next commit-log segment");
+            }
+            // The oldest segment may expire now, and be the next spare.
+            if !core.checkpointer.reclaimer.is_locked() {
+                core.reclaim(RECLAIM_GAP);
             }
         });
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use super::mend::Mender;
+use super::mend::{Mender, Progress};
 use super::{Done, Garbage, Published};
 use crate::Result;
 use crate::catalog::Catalog;
@@ -13,7 +13,7 @@ use crate::env::Pool;
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
 
-/// Shard logs synced together while commits go on. A record's sync may queue behind all of them.
+/// Shard logs stepped together while commits go on. A record's sync may queue behind all of them.
 const SYNC_GROUP: usize = 8;
 /// The same when nothing waits on the disk, or the checkpoint is late.
 const HURRIED_GROUP: usize = 64;
@@ -31,6 +31,9 @@ pub(super) struct Run {
     retired: Vec<Garbage>,
     requests: Vec<Done>,
     mender: Arc<Mender>,
+    /// The logs that are not yet durable. Those at the end are next.
+    unsynced: Vec<Progress>,
+    steps: u64,
     /// The time to spread the syncs over; zero to hurry.
     spread: Duration,
 }
@@ -58,34 +61,37 @@ impl Run {
             log_bytes,
             retired,
             requests,
+            unsynced: mender.starts(),
+            steps: mender.steps(),
             mender,
             spread,
         };
-        run.sync_from(0);
+        run.sync_group();
     }
 
-    /// Syncs the changed logs a group at a time, so that the disk always has room for records.
-    fn sync_from(self, first: usize) {
-        let (core, all) = (self.core.clone(), self.mender.count());
+    /// Takes a group of logs one step on, and then pauses, so that the disk has room for records.
+    fn sync_group(mut self) {
+        let core = self.core.clone();
         let late = core.replay_bytes() > 2 * core.checkpoint_bytes();
         let hurry = self.spread.is_zero() || late || core.is_closing();
-        let group = if hurry { HURRIED_GROUP } else { SYNC_GROUP.max(all / MOST_GROUPS) };
-        let count = all.saturating_sub(first).min(group);
-        if count == 0 {
+        let size =
+            if hurry { HURRIED_GROUP } else { SYNC_GROUP.max(self.steps as usize / MOST_GROUPS) };
+        let group = self.unsynced.split_off(self.unsynced.len().saturating_sub(size));
+        if group.is_empty() {
             let result = self.publish();
             return self.end(result);
         }
-        let share =
-            if hurry { Duration::ZERO } else { self.spread.mul_f64(count as f64 / all as f64) };
-        let (mender, until) = (self.mender.clone(), core.now() + share);
-        let work = move |at| mender.make_durable(first + at);
+        let share = if hurry { 0.0 } else { group.len() as f64 / self.steps as f64 };
+        let (mender, until) = (self.mender.clone(), core.now() + self.spread.mul_f64(share));
+        let (count, work) = (group.len(), move |at| mender.step(group[at]));
         core.env.fan_out(Pool::Checkpoint, core.sync_width, count, work, move |results| {
-            if let Err(error) = results.into_iter().collect::<Result<()>>() {
-                return self.end(Err(error));
+            match results.into_iter().collect::<Result<Vec<_>>>() {
+                Ok(stepped) => self.unsynced.extend(stepped.into_iter().flatten()),
+                Err(error) => return self.end(Err(error)),
             }
             let core = self.core.clone();
             let pause = until.saturating_sub(core.now());
-            core.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_from(first + count));
+            core.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_group());
         });
     }
 

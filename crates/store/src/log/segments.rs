@@ -87,6 +87,11 @@ impl Segments {
         self.live.lock().iter().copied().collect()
     }
 
+    /// The number of the segment that takes records, once its spares have been made.
+    pub fn in_use(&self) -> u64 {
+        self.live.lock().back().map_or(0, |last| last.segment_number().saturating_sub(SPARES))
+    }
+
     pub fn within(&self, numbers: Range<u64>) -> VecDeque<Name> {
         let live = self.live.lock();
         live.iter().copied().filter(|name| numbers.contains(&name.segment_number())).collect()

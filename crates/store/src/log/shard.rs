@@ -122,17 +122,20 @@ impl ShardLogs {
 
     /// Writes an uncarried part in its place, and syncs it.
     pub fn write_synced(&self, part: &Placed, entries: &[u8]) -> Result<()> {
-        self.sync(part.shard, part.log, |handle, _| handle.write(entries, part.offset))
+        self.take_turn(part.shard, part.log, |file, _| {
+            file.write(entries, part.offset)?;
+            file.sync()
+        })
     }
 
-    /// Syncs a log file. `before` runs first, with the file and the offset below which a sync alone
-    /// proves nothing.
-    pub fn sync(
+    /// Runs `work`, which may sync or write back, on a log file. It also gets the offset below
+    /// which a sync alone proves nothing.
+    pub fn take_turn<T>(
         &self,
         shard: ShardId,
         first_seq: Seq,
-        before: impl FnOnce(&Handle, u64) -> Result<()>,
-    ) -> Result<()> {
+        work: impl FnOnce(&Handle, u64) -> Result<T>,
+    ) -> Result<T> {
         let slot = self.slot(shard);
         let _turn = slot.syncing.lock();
         let (handle, trusted_from) = {
@@ -140,9 +143,7 @@ impl ShardLogs {
             let open = self.open(shard, &mut log, first_seq)?;
             (open.handle.clone(), open.trusted_from)
         };
-        before(&handle, trusted_from)
-            .and_then(|()| handle.sync())
-            .inspect_err(|_| self.release(shard, first_seq))
+        work(&handle, trusted_from).inspect_err(|_| self.release(shard, first_seq))
     }
 
     /// Removes the bytes of a part that will not be saved, and of all after it in that file.
@@ -166,7 +167,7 @@ impl ShardLogs {
         }
         let sync = |&(shard, first_seq): &(ShardId, Seq)| {
             let is_there = self.files.size(Name::Log { shard, first_seq })?.is_some();
-            if is_there { self.sync(shard, first_seq, |_, _| Ok(())) } else { Ok(()) }
+            if is_there { self.take_turn(shard, first_seq, |file, _| file.sync()) } else { Ok(()) }
         };
         let synced = cuts.iter().try_for_each(sync).and_then(|()| self.files.sync_dir(Dir::Logs));
         synced.inspect_err(|_| self.cuts.lock().append(&mut cuts))

@@ -1,0 +1,75 @@
+//! What checkpoints and reclaiming do to the disk while commits never stop.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardroot_sim::{Call, CallKind, Fault, Rig};
+use shardroot_store::format::Name;
+use shardroot_store::{Commit, Options};
+
+use crate::{on_commit_log, on_log, roomy_options};
+
+const SEGMENT: u64 = 64 << 10;
+const HISTORY: u64 = 32 * SEGMENT;
+
+/// A store that has filled its history, and the timed calls of its next 20 s of load.
+fn under_load() -> (Rig, Vec<(Duration, Call)>) {
+    let options = Options {
+        memory: 1 << 20,
+        checkpoint_bytes: 16 * SEGMENT,
+        segment_bytes: SEGMENT,
+        history: Some(HISTORY),
+        descriptors: Some(4096),
+        idle_checkpoint: Duration::from_secs(2),
+        ..roomy_options(64, 1 << 20)
+    };
+    let rig = Rig::opened(1, options);
+    let commit = |number: u32| {
+        let put = Commit::new().put(number * 7 % 64, number.to_string(), vec![b'x'; 3000]);
+        rig.store().commit(put).unwrap();
+        rig.world.run_for(Duration::from_millis(10));
+    };
+    (0..2000).for_each(commit);
+    let (calls, timeline) = (Arc::new(Mutex::new(Vec::new())), rig.world.timeline());
+    let seen = calls.clone();
+    rig.process.set_hook(move |call| {
+        seen.lock().push((timeline.now(), call.clone()));
+        Fault::None
+    });
+    (2000..4000).for_each(commit);
+    let calls = calls.lock().clone();
+    (rig, calls)
+}
+
+#[test]
+fn a_log_that_is_flushed_during_a_checkpoint_is_not_written_again() {
+    let (_, calls) = under_load();
+    let count = |is: fn(&Call) -> bool| calls.iter().filter(|(_, call)| is(call)).count();
+    assert!(count(|call| on_log(call, CallKind::Remove)) > 100, "logs were flushed");
+    assert_eq!(count(|call| on_log(call, CallKind::Write)), 2000);
+}
+
+#[test]
+fn dead_files_go_a_few_at_a_time() {
+    let (_, calls) = under_load();
+    let mut removals: BTreeMap<u128, usize> = BTreeMap::new();
+    for (at, _) in calls.iter().filter(|(_, call)| on_log(call, CallKind::Remove)) {
+        *removals.entry(at.as_millis() / 50).or_default() += 1;
+    }
+    assert!(removals.values().sum::<usize>() > 100, "{removals:?}");
+    assert!(removals.values().all(|&count| count <= 8), "{removals:?}");
+}
+
+#[test]
+fn a_full_history_keeps_its_size_by_reusing_each_segment() {
+    let (rig, calls) = under_load();
+    let count = |kind| calls.iter().filter(|(_, call)| on_commit_log(call, kind)).count();
+    assert!(count(CallKind::Rename) > 100, "segments were filled");
+    assert_eq!(count(CallKind::Remove), 0);
+
+    let bytes: u64 = rig.disk().names().into_iter().map(Name::segment_size).sum();
+    // Beyond history: the one in use, two spares, and one that waits to be reused.
+    assert!((HISTORY..=HISTORY + 4 * SEGMENT).contains(&bytes), "{bytes}");
+}
