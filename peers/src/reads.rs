@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use rustix::fs::{Advice, fadvise};
 use shardroot_load::{
-    Control, Generator, Length, Library, Mix, Pace, Phase, Plan, Target, Workload,
+    Control, Generator, Length, Library, Mix, Pace, Phase, Plan, Report, Target, Workload,
 };
 use shardroot_store::{Options, Store};
 
@@ -24,6 +24,9 @@ pub const SYSTEMS: [System; 2] = [System::Shardroot, System::Rocksdb];
 const MESSAGES_PER_CONVERSATION: u64 = 100;
 /// Several times what a commit takes up.
 const MEMORY_PER_COMMIT: u64 = 2048;
+/// A cold pass is over in a fraction of a second, so the median of several counts.
+const COLD_PASSES: usize = 15;
+const CACHED_TIME: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -65,31 +68,34 @@ pub fn run(args: Args) -> Result<()> {
     for (name, mix, cold) in
         [("get", gets, args.commits / 50), ("latest 50", scans, conversations / 4)]
     {
-        evict(&args.dir)?;
+        let mut colds = Vec::new();
+        for _ in 0..COLD_PASSES {
+            evict(&args.dir)?;
+            args.with_open(false, |target| {
+                colds.push(run(target, args.threads, Length::Requests(cold), mix)?);
+                Ok(())
+            })?;
+        }
+        colds.sort_by(|left, right| left.reads_per_s.total_cmp(&right.reads_per_s));
+        args.print(format!("{name}, cold"), &colds[COLD_PASSES / 2])?;
+
         args.with_open(false, |target| {
-            let mut time = |length| run(target, args.threads, length, mix);
-            let cold = time(Length::Requests(cold))?;
-            time(Length::Requests(if mix == gets {
-                2 * args.commits
-            } else {
-                10 * conversations
-            }))?;
-            let cached = time(Length::Time(Duration::from_secs(3)))?;
-            for (cache, report) in [("cold", cold), ("cached", cached)] {
-                let (kind, system) = (format!("{name}, {cache}"), args.system);
-                let (reads_per_s, p99_ms) = (report.reads_per_s, report.read_p99_ms);
-                println!(
-                    "{}",
-                    serde_json::to_string(&ReadTrial { system, kind, reads_per_s, p99_ms })?
-                );
-            }
-            Ok(())
+            run(target, args.threads, Length::Requests(100 * cold), mix)?;
+            let cached = run(target, args.threads, Length::Time(CACHED_TIME), mix)?;
+            args.print(format!("{name}, cached"), &cached)
         })?;
     }
     Ok(())
 }
 
 impl Args {
+    fn print(&self, kind: String, report: &Report) -> Result<()> {
+        let (reads_per_s, p99_ms) = (report.reads_per_s, report.read_p99_ms);
+        let trial = ReadTrial { system: self.system, kind, reads_per_s, p99_ms };
+        println!("{}", serde_json::to_string(&trial)?);
+        Ok(())
+    }
+
     fn with_open(&self, compact: bool, work: impl FnOnce(&dyn Target) -> Result<()>) -> Result<()> {
         let memory = (self.commits * MEMORY_PER_COMMIT).max(1 << 30);
         match self.system {
