@@ -21,12 +21,12 @@ pub fn verify_table(files: &Files, shard: ShardId, table: &TableMeta) -> Result<
     if size != table.size {
         return Err(name.damaged(format!("it has {size} bytes, and should have {}", table.size)));
     }
-    check_blocks(Reader { files, cache: &Cache::new(0), shard, access: Access::Once }, table)?;
-
+    // This comes first, so that the disk gets a few large requests and not one for each block.
     let mut hasher = blake3::Hasher::new();
     for offset in (0..size).step_by(READ_BYTES as usize) {
         hasher.update(&file.read(offset, READ_BYTES.min(size - offset) as usize)?);
     }
+    check_blocks(Reader { files, cache: &Cache::new(0), shard, access: Access::Once }, table)?;
     if Root(hasher.finalize().into()) != table.hash {
         return Err(name.damaged("its hash is not the one in the manifest"));
     }
