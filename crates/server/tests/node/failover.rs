@@ -201,7 +201,7 @@ async fn reads_spread_over_followers_only_on_request() {
 async fn status_needs_no_leader() {
     let trio = Trio::start(0, &Arc::default()).await;
     trio.store.commit(Commit::new().put(0, "k", "v")).unwrap();
-    trio.proxy(0).point_at(None);
+    trio.proxy(0).kill();
     trio.members[2].0.standing.lock().role = Role::Recovering;
     let status = trio.client(2, Config::default()).status().await.unwrap();
     let roles: Vec<_> = status.nodes.iter().map(|node| node.role).collect();
@@ -222,12 +222,12 @@ async fn a_client_outlives_every_node_that_it_first_knew() {
     client.commit(numbered(0)).await.unwrap();
 
     // The client is idle while node 2 joins. Only the leader's own word can tell it.
-    trio.proxy(1).point_at(None);
+    trio.proxy(1).kill();
     set_members(&[0, 2]);
     let asked = || trio.members[0].0.asked.load(SeqCst);
     let before = asked();
     eventually("the client has asked, and asks again", async || asked() >= before + 2).await;
-    trio.proxy(0).point_at(None);
+    trio.proxy(0).kill();
     trio.elect(2, 2, &[2]);
 
     client.commit(numbered(1)).await.unwrap();
@@ -279,7 +279,7 @@ async fn a_client_that_was_never_used_follows_the_members() {
     let client = trio.client(0, Config::default());
     let asked = || trio.members[0].0.asked.load(SeqCst);
     eventually("the client has asked, and asks again", async || asked() >= 2).await;
-    trio.proxy(0).point_at(None);
+    trio.proxy(0).kill();
     trio.elect(2, 2, &[1, 2]);
     client.commit(numbered(0)).await.unwrap();
 }
@@ -296,12 +296,12 @@ async fn any_live_address_leads_to_a_partition_whose_known_nodes_are_all_gone() 
         client.commit(numbered(0)).await.unwrap();
         client.map().await.unwrap();
 
-        trio.proxy(0).point_at(None);
+        trio.proxy(0).kill();
         if through_a_replaced_node {
             trio.members[1].0.standing.lock().role = Role::Down;
-            (0..3).for_each(|node| other.proxy(node).point_at(None));
+            (0..3).for_each(|node| other.proxy(node).kill());
         } else {
-            trio.proxy(1).point_at(None);
+            trio.proxy(1).kill();
         }
         map.lock().partitions[0].members = vec![third];
         trio.elect(2, 2, &[2]);

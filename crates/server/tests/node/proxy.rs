@@ -50,6 +50,12 @@ impl Proxy {
         self.flow.send_replace(flow);
     }
 
+    /// As if the node had died.
+    pub fn kill(&self) {
+        self.point_at(None);
+        self.cut();
+    }
+
     /// Closes every connection, with whatever it held back.
     pub fn cut(&self) {
         self.cuts.send_replace(());

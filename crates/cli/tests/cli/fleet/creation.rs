@@ -220,7 +220,8 @@ fn a_partition_recreated_from_an_old_copy_is_a_new_epoch() {
     rig.call(&["cluster", "add-partition", "--recreate", "1", &new]).run().success();
     assert_eq!(rig.get(0, 1), "kept");
     (0..3).for_each(|_| drop(rig.put(0, 1, "new").run().success()));
-    rig.call(&["watch", "--partition=1", "--from", &cursor]).run().fails_with("another epoch");
+    let watch = ["watch", "--no-follow", "--partition=1", "--from", &cursor];
+    rig.call(&watch).run().fails_with("another epoch");
 }
 
 #[test]

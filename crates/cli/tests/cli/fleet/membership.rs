@@ -91,7 +91,7 @@ fn a_forced_recovery_refuses_clients_and_cursors_that_saw_what_it_lost() {
     signal(client.pid(), Signal::CONT);
     let answer = get();
     assert!(answer["message"].to_string().contains("forced to recover"), "{answer}");
-    let watch = ["watch", "--from", &cursor];
+    let watch = ["watch", "--no-follow", "--from", &cursor];
     rig.call(&watch).run().fails_with("another epoch");
     shardroot(watch).dir(rig.path(survivor)).run().fails_with("another epoch");
 }
