@@ -69,6 +69,8 @@ pub struct Cluster {
     pub options: Options,
     /// What replicas are opened with.
     pub timing: Timing,
+    /// See [`Config::replay_rate`](shardroot_replication::Config::replay_rate).
+    pub replay_rate: u64,
     /// How often each thing of note has happened.
     pub counts: BTreeMap<&'static str, u64>,
     pub(crate) clients: Vec<Client>,
@@ -96,6 +98,7 @@ impl Cluster {
                 ..Options::default()
             },
             timing: Timing::default(),
+            replay_rate: 32 << 20,
             counts: BTreeMap::new(),
             clients: Vec::new(),
             agenda: Agenda { timeline: world.timeline(), due: Arc::default() },

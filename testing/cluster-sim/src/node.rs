@@ -48,7 +48,7 @@ impl Node {
                 partition: 0,
                 me,
                 timing: Timing::default(),
-                replay_rate: 32 << 20,
+                replay_rate: 0,
             },
             machine,
             process,
@@ -106,7 +106,8 @@ impl Cluster {
         let (agenda, poster) = (self.agenda.clone(), process.clone());
         let post =
             move |input| agenda.callback(&poster, move |it, input| it.deliver(node, input))(input);
-        let config = Config { timing: self.timing, ..config.clone() };
+        let config =
+            Config { timing: self.timing, replay_rate: self.replay_rate, ..config.clone() };
         match Replica::open(process.env(), self.options.clone(), config, post) {
             Ok(replica) => {
                 // Whatever it came back from, it must hold exactly some root of the history.

@@ -60,7 +60,7 @@ const SCENARIOS: [(&str, Scenario); 13] = [
 ];
 
 pub fn run(seconds: u64, wanted: &[String]) {
-    // As on a full node, history is a small part of the store, so a rebuild needs an image.
+    // Three copies share the disk, and the default would give each 2% of it.
     let mut rig = Rig::three(&["--fsync-delay", "1ms", "--history", "1GiB"]);
     // The first write to each shard makes its file.
     rig.call(&["bench", "--workload", "even", "--duration", "2s"]).run().success();

@@ -28,6 +28,10 @@ pub(super) const MESSAGES_IN_FLIGHT: usize = 64;
 /// The most bytes of history that a follower has not acknowledged.
 const HISTORY_IN_FLIGHT: usize = 8 << 20;
 
+/// Roughly what a commit adds to its entry, and how long an empty node may take over the entries.
+const USUAL_COMMIT_BYTES: u64 = 512;
+const LONG_REPLAY_SECONDS: u64 = 5;
+
 #[derive(Default)]
 pub(super) struct Feed {
     /// When the follower last acknowledged more, had nothing to acknowledge, or was asked again.
@@ -118,7 +122,7 @@ impl Replica {
             return self.set_verdict(id, Verdict::Behind);
         } else if !holds(start) || echo.store.epoch > self.log_epoch() {
             return self.set_verdict(id, Verdict::Diverged);
-        } else if start.index < oldest {
+        } else if start.index < oldest || (start.index == 0 && self.is_long_to_replay()) {
             return self.set_verdict(id, Verdict::Behind);
         }
         self.set_verdict(id, Verdict::Follow);
@@ -127,6 +131,13 @@ impl Replica {
             *progress = Progress::new(start.index + 1, MESSAGES_IN_FLIGHT);
             self.raft.send_append(id);
         }
+    }
+
+    /// Whether an empty node is better off with an image, which is written once and holds no
+    /// garbage. It comes without history, so a short log is replayed.
+    fn is_long_to_replay(&self) -> bool {
+        let bytes = self.store.head().seq.saturating_mul(USUAL_COMMIT_BYTES);
+        self.raft.store().is_old(1) && bytes / LONG_REPLAY_SECONDS > self.config.replay_rate
     }
 
     fn touch_feed(&mut self, id: NodeId) {

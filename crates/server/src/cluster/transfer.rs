@@ -39,7 +39,8 @@ pub async fn serve(
     }
     let env = shared.env.clone();
     let (source, image) = blocking(move || {
-        let source = Source::new(Observer::open_in(env, Default::default())?.snapshot()?);
+        let snapshot = Observer::open_in(env, Default::default())?.snapshot()?;
+        let source = Source::new(snapshot.in_turns()?);
         let image = source.image().encode();
         Ok((Arc::new(source), image))
     })

@@ -311,6 +311,24 @@ fn an_empty_node_is_rebuilt_from_an_image_while_commits_go_on() {
 }
 
 #[test]
+fn an_empty_node_replays_a_short_log_and_takes_an_image_for_a_long_one() {
+    for (replay_rate, images) in [(32 << 20, None), (1 << 10, Some(&1))] {
+        let mut cluster = Cluster::new(12);
+        (cluster.options.history, cluster.replay_rate) = (Some(1 << 30), replay_rate);
+        cluster.create();
+        cluster.add_client(ms(4));
+        cluster.run_for(ms(2000));
+        (0..3).for_each(|node| cluster.stop(node));
+        cluster.empty_disk(2);
+        (0..3).for_each(|node| cluster.start(node));
+        await_commit(&mut cluster);
+        cluster.await_health();
+        cluster.finish();
+        assert_eq!(cluster.counts.get("images installed"), images);
+    }
+}
+
+#[test]
 fn damaged_nodes_are_repaired_one_at_a_time() {
     let (mut cluster, nodes) = loaded(13);
     let start = cluster.world.now();
