@@ -55,11 +55,3 @@ the new node at all.
 - **999 idle nodes wrote 109 pages in 20 s**, and 30 nodes none. That fits the 33 nodes whose first
   scrub falls in such a window, since a read updates access times. On one node I saw the scrub change
   an access time, and a later pass write nothing. I did not repeat the fleet with `noatime`.
-
-## Where three copies spend their time
-
-At 25,000 commits/s the p99 sits on the 10 ms target, a little above as often as below. In a profile
-the network threads, which run the links and Raft, take 15% of a follower's CPU, and the store's
-commit threads 83%, with `pwrite` to shard logs alone at 36%. An entry carries its root, so the leader
-sends it only after its own appends, and a commit waits for two rounds of appends in a row. Sending
-before the leader appends, and the root after, is the next thing to try.
