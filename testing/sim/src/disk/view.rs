@@ -89,6 +89,10 @@ impl Disk for View {
         })
     }
 
+    fn open_resident(&self, path: &Path) -> Option<Box<dyn File>> {
+        self.open(path, Mode::Read).ok()
+    }
+
     fn create_dir(&self, path: &Path) -> io::Result<()> {
         self.call(CallKind::CreateDir, path, |disk| disk.volume().create_dir(path))
     }
@@ -178,6 +182,12 @@ impl File for OpenFile {
         let fault = self.admit(CallKind::Read, offset..offset + buffer.len() as u64)?;
         let len = shortened(fault, buffer.len());
         suffer(fault, || self.edit(|content| content.read(&mut buffer[..len], offset)))
+    }
+
+    /// The kernel has evicted a quarter of what is asked for.
+    fn read_resident(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let is_resident = self.disk.volume().rng.u8(..4) > 0;
+        is_resident && self.read_at(buffer, offset).is_ok_and(|len| len == buffer.len())
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {

@@ -13,7 +13,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use shardroot_store::env::Pool;
 use shardroot_store::format::Name;
-use shardroot_store::{Commit, CommitError, Error, Identity, Options, Result};
+use shardroot_store::{Commit, CommitError, Error, Identity, Options, Read, Result, Store};
 
 use crate::{CARRY_LIMITS, Call, CallKind, Fault, Listener, Rig, Survival, Ticket, tiny_options};
 pub use command::storm_command;
@@ -288,9 +288,16 @@ impl Storm {
 
     fn read(&mut self) {
         let reads: Vec<_> = (0..self.rng.u8(1..4)).map(|_| self.rig.load.read()).collect();
-        if let Some(found) = self.tolerate(self.rig.store().read(&reads)) {
-            self.note("reads");
-            self.rig.ledger().saw(reads, found);
+        // As a node does, try the quicker ways first. Any of them may give up, but none be wrong.
+        let store = self.rig.store();
+        let ways = [Store::read_cached, Store::read_light, |it: &Store, reads: &[Read]| {
+            it.read(reads).map(Some)
+        }];
+        for (way, kind) in ways.into_iter().zip(["cached reads", "light reads", "reads"]) {
+            if let Some(found) = self.tolerate(way(store, &reads)).flatten() {
+                self.note(kind);
+                self.rig.ledger().saw(reads.clone(), found);
+            }
         }
     }
 
