@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use http_body_util::{Full, StreamBody};
 use hyper::body::Frame;
 use prost::Message;
@@ -206,6 +206,32 @@ async fn many_scans_of_tiny_entries_share_one_bound() {
     assert!(
         found.answers.iter().all(|answer| matches!(answer, Answer::Page(page) if is_cut(page)))
     );
+}
+
+#[test]
+fn reads_that_wait_for_the_disk_do_not_hold_up_their_streams_others() {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(2).max_blocking_threads(1).enable_all().build().unwrap();
+    runtime.block_on(async {
+        let mut rig = Rig::start().await;
+        rig.store.commit(Commit::new().put(0, "k", "cold")).unwrap();
+        rig.stop().await;
+        rig.resume().await;
+        let client = rig.client();
+        client.commit(Commit::new().put(1, "k", "cached")).await.unwrap();
+
+        // While the only blocking thread waits here, no read of the disk ends.
+        let (release, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        let get = || client.read(vec![Read::Get { shard: 0, key: "k".into() }]);
+        let mut cold = try_join_all(Vec::from_iter((0..500).map(|_| get())));
+        assert_eq!(client.get(1, "k").await.unwrap().unwrap().value, "cached");
+        assert!((&mut cold).now_or_never().is_none());
+
+        drop(release);
+        let value = Answer::Value(rig.store.get(0, "k").unwrap());
+        assert!(cold.await.unwrap().iter().all(|reads| reads.answers == [value.clone()]));
+    });
 }
 
 #[test]
