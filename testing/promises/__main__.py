@@ -12,28 +12,32 @@ from itertools import pairwise
 from pathlib import Path
 from time import monotonic
 
+import epochs
 import quiet
+import resources
 from forgeries import check_forgeries
 from judge import judge
 from machine import Rig
 from record import Record, Tally
+from rules import check_facts
 from scenarios import PLANS, Scenario
 from verdict import report
 
-NAMES = [*PLANS, *quiet.PLANS]
+STORIES = quiet.STORIES | epochs.STORIES | resources.STORIES
+NAMES = [*PLANS, *STORIES]
 
 
 def play(name: str, args: argparse.Namespace, work: Path) -> Tally:
     """Runs one scenario and judges it. Its files stay if it fails."""
-    began, plan = monotonic(), PLANS.get(name) or quiet.PLANS[name]
-    record = Record(plan.shards, plan.fsync_delay)
+    began, plan = monotonic(), PLANS.get(name) or STORIES[name][1]
+    record = Record(plan.shards, plan.fsync_delay, plan.planned)
     rig = Rig(args.binary.resolve(), work / name, f"{args.seed}/{name}", record)
     tally, problem = rig.tally, None
     try:
         if name in PLANS:
             Scenario(rig, plan).run(args.seconds)
         else:
-            quiet.run(rig, plan)
+            STORIES[name][0](Scenario(rig, plan))
     except Exception as error:
         problem = repr(error)
     finally:
@@ -41,6 +45,7 @@ def play(name: str, args: argparse.Namespace, work: Path) -> Tally:
     tally.check("Run: scenarios finish", not problem, problem, record.events[-6:])
     for log in rig.home.glob("*.log"):
         tally.check("Run: no command panics", b"panicked" not in log.read_bytes(), log)
+    tally.add(check_facts(record.facts))
     if record.final_seq:
         tally.add(judge(record))
         if name == "lone-slow" and not tally.violations:
@@ -50,6 +55,10 @@ def play(name: str, args: argparse.Namespace, work: Path) -> Tally:
         print(*(f"  {name}: {n} x {text}" for text, n in kinds.most_common(12)), sep="\n")
         gaps = [(round(b[0] - a[0]), a[1], b[1]) for a, b in pairwise(record.events)]
         print(f"  {name}: longest wait between events: {max(gaps, default=None)}")
+        if name in STORIES:
+            print(
+                *(f"  {name}: {rule}: {str(fact)[:300]}" for rule, fact in record.facts), sep="\n"
+            )
     if tally.violations:
         (rig.home / "record.pickle").write_bytes(pickle.dumps(record))
     else:
@@ -69,10 +78,12 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="picks the requests and the faults")
     parser.add_argument("--seconds", type=float, default=170, help="of faults, in each scenario")
     parser.add_argument(
-        "--quick", dest="seconds", action="store_const", const=30, help="about a minute in all"
+        "--quick", dest="seconds", action="store_const", const=30, help="30 seconds of faults"
     )
     parser.add_argument("--only", nargs="+", choices=NAMES, default=NAMES, metavar="SCENARIO")
-    parser.add_argument("--verbose", action="store_true", help="show the errors that commands gave")
+    parser.add_argument(
+        "--verbose", action="store_true", help="show errors, and what stories found"
+    )
     args = parser.parse_args()
     if not args.binary.is_file():
         parser.error(f"{args.binary} is missing: run `cargo build --release -p shardroot`")

@@ -8,7 +8,7 @@ from contextlib import suppress
 from itertools import count
 from time import monotonic, sleep
 
-from machine import Node, Process, Rig, end, lines
+from machine import Node, Process, Rig, end, lines, wait_until
 from record import Call, Feed, Json, Sighting
 from workload import Workload
 
@@ -71,6 +71,28 @@ class Client:
             if call.outcome == "unknown" and "id" in call.request:
                 self.again.append(call)
             self.waiting.popleft()
+
+
+class Session:
+    """One run of a command that a story talks to, or listens to, over a long time."""
+
+    def __init__(self, rig: Rig, *args: object) -> None:
+        self.process = rig.spawn(str(args[0]), *args)
+        self.lines: list[Json] = []
+        self.reader = rig.background(self.listen)
+
+    def listen(self) -> None:
+        for _, _, line in lines(self.process):
+            self.lines.append(line)
+
+    def ask(self, request: Json) -> Json:
+        """The answer of `apply`. If it exits instead, that is an error too."""
+        assert self.process.stdin
+        known = len(self.lines)
+        with suppress(BrokenPipeError):
+            self.process.stdin.write(json.dumps(request).encode() + b"\n")
+        wait_until("an answer", lambda: self.lines[known:] or not self.reader.is_alive())
+        return self.lines[known] if self.lines[known:] else {"error": "exited"}
 
 
 def observe(rig: Rig, node: Node) -> None:
@@ -143,9 +165,12 @@ def probe(rig: Rig, node: Node) -> None:
             rig.look("served dump", "dump", *rig.target(), "--timeout", "2s")
 
 
-def verify(rig: Rig, node: Node) -> None:
+def verify(rig: Rig, node: Node, must: bool = False) -> None:
+    """A directory may be empty or on a failing disk, so only some runs `must` succeed."""
     after = monotonic()
-    _, output = rig.attempt("verify", "--dir", node.dir)
+    complaint, output = rig.attempt("verify", "--dir", node.dir)
+    if must:
+        rig.fact("Whole: verify runs to its end", complaint=complaint, output=output)
     damage: list[Json] = [line for line in output if line.get("error") or line.get("damaged")]
     if output and rig.tally.check("Whole: verify finds no damage", not damage, node.name, damage):
         rig.record.sightings.append(Sighting("verify", node.name, after, monotonic(), output[-1]))

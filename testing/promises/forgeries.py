@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from judge import judge
-from record import TAGS, Call, Record, Sighting, Tally
+from record import SPREAD, TAGS, Call, Record, Sighting, Tally
 
 
 def saved(record: Record) -> list[Call]:
@@ -118,6 +118,77 @@ def skip_in_the_feed(record: Record) -> None:
     max(record.feeds, key=lambda feed: len(feed.lines)).lines.pop(1)
 
 
+def read_the_past_on_a_follower(record: Record) -> None:
+    read_the_past(record)
+    record.calls[-1].stream = f"{SPREAD}/forged"
+
+
+def fail_a_conflict_in_a_handover(record: Record) -> None:
+    """Takes out what the kills cost, so that the one refusal is the only failure."""
+    record.planned = True
+    record.calls = [call for call in record.calls if call.outcome in ("ok", "conflict")]
+    conflict = next(call for call in record.calls if call.outcome == "conflict")
+    conflict.result = {"error": "refused", "message": "superseded"}
+
+
+def apply_a_conflict(record: Record) -> None:
+    saved(record)[0].result = {"error": "conflict", "message": ""}
+
+
+def reject_a_valid_commit(record: Record) -> None:
+    saved(record)[0].result = {"error": "invalid", "message": ""}
+
+
+def invent_a_commit(record: Record) -> None:
+    record.final_seq += 1
+    record.final.append((0, f"{TAGS}{record.final_seq:020}", "nobody#1"))
+
+
+def skip_a_seq(record: Record) -> None:
+    record.final_seq += 1
+
+
+def split_a_batch(record: Record) -> None:
+    inside = next(c.result for c in saved(record) if c.result["seq"] < c.result["root_seq"])
+    inside["root_seq"] += 1
+
+
+def answer_before_the_sync(record: Record) -> None:
+    call = saved(record)[-1]
+    call.received = call.sent + record.fsync_delay / 2
+
+
+def swap_two_lines(record: Record) -> None:
+    first, *_, last = (c for c in saved(record) if c.stream == saved(record)[0].stream)
+    a, b = record.calls.index(first), record.calls.index(last)
+    record.calls[a], record.calls[b] = last, first
+
+
+def answer_an_empty_commit_from_the_past(record: Record) -> None:
+    empty = [call for call in record.calls if call.request == {"ops": []} and call.outcome == "ok"]
+    empty[-1].result = empty[0].result
+
+
+def give_a_seq_two_roots(record: Record) -> None:
+    last_seen(record, "served dump").line["root"] = "0" * 64
+
+
+def behind(kind: str) -> Callable[[Record], None]:
+    """Shows the root before the last, when the last was long returned."""
+
+    def forge(record: Record) -> None:
+        seen = last_seen(record, "served dump")
+        line = {**seen.line, "seq": record.final_seq - 1}
+        record.sightings.append(replace(seen, kind=kind, line=line, contents=None))
+
+    forge.__name__ = f"a {kind} is behind"
+    return forge
+
+
+def change_a_copy(record: Record) -> None:
+    record.sightings.append(replace(last_seen(record, "dump"), kind="copy", contents="forged"))
+
+
 CAUGHT_BY: dict[Callable[[Record], None], str] = {
     lose_a_commit: "Saved: receipts hold",
     apply_twice: "Once: applied once",
@@ -139,6 +210,22 @@ CAUGHT_BY: dict[Callable[[Record], None], str] = {
     change_a_dump: "Whole: dumps match their root",
     change_a_restore: "Backup: restores match their root",
     skip_in_the_feed: "Feed: each commit, in order",
+    read_the_past_on_a_follower: "Reads: linearizable on followers",
+    fail_a_conflict_in_a_handover: "Replicated: planned restarts fail nothing",
+    apply_a_conflict: "Commits: a conflict never appears",
+    reject_a_valid_commit: "Commits: valid requests are taken",
+    invent_a_commit: "Whole: every commit was sent",
+    skip_a_seq: "Whole: seqs have no gap",
+    split_a_batch: "Saved: a batch has one root",
+    answer_before_the_sync: "Saved: not before its sync",
+    swap_two_lines: "Commits: apply in line order",
+    answer_an_empty_commit_from_the_past: "Reads: empty commits are current",
+    give_a_seq_two_roots: "Roots: one for each seq",
+    behind("durable"): "Saved: a crashed directory is not behind",
+    behind("replica start"): "Replicated: caught up before serving",
+    behind("served dump"): "Reads: dumps are current",
+    behind("copy"): "Replicated: every copy ends current",
+    change_a_copy: "Replicated: every copy ends the same",
 }
 FORGERIES = {forge.__name__.replace("_", " "): forge for forge in CAUGHT_BY}
 

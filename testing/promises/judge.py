@@ -6,7 +6,7 @@ from itertools import accumulate, pairwise
 from math import inf
 
 from model import BLAKE3, Model, Roots
-from record import TAGS, Call, Json, Record, Sighting, Tally, digest
+from record import SPREAD, TAGS, Call, Json, Record, Sighting, Tally, digest
 
 OBSERVERS = {"follow", "observe", "dump", "backup", "verify"}
 MAX_LAG = 1.0
@@ -88,6 +88,9 @@ class Judge:
     def check_outcomes(self) -> None:
         for call in self.record.calls:
             self.check("Commits: valid requests are taken", call.outcome != "invalid", call)
+            if self.record.planned:
+                decided = call.outcome in ("ok", "conflict")
+                self.check("Replicated: planned restarts fail nothing", decided, call.result, call)
         for tag, calls in self.attempts.items():
             seq, first = self.seq_of.get(tag), None
             for call in calls:
@@ -203,6 +206,8 @@ class Judge:
             fits = (seq for seq in seqs if seq == result["seq"] == result["root_seq"])
         else:
             name = f"Reads: linearizable `{next(iter(request))}`"
+            if call.stream.startswith(SPREAD):
+                name = "Reads: linearizable on followers"
             named = (seq for seq in seqs if result.get("seq", seq) == seq)
             fits = (seq for seq in named if self.model.answers(request, result, seq))
         found = next(fits, None)

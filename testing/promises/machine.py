@@ -11,8 +11,8 @@ import struct
 import subprocess
 import threading
 from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, suppress
 from itertools import count
 from pathlib import Path
 from random import Random
@@ -30,12 +30,18 @@ class Stuck(Exception):
     """Something that had to happen did not."""
 
 
-def wait_until(what: str, condition: Callable[[], object]) -> None:
-    deadline = monotonic() + PATIENCE
+def comes_true(seconds: float, condition: Callable[[], object]) -> bool:
+    deadline = monotonic() + seconds
     while not condition():
         if monotonic() > deadline:
-            raise Stuck(f"waited {PATIENCE:.0f} s for {what}")
+            return False
         sleep(0.1)
+    return True
+
+
+def wait_until(what: str, condition: Callable[[], object]) -> None:
+    if not comes_true(PATIENCE, condition):
+        raise Stuck(f"waited {PATIENCE:.0f} s for {what}")
 
 
 def end(process: Process | None, how: signal.Signals = signal.SIGKILL) -> None:
@@ -91,6 +97,9 @@ class Rig:
     def note(self, event: str) -> None:
         self.record.events.append((monotonic(), event))
 
+    def fact(self, rule: str, **fields: object) -> None:
+        self.record.facts.append((rule, fields))
+
     def background(self, work: Callable[[], None]) -> threading.Thread:
         def guarded() -> None:
             try:
@@ -103,9 +112,9 @@ class Rig:
         thread.start()
         return thread
 
-    def spawn(self, log: str, *args: object) -> Process:
+    def spawn(self, log: str, *args: object, under: Sequence[str] = ()) -> Process:
         with (self.home / f"{log}.log").open("ab") as errors:
-            argv = [str(self.binary), *map(str, args)]
+            argv = [*under, str(self.binary), *map(str, args)]
             pipe = subprocess.PIPE
             process = subprocess.Popen(argv, stdin=pipe, stdout=pipe, stderr=errors, bufsize=0)
         self.processes.append(process)
@@ -180,10 +189,10 @@ class Node:
         if self.disk.is_mount():
             system("umount", "--lazy", self.disk)
 
-    def start(self, *extra: str) -> None:
+    def start(self, *extra: str, under: Sequence[str] = ()) -> None:
         after, self.ready = monotonic(), threading.Event()
         where = ["--dir", self.dir, "--listen", self.addr]
-        self.process = self.rig.spawn(self.name, "serve", *where, *self.flags, *extra)
+        self.process = self.rig.spawn(self.name, "serve", *where, *self.flags, *extra, under=under)
         process, ready = self.process, self.ready
         kind = "replica start" if "--cluster" in self.flags else "lone start"
 
@@ -194,6 +203,24 @@ class Node:
 
         self.rig.note(f"start {self.name}")
         self.rig.background(listen)
+
+    def gauges(self) -> Json:
+        nodes: list[Json] = self.rig.run("status", "--addr", self.addr)[0]["nodes"]
+        return next(node for node in nodes if node["addr"] == self.addr)
+
+    def usage(self, file: str, field: str) -> int:
+        """A number that the kernel keeps about the process."""
+        assert self.process
+        text = Path(f"/proc/{self.process.pid}/{file}").read_text()
+        return int(text.partition(f"\n{field}:")[2].split()[0])
+
+    def bytes_in(self, *folders: str) -> int:
+        """The disk space that some of the store's folders take."""
+        total = 0
+        for path in (path for folder in folders for path in (self.dir / folder).iterdir()):
+            with suppress(FileNotFoundError):
+                total += path.stat().st_blocks * 512
+        return total
 
     def send(self, how: signal.Signals) -> None:
         assert self.process

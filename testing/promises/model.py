@@ -38,6 +38,14 @@ def encode(op: Json) -> bytes:
     return b"\3" + string(op["start"]) + string(op["end"]) + before
 
 
+def proven_root(proof: Json) -> str:
+    """The global root that a shard's root and its path lead to."""
+    top = bytes.fromhex(proof["shard_root"])
+    for level, sibling in enumerate(map(bytes.fromhex, proof["path"])):
+        top = keyed("node", sibling + top if proof["shard"] >> level & 1 else top + sibling)
+    return keyed("global", proof["shards"].to_bytes(4, "little") + top).hex()
+
+
 class Roots:
     """The hash tree, as a heap whose leaves are the shard roots."""
 

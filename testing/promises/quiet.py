@@ -7,15 +7,10 @@ from pathlib import Path
 from signal import SIGINT, SIGTERM
 from time import monotonic, sleep
 
-from machine import Rig, end, wait_until
-from record import Json
-from scenarios import PLAIN, Plan, Scenario
+from machine import Rig, comes_true, end, wait_until
+from record import MIB, Json
+from scenarios import PLAIN, Plan, Scenario, Story
 
-PLANS = {
-    "quiet-lone": Plan(1, "folder", 4096, "", []),
-    "quiet-plain": Plan(1, "folder", 4096, PLAIN, []),
-    "quiet-three": Plan(3, "folder", 4096, "", []),
-}
 CALLS = (
     "trace=/write|sync|trunc|fallocate|rename|link|mkdir|rmdir|creat|chmod|utime"
     "|copy_file_range|io_uring_enter,openat"
@@ -93,12 +88,19 @@ def shards_of(paths: set[str]) -> set[int]:
     return {int(match[2]) for match in named if match}
 
 
-def run(rig: Rig, plan: Plan) -> None:
+def run(scenario: Scenario) -> None:
+    rig, plan = scenario.rig, scenario.plan
     check, store = rig.tally.check, rig.nodes
-    Scenario(rig, plan).create()
+    scenario.create()
     *written, new = rig.random.sample(range(plan.shards), 41)
     saved = {"id": {"client": "quiet", "n": 1}, **puts(written)}
-    rig.run("apply", *rig.target(), given=[saved])
+    receipt = rig.run("apply", *rig.target(), given=[saved])[0]
+    comes_true(10, lambda: not any(node.gauges()["replay_bytes"] for node in store))
+    left = [node.gauges()["replay_bytes"] for node in store]
+    rig.fact("Dirty only: a checkpoint follows in 10 s", replay_bytes=left)
+    for shard in (written[0], new):
+        proof = rig.run("prove", *rig.target(), "--shard", shard)[0]
+        rig.fact("Roots: proofs lead to the root", **proof, returned=receipt["root"])
     settle(rig)
     files = shards_of({path for path, _, _ in fingerprint(rig)})
     check("Dirty only: an unwritten shard has no file", files == set(written), files)
@@ -120,6 +122,21 @@ def run(rig: Rig, plan: Plan) -> None:
         right = result.get("seq", result.get("error")) == expected
         check("Dirty only: empty commits write nothing", right and not touched, result, touched)
 
+    def send_invalid() -> None:
+        put = {"op": "put", "shard": new, "key": "k", "value": "v"}
+        for bad in (
+            [put | {"key": "k" * 4097}],
+            [put | {"value": "v" * (8 * MIB + 1)}],
+            [put | {"value": "v" * 7 * MIB}] * 5,
+            [put] * 100_000,
+            [put | {"shard": plan.shards}],
+        ):
+            result = rig.attempt("apply", *rig.target(), given=[{"ops": [put, *bad]}])[1][0]
+            rig.fact("Commits: one over a limit is invalid", **result)
+
+    touched = touched_by_nodes(rig, send_invalid)
+    check("Dirty only: invalid commits write nothing", not touched, touched)
+
     def send_one() -> None:
         rig.run("apply", *rig.target(), given=[puts([*written[:2], new])])
         settle(rig)
@@ -138,3 +155,10 @@ def run(rig: Rig, plan: Plan) -> None:
         store[0].stop(SIGTERM)
         name = "Dirty only: open and close write nothing"
         check_writes_nothing(rig, name, "apply", "--dir", store[0].dir)
+
+
+STORIES: dict[str, Story] = {
+    "quiet-lone": (run, Plan(1, "folder", 4096, "", [])),
+    "quiet-plain": (run, Plan(1, "folder", 4096, PLAIN, [])),
+    "quiet-three": (run, Plan(3, "folder", 4096, "", [])),
+}

@@ -10,9 +10,12 @@ from typing import Any
 
 Json = dict[str, Any]
 Entry = tuple[int, str, str]
+MIB = 1 << 20
 
 # Nearly every commit appends its tag under this prefix, so the final contents give the order.
 TAGS = "tag/"
+# The client that spreads its reads over all three copies.
+SPREAD = "spread"
 
 
 @dataclass
@@ -80,10 +83,12 @@ class Record:
 
     shards: int
     fsync_delay: float = 0.0
+    planned: bool = False  # Only planned restarts happened, so every request had to succeed.
     calls: list[Call] = field(default_factory=list)
     sightings: list[Sighting] = field(default_factory=list)
     feeds: list[Feed] = field(default_factory=list)
     events: list[tuple[float, str]] = field(default_factory=list)
+    facts: list[tuple[str, Json]] = field(default_factory=list)  # By the name of a rule.
     final_seq: int = 0
     final: list[Entry] = field(default_factory=list)
 

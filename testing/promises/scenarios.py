@@ -11,8 +11,8 @@ from time import monotonic, sleep
 
 from actors import Client, observe, verify, watch
 from machine import Node, Rig, Stuck, end, system, wait_until
-from record import Call, Json
-from workload import Workload
+from record import SPREAD, Call, Json
+from workload import Reader, Workload
 
 
 @dataclass
@@ -24,10 +24,12 @@ class Plan:
     faults: list[Callable[["Scenario"], None]]
     fsync_delay: float = 0.001
     share: float = 1  # Of the run's time. Each fault happens at least once.
+    planned: bool = False  # No request may fail, so no client is impatient.
+    history: str = "16MiB"
 
     def store_flags(self) -> list[str]:
         delay = f"{round(self.fsync_delay * 1000)}ms"
-        return ["--history", "16MiB", "--fsync-delay", delay, *self.flags.split()]
+        return ["--history", self.history, "--fsync-delay", delay, *self.flags.split()]
 
 
 class Scenario:
@@ -36,6 +38,7 @@ class Scenario:
     def __init__(self, rig: Rig, plan: Plan) -> None:
         self.rig, self.plan, self.random, self.nodes = rig, plan, rig.random, rig.nodes
         self.clients: list[Client] = []
+        self.spread: Client | None = None
 
     def run(self, seconds: float) -> None:
         deadline = monotonic() + seconds * self.plan.share
@@ -112,8 +115,14 @@ class Scenario:
             return
         client("serial", 1, 100, rig.target)
         client("bursts", 48, 150, rig.target)
-        client("hasty", 6, 60, lambda: [*rig.target(), "--timeout", "700ms"])
-        client("anonymous", 12, 80, lambda: [*rig.target(), "--timeout", "3s"])
+        if self.plan.planned:
+            client("anonymous", 96, 1500, rig.target)
+        else:
+            client("hasty", 6, 60, lambda: [*rig.target(), "--timeout", "700ms"])
+            client("anonymous", 12, 80, lambda: [*rig.target(), "--timeout", "3s"])
+        if self.plan.replicas == 3:
+            reads = Reader(SPREAD, rig.seed, self.plan.shards, identities=False)
+            self.spread = Client(rig, reads, 2, 100, lambda: [*rig.target(), "--follower-reads"])
         rig.background(lambda: watch(rig, None))
 
     def answered(self, outcome: str, since: float) -> bool:
@@ -133,9 +142,10 @@ class Scenario:
             wait_until("a healthy partition", lambda: not self.rig.attempt(*status)[0])
 
     def drain(self) -> None:
-        for client in self.clients:
+        clients = [*self.clients, *filter(None, [self.spread])]
+        for client in clients:
             client.finishing.set()
-        wait_until("every answer", lambda: not any(c.thread.is_alive() for c in self.clients))
+        wait_until("every answer", lambda: not any(c.thread.is_alive() for c in clients))
 
     def finish(self) -> None:
         rig = self.rig
@@ -148,7 +158,7 @@ class Scenario:
         for node in self.nodes:
             kind = "copy" if self.plan.replicas == 3 else "dump"
             wait_until("a fresh copy", partial(rig.look, kind, "dump", "--dir", node.dir))
-            verify(rig, node)
+            verify(rig, node, must=True)
         with self.nodes[0].present:
             self.check_backups()
 
@@ -224,6 +234,30 @@ class Scenario:
         node.stop(SIGTERM)
         self.outage()
         node.start()
+
+    def hand_over(self, node: Node) -> None:
+        self.rig.run("cluster", "drain", node.addr, "--wait", "1m", *self.rig.target())
+
+    def handovers(self) -> None:
+        for _ in range(10):
+            self.hand_over(self.by_role()[0])
+            sleep(self.random.uniform(0.05, 0.3))
+
+    def rolling_restart(self) -> None:
+        """As the manual has it: only `drain` waits for the node before."""
+        for node in self.random.sample(self.nodes, 3):
+            self.hand_over(node)
+            node.stop(SIGTERM)
+            node.start()
+
+    def stopped_leader(self) -> None:
+        """A leader that gets SIGTERM hands over by itself."""
+        for _ in range(3):
+            leader = self.by_role()[0]
+            leader.stop(SIGTERM)
+            leader.start()
+            self.heal()
+            sleep(self.random.uniform(0.05, 0.3))
 
     def pause(self) -> None:
         node = self.victim()
@@ -352,7 +386,7 @@ class Scenario:
             for node in nodes:
                 node.remount()
                 self.rig.look("dump", "dump", "--dir", node.dir, "--allow-stale", must=True)
-                verify(self.rig, node)
+                verify(self.rig, node, must=True)
             if self.plan.replicas == 1:
                 place = self.rig.home / "durable"
                 self.rig.run("backup", "--dir", nodes[0].dir, "--to", place, "--durable")
@@ -370,6 +404,9 @@ class Scenario:
         self.lose_unsynced([self.victim()], running=True)
 
 
+# A fixed script in the place of random faults, and the store that it runs on.
+Story = tuple[Callable[[Scenario], None], Plan]
+
 S = Scenario
 SMALL = "--memory 4MiB"
 PLAIN = "--carry-limit 0"
@@ -383,6 +420,15 @@ PLANS = {
     "lone-power": Plan(1, "ext4", 24, SMALL, [S.power_loss, S.disk_error, S.kill_one]),
     "lone-power-plain": Plan(1, "ext4", 24, PLAIN, [S.power_loss, S.disk_error]),
     "three": Plan(3, "folder", 64, SMALL, [*KILLS, S.kill_all]),
+    "three-planned": Plan(
+        3,
+        "folder",
+        16,
+        "",
+        [S.handovers, S.rolling_restart, S.stopped_leader],
+        share=0.3,
+        planned=True,
+    ),
     "three-old": Plan(3, "folder", 16, MIXED, [S.old_disk, S.forgetful_majority]),
     "three-new": Plan(3, "folder", 16, SMALL, [S.emptied_disk, S.replacement, S.compact]),
     "three-moved": Plan(3, "folder", 8, SMALL, [S.replacement_of_all], share=0),

@@ -4,6 +4,7 @@ from collections import Counter
 
 from forgeries import FORGERIES
 from record import Tally
+from rules import RULES
 from scenarios import PLANS, Scenario
 
 REQUIRED = {
@@ -25,12 +26,18 @@ REQUIRED = {
     "Dirty only": [
         "an idle node writes nothing",
         "empty commits write nothing",
+        "invalid commits write nothing",
         "a commit touches only its shards",
         "an unwritten shard has no file",
         "open and close write nothing",
     ],
     "Refused": ["never appears", "a full disk gives reads", "a full disk takes deletes"],
-    "Replicated": ["caught up before serving", "every copy ends the same"],
+    "Replicated": [
+        "caught up before serving",
+        "every copy ends current",
+        "every copy ends the same",
+        "planned restarts fail nothing",
+    ],
     "Once": ["applied once", "a retry gets its receipt", "unknowns settled by a retry"],
     "Commits": [
         "real-time order",
@@ -42,14 +49,21 @@ REQUIRED = {
         "linearizable `get`",
         "linearizable `scan`",
         "linearizable `reads`",
+        "linearizable on followers",
         "empty commits are current",
         "dumps are current",
     ],
     "Roots": ["one for each seq", "recomputed"],
     "Feed": ["each commit, in order"],
     "Backup": ["restores match their root", "restores the seq asked for"],
+    "Epochs": [],
+    "Damage": [],
+    "Space": [],
+    "History": [],
+    "Pins": [],
+    "Budgets": [],
     "Faults": ["tables written", "tables removed"],
-    "Forgeries": list(FORGERIES),
+    "Forgeries": [*FORGERIES, "facts of stories"],
     "Run": ["scenarios finish"],
 }
 
@@ -58,6 +72,7 @@ def report(tally: Tally) -> bool:
     """Prints the verdicts, and says whether every promise was exercised and kept."""
     names = {f"{promise}: {check}" for promise, checks in REQUIRED.items() for check in checks}
     names |= {Scenario.plan_name(plan, fault) for plan in PLANS.values() for fault in plan.faults}
+    names |= RULES.keys()
     names |= tally.checked.keys()
     broken = Counter(name for name, _ in tally.violations)
     for promise in REQUIRED:

@@ -97,3 +97,12 @@ class Workload:
         reverse, limit = self.random.random() < 0.5, self.random.randint(1, 12)
         scan = {"shard": shard, "start": start, "end": end, "reverse": reverse, "limit": limit}
         return {"scan": scan}
+
+
+class Reader(Workload):
+    """Only reads, so that no commit of its own brings it up to date."""
+
+    def next(self) -> tuple[str, Json]:
+        if self.random.random() < 0.6:
+            return "", self.read()
+        return "", {"reads": [self.read() for _ in range(self.random.randint(1, 3))]}

@@ -1,0 +1,135 @@
+"""What the facts that stories record must say, and for each rule some lies that it must catch."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from model import BLAKE3, proven_root
+from record import MIB, Json, Tally
+
+
+@dataclass
+class Rule:
+    holds: Callable[[Json], object]
+    lies: list[Json]  # Each is laid over a true fact.
+
+
+def same(field: str) -> Rule:
+    return Rule(lambda f: f[field] == f["expected"], [{field: "forged"}])
+
+
+def is_whole(f: Json) -> bool:
+    return not f["complaint"] and f["contents"] == f["expected"]
+
+
+def fails_with(text: str) -> Rule:
+    return Rule(
+        lambda f: text in f["complaint"] and not f["output"],
+        [{"complaint": ""}, {"complaint": "exit 1: no node answered"}, {"output": [{"seq": 1}]}],
+    )
+
+
+WHOLE = Rule(is_whole, [{"complaint": "exit 1"}, {"contents": "forged"}])
+ERROR = Rule(
+    lambda f: "error" in f["result"] and f["result"]["error"] != "conflict",
+    [{"result": {"seq": 1}}, {"result": {"value": None}}, {"result": {"error": "conflict"}}],
+)
+# The manual merges a shard at 20% garbage, or at 42% under load, and finds that out by sampling.
+AT_REST = Rule(lambda f: f["after"] <= 1.5 * f["live"], [{"after": 20 * MIB}])
+UNDER_LOAD = Rule(lambda f: f["after"] <= 2 * f["live"], [{"after": 20 * MIB}])
+
+RULES = {
+    "Whole: verify runs to its end": Rule(
+        lambda f: not f["complaint"] and f["output"] and f["output"][-1].get("damaged") == 0,
+        [{"complaint": "exit 1"}, {"output": []}, {"output": [{"damaged": 1}]}],
+    ),
+    "Dirty only: a checkpoint follows in 10 s": Rule(
+        lambda f: not any(f["replay_bytes"]), [{"replay_bytes": [0, 4096]}]
+    ),
+    "Dirty only: a minute of rest after load": Rule(
+        lambda f: not f["written"] and not f["changed"], [{"written": 4096}, {"changed": ["logs"]}]
+    ),
+    "Commits: one over a limit is invalid": Rule(
+        lambda f: f.get("error") == "invalid", [{"error": "unknown"}]
+    ),
+    "Roots: proofs lead to the root": Rule(
+        lambda f: BLAKE3 and proven_root(f) == f["root"] == f["returned"],
+        [{"shard_root": "01" * 32}, {"path": []}, {"returned": "0" * 64}],
+    ),
+    "Replicated: a lone survivor waits": ERROR,
+    "Epochs: a running client gets errors": ERROR,
+    "Epochs: a cursor is refused": fails_with("epoch"),
+    "Epochs: a running feed shows nothing new": Rule(
+        lambda f: f["exit"] == 1 and "new" not in f["values"],
+        [{"exit": None}, {"exit": 0}, {"values": ["old", "new"]}],
+    ),
+    "Epochs: a running observer says replaced": Rule(
+        lambda f: f["last"].get("reason") == "replaced" and f["highest"] <= f["old_seq"],
+        [{"last": {"stale": False}}, {"highest": 10**6}],
+    ),
+    "Epochs: a new observer is fresh": Rule(lambda f: f["fresh"], [{"fresh": False}]),
+    "Epochs: contents are the survivor's, then the new": WHOLE,
+    "Epochs: backups reach both": same("root"),
+    "Epochs: a bare seq never restores the old one": Rule(
+        lambda f: f["root"] == f["expected"] or (f["root"] is None and not f["covered"]),
+        [{"root": "forged"}, {"root": None, "covered": True}],
+    ),
+    "Epochs: an old node never serves": Rule(
+        lambda f: not f["served"] and f["result"].get("value", "new") == "new",
+        [{"served": True}, {"result": {"value": None}}],
+    ),
+    "Epochs: a recreated partition's old node exits": Rule(
+        lambda f: f["exit"] == 1, [{"exit": None}]
+    ),
+    "Epochs: another partition goes on": Rule(
+        lambda f: "seq" in f["result"], [{"result": {"error": "refused"}}]
+    ),
+    "Damage: verify names the file": Rule(
+        lambda f: f["complaint"] and f["named"] == [f["file"]], [{"named": []}, {"complaint": ""}]
+    ),
+    "Damage: an error or the right value": Rule(
+        lambda f: not f["wrong"] and f["right"], [{"wrong": [{"value": None}]}, {"right": 0}]
+    ),
+    "Damage: a peer repairs it": WHOLE,
+    "Space: comes back at rest": AT_REST,
+    "Space: comes back after a crash": AT_REST,
+    "Space: comes back when a pin ends": AT_REST,
+    "Space: comes back under load": UNDER_LOAD,
+    "Space: what was not deleted stays": WHOLE,
+    # The manual gives no tolerance. History goes a file at a time, so these allow half the cap.
+    "History: is there up to its cap": Rule(lambda f: f["kept"] >= f["cap"] / 2, [{"kept": MIB}]),
+    "History: stays within its cap": Rule(
+        lambda f: f["kept"] <= f["cap"] * 1.5, [{"kept": 100 * MIB}]
+    ),
+    "History: the feed gives all that is kept": same("feed"),
+    "History: beyond it is too_old": fails_with("too_old"),
+    "Pins: the readers outlast history and a compaction": Rule(
+        lambda f: f["pins"] and f["oldest"] > f["pinned_seq"] and f["running"],
+        [{"pins": 0}, {"oldest": 0}, {"running": False}],
+    ),
+    "Pins: a slow dump is whole": WHOLE,
+    "Pins: a slow backup is whole": WHOLE,
+    "Pins: a backup after a gap is whole": WHOLE,
+    "Pins: past the cap, an error and no mixed data": Rule(
+        lambda f: "snapshot is gone" in f["complaint"] and f["is_prefix"],
+        [{"complaint": ""}, {"is_prefix": False}],
+    ),
+    # The manual's own target: 184 MiB for a budget of 56.
+    "Budgets: memory": Rule(
+        lambda f: f["peak"] <= f["budget"] + 128 * MIB < f["stored"],
+        [{"peak": 200 * MIB}, {"stored": 100 * MIB}],
+    ),
+    "Budgets: right answers with 256 descriptors": Rule(
+        lambda f: f["commits"] and not f["wrong"] and not f["errors"],
+        [{"wrong": 1}, {"errors": 1}, {"commits": 0}],
+    ),
+}
+
+
+def check_facts(facts: list[tuple[str, Json]]) -> Tally:
+    tally = Tally()
+    for name, fact in facts:
+        rule = RULES[name]
+        if tally.check(name, rule.holds(fact), fact):
+            for lie in rule.lies:
+                tally.check("Forgeries: facts of stories", not rule.holds(fact | lie), name, lie)
+    return tally
