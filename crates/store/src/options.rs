@@ -34,7 +34,7 @@ pub struct Options {
     pub checkpoint_bytes: u64,
     /// How long after the last commit a checkpoint starts.
     pub idle_checkpoint: Duration,
-    /// The size that commit-log files grow to under load.
+    /// The size that commit-log files grow to under load, if the disk and `history` have room.
     pub segment_bytes: u64,
     /// The most files to keep open. By default, what the process's limit leaves room for.
     pub descriptors: Option<usize>,
@@ -49,6 +49,22 @@ impl Options {
     /// The defaults, with [`create`](Self::create) set.
     pub fn creating() -> Self {
         Self { create: true, ..Self::default() }
+    }
+
+    pub(crate) fn history_bytes(&self, disk_bytes: u64) -> u64 {
+        self.history.unwrap_or(disk_bytes / 50)
+    }
+
+    /// Lowers the commit log's sizes so that it leaves a small disk to the data. History expires a
+    /// segment at a time, so those are also kept to a quarter of it.
+    pub(crate) fn fitted(mut self, disk_bytes: u64) -> Self {
+        let for_history = match self.history_bytes(disk_bytes) {
+            0 => u64::MAX,
+            history => (history / 4).max(1 << 20),
+        };
+        self.segment_bytes = self.segment_bytes.min(disk_bytes / 128).min(for_history);
+        self.checkpoint_bytes = self.checkpoint_bytes.min(disk_bytes / 16);
+        self
     }
 }
 

@@ -99,9 +99,10 @@ impl Core {
     pub fn end_segment(self: &Arc<Self>) -> Result<()> {
         let mut writer = self.pipeline.writer.lock();
         let index = self.ledger.lock().catalog.position().index;
+        let end = writer.last().end;
         if let Some(place) = writer.end_segment(index)? {
             self.ledger.lock().move_end(place);
-            self.prepare_segments(place.segment);
+            self.prepare_segments(end);
         }
         Ok(())
     }

@@ -19,8 +19,9 @@ use self::run::Run;
 use crate::catalog::Catalog;
 use crate::core::Core;
 use crate::env::Pool;
+use crate::format::Extent;
 use crate::format::manifest::Manifest;
-use crate::format::{Extent, Name};
+use crate::format::record::Place;
 use crate::{Error, Result, ShardId};
 
 /// Under steady light load, this bounds how long dead files wait.
@@ -168,19 +169,18 @@ impl Core {
         self.checkpoint(clean);
     }
 
-    /// Has the spare segments made, now that the log has moved on to `current`.
-    pub fn prepare_segments(self: &Arc<Self>, current: u64) {
+    /// Has the spare segments made, now that the log has moved on from the one that ends at `end`.
+    pub fn prepare_segments(self: &Arc<Self>, end: Place) {
         let now = self.now();
         let took = now.saturating_sub(std::mem::replace(
             &mut self.checkpointer.schedule.lock().last_roll,
             now,
         ));
-        let filled = self.segments.name(current - 1).map_or(0, Name::segment_size);
-        let rate = (filled as f64 / took.as_secs_f64().max(0.001)) as u64;
+        let rate = (end.offset as f64 / took.as_secs_f64().max(0.001)) as u64;
         self.spawn(Pool::Checkpoint, move |core| {
             // Without it, the record that needs the segment makes a plain one.
             if !core.space.is_full()
-                && let Err(error) = core.segments.prepare(current, rate)
+                && let Err(error) = core.segments.prepare(end.segment + 1, rate)
             {
                 tracing::warn!(%error, "could not prepare the next commit-log segment");
             }

@@ -217,7 +217,7 @@ impl Core {
         let (history_cap, pin_cap, spread) = match self.space.is_full() {
             true => (0, 0, Duration::ZERO),
             false => (
-                self.options.history.unwrap_or(total / 50),
+                self.options.history_bytes(total),
                 self.options.pin_cap.unwrap_or(total / 10),
                 spread,
             ),

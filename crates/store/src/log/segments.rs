@@ -27,7 +27,7 @@ const SPARES: u64 = 2;
 
 pub(crate) struct Segments {
     files: Arc<Files>,
-    largest: u64,
+    pub largest: u64,
     /// Without gaps, oldest first.
     live: Mutex<VecDeque<Name>>,
     /// Held while a segment is made. It holds an expired one that is waiting to be reused.

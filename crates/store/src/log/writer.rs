@@ -21,6 +21,8 @@ pub(crate) struct Writer {
     touched: Place,
     /// No record starts before this, since a manifest may already point here.
     floor: Place,
+    /// Bytes of the uncarried parts that this run's records in the last segment name.
+    uncarried: u64,
     open: Option<Arc<Handle>>,
     buffer: Vec<u8>,
 }
@@ -35,6 +37,7 @@ impl Writer {
             touched: last.end,
             // Not `last.end`: a replica may yet have to void records that it found at open.
             floor: Place::default(),
+            uncarried: 0,
             open: None,
             buffer: Vec::new(),
         }
@@ -70,13 +73,7 @@ impl Writer {
         };
         let len = header.record_size();
 
-        let mut place = self.last.end;
-        if place.offset > 0
-            && place.offset + len > self.segment(place.segment)?.name().segment_size()
-        {
-            place = Place { segment: place.segment + 1, offset: 0 };
-            self.segments.ensure_successor(place.segment)?;
-        }
+        let place = self.place_for(len)?;
         let file = self.segment(place.segment)?;
         self.buffer[..Header::SIZE].copy_from_slice(&header.encode(self.salt, place));
         self.buffer.resize(len as usize, 0);
@@ -92,7 +89,23 @@ impl Writer {
             parts: parts.to_vec(),
         };
         self.last = record.position();
+        self.uncarried += batch.data.len() as u64 - record.carried_bytes();
         Ok((record, file))
+    }
+
+    /// Uncarried parts expire with their segment, so they fill it too, though they lie elsewhere.
+    fn place_for(&mut self, len: u64) -> Result<Place> {
+        let mut place = self.last.end;
+        let is_full = place.offset + len > self.segment(place.segment)?.name().segment_size()
+            || self.uncarried >= self.segments.largest;
+        if place.offset > 0 && is_full {
+            place = Place { segment: place.segment + 1, offset: 0 };
+            self.segments.ensure_successor(place.segment)?;
+        }
+        if place.offset == 0 {
+            self.uncarried = 0;
+        }
+        Ok(place)
     }
 
     /// Durably blanks everything written after `last`. After an error, call it again: it repeats

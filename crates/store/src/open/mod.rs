@@ -80,7 +80,7 @@ pub(crate) fn open(env: Env, options: Options, events: Option<Events>) -> Result
 
     let mut layout = Layout::open(&files)?;
     check(&files, &layout.catalog, &options, replicated)?;
-    let options = fit(options, files.space()?.total);
+    let options = options.fitted(files.space()?.total);
     let space = SpaceGuard::new(files.clone())?.back_commits();
     // If the disk is full, this gives up the reserve, so that the repairs have room.
     space.is_full();
@@ -90,14 +90,6 @@ pub(crate) fn open(env: Env, options: Options, events: Option<Events>) -> Result
     }
     Opening { env, options, events, descriptors, files, writer_lock, space, started }
         .start(layout, repaired)
-}
-
-/// The options that the store really runs with, on a disk of `total` bytes.
-fn fit(mut options: Options, total: u64) -> Options {
-    // On a small disk, the commit log must leave room for the data.
-    options.segment_bytes = options.segment_bytes.min(total / 128);
-    options.checkpoint_bytes = options.checkpoint_bytes.min(total / 16);
-    options
 }
 
 fn check_options(env: &Env, options: &Options) -> Result<()> {

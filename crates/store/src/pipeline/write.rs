@@ -144,13 +144,13 @@ impl Core {
         // Only what is saved is vouched for, since a replica may yet void the rest.
         let vouched = self.pipeline.state.lock().savable();
         let mut writer = self.pipeline.writer.lock();
-        let segment = writer.last().end.segment;
+        let end = writer.last().end;
         let appended =
             writer.append(flight.term, vouched, &flight.note, &flight.batch, &flight.placed);
         drop(writer);
         let result = appended.map(|(record, file)| {
-            if record.start().segment != segment {
-                self.prepare_segments(record.start().segment);
+            if record.start().segment != end.segment {
+                self.prepare_segments(end);
             }
             self.counters.recorded(&record);
             (flight.record, flight.unsynced) = (Some(record), Some(file));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardroot_sim::{Call, CallKind, Fault, Rig};
 use shardroot_store::format::Name;
+use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Options};
 
 use crate::{on_commit_log, on_log, roomy_options};
@@ -72,4 +73,27 @@ fn a_full_history_keeps_its_size_by_reusing_each_segment() {
     let bytes: u64 = rig.disk().names().into_iter().map(Name::segment_size).sum();
     // Beyond history: the one in use, two spares, and one that waits to be reused.
     assert!((HISTORY..=HISTORY + 4 * SEGMENT).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn history_expires_in_small_steps_whatever_the_commits_size() {
+    const CAP: u64 = 8 << 20;
+    for (value_bytes, carry_limit) in [(60_000, 1 << 20), (250_000, 0)] {
+        let (history, segment_bytes) = (Some(CAP), Options::default().segment_bytes);
+        let options =
+            Options { memory: 1 << 20, history, segment_bytes, ..roomy_options(4, carry_limit) };
+        let rig = Rig::opened(1, options);
+        for round in 0..12 {
+            for _ in 0..(3 << 20) / value_bytes {
+                let put = Commit::new().put(0, "key", vec![b'x'; value_bytes as usize]);
+                rig.store().commit(put).unwrap();
+                rig.world.run_for(Duration::from_millis(10));
+            }
+            rig.settle();
+            let observer = Observer::open_in(rig.process.read_only_env(), <_>::default()).unwrap();
+            let kept = (rig.store().head().seq - observer.history_start().unwrap()) * value_bytes;
+            let least = if round < 2 { 0 } else { CAP / 2 };
+            assert!((least..=CAP / 2 * 3).contains(&kept), "{value_bytes}, round {round}: {kept}");
+        }
+    }
 }
