@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import signal
+from pathlib import Path
 
 from .plan import Fault
 from .server import Server
@@ -15,33 +16,38 @@ AGE = 2
 async def suffer(site: Site, server: Server, fault: Fault) -> None:
     """Cause a fault once its partition is healthy, or else record that it was skipped.
 
-    It must start in the first half of its wave. The next wave's look at the partition's health
-    therefore comes well after this fault has begun, and cannot miss it.
+    It must strike well before the next wave, whose look at the partition's health then cannot
+    miss it.
     """
     if fault.at < site.started:
         return
     await site.clock.until(fault.at)
-    about = {"what": fault.kind, "partition": fault.node.partition, "due": fault.at}
-    old = server.directory.with_name(server.name + "-old")
+    about = {"what": fault.kind, "partition": fault.node.partition}
     ready = await _healthy(site, fault)
+    began = site.clock.now()
     if ready and fault.kind == "old-disk":
-        began = site.clock.now()
-        server.process.send_signal(signal.SIGSTOP)
-        await asyncio.to_thread(shutil.copytree, server.directory, old)
-        server.process.send_signal(signal.SIGCONT)
-        site.out.write(
-            kind="fault", **about | {"what": "pause to copy"}, at=began, until=site.clock.now()
-        )
+        await _copy(server)
         await asyncio.sleep(AGE)
-        about["due"] = site.clock.now()
-        ready = await _healthy(site, fault)
+        if not (ready := site.clock.now() < fault.at + 2 * site.plan.fault_seconds - 1):
+            pause = about | {"what": "pause"}
+            site.out.write(kind="fault", **pause, due=fault.at, at=began, until=site.clock.now())
+            await asyncio.to_thread(shutil.rmtree, _old(server))
     if ready:
-        began = site.clock.now()
         await _strike(server, fault.kind, site.plan.fault_seconds)
-        site.out.write(kind="fault", **about, at=began, until=site.clock.now())
+        site.out.write(kind="fault", **about, due=fault.at, at=began, until=site.clock.now())
     else:
-        site.out.write(kind="skipped", **about)
-    await asyncio.to_thread(shutil.rmtree, old, ignore_errors=True)
+        site.out.write(kind="skipped", **about, due=fault.at)
+
+
+def _old(server: Server) -> Path:
+    return server.directory.with_name(server.name + "-old")
+
+
+async def _copy(server: Server) -> None:
+    """Copy the node's directory as it is at one instant, which takes a pause."""
+    server.process.send_signal(signal.SIGSTOP)
+    await asyncio.to_thread(shutil.copytree, server.directory, _old(server))
+    server.process.send_signal(signal.SIGCONT)
 
 
 async def _healthy(site: Site, fault: Fault) -> bool:
@@ -65,5 +71,5 @@ async def _strike(server: Server, kind: str, seconds: float) -> None:
     if kind != "kill":
         await asyncio.to_thread(shutil.rmtree, server.directory)
     if kind == "old-disk":
-        server.directory.with_name(server.name + "-old").rename(server.directory)
+        _old(server).rename(server.directory)
     await server.start()

@@ -78,7 +78,7 @@ def _faults(run: Run) -> Record:
     return {
         "faults": dict(Counter(outage.what for outage in run.outages)),
         "seconds that faults waited for health": sorted(round(w, 1) for w in waits if w > 1.5),
-        "faults skipped for ill health": len(run.by_kind["skipped"]),
+        "faults skipped": len(run.by_kind["skipped"]),
         "seconds for cluster replace": [round(it["took"], 1) for it in run.by_kind["replaced"]],
         "wall clocks were off by, in seconds": sorted(set(skews)),
     }

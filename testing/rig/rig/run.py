@@ -100,7 +100,9 @@ class Run:
             "replaced": len(plan.moves),
             "ended": 1,
         }
-        return [
+        struck = {outage.what for outage in self.outages}
+        unstruck = sorted({fault.kind for fault in plan.schedule()} - struck)
+        return [f"no '{kind}' fault struck" for kind in unstruck] + [
             f"{len(self.by_kind[k])} of {n} '{k}' records"
             for k, n in counts.items()
             if len(self.by_kind[k]) < n

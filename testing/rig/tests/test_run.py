@@ -20,7 +20,7 @@ def test_six_nodes_keep_every_promise_through_faults_and_a_lost_machine(tmp_path
     lost = hosts[3]
     plan = [
         *(f"--hosts={','.join(hosts)}", f"--loaders={loader}", f"--lose={lost}={spare}@8"),
-        *("--lead=26", "--duration=20", "--settle=20", "--rate=300", "--shards=64"),
+        *("--lead=26", "--duration=20", "--settle=20", "--rate=500", "--shards=64"),
         *("--faults=kill,pause", "--fault-partitions=1", "--fault-seconds=4"),
         f"--binary={os.environ['SHARDROOT']}",
     ]
