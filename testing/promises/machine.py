@@ -164,7 +164,7 @@ class Node:
         port = next(rig.ports)
         socket.create_server((rig.host, port)).close()  # Fails if the address is in use.
         self.rig, self.flags, self.name = rig, flags, f"node-{port}"
-        self.addr = f"{rig.host}:{port}"
+        self.addr = self.listen = f"{rig.host}:{port}"
         self.disk = rig.home / self.name
         self.dir = self.disk / "store"
         self.image = rig.home / f"{self.name}.img"
@@ -191,7 +191,7 @@ class Node:
 
     def start(self, *extra: str, under: Sequence[str] = ()) -> None:
         after, self.ready = monotonic(), threading.Event()
-        where = ["--dir", self.dir, "--listen", self.addr]
+        where = ["--dir", self.dir, "--listen", self.listen]
         self.process = self.rig.spawn(self.name, "serve", *where, *self.flags, *extra, under=under)
         process, ready = self.process, self.ready
         kind = "replica start" if "--cluster" in self.flags else "lone start"

@@ -98,6 +98,8 @@ def space(scenario: Scenario, when: str) -> None:
     elif when == "after a crash":
         scenario.kill_all()
         scenario.heal()
+        # Nothing absorbs a root until a commit has returned it, as the manual says.
+        rig.run("apply", *rig.target(), given=[{"ops": []}])
         store.await_space("Space: comes back after a crash", DUE_AFTER_A_CRASH, 1.5)
     else:
         store.await_space("Space: comes back at rest", DUE_AT_REST, 1.5)

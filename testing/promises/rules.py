@@ -42,6 +42,7 @@ RULES = {
         lambda f: not f["complaint"] and f["output"] and f["output"][-1].get("damaged") == 0,
         [{"complaint": "exit 1"}, {"output": []}, {"output": [{"damaged": 1}]}],
     ),
+    "Observed: stale beside a cut-off node": Rule(lambda f: f["stale"], [{"stale": False}]),
     "Dirty only: a checkpoint follows in 10 s": Rule(
         lambda f: not any(f["replay_bytes"]), [{"replay_bytes": [0, 4096]}]
     ),

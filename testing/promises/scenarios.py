@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import product
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP, SIGTERM
 from time import monotonic, sleep
@@ -12,6 +13,7 @@ from time import monotonic, sleep
 from actors import Client, observe, verify, watch
 from machine import Node, Rig, Stuck, end, system, wait_until
 from record import SPREAD, Call, Json
+from wires import Wires
 from workload import Reader, Workload
 
 
@@ -25,6 +27,7 @@ class Plan:
     fsync_delay: float = 0.001
     share: float = 1  # Of the run's time. Each fault happens at least once.
     planned: bool = False  # No request may fail, so no client is impatient.
+    wired: bool = False  # The network can be cut.
     history: str = "16MiB"
 
     def store_flags(self) -> list[str]:
@@ -39,6 +42,7 @@ class Scenario:
         self.rig, self.plan, self.random, self.nodes = rig, plan, rig.random, rig.nodes
         self.clients: list[Client] = []
         self.spread: Client | None = None
+        self.wires = Wires(rig)
 
     def run(self, seconds: float) -> None:
         deadline = monotonic() + seconds * self.plan.share
@@ -81,7 +85,10 @@ class Scenario:
 
     def new_node(self) -> Node:
         cluster = ["--cluster", "promises"] if self.plan.replicas == 3 else []
-        return Node(self.rig, self.plan.disk, [*self.plan.store_flags(), *cluster])
+        node = Node(self.rig, self.plan.disk, [*self.plan.store_flags(), *cluster])
+        if self.plan.wired:
+            self.wires.connect(node)
+        return node
 
     def create(self) -> None:
         self.nodes += [self.new_node() for _ in range(max(1, self.plan.replicas))]
@@ -266,6 +273,34 @@ class Scenario:
         self.outage()
         node.send(SIGCONT)
 
+    def cut(self, one_way: bool, with_reader: bool) -> None:
+        """Parts a node from its peers. Writers still reach all three."""
+        node = self.victim()
+        inside = [node.process, *([self.spread.process] if with_reader and self.spread else [])]
+        outside = [other.process for other in self.nodes if other is not node]
+        ways = [set(product(inside, outside)), set(product(outside, inside))]
+        self.rig.note(f"cut off {node.name}")
+        self.wires.held = self.random.choice(ways) if one_way else ways[0] | ways[1]
+        try:
+            sleep(2)
+            self.progress()
+            seen = self.rig.look("observe", "observe", "--dir", node.dir, must=True)[0]
+            if not one_way:
+                self.rig.fact("Observed: stale beside a cut-off node", **seen)
+            self.outage()
+        finally:
+            self.wires.held = set()
+
+    def cut_off(self) -> None:
+        self.cut(one_way=False, with_reader=False)
+
+    def cut_off_with_a_reader(self) -> None:
+        """The reader hears of no later `seq`, so only the node can know that it is behind."""
+        self.cut(one_way=False, with_reader=True)
+
+    def cut_one_way(self) -> None:
+        self.cut(one_way=True, with_reader=False)
+
     def compact(self) -> None:
         self.rig.run("compact", *self.rig.target())
 
@@ -428,6 +463,9 @@ PLANS = {
         [S.handovers, S.rolling_restart, S.stopped_leader],
         share=0.3,
         planned=True,
+    ),
+    "three-cut": Plan(
+        3, "folder", 16, SMALL, [S.cut_off, S.cut_off_with_a_reader, S.cut_one_way], wired=True
     ),
     "three-old": Plan(3, "folder", 16, MIXED, [S.old_disk, S.forgetful_majority]),
     "three-new": Plan(3, "folder", 16, SMALL, [S.emptied_disk, S.replacement, S.compact]),
