@@ -30,3 +30,41 @@ commit of the standard load is on the fast side. The first design is commit `b57
 
 We had assumed that a fast allocator was a free gain, and measured only speed until the memory benchmark ran.
 A program that embeds the library chooses its own allocator, and meets the same trade.
+
+## Where the rest went
+
+Overrun by the customer load, a node still reached 1,324 MiB on 1 GiB, though the store spent only three quarters of it.
+We assumed that something large was not counted. Counting live bytes in the allocator, by size, said otherwise: 860 MiB
+were live where the store had counted 820. Of the 1,206 MiB resident, 210 were holes in glibc's arenas and about 130 were
+pages that mimalloc kept. Under the standard load the holes are far fewer, so no fixed share is right.
+
+| On 1 GiB, overrun for 80 to 140 s | Peak MiB | Live at the end |
+|---|---|---|
+| Spend 3/4 | 1,218 to 1,327 | 860 |
+| Spend 3/4, glibc alone | 1,071, and 29% fewer commits | 870 |
+| Watch the resident size, and spend less as it nears the limit | 1,109 | 680 |
+| The same with one arena | 1,056 | 840 |
+| The same with four, trimming the heap each second | 1,072, and each trim took 20 to 57 ms | 850 |
+
+The store now watches. What it withholds depends only on the present size, so there is no state to wind up when freed
+memory stays resident. It trims only at the limit. One arena is the most frugal, but see below.
+
+## Spare blocks
+
+Each block that enters the cache is a `malloc`, and each eviction a `free`, 130,000 times a second from 70 threads on 8 cores.
+A thread that loses its core in an arena stops the others. With 25,000 commits and 125,000 reads a second, on one VM:
+
+| | Read p99, in intervals of 10 or 12 s after the first 20 |
+|---|---|
+| glibc alone, 2 arenas | 4,800 to 11,000 ms |
+| 4 arenas | 2.2 to 44 ms |
+| 64 arenas, where the store had to give up half of its budget | 4.6 to 4,400 ms |
+| 4 arenas, and eight spare blocks of each size in front of them | 1.3 to 24 ms |
+
+The host's noise is as large as the gap between the second and the last, so that gain is likely and not proven.
+
+## Small budgets
+
+On 64 MiB a node at a rate that it can hold took 148 MiB. Overrun, it took 416: 128 read threads and 64 MiB of queued commits,
+and the allocator kept all that they had touched. Both now follow the budget, which gave 260. Drawing mimalloc's line at 256 bytes
+gave 203, but would put the standard load's commits on the slow side at every budget.

@@ -58,3 +58,9 @@ budget, 25,000 commits and 125,000 reads a second on 48 threads, single runs on 
 | mimalloc, no huge pages, purging at once | 205 |
 | glibc | 218 |
 | glibc, 8 arenas | 135 |
+
+## What a flush costs
+
+At 200,000 commits/s, flushes and merges took 4.8 µs of each commit's 22. A quarter of that was waiting for the log's own bytes,
+which a flush visited four times: for the keys, for their digests, for each tie in the sort, and to copy. It now visits twice,
+touching many cache lines before it decodes any, and sorts by 24 bytes of each key.
