@@ -7,17 +7,26 @@
 //! An arena has a lock, and a thread that loses its core while holding it stops the others. Each
 //! block that enters the cache pushes out one of about its size, so a few spare blocks of each size
 //! keep most of that traffic away from the arenas.
+//!
+//! What mimalloc keeps after an overload is about 100 MiB whatever the budget. A large one can give
+//! that up. With a small one, mimalloc gets only the tiniest blocks.
 
 #![expect(unsafe_code, reason = "an allocator is unsafe by nature")]
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ptr::null_mut;
-use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicPtr};
 
+use libmimalloc_sys::mi_any_heap_contains;
 use mimalloc::MiMalloc;
 
+const TINY: usize = 128;
 const SMALL: usize = 1024;
+
+const SMALL_BUDGET: u64 = 512 << 20;
+/// Set for a small budget, and never cleared.
+static IS_FRUGAL: AtomicBool = AtomicBool::new(false);
 
 /// Blocks up to this size are rounded up to a multiple of `STEP`, and kept as spares: 4 MiB at most.
 const MEDIUM: usize = 17 << 10;
@@ -31,13 +40,15 @@ struct Spares([AtomicPtr<u8>; 8]);
 static SPARES: [Spares; MEDIUM / STEP + 1] =
     [const { Spares([const { AtomicPtr::new(null_mut()) }; 8]) }; _];
 
-/// Where blocks of one layout come from.
+/// Where a block comes from.
 enum Source {
-    Small,
-    Medium(&'static Spares, Layout),
-    Large,
+    Mimalloc,
+    /// With the layout that they all have.
+    Spares(&'static Spares, Layout),
+    System,
 }
 
+/// The global allocator.
 pub struct BySize;
 
 /// Call this before any other thread starts.
@@ -49,17 +60,41 @@ pub fn share_arenas() {
     };
 }
 
+/// From now on, trades some speed for memory if the store's `budget` is small.
+pub fn fit(budget: u64) {
+    if budget < SMALL_BUDGET {
+        IS_FRUGAL.store(true, Relaxed);
+        // SAFETY: it only sets a limit, under the main arena's lock.
+        #[cfg(target_env = "gnu")]
+        unsafe {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10)
+        };
+    }
+}
+
 impl Source {
+    /// Where a new block comes from.
     fn of(layout: Layout) -> Self {
+        Self::choose(layout, || false)
+    }
+
+    /// Where `block` came from, which may have been before [`fit`].
+    fn of_block(block: *mut u8, layout: Layout) -> Self {
+        // SAFETY: it takes any address.
+        Self::choose(layout, || unsafe { mi_any_heap_contains(block.cast()) })
+    }
+
+    fn choose(layout: Layout, is_mimallocs: impl Fn() -> bool) -> Self {
         if layout.size() <= SMALL {
-            return Source::Small;
+            let is_fast = layout.size() <= TINY || !IS_FRUGAL.load(Relaxed) || is_mimallocs();
+            return if is_fast { Source::Mimalloc } else { Source::System };
         }
         let class = layout.size().div_ceil(STEP);
         match (SPARES.get(class), Layout::from_size_align(class * STEP, ALIGN)) {
             (Some(spares), Ok(rounded)) if layout.align() <= ALIGN => {
-                Source::Medium(spares, rounded)
+                Source::Spares(spares, rounded)
             }
-            _ => Source::Large,
+            _ => Source::System,
         }
     }
 }
@@ -77,28 +112,28 @@ impl Spares {
     }
 }
 
-// SAFETY: a block's layout picks its source, and callers give the same layout when they free it.
+// SAFETY: callers give a block's layout when they free it, which with its address tells its source.
 // A spare has its class's rounded layout, and the swap gives it to one caller only.
 unsafe impl GlobalAlloc for BySize {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises pass on.
         unsafe {
             match Source::of(layout) {
-                Source::Small => MiMalloc.alloc(layout),
-                Source::Medium(spares, size) => spares.take().unwrap_or_else(|| System.alloc(size)),
-                Source::Large => System.alloc(layout),
+                Source::Mimalloc => MiMalloc.alloc(layout),
+                Source::Spares(spares, size) => spares.take().unwrap_or_else(|| System.alloc(size)),
+                Source::System => System.alloc(layout),
             }
         }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        // SAFETY: the same layout gave the block from the same source.
+        // SAFETY: the block goes back to where it came from.
         unsafe {
-            match Source::of(layout) {
-                Source::Small => MiMalloc.dealloc(block, layout),
-                Source::Medium(spares, _) if spares.keep(block) => {}
-                Source::Medium(_, size) => System.dealloc(block, size),
-                Source::Large => System.dealloc(block, layout),
+            match Source::of_block(block, layout) {
+                Source::Mimalloc => MiMalloc.dealloc(block, layout),
+                Source::Spares(spares, _) if spares.keep(block) => {}
+                Source::Spares(_, size) => System.dealloc(block, size),
+                Source::System => System.dealloc(block, layout),
             }
         }
     }
@@ -108,9 +143,9 @@ unsafe impl GlobalAlloc for BySize {
         // source is copied, as far as both old and new reach, before the old one is freed.
         unsafe {
             let wanted = Layout::from_size_align_unchecked(size, layout.align());
-            match (Source::of(layout), Source::of(wanted)) {
-                (Source::Small, Source::Small) => MiMalloc.realloc(block, layout, size),
-                (Source::Large, Source::Large) => System.realloc(block, layout, size),
+            match (Source::of_block(block, layout), Source::of(wanted)) {
+                (Source::Mimalloc, Source::Mimalloc) => MiMalloc.realloc(block, layout, size),
+                (Source::System, Source::System) => System.realloc(block, layout, size),
                 _ => {
                     let new = self.alloc(wanted);
                     if !new.is_null() {
@@ -119,6 +154,41 @@ unsafe impl GlobalAlloc for BySize {
                     }
                     new
                 }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_keeps_its_bytes_through_every_source_and_across_a_fit() {
+        let sizes = [1, TINY, TINY + 1, SMALL, SMALL + 1, 4100, 4200, MEDIUM, MEDIUM + 1, 1 << 20];
+        let mut held = Vec::new();
+        for budget in [SMALL_BUDGET, 0] {
+            fit(budget);
+            for (mark, (size, align)) in
+                sizes.iter().flat_map(|&it| [(it, 8), (it, 64)]).enumerate()
+            {
+                let layout = Layout::from_size_align(size, align).unwrap();
+                for new_size in sizes {
+                    // SAFETY: the size is not zero, and the block is as long as what is written.
+                    let block = unsafe { BySize.alloc(layout) };
+                    unsafe { block.write_bytes(mark as u8, size) };
+                    held.push((block, layout, new_size, mark as u8));
+                }
+            }
+        }
+        for (block, layout, size, mark) in held {
+            // SAFETY: each block is used with the layout that it has, and freed once.
+            unsafe {
+                let block = BySize.realloc(block, layout, size);
+                assert!(block.addr().is_multiple_of(layout.align()));
+                let kept = std::slice::from_raw_parts(block, size.min(layout.size()));
+                assert!(kept.iter().all(|&byte| byte == mark), "{layout:?} to {size}");
+                BySize.dealloc(block, Layout::from_size_align(size, layout.align()).unwrap());
             }
         }
     }

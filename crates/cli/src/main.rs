@@ -1,6 +1,6 @@
 //! The `shardroot` binary.
 
-mod allocator;
+use shardroot_cli::allocator;
 
 #[global_allocator]
 static ALLOCATOR: allocator::BySize = allocator::BySize;

@@ -103,6 +103,7 @@ impl Args {
 fn main() -> Result<()> {
     allocator::share_arenas();
     let args = Args::parse();
+    allocator::fit(args.memory.0);
     let traffic = Traffic::new(args.shards, args.live.0, args.overwrite);
     let mut open = None;
     for phase in &args.phases {

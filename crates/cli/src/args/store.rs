@@ -45,13 +45,15 @@ pub struct Create {
 }
 
 impl StoreArgs {
-    /// The store's options.
+    /// The store's options. This also fits the process's allocator to them.
     pub fn options(&self, create: bool) -> Options {
         let defaults = Options::default();
+        let memory = self.memory.map_or(defaults.memory, |size| size.0);
+        crate::allocator::fit(memory);
         Options {
             create,
             shards: self.shards,
-            memory: self.memory.map_or(defaults.memory, |size| size.0),
+            memory,
             resident: Some(shardroot_store::env::resident_bytes),
             history: self.history.map(|size| size.0),
             carry_limit: self.carry_limit.map_or(defaults.carry_limit, |size| size.0),
