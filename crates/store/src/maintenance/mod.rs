@@ -46,8 +46,8 @@ pub(crate) struct Maintenance {
     is_poked: AtomicBool,
     /// When the last batch was saved, in microseconds.
     last_batch: AtomicU64,
-    /// When the heap may be trimmed again, likewise.
-    next_trim: AtomicU64,
+    /// When the heap was last trimmed, likewise.
+    last_trim: AtomicU64,
 }
 
 impl Maintenance {
@@ -60,7 +60,7 @@ impl Maintenance {
             overfull: Mutex::default(),
             is_poked: AtomicBool::new(false),
             last_batch: AtomicU64::new(0),
-            next_trim: AtomicU64::new(0),
+            last_trim: AtomicU64::new(0),
         }
     }
 

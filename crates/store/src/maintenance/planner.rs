@@ -76,12 +76,12 @@ pub(super) enum Job {
 impl Planner {
     pub fn new(memory: u64, cores: usize, width: usize, now: Duration) -> Self {
         let budget = Budget(memory);
-        // A flush spends much of its time waiting for its sync. Each worker needs a megabyte or two
-        // of buffers, which a small budget cannot spare for many.
-        let width = width.min((memory >> 23).max(4) as usize);
+        // A flush spends much of its time waiting for its sync. Each needs a few megabytes of
+        // buffers, and a deep merge twice that, which a small budget cannot spare for many.
+        let affordable = |each: u64| width.min((memory / each).max(4) as usize);
         let most = Workers {
-            flushes: (2 * cores).clamp(8, 32).min(width),
-            merges: (cores / 2).clamp(2, 16).min(width),
+            flushes: (2 * cores).clamp(8, 32).min(affordable(16 << 20)),
+            merges: (cores / 2).clamp(2, 16).min(affordable(32 << 20)),
             reviews: cores.min(4),
         };
         Self {

@@ -15,8 +15,10 @@ use crate::env::{Pool, trim_heap};
 /// of the 128 MiB that are promised, since memory is looked at only now and then.
 const ALLOWANCE: u64 = 104 << 20;
 
-/// A trim holds up other threads' allocations, so it is a last resort and not done more often.
-const TRIM_GAP: Duration = Duration::from_secs(1);
+/// A trim holds up other threads' allocations for tens of milliseconds. So it comes only this far
+/// above the budget, and then this seldom.
+const TRIMS: [(u64, Duration); 2] =
+    [(ALLOWANCE, Duration::from_secs(30)), (116 << 20, Duration::from_secs(1))];
 
 /// How much of `budget` to leave unspent in a process of `resident` bytes: at most half.
 fn withheld(budget: u64, resident: u64) -> u64 {
@@ -31,9 +33,11 @@ impl Core {
         self.forest.withhold(withheld(budget, resident));
 
         // After a burst, the allocator may be holding on to far more than the store can give up.
-        let (now, next_trim) = (now.as_micros() as u64, &self.maintenance.next_trim);
-        if resident.saturating_sub(ALLOWANCE) > budget && now >= next_trim.load(Ordering::Relaxed) {
-            next_trim.store(now + TRIM_GAP.as_micros() as u64, Ordering::Relaxed);
+        let last_trim = &self.maintenance.last_trim;
+        let since = now.saturating_sub(Duration::from_micros(last_trim.load(Ordering::Relaxed)));
+        if TRIMS.iter().any(|&(above, gap)| resident.saturating_sub(above) > budget && since >= gap)
+        {
+            last_trim.store(now.as_micros() as u64, Ordering::Relaxed);
             self.spawn(Pool::Background, |core| {
                 core.forest.rebalance();
                 trim_heap();
