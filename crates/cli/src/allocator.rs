@@ -175,9 +175,11 @@ mod tests {
                 let layout = Layout::from_size_align(size, align).unwrap();
                 for new_size in sizes {
                     // SAFETY: the size is not zero, and the block is as long as what is written.
-                    let block = unsafe { BySize.alloc(layout) };
-                    unsafe { block.write_bytes(mark as u8, size) };
-                    held.push((block, layout, new_size, mark as u8));
+                    unsafe {
+                        let block = BySize.alloc(layout);
+                        block.write_bytes(mark as u8, size);
+                        held.push((block, layout, new_size, mark as u8));
+                    }
                 }
             }
         }
