@@ -67,4 +67,9 @@ The host's noise is as large as the gap between the second and the last, so that
 
 On 64 MiB a node at a rate that it can hold took 148 MiB. Overrun, it took 416: 128 read threads and 64 MiB of queued commits,
 and the allocator kept all that they had touched. Both now follow the budget, which gave 260. Drawing mimalloc's line at 256 bytes
-gave 203, but would put the standard load's commits on the slow side at every budget.
+gave 203, but puts the standard load's commits on the slow side. So the line follows the budget too: below 512 MiB it is at 128
+bytes, and blocks from 256 KiB are mapped by themselves. That gave 212 on 64 MiB, which still misses by 20, and took 256 MiB from 410 to 378.
+
+The first 40 GB run, on 190 MiB and 32 cores, peaked at 356 against a limit of 318, and then sat at 291 with its cache at the floor.
+A trim came every second, freed nothing for long, and put reads' p99 at 24 to 30 ms. Sixteen merges had run at once, where 8 cores
+allow four. Merges now number one for each 32 MiB of budget, and only a process that is nearly out of its allowance trims that often.

@@ -56,7 +56,7 @@ With 64, the process outgrew its allowance and lost its cache. See [the allocato
 
 ## 5. Merges came in bursts
 
-A merge ran flat out for a fifth of the time, and a p99 is set by the worst fifth. Now one that is on time rests twice as
+A merge ran flat out for part of the time, and a p99 is set by that part. Now one that is on time rests twice as
 long as it works. In alternating intervals of 30 s, commit p99 was 6.7 to 11.5 ms with the rest and 8.9 to 19.8 without,
 which is within this host's noise for all but the intervals with the most merging. Merges also ask for 128 KiB at a time,
 where the kernel's read-ahead grew to 8 MiB for each input; that was not measured by itself.

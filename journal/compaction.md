@@ -67,7 +67,7 @@ Under overload, open-loop runs also filled the commit queue. The suspect was rea
 holding a memtable, with appends behind them. An append that finds the lock taken now leaves its bytes in a
 buffer. The benchmark began to bound its own queue in the same change, so the gain was not measured by itself.
 
-## Still open
+## Cold gets
 
-A cold get is at its limit, 1.95 to 2.05 blocks. By arithmetic the upper runs' filters and the indexes come to about
-40 MiB, and the cache has 33. Weaker filters on the largest upper runs are the next thing to try.
+A cold get missed the store's cache 1.95 to 2.05 times, and we took that for disk reads. Counted at the device it is about one, since
+the page cache holds the indexes and filters that the store's cannot: see [beyond memory](beyond-memory.md).

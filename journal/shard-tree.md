@@ -64,3 +64,6 @@ budget, 25,000 commits and 125,000 reads a second on 48 threads, single runs on 
 At 200,000 commits/s, flushes and merges took 4.8 µs of each commit's 22. A quarter of that was waiting for the log's own bytes,
 which a flush visited four times: for the keys, for their digests, for each tie in the sort, and to copy. It now visits twice,
 touching many cache lines before it decodes any, and sorts by 24 bytes of each key.
+
+The gain was smaller than the profile promised: background work went from 14.6% of eight cores to 13.7%, in one run each. What is
+left is spread thinly, over the kernel's new pages, key comparisons, filters and hashing. Spending the whole budget also makes flushes fewer.
