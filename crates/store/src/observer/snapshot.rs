@@ -93,7 +93,7 @@ impl Snapshot {
     /// The same snapshot, for a job that reads whole files on many threads. While a node is live,
     /// those reads go to the disk one small step at a time, so that they do not hold up its commits.
     pub fn in_turns(&self) -> Result<Self> {
-        let turns = Turns::new(self.files().clone())?;
+        let turns = Turns::new(self.files().clone(), self.env().scheduler.is_simulated())?;
         let Source { context, overview, .. } = &**self.source();
         let disk = Arc::new(turns.around(context.env.disk.clone()));
         let options = ObserverOptions { memory: context.memory };

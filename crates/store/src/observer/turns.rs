@@ -32,7 +32,8 @@ const GRACE_BYTES: u64 = 256 << 20;
 pub(super) struct Turns {
     /// The store's files, not in turns.
     files: Arc<Files>,
-    turn: Mutex<()>,
+    /// None in a simulation, which may run one job inside another's read.
+    turn: Option<Mutex<()>>,
     race: Mutex<Race>,
 }
 
@@ -81,15 +82,16 @@ impl Race {
 }
 
 impl Turns {
-    pub fn new(files: Arc<Files>) -> Result<Arc<Self>> {
+    pub fn new(files: Arc<Files>, is_simulated: bool) -> Result<Arc<Self>> {
         let mut race = Race::default();
         race.look(&files)?;
-        Ok(Arc::new(Self { files, turn: Mutex::default(), race: Mutex::new(race) }))
+        let turn = (!is_simulated).then(Mutex::default);
+        Ok(Arc::new(Self { files, turn, race: Mutex::new(race) }))
     }
 
     pub fn take<T>(&self, step: impl FnOnce() -> T) -> T {
         let should_wait = self.race.lock().should_wait();
-        let _turn = should_wait.then(|| self.turn.lock());
+        let _turn = self.turn.as_ref().filter(|_| should_wait).map(Mutex::lock);
         step()
     }
 
@@ -223,11 +225,11 @@ mod tests {
     use crate::{Options, Store};
 
     fn turns_in(dir: &Path) -> Arc<Turns> {
-        Turns::new(Arc::new(Files::new(Arc::new(OsDisk::new(dir)), 0))).unwrap()
+        Turns::new(Arc::new(Files::new(Arc::new(OsDisk::new(dir)), 0)), false).unwrap()
     }
 
     fn waits(turns: &Turns) -> bool {
-        turns.take(|| turns.turn.is_locked())
+        turns.take(|| turns.turn.as_ref().unwrap().is_locked())
     }
 
     #[test]
