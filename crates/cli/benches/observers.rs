@@ -49,6 +49,9 @@ struct Args {
     /// Run one backup after another, to a folder on the same disk
     #[arg(long, value_name = "KIND", num_args = 0..=1, default_missing_value = "full")]
     backup: Option<Backups>,
+    /// Prune all but the newest after each backup
+    #[arg(long, requires = "backup")]
+    prune: bool,
     /// How many times to run the load alone, and then with company
     #[arg(long, default_value_t = 3)]
     rounds: usize,
@@ -66,7 +69,7 @@ struct Args {
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Backups {
-    /// Each copies the whole store, and the one before it is pruned
+    /// Each copies the whole store. They need room for a round's worth, some 15 GB
     Full,
     /// Each copies what is new since the one before
     Incremental,
@@ -184,7 +187,7 @@ fn start_observers(args: &Args, dir: &Path, seq: Seq) -> Result<Vec<Group>> {
 }
 
 /// Says how many backups it made, and how fast.
-fn back_up_until(stop: &AtomicBool, dir: &Path, kind: Backups) -> Result<Value> {
+fn back_up_until(stop: &AtomicBool, dir: &Path, kind: Backups, prunes: bool) -> Result<Value> {
     let place = tempfile::tempdir_in(dir.join(".."))?;
     let mut backup = shardroot(&["backup", "--dir"], dir);
     backup.arg("--to").arg(place.path()).args((kind == Backups::Full).then_some("--full"));
@@ -193,7 +196,7 @@ fn back_up_until(stop: &AtomicBool, dir: &Path, kind: Backups) -> Result<Value> 
     while !stop.load(Ordering::Relaxed) {
         bytes += result_of(&mut backup)?["bytes_copied"].as_u64().unwrap_or(0);
         count += 1;
-        if kind == Backups::Full {
+        if prunes {
             result_of(&mut prune)?;
         }
     }
@@ -223,7 +226,8 @@ fn run_in_company(args: &Args, store: &Store, dir: &Path) -> Result<Report> {
     thread::sleep(Duration::from_millis(500));
     let (target, start, stop) = (Noting::new(store), Instant::now(), &AtomicBool::new(false));
     thread::scope(|scope| {
-        let backups = args.backup.map(|kind| scope.spawn(move || back_up_until(stop, dir, kind)));
+        let backups =
+            args.backup.map(|kind| scope.spawn(move || back_up_until(stop, dir, kind, args.prune)));
         let report = target.run(&args.load);
         stop.store(true, Ordering::Relaxed);
         thread::sleep(Duration::from_secs(1));
