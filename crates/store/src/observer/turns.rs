@@ -2,24 +2,28 @@
 //!
 //! A commit's write and its sync each wait for whatever the device was asked before. So what hurts
 //! them is not how much such a job moves, but how much it has queued. Beside a live node it keeps
-//! to one small step at a time, and so goes as fast as that disk allows, with no rate to choose.
+//! to one small step at a time, and leaves the disk free for as long again while commits are coming.
+//! So its speed follows the disk's, with no rate to choose.
 
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use crate::disk::{Disk, File, Files, Lock, Mode, Space};
 use crate::format::Name;
 use crate::log::history_segments;
-use crate::{Result, watermark};
+use crate::{Result, Seq, watermark};
 
 /// The most bytes that one turn should read or write.
 pub const TURN_BYTES: usize = 256 << 10;
 /// A file's first read is no more trouble than a get, and needs no turn, if it is this small.
 const SMALL_BYTES: usize = 32 << 10;
+/// A quicker step than the first of these did not reach the disk. The second bounds a rest.
+const RESTS: Range<Duration> = Duration::from_micros(100)..Duration::from_millis(10);
 /// Bytes read between two looks at the node.
 const LOOK_BYTES: u64 = 16 << 20;
 /// A backup reads each record once, and its data again in a table or two. So a job that reads this
@@ -38,9 +42,12 @@ pub(super) struct Turns {
 }
 
 /// How the job stands to the node.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Race {
-    node_is_live: bool,
+    /// The node's `seq` at the last look, if it was live.
+    node_seq: Option<Seq>,
+    /// That differed from the look before.
+    node_is_busy: bool,
     read: u64,
     /// Bytes of commit log that the node has made since the job began.
     logged: u64,
@@ -64,7 +71,8 @@ pub fn give_way() {
 
 impl Race {
     fn look(&mut self, files: &Files) -> Result<()> {
-        self.node_is_live = watermark::read(files)?.is_some();
+        let seq = watermark::read(files)?.map(|mark| mark.seq);
+        (self.node_seq, self.node_is_busy) = (seq, seq != self.node_seq);
         self.note(&history_segments(files)?);
         Ok(())
     }
@@ -77,7 +85,7 @@ impl Race {
 
     /// A job that falls behind would lose its pin or its history, so it stops waiting.
     fn should_wait(&self) -> bool {
-        self.node_is_live && self.read >= LEAD * self.logged.saturating_sub(GRACE_BYTES)
+        self.node_seq.is_some() && self.read >= LEAD * self.logged.saturating_sub(GRACE_BYTES)
     }
 }
 
@@ -89,10 +97,18 @@ impl Turns {
         Ok(Arc::new(Self { files, turn, race: Mutex::new(race) }))
     }
 
+    #[expect(clippy::disallowed_methods, reason = "a simulation takes no turns")]
     pub fn take<T>(&self, step: impl FnOnce() -> T) -> T {
-        let should_wait = self.race.lock().should_wait();
-        let _turn = self.turn.as_ref().filter(|_| should_wait).map(Mutex::lock);
-        step()
+        let race = *self.race.lock();
+        let Some(_turn) = self.turn.as_ref().filter(|_| race.should_wait()).map(Mutex::lock) else {
+            return step();
+        };
+        let start = Instant::now();
+        let done = step();
+        if race.node_is_busy && start.elapsed() > RESTS.start {
+            std::thread::sleep(start.elapsed().min(RESTS.end));
+        }
+        done
     }
 
     pub fn around<T>(self: &Arc<Self>, inner: T) -> InTurns<T> {
@@ -135,7 +151,7 @@ impl InTurns<Box<dyn File>> {
 
 impl File for InTurns<Box<dyn File>> {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let node_is_live = self.turns.race.lock().node_is_live;
+        let node_is_live = self.turns.race.lock().node_seq.is_some();
         let read = match node_is_live {
             true => self.read_fetched(buffer, offset),
             false => self.inner.read_at(buffer, offset),
@@ -267,7 +283,7 @@ mod tests {
         let segments = |numbers: Range<u64>| -> Vec<Name> {
             numbers.map(|number| Name::Segment { number, size: GRACE_BYTES }).collect()
         };
-        let mut race = Race { node_is_live: true, ..Race::default() };
+        let mut race = Race { node_seq: Some(0), ..Race::default() };
         race.note(&segments(1..10));
         race.note(&segments(1..11));
         assert!(race.should_wait());
