@@ -51,6 +51,17 @@ load rose faster than the spares, a record waited up to 38 ms for that. The fill
 **Checkpoints were too frequent at the customer's rate.** One each 6 s took 11% of the CPU and most of 3,800 disk
 writes a second. They now wait 15 s unless the log's size forces them. The price is a longer replay at a restart.
 
+**A busy log went out at full speed.** A checkpoint paced its files and not its bytes, and a hundred logs hold over half
+of those. Each 256 KiB now takes a turn of its own. We could not show the gain: at 200,000 a second on a VM whose host was
+busy, p99 was 74, 23 and 13 ms before, and 22, 81 and 17 after. It stays because it bounds what a record can wait behind.
+
+## The disk slows too
+
+Nearly every run got worse after about 30 s, which is when reviews start, so we suspected those. Then we wrote 340 MB/s
+from a plain script, in synced appends of 256 KiB. In three runs on two machines, the p98 of a sync was 1.1 to 1.3 ms for the
+first 23 to 41 s, and then 3 to 10 ms. Presumably the host starts to write its own cache back. So on these virtual disks a
+run of 20 s measures another disk than a run of 60 s does, for every system, and fewer bytes written put that off.
+
 ## Starting a record's write early
 
 While one sync runs, the next records' bytes could already be on their way to the disk

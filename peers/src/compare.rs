@@ -12,7 +12,7 @@ use shardroot_load::LoadArgs;
 
 use crate::summary::{self, Figures, ReadTrial, Trial};
 use crate::system::{Rig, System};
-use crate::{plot, reads};
+use crate::{reads, report};
 
 const LADDER: &str = "1000,2500,5000,10000,25000,50000,75000,100000,150000,200000,250000,300000,\
     400000,500000,650000,800000,1000000";
@@ -66,7 +66,6 @@ struct Comparison {
     log: File,
     seed: u64,
     trials: Vec<Trial>,
-    reads: Vec<ReadTrial>,
 }
 
 pub fn run(mut args: Args) -> Result<()> {
@@ -79,7 +78,7 @@ pub fn run(mut args: Args) -> Result<()> {
     std::fs::create_dir_all(&args.rig.scratch)?;
     let log = File::create(args.out.join("trials.jsonl"))?;
     let seed = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
-    let mut comparison = Comparison { args, log, seed, trials: Vec::new(), reads: Vec::new() };
+    let mut comparison = Comparison { args, log, seed, trials: Vec::new() };
 
     // Whatever was measured before a failure is still reported.
     let ended = comparison.args.parts.clone().into_iter().try_for_each(|part| match part {
@@ -87,11 +86,7 @@ pub fn run(mut args: Args) -> Result<()> {
         Part::Peak => comparison.rounds(&comparison.args.systems.clone(), None),
         Part::Reads => comparison.reads(),
     });
-    let Comparison { args, trials, reads, .. } = comparison;
-    let summary = summary::markdown(&trials, &reads);
-    print!("\n{summary}");
-    std::fs::write(args.out.join("summary.md"), summary)?;
-    plot::draw(&trials, &args.out.join("latency.svg"))?;
+    report::write(&comparison.args.out)?;
     ended
 }
 
@@ -145,7 +140,6 @@ impl Comparison {
                 for trial in self.args.rig.reads::<ReadTrial>(system, &flags)? {
                     eprintln!("{system:<17} {:<22} {:.0}/s", trial.kind, trial.reads_per_s);
                     self.record(&trial)?;
-                    self.reads.push(trial);
                 }
             }
         }

@@ -4,6 +4,7 @@ mod compare;
 mod peers;
 mod plot;
 mod reads;
+mod report;
 mod summary;
 mod system;
 
@@ -32,6 +33,8 @@ enum Command {
     Bench(Bench),
     /// Time one library's reads, cold and cached
     Reads(reads::Args),
+    /// Print the table and draw the plot of a folder's `trials.jsonl`, which may join several runs
+    Report { dir: PathBuf },
 }
 
 #[derive(clap::Args)]
@@ -52,6 +55,7 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Compare(args) => compare::run(args),
         Command::Reads(args) => reads::run(args),
+        Command::Report { dir } => report::write(&dir),
         Command::Bench(Bench { peer, dir, warmup, tuning, load }) => {
             let rate = if load.peak { f64::INFINITY } else { load.rate };
             let target = peer.start(&dir, tuning, rate)?;

@@ -12,7 +12,7 @@ pub const TARGET_MS: f64 = 10.0;
 /// The rate at which latency and CPU are compared.
 const USUAL_RATE: u32 = 25_000;
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Trial {
     pub system: System,
     /// `None` at the peak.
