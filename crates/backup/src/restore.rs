@@ -18,7 +18,7 @@ use crate::{Error, Place, Result, Work};
 /// Which root to restore. By default, the newest backup's.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Target {
-    /// Looks only at this backup. It chooses between epochs that used the same `seq`.
+    /// Looks only at this backup. Without it, only those of the newest backup's epoch count.
     pub backup: Option<u64>,
     /// The root at this `seq`, from the newest backup that covers it.
     pub seq: Option<Seq>,
@@ -32,11 +32,19 @@ impl Target {
         numbers.expect_some(place)?;
         let oldest = numbers.kept.first().copied().unwrap_or_default();
         let mut closest = Record::read(place, numbers.newest())?;
+        let newest = closest.info;
         for &number in numbers.kept.iter().rev().skip(1) {
             match Record::read(place, number)? {
                 earlier if earlier.time >= time => closest = earlier,
                 _ => break,
             }
+        }
+        if closest.info != newest {
+            tracing::warn!(
+                "that time is in backup {}, of an earlier epoch: the store has since been \
+                 restored or recovered, and may have dropped these commits",
+                closest.number
+            );
         }
         let seq = closest.contents(place, &Stock::list(place)?)?.image.seq_at(time);
         // The backup before was made by then, however coarse the dates are.
@@ -110,26 +118,27 @@ impl Route {
     /// A record that cannot be read is an error: to pass over it could give another epoch's root.
     fn find(place: &Place, numbers: &Numbers, stock: &Stock, target: Target) -> Result<Route> {
         let candidates = numbers.kept.iter().rev();
-        let mut covered = Vec::new();
+        let (mut covered, mut epoch) = (Vec::new(), None);
         for &number in candidates.filter(|&&number| target.backup.is_none_or(|it| it == number)) {
             let covering = Record::read(place, number)?;
             let (end, seq) = (covering.head, target.seq.unwrap_or(covering.head.seq));
-            if seq == end.seq {
-                return Ok(Route {
-                    head: end,
-                    base: Some(covering.clone()),
-                    covering,
-                    history: None,
-                });
-            }
             let history = covering.usable_history(&numbers.kept).cloned();
             let start = history.as_ref().map_or(end.seq, |history| history.base_seq);
-            if let Some(history) = history.filter(|_| (start..end.seq).contains(&seq)) {
-                return Self::through(place, stock, covering, history, seq);
-            }
-            match covered.last_mut() {
-                Some((later_start, _)) if *later_start == end.seq => *later_start = start,
-                _ => covered.push((start, end.seq)),
+            let is_current = *epoch.get_or_insert(covering.info.epoch) == covering.info.epoch;
+            match ((start..=end.seq).contains(&seq), is_current) {
+                (true, true) => return Self::through(place, stock, covering, history, seq),
+                (true, false) => {
+                    return Err(Error::Invalid(format!(
+                        "only an earlier epoch has a backup of seq {seq}, and the store may since \
+                         have given that seq to another commit: to restore it anyway, add \
+                         --backup {number}"
+                    )));
+                }
+                (false, true) => match covered.last_mut() {
+                    Some((later_start, _)) if *later_start == end.seq => *later_start = start,
+                    _ => covered.push((start, end.seq)),
+                },
+                (false, false) => {}
             }
         }
         let spans: Vec<String> = covered.iter().rev().map(|(a, b)| format!("{a} to {b}")).collect();
@@ -144,13 +153,18 @@ impl Route {
         }))
     }
 
+    /// The way to `seq`, which `covering` and its `history` cover.
     fn through(
         place: &Place,
         stock: &Stock,
         covering: Record,
-        history: History,
+        history: Option<History>,
         seq: Seq,
     ) -> Result<Route> {
+        let Some(history) = history.filter(|_| seq < covering.head.seq) else {
+            let (head, base) = (covering.head, Some(covering.clone()));
+            return Ok(Route { head, covering, base, history: None });
+        };
         let base = history.base.map(|number| Record::read(place, number)).transpose()?;
         if seq == history.base_seq {
             let head =
