@@ -17,7 +17,15 @@ was written from the design and the manual, without reading the code. It uses on
 | Replicated | All the other checks hold on three copies. They end the same, and commits resume after each fault |
 | Once | A commit appears once, and a retry gets the first receipt, also from a new process |
 | Order | Commits keep line order and real-time order. Conditions held, and each conflict had a cause. Reads are linearizable |
-| Roots, feed, backups | Every root is recomputed from `docs/format.md`. The feed and restored stores equal the model |
+| Roots, feed, backups | Every root, and a proof, is recomputed from `docs/format.md`. The feed and restored stores equal the model |
+| Follower reads | A client that only reads, from all three copies, is judged with the rest. One fault cuts it off together with a node |
+| Planned restarts | Through `drain`, rolling restarts and a leader's SIGTERM, every request is answered *saved*, *conflict* or with its value |
+| Epochs | After a forced recovery (four ways) or a recreated partition, old clients, cursors, feeds and observers get errors, also those that slept through it. Old nodes never serve, and restores keep the epochs apart |
+| Space | Nine tenths of a store is deleted, overwritten or expired. The space is back in 21 s at rest, 50 s after a crash and 100 s under load. The node then writes nothing for 65 s |
+| History | At rest the feed gives 0.7 to 1.25 times the cap, exactly, and `too_old` beyond it |
+| Pins | A stalled dump and a slow backup outlast three rewrites, compactions, their history and a kill. Past `--pin-cap` a dump fails, with no mixed data |
+| Damage | A flipped bit is named by `verify`, is never a wrong value, and is repaired from a peer |
+| Budgets | 370 MB in 4,096 shards, on `--memory 56MiB` and 256 descriptors, stays under 184 MiB with no error |
 
 ## Choices
 
@@ -28,8 +36,11 @@ was written from the design and the manual, without reading the code. It uses on
   and that is a floor for every request sent later. One pass is enough.
 - **Freshness without timing the machine.** When a line of `observe --follow` arrives says little on a busy machine.
   But a line is judged after the one before it was written, and that was after the pipe was last seen empty.
-- **The judge is tested in each run.** One good record is falsified in 20 ways, and each must fail the check
-  that is meant to catch it.
+- **The judge is tested in each run.** One good record is falsified in 36 ways, and each must fail the check
+  that is meant to catch it. A scripted story records facts instead, and each rule about them has lies to reject.
+- **A cut is a relay that holds bytes back.** A paused node answers nothing, so it cannot answer wrongly. The relay
+  finds its caller's process in `/proc`, and so can put a reader on the wrong side with the node. Without that, the
+  reader would bring the latest `seq` from another copy, and the node would not need to notice by itself.
 
 ## What it found
 
@@ -43,6 +54,21 @@ refusals, 15,641 retries, 97,314 reads, 197,354 observed roots and 772,593 lines
 | A client whose leader stayed up never learned of new members. With both followers replaced and the leader then gone, it dialled dead addresses until it was restarted. [Fixed](client.md#following-the-members) | `three-moved` |
 | After a crash of all three, a follower's first line named a root one batch before a returned one: 5 of 66 starts. Gone by 5143f7e | `three`, `three-power` |
 
+### The second audit
+
+A second tester listed the promises afresh, again without the code. Everything from "Follower reads" down in the first table
+had no check, nor had network cuts or the limits on a commit. Sixteen of the judge's checks had never been seen to fail, and
+a `verify` that died without output passed.
+
+The new checks were also run on a build from before epochs and gentle handovers. They failed there as they should: old clients
+read and wrote in the new history, and one run of planned restarts refused 15 requests as `superseded`.
+
+| Finding | Scenario |
+|---|---|
+| A burst made 32 MiB segments whatever `--history` was, and expiry dropped a whole one. With a cap of 16 MiB the feed had between 1.1 and 28 MiB. Fixed: 0.75 to 0.99 of the cap since | `history-lone`, `history-three` |
+| `restore --seq N` gave the abandoned epoch's commit N, without a word, when the new epoch's backups did not cover N. Fixed: it takes `--backup` | `recreated` |
+| After `kill -9` just behind a delete, the space did not come back in 80 s. One empty commit brought it back. That follows from hiding an unreturned root, so the manual now says it, and the story sends that commit | `space-crash` |
+
 ## Where the rig was wrong
 
 - Its filler wrote until the disk was full, so it could also take a reserve that the node had just given up. That
@@ -51,10 +77,14 @@ refusals, 15,641 retries, 97,314 reads, 197,354 observed roots and 772,593 lines
   read of every shard at one root, and checks the dump if there is one.
 - It required a restarted replica to catch up while its own disk was full. Its peers can find room and go on, so it
   must now catch up once there is room. A lone node must still open on a full disk.
+- All three power-loss scenarios once failed in the same second, with I/O errors after a remount. Another test had made a
+  mount namespace, whose copy of the mounts kept the shut-down file systems alive. Make none during a run.
 
 ## Not covered
 
-Network cuts (only pauses), damaged files, TLS, S3, forced recovery, several partitions, the Python client, and high
-rates: each store takes about 150 commits a second. The seed fixes each client's random draws and the faults, but not
-the timing, so a failed scenario keeps its logs and its record. An observer that shows a synced root just before its
-reply is queued cannot be told apart from outside.
+TLS, S3, the Python and Rust clients as libraries, clock jumps, damage to logs and manifests, a disk that fills during a
+merge, that recovery removes a torn commit's bytes, history's default of an hour or 2%, and high rates: most stores take about
+150 commits a second, and none over 5,000 for long. History is measured only at rest, and nothing counts how many reads the
+followers answered. The seed fixes each client's random draws and the faults, but not the timing, so a
+failed scenario keeps its logs and its record. An observer that shows a synced root just before its reply is queued cannot be
+told apart from outside.

@@ -181,7 +181,7 @@ def behind(kind: str) -> Callable[[Record], None]:
         line = {**seen.line, "seq": record.final_seq - 1}
         record.sightings.append(replace(seen, kind=kind, line=line, contents=None))
 
-    forge.__name__ = f"a {kind} is behind"
+    forge.__name__ = f"be behind at `{kind}`"
     return forge
 
 

@@ -96,10 +96,10 @@ RULES = {
     "Space: comes back when a pin ends": AT_REST,
     "Space: comes back under load": UNDER_LOAD,
     "Space: what was not deleted stays": WHOLE,
-    # The manual gives no tolerance. History goes a file at a time, so these allow half the cap.
-    "History: is there up to its cap": Rule(lambda f: f["kept"] >= f["cap"] / 2, [{"kept": MIB}]),
+    # History expires in steps of up to a quarter of the cap, and a step's file has some padding.
+    "History: is there up to its cap": Rule(lambda f: f["kept"] >= f["cap"] * 0.7, [{"kept": MIB}]),
     "History: stays within its cap": Rule(
-        lambda f: f["kept"] <= f["cap"] * 1.5, [{"kept": 100 * MIB}]
+        lambda f: f["kept"] <= f["cap"] * 1.25, [{"kept": 100 * MIB}]
     ),
     "History: the feed gives all that is kept": same("feed"),
     "History: beyond it is too_old": fails_with("too_old"),
