@@ -48,6 +48,28 @@ it. The case now sends commits that conflict, of which the store keeps nothing.
 Large answers to unary reads have a limit too. Read streams got theirs later ([review.md](review.md)). Still open:
 `Watch` and the client keep tonic's buffers.
 
+## Three times the peak
+
+Unary calls had no bound before the commit queue, so 10,000 connections could open ten million. At three times the peak of a
+node on two cores, it took 3,207 to 3,530 MiB, and answered pings so late that clients hung up.
+
+I expected an early refusal to mend that. But a refusal costs the one network thread a large part of what an answer does, and
+it frees its caller to send the next. Single runs of 5 s on a busy machine, at 110,000 calls a second on 10,000 connections:
+
+| Calls on a connection | Calls on the node | Saved a second | Peak MiB |
+|---|---|---|---|
+| 1,024 | 16,384, then refused | 4,500 | 1,399 |
+| Down to 16 | 16,384, then refused | 7,700 | 1,012 |
+| Down to 16 | No bound | 19,500 | 1,560 |
+| Down to 8 | No bound | 15,200 | 1,096 |
+
+So the excess is mostly left with its callers: down to 16 calls a connection, and 65,536 on the node. On a quiet machine, in
+three alternating runs of 12 s, that took memory to 1,459–1,562 MiB. It did not mend the rate: 7,000, 11,300 and 9,300 a second
+were saved within 10 s, against 2,900, 11,500 and 11,800 before, and a peak of about 41,000.
+
+Still open: 10,000 streams share the node fairly, so under overload nearly all their commits are late. Serving the newest first,
+or refusing a batch that has waited, would keep some quick. Both change what a bulk loader may rely on.
+
 ## Small commits beside large ones
 
 Ten 8 MiB commits a second raise the p99 of 25,000 small ones a second to about 70 ms. The network's share of a large commit is

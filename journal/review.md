@@ -87,7 +87,7 @@ Again by a model that had written none of the code, and aimed at what the first 
 | Bug | Harm | Fix | Shown |
 |---|---|---|---|
 | A status quoted a whole key, and gRPC carries it in a header | A conflict on a 4 KiB binary key made a 19 KB header, over gRPC's limit of 16 KiB. Python reported "Stream removed" | Long messages lose their middle | yes |
-| Three slow senders held all the room for large messages | Every batch over 16 KiB waited up to 30 s | See below | no |
+| Three slow senders held all the room for large messages | Every batch over 16 KiB waited up to 30 s | See below | yes |
 | Over 131,072 failed clients were forgotten only with an empty pipeline | Under load, never. Each batch looked them all over | Each entry knows its client's last batch | no |
 | A `carry_cap` below one batch was accepted | Its parts are synced one by one, so the next batch is full too | At least 4 MiB | no |
 | `force-recover` took a node that was opening its store for one that holds nothing | It could leave out the most complete log | It waits up to 20 s | no |
@@ -112,6 +112,12 @@ missed a planted bug: a compaction made its table from the page cache, and so hi
 | The format-1 store is opened with a history that never expires | Right, but nothing then opened it with the defaults. It now does both |
 | `a_stopped_node_is_named` listens on 127.0.0.2 | As strict |
 | The rig counts stale lines only before a partition's first fault | Weaker: an observer that stayed stale after a failover did not show. That now breaks the run |
+
+### The reviewer's own tests
+
+Each fix was taken out again, to see its test fail. One test of a client that outlives its nodes passed all the same, because
+the proxy that stood for a dead node kept its open connections. An older test had the same flaw. The storms also never took
+the quick read paths that a node tries first, since the simulated disk said that nothing was resident.
 
 ### Also read, with nothing found
 
