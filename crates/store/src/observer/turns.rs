@@ -83,7 +83,7 @@ impl Race {
         self.last_segment = self.last_segment.max(segments.last().copied());
     }
 
-    /// A job that falls behind would lose its pin or its history, so it stops waiting.
+    /// A job that falls behind would lose its pin or its history, so it stops holding back.
     fn should_wait(&self) -> bool {
         self.node_seq.is_some() && self.read >= LEAD * self.logged.saturating_sub(GRACE_BYTES)
     }
@@ -151,8 +151,8 @@ impl InTurns<Box<dyn File>> {
 
 impl File for InTurns<Box<dyn File>> {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let node_is_live = self.turns.race.lock().node_seq.is_some();
-        let read = match node_is_live {
+        let should_wait = self.turns.race.lock().should_wait();
+        let read = match should_wait {
             true => self.read_fetched(buffer, offset),
             false => self.inner.read_at(buffer, offset),
         };
