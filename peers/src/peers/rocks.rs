@@ -20,8 +20,8 @@ use super::{flat_key, found, puts};
 /// The shard, the conversation and the kind of key: what a scan stays within.
 const PREFIX_BYTES: usize = 2 + 17;
 
-/// Above this rate a cap on background writes would stall commits.
-const PACED_RATE: f64 = 200_000.0;
+/// What flushes and compaction may write for each commit. Much less would stall commits in a minute.
+const BACKGROUND_BYTES: f64 = 1400.0;
 
 /// What to tune for. Shardroot gets one configuration for both.
 #[derive(Clone, Copy)]
@@ -44,10 +44,15 @@ pub fn open(dir: &Path, tuned_for: Use) -> Result<Arc<DB>> {
     options.set_max_subcompactions(4);
     options.set_recycle_log_file_num(8);
     options.set_compression_type(DBCompressionType::None);
-    // Small, steady background writes keep the log's syncs from queueing behind large ones.
-    options.set_bytes_per_sync(1 << 20);
-    if matches!(tuned_for, Use::Commits { rate, .. } if rate <= PACED_RATE) {
-        options.set_ratelimiter(400 << 20, 10_000, 10);
+    if let Use::Commits { rate, .. } = tuned_for {
+        // Few, small and steady background writes keep the log's syncs from queueing behind them.
+        options.set_level_zero_file_num_compaction_trigger(8);
+        options.set_max_bytes_for_level_base(1 << 30);
+        options.set_target_file_size_base(16 << 20);
+        options.set_bytes_per_sync(256 << 10);
+        if rate.is_finite() {
+            options.set_ratelimiter((rate.max(100_000.0) * BACKGROUND_BYTES) as i64, 1_000, 10);
+        }
     }
 
     if let Use::Reads { cache_bytes } = tuned_for {
