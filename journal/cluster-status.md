@@ -35,7 +35,7 @@ also runs its share of the nodes, and in the second column one partition takes 2
 - **A timeout needs idleness.** A call fails once its limit has passed and the runtime has been idle for half of
   that. If the command had nothing to do, the wait was the node's. The channel's 2 s limit on connecting then fired
   in the same false way, so short calls go without it.
-- **Two of three milliseconds were P-384**, which *ring* has no assembly for. We had chosen it nowhere: it is the
+- **Most of the CPU went to P-384**, which *ring* has no assembly for. We had chosen it nowhere: it is the
   default of the certificate library, and rustls's first choice for the key exchange. Putting X25519 first in the
   list changed nothing, because a server ranks the groups by itself. Clients now offer nothing else.
 - **Relays.** Even without TLS a thousand connections cost 0.2 s of CPU, which a starved core makes 2 s. So one
@@ -43,8 +43,12 @@ also runs its share of the nodes, and in the second column one partition takes 2
   from in 0.4 s is asked directly. A dead or slow relay therefore costs time and never a wrong answer, and the floor
   with a hung node is 1.4 s, up from 1.0. The direct design is this one with `is_large` false.
 
-We first rejected relays, because they put handshakes on threads that carry commits. A relay makes 29, about 10 ms
-of CPU with the cheaper handshake, and one node in 30 is a relay for any one run of the command.
+We first rejected relays, because they put handshakes on threads that carry commits. A relay makes 30, which we
+estimate at 10 ms of CPU, and one node in 30 is a relay for any one run of the command. We did not measure what that
+does to its partition's p99.
+
+With P-384 certificates and all 999 nodes on 8 cores, the relays miss their 0.4 s and every node is asked twice. The
+answer is right, after 5.5 to 6.4 s. Relays on machines of their own would have time, but we did not run that.
 
 Not built: asking only leaders, who know nothing of their followers' disks; and health by gossip, which is stale
 and gives each node work in proportion to the fleet.

@@ -17,9 +17,36 @@ it sends and gets, and `bench` checks its own answers. Only one check needs seve
 shows only returned roots. For that, each keeps the roots whose hash is divisible by 16, so all keep the same
 ones without agreeing on anything.
 
-The load comes from each partition's own machines. Separate generators would be cleaner, but 999 nodes leave
-no machines for them, and a generator on a neighbour would make one fault look like two. The price is that a
-power cut takes a third of the load with it, and that a cut-off machine's generator reports its own outage.
+At 300 and 999 machines the load came from each partition's own machines: 999 nodes leave no machines for separate
+generators, and a generator on a neighbour would make one fault look like two. The price is that a power cut takes
+a third of the load with it, so the percentiles lack that outage. At 30 machines the load has machines of its own.
+
+### Time without wall clocks
+
+The first rig scheduled by wall time, and raised a false alarm as soon as we skewed a clock (below).
+
+| Option | Why not, or why |
+|---|---|
+| Each machine counts from its own start | Starts differ by seconds, and a machine that returns knows nothing |
+| Read the wall clock once, then count monotonically | Fails on a clock that is wrong from the start |
+| Ask any machine that knows, over UDP, then count monotonically | Chosen. An answer is used only if it took under 50 ms |
+
+Observers stamp their lines with wall time, so the rig converts each by the offsets that it has seen. Across a jump
+a stamp has two meanings, and the rig takes the later, which counts against the observer.
+
+### One node of a partition at a time
+
+A fault now asks `cluster status --partition` first, and waits up to half a wave. In the first 30-machine run with
+that, 4 faults waited 1.9 to 5.4 s and 11 were skipped, and no commit waited over a second. Under the clock alone,
+a like run had stopped one partition for 9 s. A review pointed out that a run whose faults are all skipped would
+pass, so each kind must now strike at least once. Faults from outside still go by the clock, and so still overlap.
+
+### Destroyed machines
+
+A destroyed machine takes its records along. If it had a witness, roots that only the witness was given would look
+like phantoms at the other observers. So the plan names the machines that will be lost, and they run no witness
+until they return. Each load machine has witnesses instead. What the lost machine's own observer showed is never
+checked.
 
 ## How large a machine
 
@@ -39,7 +66,46 @@ Two cores keep up with the rate, with 8% to spare, but not with the latency. So 
 first blamed the engine for the whole gap. Half of it was the loop device, which is the only disk on those
 machines that loses its unsynced writes in a power cut, and which syncs through a second file system.
 
+### One and two cores, with the load elsewhere
+
+On the plain disk, with the load on another machine, both sizes keep up with 25,000 commits/s. So "one core holds
+12,000" had measured the generator and the observer too. These are runs of 60 s on three copies, at 8e5b8db.
+
+| p99, ms | One core | Two cores |
+|---|---|---|
+| As it was | 541, 766, 1,565 | 23, 32, 63 |
+| Checkpoints and compaction at nice 10 | 248 | 29 |
+| The same under `SCHED_IDLE` | 553 | 28 |
+| Nice 10, and `SCHED_BATCH` for the store's threads | 197 | 23 |
+| At most two batches in flight, and appends on one thread | 324 | 49, with p50 up from 10 to 14 |
+
+We expected hand-offs between threads to be the cost. They are under 2% of it. A one-core leader's time goes to
+the shard appends (21%), the network thread (19%), the machine's tunnel (17 to 22%), BLAKE3 (8%) and checkpoints
+(5 to 10%), and its host takes up to 15% away. Nothing is idle, so batches grow until they pay for their appends,
+and that is the wait. No scheduling helps a full core.
+
+On two cores the seconds before the first checkpoint had a p99 of 11 to 13 ms, and later ones 15 to 35. So we tried
+the checkpoint's pace, at a6097cd, which already made them less often:
+
+| Two cores | p99, ms |
+|---|---|
+| Eight syncs at a time over 4 s, every 15 s | 16.4, 20.1, 20.5, 20.9 |
+| Two at a time, over up to 12 s | 13.9, 14.7, 20.0, 22.4 |
+| Every 50 s | 27, 38 |
+
+The second is within the noise and the third is worse, so neither was kept. Turning checkpoints and flushes off
+showed nothing either: the store then runs into its own throttle. One trap cost 15% of a core: these machines hand
+free pages back to their host, so memory must be warmed by filling the page cache, and not by touching it once.
+
+Alternating 8e5b8db and 3e48b7f on the same machines, three times, one core's p99 went from 350–420 ms to 202–362,
+and its p50 from 60–102 to 50–56. On two cores p50 went from 9.5–11.1 to 8.5–9.5, and p99 from 23–41 to 18–41,
+which is no clear change.
+
 ## What the runs showed
+
+Two 30-machine runs at 5cdda7f came before those in the manual. On plain disks, with 24 faults, the fleet's p99 was
+56 ms and the spared partitions' 26 ms, and one check failed (the write under skew, below). On loop devices, with a
+zone and a full disk too, it was 324 ms, and every check passed.
 
 - **Resting nodes wrote.** At 300 machines, 3 of 600 nodes wrote one page while they got only empty commits. At
   30 we had seen none, and the store's own tests, which count its calls, cannot see it: a read changes a file's
@@ -47,12 +113,24 @@ machines that loses its unsynced writes in a power cut, and which syncs through 
   `O_NOATIME`. The figures for 300 machines are from before that. At 999 machines, after it, no node wrote.
 - **One false alarm.** In the first 30-machine run two clocks of one partition were set
   2 s ahead and 2 s behind, and the check that a resting node writes nothing failed on exactly those three
-  machines. The rig schedules by wall time, so one machine began the load while another still measured. We kept
-  the check and state what it needs. The same check passed wherever clocks agreed, so it has not been seen to
-  pass under skew; the other checks did.
+  machines. The rig schedules by wall time, so one machine began the load while another still measured. That is why the rig
+  has its own clock.
+- **A resting node wrote under skew, and the new clock was not to blame.** One node of 28 wrote one page. Its clock
+  was an hour back, which put `/etc/hosts` in its future, so every name lookup for gossip wrote that file's access
+  time. A three-line script did the same there (4,096 bytes a lookup, and 0 on a machine with a true clock). We left
+  the check alone and name hosts by address. The search also found a real one: the node read its own `map` file
+  without `O_NOATIME`, which wrote once a day, or at each gossip once the clock had gone back.
+- **A zone failed during a replacement**, and that partition waited 7 s for the zone to return. It had one whole
+  copy left, so waiting is right. We saw the same once on 9 machines, during a rebuild.
+- **A partition is open to a second fault for longer than the first lasts.** At e824e5d the zone caught four of ten
+  partitions that way. One had had a full disk for 15 s, which ended 11 s before. On a disk of 8 GiB, history did not
+  cover that, so the node was fetching files. One follower with no fault also fell 2.5 s behind for 12 s, on a loop
+  device, on a machine whose host took a fifth of its time. Its observer said stale. We did not find more of a cause.
+- **Our first figure for isolation was unfair.** Spared partitions had a p99 of 17.0 ms while any other was
+  unwell, and 12.5 ms while none was. But none was only in the first 6 s, before any checkpoint. In the same run,
+  the two seconds after each fault began had 16.8 ms, and all other seconds 17.0.
 - **One partition stopped for 9 s.** A wave of faults killed a second node while the first was still rebuilding
-  an emptied disk. That is two of three, and waiting is right. The schedule promises one node of a partition at
-  a time only by the clock, not by its health.
+  an emptied disk. That is two of three, and waiting is right. That schedule went only by the clock.
 - **The plots were wrong at first**, because a restarted generator numbers its seconds from its own start.
 - **Memory.** The same machines showed the allocator doubling a node's memory: see [allocator](allocator.md).
 - **The customer load does not fit on these machines** beside its generator. On 4 cores capped at 16,000 IOPS, a
@@ -64,5 +142,4 @@ machines that loses its unsynced writes in a power cut, and which syncs through 
   `mmap` threshold each changed the peak by 6% or less, so it is not fragmentation between arenas. The store now
   spends only three quarters of a budget above 256 MiB. Side by side on 1 GiB, with the customer load overrunning
   both for 270 s, that took the peak from 1,548 to 1,324 MiB. The limit is 1,152, so it is still missed there.
-- **`cluster status` took 2.9 s for 999 nodes**, from a one-core machine that was also running a node and its load,
-  while others were down or paused. The target is 2 s. We did not try it from a machine of its own.
+- **`cluster status` took 2.9 s for 999 nodes**, and with TLS it was wrong. See [its own entry](cluster-status.md).

@@ -131,7 +131,7 @@ fn configs(
 ) -> Result<Configs, Box<dyn Error>> {
     #[allow(deprecated, reason = "it lacks post-quantum key exchange, but needs only a C compiler")]
     let (provider, x25519) = (Arc::new(ring::default_provider()), ring::kx_group::X25519);
-    // Offered P-384 too, a node would choose it, and a handshake would cost three times as much.
+    // Offered P-384 too, a node would choose it, and a handshake would cost over twice as much.
     let offered = CryptoProvider { kx_groups: vec![x25519], ..(*provider).clone() };
     let own = chain[0].as_ref().into();
     let mut client = ClientConfig::builder_with_provider(offered.into())
