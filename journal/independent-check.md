@@ -69,6 +69,9 @@ read and wrote in the new history, and one run of planned restarts refused 15 re
 | `restore --seq N` gave the abandoned epoch's commit N, without a word, when the new epoch's backups did not cover N. Fixed: it takes `--backup` | `recreated` |
 | After `kill -9` just behind a delete, the space did not come back in 80 s. One empty commit brought it back. That follows from hiding an unreturned root, so the manual now says it, and the story sends that commit | `space-crash` |
 
+With those mended, two full runs passed, with seeds 3 and 1. The last (commit 36bcc0b, a shared 32-core machine, 209 s) had
+32 scenarios, 574 faults, 770,689 requests, 358,083 saved commits and 87,216 reads spread over the copies.
+
 ## Where the rig was wrong
 
 - Its filler wrote until the disk was full, so it could also take a reserve that the node had just given up. That
