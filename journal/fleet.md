@@ -106,6 +106,7 @@ which is no clear change.
 Two 30-machine runs at 5cdda7f came before those in the manual. On plain disks, with 24 faults, the fleet's p99 was
 56 ms and the spared partitions' 26 ms, and one check failed (the write under skew, below). On loop devices, with a
 zone and a full disk too, it was 324 ms, and every check passed.
+A run of 80 s on 9 machines at 36bcc0b, with an emptied disk among its faults, also passed every check.
 
 - **Resting nodes wrote.** At 300 machines, 3 of 600 nodes wrote one page while they got only empty commits. At
   30 we had seen none, and the store's own tests, which count its calls, cannot see it: a read changes a file's
