@@ -26,7 +26,7 @@ or the timer's next millisecond. A lone request never waits. Two alternating run
 | Peak, commits/s | 241,000, 241,000 | 326,000, 432,000 |
 
 It trades up to a millisecond for half the CPU. With 10,000 clients of two or three commits a second each there is nothing to
-gather, and a commit costs 40 to 48 µs.
+gather, and a commit costs 40 to 48 µs. [replication-speed.md](replication-speed.md) later won most of that millisecond back.
 
 ## Memory under overload
 
