@@ -70,6 +70,12 @@ step takes more than 0.6. Three copies at 200,000/s write about 900 MB/s to thei
 at a p99 of 11 to 22 ms, and then a sync takes over 100 ms and the load is no longer held. On a memory file system the
 same load had a p99 of 11 ms, so a quicker disk alone would not quite do.
 
+Separate machines could not settle it. Between 8-core VMs the round trip rose from 1.4 ms to 10 or 20 at 160,000/s, with
+cores to spare, and 100,000/s had a p99 of 45 ms. At 25,000/s on 4-core VMs, three alternating runs of 60 s gave a p99
+of 30, 17 and 37 ms for the new code and 16, 47 and 31 for the old, which measures their hosts. An hour earlier the new
+code had 10.5 to 16 there. On a single VM the p99 rose and fell with its steal time, and the slowest commits had lost
+their time in every step, not in one.
+
 Two designs were not built:
 
 - **Several syncs of the commit log at once** would remove about 1 ms from the mean and 2 from the tail. One sync may
@@ -86,15 +92,22 @@ The old benchmark timed the first seconds of rebuilding a tiny store. With 2 to 
 | | Time | p99 | p99.9 |
 |---|---|---|---|
 | An empty node replays all of history, as fast as it can write (two runs) | 24, 32 s | 123, 84 | 171, 124 |
-| The same, gaining 32 MiB/s on the log | 143 s | 33 | 1 in 300 commits failed |
+| The same, gaining 32 MiB/s on the log | 143 s | 33 | 11,806 requests failed |
 | It fetches an image at 128 MiB/s, and replays the rest as fast as it can | 24 s | 8.3 | 44 |
 | The image written back in steps, and the rest paced | 29 s | 7.5 | 9.8 |
+| The same at half the rates, on another VM | 69 s | 19 | 33 |
 
 We expected the image to be the trouble, and it never ran: a young partition has all its history, so the empty node
-was fed from that, with no pace at all. The second run most likely filled its disk, as others on those machines did.
+was fed from that, with no pace at all. The paced replay most likely filled its disk, as others on those machines did.
 An empty node now takes an image unless the log is short, and a replay is paced.
 
 A fixed pace would never catch up with a load above it, so a follower earns bytes from the log's growth as well as
 from time. The first version worked out each wait in advance, and its test showed that it fell behind under a load of
 ten times the pace: growth during a wait could not shorten that wait. It is a token bucket now, looked at whenever the
 leader wakes.
+
+## Left as it is
+
+Where all three disks stall for 200 to 400 ms every few seconds, a leader hands over to a follower that is no better:
+7 times in 14 minutes, in one run of the customer load. Each node waits twice as long before it does so again, but
+none remembers how slow its followers have been.
