@@ -30,10 +30,13 @@ Thousands of reads a second on eight threads, of a million compacted commits:
   it opens, which two terabytes would not allow. Now a table of up to 128 KiB comes whole, a larger one's top comes
   with the index before it, and a scan asks for the blocks that its limit is likely to need. The extra bytes wait
   in the page cache, so no second cache was needed.
-- **Cold gets cannot be much better than level.** Both now make one request for each: 0.9 of 13 KB here, and 1.0 of
-  8 KB for RocksDB. Reading more at a time would win this benchmark, whose data is small, and lose on a real node.
+- **Cold gets are still behind:** 0.76×, 1.13× and 0.79× in the last three rounds. Both make about one request for
+  each, 0.9 of 13 KB here and 1.0 of 8 KB for RocksDB, and wait for the disk most of the time. What is left is
+  probably the oldest run's 16 KiB blocks, which keep the indexes of a large store small. Smaller ones were not
+  tried. Reading more at a time might win this benchmark, whose data is small, but not on a real node.
 
-One cold pass lasts 0.3 s and swung by a third, so the comparison now takes the median of fifteen.
+One cold pass lasts 0.3 s and swung by a third, so the comparison now takes the median of fifteen. Rounds still differ by
+a quarter, so most of that swing is the host's.
 
 ## The customer load on one node
 
