@@ -36,6 +36,8 @@ pub(super) struct Run {
     steps: u64,
     /// The time to spread the syncs over; zero to hurry.
     spread: Duration,
+    /// No pause lasts beyond this. Logs grow meanwhile, so there may be more steps than were counted.
+    deadline: Duration,
 }
 
 impl Run {
@@ -52,6 +54,7 @@ impl Run {
 
         let mender = Arc::new(Mender::new(core.clone(), &base.catalog, &catalog));
         let run = Self {
+            deadline: core.now() + spread,
             core,
             base,
             catalog,
@@ -90,7 +93,7 @@ impl Run {
                 Err(error) => return self.end(Err(error)),
             }
             let core = self.core.clone();
-            let pause = until.saturating_sub(core.now());
+            let pause = until.min(self.deadline).saturating_sub(core.now());
             core.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_group());
         });
     }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use shardroot_sim::{CARRY_LIMITS, Call, CallKind, Rig, Survival};
 use shardroot_store::format::{Dir, Name};
-use shardroot_store::{Commit, Expect, ShardId};
+use shardroot_store::{Commit, Expect, Options, ShardId};
 
-use crate::{put_in, roomy_options};
+use crate::{on_log, put_in, roomy_options};
 
 /// The changes to the disk, as `Write shard 3` and the like.
 fn changes(calls: &[Call]) -> Vec<String> {
@@ -160,4 +160,26 @@ fn work_does_not_grow_with_the_number_of_shards() {
             );
         }
     }
+}
+
+/// A checkpoint paces itself by the work that it found at its start, and then writes to each log's
+/// present end.
+#[test]
+fn a_burst_during_a_checkpoint_does_not_drag_it_out() {
+    let options = Options { shards: Some(4), ..Options::creating() };
+    let mut rig = Rig::opened(1, options);
+    let put = |rig: &mut Rig, key: u64, bytes| {
+        rig.commit(Commit::new().put(1, key.to_string(), vec![0; bytes]));
+    };
+    for second in 0.. {
+        put(&mut rig, second, 5 << 10);
+        let (_, calls) = rig.process.clone().trace(|| rig.world.run_for(Duration::from_secs(1)));
+        if calls.iter().any(|call| on_log(call, CallKind::WriteBack)) {
+            break;
+        }
+        assert!(second < 200, "no checkpoint sent a log in steps");
+    }
+    (1000..1010).for_each(|key| put(&mut rig, key, 500 << 10));
+    rig.world.run_for(Duration::from_secs(10));
+    assert_eq!(rig.store().stats().replay_bytes, 0);
 }
