@@ -117,7 +117,11 @@ impl Core {
             planner.noticed(shard, self.tree(shard).status(&self.forest), now);
         }
 
-        let limit = planner.budget.logs(self.forest.cache_memory() + self.forest.withheld());
+        // Reads make logs weigh more and the cache larger, but alone they must not cause a write.
+        let limit = match self.maintenance.last_batch.load(Ordering::Relaxed) {
+            0 => planner.budget.push_back().start,
+            _ => planner.budget.logs(self.forest.cache_memory() + self.forest.withheld()),
+        };
         planner.choose_logs(limit, now);
         self.close_logs(&mut planner, now);
         let jobs: Vec<_> = std::iter::from_fn(|| planner.next_job(limit, now, is_idle)).collect();

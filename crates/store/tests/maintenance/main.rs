@@ -218,12 +218,15 @@ fn a_delete_just_before_a_restart_still_frees_its_space() {
 
 #[test]
 fn a_store_with_nothing_to_reclaim_writes_nothing_after_a_restart() {
-    let mut node = Node::new(3, 32 << 10);
-    (0..SHARDS).for_each(|shard| node.fill(shard, (0..500).map(|at| at * 7 % 500)));
-    node.world.run_for(SETTLE);
-    node.store.close().unwrap();
-    node.reopen();
-    node.assert_idle();
+    // In the last two, the review's reads take the logs past what a busy store may keep.
+    for seed in [3, 2763, 2773] {
+        let mut node = Node::new(seed, 32 << 10);
+        (0..SHARDS).for_each(|shard| node.fill(shard, (0..500).map(|at| at * 7 % 500)));
+        node.world.run_for(SETTLE);
+        node.store.close().unwrap();
+        node.reopen();
+        node.assert_idle();
+    }
 }
 
 #[test]
@@ -264,7 +267,7 @@ fn a_failed_flush_loses_nothing_leaves_no_file_and_does_not_spin() {
     for fault in [Fault::Fail, Fault::Full, Fault::Torn(100)] {
         let mut node = Node::new(5, 256 << 10);
         let tries = node.fail_table_writes(fault);
-        node.fill(1, 0..400);
+        node.fill(1, 2400..3000);
         node.world.run_for(Duration::from_secs(120));
         assert!((5..20).contains(&tries.load(Relaxed)), "{tries:?} tries");
         assert!(matches!(node.store.compact(None), Err(Error::Io { .. })));
