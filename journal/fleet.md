@@ -39,7 +39,8 @@ a stamp has two meanings, and the rig takes the later, which counts against the 
 A fault now asks `cluster status --partition` first, and waits up to half a wave. In the first 30-machine run with
 that, 4 faults waited 1.9 to 5.4 s and 11 were skipped, and no commit waited over a second. Under the clock alone,
 a like run had stopped one partition for 9 s. A review pointed out that a run whose faults are all skipped would
-pass, so each kind must now strike at least once. Faults from outside still go by the clock, and so still overlap.
+pass. Requiring each kind to strike once still let a slow recovery excuse the next fault, so every planned fault must
+now strike, and the runs here that skipped some do not pass. Faults from outside still go by the clock, and so overlap.
 
 ### Destroyed machines
 

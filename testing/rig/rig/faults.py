@@ -14,7 +14,7 @@ AGE = 2
 
 
 async def suffer(site: Site, server: Server, fault: Fault) -> None:
-    """Cause a fault once its partition is healthy, or else record that it was skipped.
+    """Cause a fault once its partition is healthy, or else skip it, which fails the run.
 
     It must strike well before the next wave, whose look at the partition's health then cannot
     miss it.

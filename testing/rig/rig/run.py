@@ -88,6 +88,15 @@ class Run:
         shown = {(it["partition"], it["seq"]) for it in self.by_kind["shown"] if it["seq"]}
         return len(shown - returned)
 
+    def _unstruck(self) -> list[str]:
+        """Name each planned fault that was skipped, or whose machine was down and left no word."""
+        struck = {(it["what"], it["partition"], it.get("due")) for it in self.by_kind["fault"]}
+        return [
+            f"the {it.kind} of {it.node.addr} at second {it.at} was skipped or not recorded"
+            for it in self.plan.schedule()
+            if (it.kind, it.node.partition, it.at) not in struck
+        ]
+
     def gaps(self) -> list[str]:
         """Say what was never checked. A run with gaps has not passed."""
         plan = self.plan
@@ -100,9 +109,7 @@ class Run:
             "replaced": len(plan.moves),
             "ended": 1,
         }
-        struck = {outage.what for outage in self.outages}
-        unstruck = sorted({fault.kind for fault in plan.schedule()} - struck)
-        return [f"no '{kind}' fault struck" for kind in unstruck] + [
+        return self._unstruck() + [
             f"{len(self.by_kind[k])} of {n} '{k}' records"
             for k, n in counts.items()
             if len(self.by_kind[k]) < n

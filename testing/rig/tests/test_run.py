@@ -1,4 +1,4 @@
-"""One short run with real nodes. Each loopback address is a machine."""
+"""Short runs with real nodes. Each loopback address is a machine."""
 
 import json
 import os
@@ -12,25 +12,60 @@ from pathlib import Path
 
 RIG = [sys.executable, "-m", "rig"]
 HOME = Path(__file__).parents[1]
+SHORT = [
+    *("--lead=26", "--duration=20", "--settle=20", "--rate=500", "--shards=64"),
+    *("--faults=kill,pause", "--fault-seconds=4"),
+]
+
+
+def addresses(count):
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    return [f"{network}.{n + 1}" for n in range(count)]
+
+
+def start(folder, host, plan):
+    folders = [f"--{name}={folder / name / host}" for name in ("data", "work", "out")]
+    command = [*RIG, "machine", f"--host={host}", f"--binary={os.environ['SHARDROOT']}"]
+    return subprocess.Popen([*command, *folders, *SHORT, *plan], cwd=HOME, start_new_session=True)
+
+
+def report(folder):
+    command = [*RIG, "report", folder / "out", "--to", folder / "report"]
+    return subprocess.run(command, cwd=HOME, capture_output=True, text=True)
+
+
+def assert_passes(folder, faults):
+    result = report(folder)
+    assert result.returncode == 0, result.stdout + result.stderr
+    figures = json.loads(result.stdout)
+    assert sum(figures["faults"].values()) == faults
+    assert figures["witnessed requests"] > 100 and figures["observed roots checked"] > 10
+    # Each of the two panels names the faults once in its legend.
+    assert (folder / "report/out.svg").read_text().count(">faults<") == 2
+    return figures
+
+
+def test_three_nodes_keep_every_promise_through_faults(tmp_path):
+    [host] = addresses(1)
+    assert start(tmp_path, host, [f"--hosts={host}", "--nodes-per-host=3"]).wait() == 0
+    assert_passes(tmp_path, faults=2)
+
+    # With one fault fewer the same run fails.
+    path = tmp_path / "out" / host / f"{host}.jsonl"
+    path.write_text(path.read_text().replace('"kind":"fault"', '"kind":"skipped"', 1))
+    result = report(tmp_path)
+    assert result.returncode == 1
+    assert "at second 4 was skipped" in (tmp_path / "report/report.md").read_text()
 
 
 def test_six_nodes_keep_every_promise_through_faults_and_a_lost_machine(tmp_path):
-    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
-    loader, *hosts, spare = (f"{network}.{n}" for n in range(1, 9))
+    loader, *hosts, spare = addresses(8)
     lost = hosts[3]
     plan = [
         *(f"--hosts={','.join(hosts)}", f"--loaders={loader}", f"--lose={lost}={spare}@8"),
-        *("--lead=26", "--duration=20", "--settle=20", "--rate=500", "--shards=64"),
-        *("--faults=kill,pause", "--fault-partitions=1", "--fault-seconds=4"),
-        f"--binary={os.environ['SHARDROOT']}",
+        "--fault-partitions=1",
     ]
-
-    def start(host):
-        folders = [f"--{name}={tmp_path / name / host}" for name in ("data", "work", "out")]
-        command = [*RIG, "machine", f"--host={host}", *folders, *plan]
-        return subprocess.Popen(command, cwd=HOME, start_new_session=True)
-
-    machines = {host: start(host) for host in (loader, *hosts, spare)}
+    machines = {host: start(tmp_path, host, plan) for host in (loader, *hosts, spare)}
     try:
         time.sleep(26 + 5)
         os.killpg(machines[lost].pid, signal.SIGKILL)
@@ -44,12 +79,4 @@ def test_six_nodes_keep_every_promise_through_faults_and_a_lost_machine(tmp_path
     fault = {"kind": "fault", "what": "destroyed", "partition": 1, "at": 4, "until": 8}
     (tmp_path / "out/faults.jsonl").write_text(json.dumps(fault))
 
-    command = [*RIG, "report", tmp_path / "out", "--to", tmp_path / "report"]
-    report = subprocess.run(command, cwd=HOME, capture_output=True, text=True)
-    assert report.returncode == 0, report.stdout + report.stderr
-    figures = json.loads(report.stdout)
-    assert sum(figures["faults"].values()) == 3
-    assert len(figures["seconds for cluster replace"]) == 1
-    assert figures["witnessed requests"] > 100 and figures["observed roots checked"] > 10
-    # Each of the two panels names the faults once in its legend.
-    assert (tmp_path / "report/out.svg").read_text().count(">faults<") == 2
+    assert len(assert_passes(tmp_path, faults=3)["seconds for cluster replace"]) == 1
