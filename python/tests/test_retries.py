@@ -141,7 +141,7 @@ def test_a_watch_outlives_every_node_that_it_first_knew(processes, connect, tmp_
     for old in set(cluster.nodes) - {leader}:
         new = cluster.replace(old, tmp_path)
         cluster.signal(old, signal.SIGKILL)
-    time.sleep(2 * ROUTE_SECONDS)
+    time.sleep(ROUTE_SECONDS)
     next(feed)
     cluster.signal(leader, signal.SIGKILL)
     connect(new).commit(COUNT)

@@ -118,6 +118,8 @@ class Feed:
             if self._stream is None:
                 batch = yield from self._router.ask(self._open)
                 continue
+            # The refresh in the background may come up to half a period late.
+            yield from self._router.refresh()
             # If a failure lasts, opening the stream again reports it.
             with suppress(Failure):
                 batch = yield Receive(self._stream)
