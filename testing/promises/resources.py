@@ -101,6 +101,12 @@ def space(scenario: Scenario, when: str) -> None:
         # Nothing absorbs a root until a commit has returned it, as the manual says.
         rig.run("apply", *rig.target(), given=[{"ops": []}])
         store.await_space("Space: comes back after a crash", DUE_AFTER_A_CRASH, 1.5)
+    elif when == "after a crash, with no commit":
+        # This commit's record shows that the removals were returned.
+        store.commit([store.put(7, "last", 2)])
+        scenario.kill_all()
+        scenario.heal()
+        store.await_space("Space: comes back after a crash", DUE_AFTER_A_CRASH, 1.5)
     else:
         store.await_space("Space: comes back at rest", DUE_AT_REST, 1.5)
     store.check("Space: what was not deleted stays", *rig.target())
@@ -274,6 +280,7 @@ def plan(replicas: int, flags: str = "", history: str = "4MiB", shards: int = 8)
 STORIES: dict[str, Story] = {
     "space-rest": (partial(space, when="at rest"), plan(3)),
     "space-crash": (partial(space, when="after a crash"), plan(1)),
+    "space-crash-idle": (partial(space, when="after a crash, with no commit"), plan(1)),
     "space-load": (partial(space, when="under load"), plan(1)),
     "history-lone": (history, plan(1, history="16MiB")),
     "history-three": (history, plan(3, history="8MiB")),
