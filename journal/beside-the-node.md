@@ -64,6 +64,12 @@ So I tried leaving the disk idle, and putting the hashing and compression in the
 Rests cost the least speed for what they gain, and need no change in the callers. The price is a third of the speed:
 at the 130 to 200 MB/s seen here, a first backup of 2 TB would take three to four hours.
 
+In runs of 60 s on eight cores, the backup by itself then cost nothing that could be seen, and nor did the observers.
+Together they cost 37, 20 and 43%, and 87% with incremental backups. One earlier run of the same code but for the
+last change below gave -5%, and the run after it filled the disk. So the target is missed. My guess is that the
+cores, or the host's, run short: the things to try next are `SCHED_IDLE` with a way back, and a lower priority for
+`watch`. Each incremental backup also starts by reading the commit log's tail before it takes turns.
+
 ## Keeping up
 
 A fixed rate cannot suit both a slow disk and a store that writes fast. One step at a time already follows the
@@ -76,8 +82,8 @@ the store took in, because history is read by one thread. With the kernel's read
 (one run of 30 s each). That is a thin lead, and faster stores were not tried.
 
 That rule spoiled the first table of variants, and was switched off for the second. A backup that is stopped
-nine seconds in ten is behind, so the variants spent part of their time not waiting, and their figures are on the bad side. I noticed when five variants all
-copied 226 to 234 MB/s.
+nine seconds in ten is behind, so the variants spent part of their time not waiting, and their figures are on the
+bad side. I noticed when five variants all copied 226 to 234 MB/s.
 
 ## Dump
 
