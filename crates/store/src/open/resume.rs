@@ -87,7 +87,6 @@ impl Tail {
 
     /// Tells each shard's log where its next part goes.
     pub fn resume_logs(&self, logs: &ShardLogs, checkpointed: &Catalog) {
-        let seq = self.durable.position().head.seq;
         for (shard, state) in self.durable.written() {
             let tail = state.logs.last().map(|log| ShardTail {
                 first_seq: log.first_seq,
@@ -95,7 +94,8 @@ impl Tail {
                 named: checkpointed.shard(shard).log(log.first_seq).is_some(),
             });
             let closed_through = state.logs.iter().rev().nth(1).map_or(0, |log| log.last_seq);
-            logs.reset(shard, tail, closed_through, seq);
+            // The shard's own last batch, so that only a shard with an unreturned one waits to flush.
+            logs.reset(shard, tail, closed_through, state.last_seq());
         }
     }
 }

@@ -217,6 +217,23 @@ fn a_delete_just_before_a_restart_still_frees_its_space() {
 }
 
 #[test]
+fn after_a_crash_only_the_last_commits_shards_wait_for_another() {
+    let mut node = Node::new(1, 32 << 10);
+    node.fill(0, 0..1000);
+    node.world.run_for(SETTLE);
+    let full = node.space();
+    let (start, end) = (key(100).into(), None);
+    node.commit(Commit::new().op(Op::DeleteRange { shard: 0, start, end, before_seq: None }));
+    node.commit(Commit::new().put(1, "last", "unreturned, for all that the log can tell"));
+    node.process.kill();
+    node.reopen();
+    // The review after a restart waits half a minute.
+    node.world.run_for(Duration::from_secs(30) + SETTLE);
+    assert!(node.space() < full / 4, "{} of {full}", node.space());
+    node.check();
+}
+
+#[test]
 fn a_store_with_nothing_to_reclaim_writes_nothing_after_a_restart() {
     // In the last two, the review's reads take the logs past what a busy store may keep.
     for seed in [3, 2763, 2773] {
