@@ -66,6 +66,16 @@ where the kernel's read-ahead grew to 8 MiB for each input; that was not measure
 It gave each of 48 threads its own arrivals, so a cached read waited behind another's disk read. It now sends reads as a
 node does. It also spent much of a core on waking for each arrival, and ran on another allocator than the binary's.
 
+## Where it stands
+
+Two runs of 30 minutes [missed both targets](../docs/storage.md#commits-and-reads-together). Intervals of 10 to 30 s in which the host
+stole nothing had a p99 of 6 to 9 ms for commits and 1.3 to 5 for reads, so what is lacking is headroom.
+
+The second run was worse, and we cannot say how much of that is ours. Its host stole over twice as much. But it also had the
+allocator's small-budget mode, and it followed a flat-out write in the same process. That left it at 155 MiB, where the store
+starts to withhold, so its cache was 23 to 33 MiB and not 34, and a read took 1.42 blocks and not 1.16. The next step is to
+alternate the two allocator modes on one quiet machine, and to let a small budget use more of its allowance before it withholds.
+
 ## Tried and left out
 
 - **Dropping the oldest run's pages after a read** cut disk reads from 53,000 to 45,000. But below 1 GB the kernel keeps
