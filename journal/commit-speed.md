@@ -62,12 +62,10 @@ RocksDB either.
 
 ## What is left
 
-All this tuning used runs of at most 20 s. The one run of 60 s at 200,000/s had a p99 of 178 ms, against 9.3 for
-20 s. Finding out why comes first.
+All this tuning used runs of at most 20 s. [steady-state.md](steady-state.md) has what longer ones showed, and `io_uring`.
 
 With 32,768 commits in flight and 8 GiB of memory the peak is 653,000, and the order stage is then busy all the
-time. It still checksums each entry and copies the batch, and both could move to the write lanes. `io_uring` and
-preallocated shard logs were not tried.
+time. It still checksums each entry and copies the batch, and both could move to the write lanes.
 
 ## Wrong guesses
 

@@ -32,6 +32,27 @@ this store exists to prevent. It is off, and `shardroot-peers bench rocksdb --un
 I expected RocksDB to hold about 75,000 a second at a p99 of 10 ms, as an earlier trial of 20 s runs had. In
 these short runs it holds 200,000 with room to spare.
 
+### For a minute
+
+Those settings were chosen on runs that end before compaction starts. Over 60 s RocksDB's p99 was 9.7, 17 and 27 ms at
+100,000, 150,000 and 200,000 a second, and had we stopped there we could have claimed twice its rate. So we tuned it
+again: single runs of 60 s at 150,000 a second, on an 8-core VM whose host was often busy.
+
+| Settings | p99 ms, run by run |
+|---|---|
+| As they were: background writes capped at 400 MiB/s, and synced each MiB | 66, 67, 1,876 |
+| Universal compaction | 541 |
+| 250 MiB/s, synced each 256 KiB | 15.8 |
+| Direct I/O for flushes and compaction | 14.1 |
+| Direct I/O at 250 MiB/s | 13.0, 999 |
+| Universal, at 200 MiB/s and each 256 KiB | 13.2 |
+| Eight files in level 0, files of 16 MiB, 200 MiB/s, each 256 KiB | 11.7 |
+| The same with direct I/O and each MiB | 52, 2,130 |
+| Universal with direct I/O at 200 MiB/s | fell behind, 1,040 |
+
+The host's noise is larger than most of these differences. We took the best run's settings, with the cap in proportion to
+the rate. On 32 cores its p99 is now 6, 9.5 and 14 ms at those three rates.
+
 ## Valkey 9.1
 
 The last `WAITAOF` of every run took a second. A replica seems to report a sync only when it is next asked,

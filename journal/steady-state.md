@@ -62,6 +62,19 @@ from a plain script, in synced appends of 256 KiB. In three runs on two machines
 first 23 to 41 s, and then 3 to 10 ms. Presumably the host starts to write its own cache back. So on these virtual disks a
 run of 20 s measures another disk than a run of 60 s does, for every system, and fewer bytes written put that off.
 
+## The result
+
+Runs of 60 s on 32 idle cores, p99 in ms. The two builds ran on different machines of the same kind, the old one once.
+
+| Commits/s | 100,000 | 150,000 | 200,000 | 250,000 |
+|---|---|---|---|---|
+| Before (`8e5b8db`) | 8.6 | 11.6 | 18.4 | |
+| After (`dbc4cb8`) | 6.0, 6.0, 6.1 | 7.3, 7.4, 7.0 | 10.8, 8.3, 6.9 | 10.4, 11.7, 13.7 |
+
+Two of these changes had faults that others found. Stepping by bytes let a burst drag a checkpoint out for minutes, so its
+pauses now end at a deadline. And rarer checkpoints leave log pages dirty for longer, which the kernel punishes once the page
+cache is full ([read-speed.md](read-speed.md#thirty-minutes)). The 15 s was never compared with 6 s in that state, and should be.
+
 ## Starting a record's write early
 
 While one sync runs, the next records' bytes could already be on their way to the disk
