@@ -70,6 +70,9 @@ last change below gave -5%, and the run after it filled the disk. So the target 
 cores, or the host's, run short: the things to try next are `SCHED_IDLE` with a way back, and a lower priority for
 `watch`. Each incremental backup also starts by reading the commit log's tail before it takes turns.
 
+That guess was wrong. On 32 idle cores both together gave 0.5%, 87% and 123%, with the median all but unchanged, so the
+cost is a few long stalls and not CPU. A backup to another disk would tell whether they are the disk's own.
+
 ## Keeping up
 
 A fixed rate cannot suit both a slow disk and a store that writes fast. One step at a time already follows the
@@ -92,17 +95,3 @@ on one thread and formatting on others gave only 12 to 13 s: every key is then a
 another. The same design took `watch` from 2.8 s to 1.9 s for a million commits, at 1.7 times the CPU, so `watch`
 stayed on one thread. A dump's threads now each read and format a range of their own, and it takes 4 s.
 `parallel-format.patch` has the loser, and applies to 8997f65.
-
-## Together
-
-The rise in commit p99 over 60 s at 25,000 commits a second, on an 8-core VM whose host was busy:
-
-| Beside the node | p99 alone, ms | p99 in company, ms | Rise |
-|---|---|---|---|
-| 16 observers | 6.4 | 5.1 | none |
-| Full backups | 5.5 | 4.7 | none |
-| Both | 5.3, 7.2, 5.3 | 7.3, 8.6, 7.6 | 37%, 20%, 43% |
-| 16 observers and incremental backups | 4.5 | 8.5 | 87% |
-
-We blamed the eight cores. But on 32 idle ones both together gave 0.5%, 87% and 123%, with the median all but unchanged,
-so the cost is a few long stalls and not CPU. A backup to another disk would tell whether they are the disk's own.
