@@ -111,3 +111,11 @@ leader wakes.
 Where all three disks stall for 200 to 400 ms every few seconds, a leader hands over to a follower that is no better:
 7 times in 14 minutes, in one run of the customer load. Each node waits twice as long before it does so again, but
 none remembers how slow its followers have been.
+
+## A handover that refuses nothing
+
+An unrelated change moved the simulator's schedule, and the rolling restart's one seed refused a commit as superseded. A leader
+gave up its answers as soon as it began to hand over. A commit that conflicts is in no log, so the next leader could not
+answer its retry. Writing conflicts down would break the rule that they cost no disk work, so that was not built. The leader now stops
+ordering, and waits up to 25 ms for what is in flight. 150 seeds passed, the test keeps twelve, and a handover takes 24 ms.
+A leader whose disk is slow does not wait.

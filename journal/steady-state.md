@@ -87,6 +87,15 @@ While one sync runs, the next records' bytes could already be on their way to th
 
 The sync gets shorter and the record stage longer. A tenth of a millisecond is not worth a tenth of the CPU.
 
+## History's steps
+
+The check from outside found 1.1 to 28 MiB in the feed under a cap of 16 MiB. Segments grew to 32 MiB whatever the cap, and
+history expires a segment at a time. Keeping one segment more than the cap would have overrun small disks, so segments are
+now at most a quarter of it, and uncarried parts count toward filling one. The feed then held 0.75 to 0.99 of the cap.
+
+One case is left. A segment that uncarried parts end early still counts at its full size. In the simulator, 250 KB values with
+carry limit 0 and no time between commits left 3.0 MB of an 8 MiB cap. The test has 10 ms between commits, and so does not cover that.
+
 ## Cheaper appends
 
 An append to each dirty shard is the largest cost that RocksDB does not have. [append-cost.c](append-cost.c) makes a
