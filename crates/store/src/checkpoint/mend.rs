@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use crate::catalog::Catalog;
 use crate::core::Core;
-use crate::disk::Handle;
+use crate::disk::{Handle, STEP_BYTES};
 use crate::format::entry;
 use crate::format::record::Position;
 use crate::layout::Copies;
@@ -14,8 +14,6 @@ use crate::{Result, Seq, ShardId};
 
 /// Adjacent copies are written together, up to this size.
 const WRITE_BYTES: usize = 1 << 20;
-/// A busy log goes to the disk in steps of this size, so that no record's sync queues behind all of it.
-const STEP_BYTES: u64 = 256 << 10;
 
 /// The log files that gained carried parts between two catalogs.
 pub(super) struct Mender {

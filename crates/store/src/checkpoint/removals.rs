@@ -29,11 +29,15 @@ pub(super) struct Removals {
     is_running: bool,
 }
 
+fn cost_of(file: &Garbage) -> u64 {
+    file.size + FILE_COST
+}
+
 impl Removals {
     /// Removes the first file, and gives its cost. One that fails goes to the back.
     fn remove_next(&mut self, files: &Files) -> Result<u64> {
         let Some(file) = self.files.pop_front() else { return Ok(0) };
-        let cost = file.size + FILE_COST;
+        let cost = cost_of(&file);
         match files.remove(file.name) {
             Ok(()) => self.cost -= cost,
             Err(error) => {
@@ -53,7 +57,7 @@ impl Core {
         if !dead.is_empty() {
             removals.deadline = removals.deadline.max(self.now() + spread);
         }
-        removals.cost += dead.iter().map(|file| file.size + FILE_COST).sum::<u64>();
+        removals.cost += dead.iter().map(cost_of).sum::<u64>();
         removals.files.extend(dead);
         if hurry {
             while removals.remove_next(&self.files)? > 0 {}

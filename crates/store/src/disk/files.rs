@@ -257,7 +257,7 @@ impl Handle {
     /// Writes `bytes`, and has each whole step of them reach the device before the next. The sync
     /// that follows is then short, and so is a record's that queues behind it.
     pub fn write_in_steps(&self, bytes: &[u8], offset: u64) -> Result<()> {
-        const STEP: usize = 256 << 10;
+        const STEP: usize = super::STEP_BYTES as usize;
         for (step, offset) in bytes.chunks(STEP).zip((offset..).step_by(STEP)) {
             self.write(step, offset)?;
             if step.len() == STEP {

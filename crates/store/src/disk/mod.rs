@@ -11,6 +11,10 @@ use std::path::Path;
 pub use files::{Files, Handle};
 pub use os::OsDisk;
 
+/// Background writes go to the disk this many bytes at a time, since a record's sync can queue
+/// behind them.
+pub(crate) const STEP_BYTES: u64 = 256 << 10;
+
 /// One store's directory. Paths are relative to it, and the empty path is the directory itself.
 pub trait Disk: Send + Sync {
     /// Where the directory is, for messages.

@@ -12,14 +12,12 @@ use parking_lot::Mutex;
 
 use super::reader::{list_segments, unbroken_end};
 use crate::Result;
-use crate::disk::{Files, Mode};
+use crate::disk::{Files, Mode, STEP_BYTES};
 use crate::format::record::ALIGN;
 use crate::format::{Dir, Name};
 
 /// The size of a quiet store's segments.
 const SMALL: u64 = 1 << 20;
-/// Zeros go to the disk this many at a time, so that a record's sync never queues behind them all.
-const STEP: u64 = 256 << 10;
 /// Above this many bytes a second, writing a segment twice costs more than its syncs save.
 const PREWRITE_RATE: u64 = 64 << 20;
 /// Unused segments to keep: one to move to, and the one that must always follow it.
@@ -56,9 +54,9 @@ fn create(files: &Files, name: Name, prewrite: impl Fn() -> bool) -> Result<()> 
     files.remove(draft)?;
     let file = files.open(draft, Mode::Create)?;
     file.set_size(size)?;
-    let zeros = vec![0; STEP.min(size) as usize];
+    let zeros = vec![0; STEP_BYTES.min(size) as usize];
     for offset in (0..size).step_by(zeros.len()).take_while(|_| prewrite()) {
-        let end = size.min(offset + STEP);
+        let end = size.min(offset + STEP_BYTES);
         file.write(&zeros[..(end - offset) as usize], offset)?;
         file.write_back(offset..end)?;
     }

@@ -7,7 +7,7 @@ use super::frame::{self, Location};
 use super::parts::{Partition, encode_filter};
 use super::pins::Pins;
 use super::{Edge, Moment, Ranges, Record, Span, TableMeta, key_hash};
-use crate::disk::{Files, Handle, Mode};
+use crate::disk::{Files, Handle, Mode, STEP_BYTES};
 use crate::format::{Name, VERSION};
 use crate::{Result, Root, ShardId};
 
@@ -16,9 +16,6 @@ const MAGIC: &[u8; 8] = b"srtable\n";
 
 /// Bytes gathered for one write.
 const WRITE_BYTES: usize = 128 << 10;
-
-/// Bytes sent to the disk at a time. A commit's sync can queue behind them, so they stay few.
-const STEP_BYTES: u64 = 256 << 10;
 
 const PAGE: usize = 4 << 10;
 

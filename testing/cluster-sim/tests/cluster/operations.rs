@@ -291,10 +291,7 @@ fn a_node_that_ran_through_a_forced_recovery_shows_nothing_that_was_lost() {
     assert!(cluster.ask(follower, Input::Read).is_err());
 }
 
-#[test]
-fn an_empty_node_is_rebuilt_from_an_image_while_commits_go_on() {
-    let mut cluster = Cluster::new(12);
-    cluster.options.history = Some(256 << 10);
+fn load_then_empty_a_disk(cluster: &mut Cluster) {
     cluster.create();
     cluster.add_client(ms(4));
     cluster.run_for(ms(2000));
@@ -302,7 +299,14 @@ fn an_empty_node_is_rebuilt_from_an_image_while_commits_go_on() {
     (0..3).for_each(|node| cluster.stop(node));
     cluster.empty_disk(2);
     (0..3).for_each(|node| cluster.start(node));
-    await_commit(&mut cluster);
+    await_commit(cluster);
+}
+
+#[test]
+fn an_empty_node_is_rebuilt_from_an_image_while_commits_go_on() {
+    let mut cluster = Cluster::new(12);
+    cluster.options.history = Some(256 << 10);
+    load_then_empty_a_disk(&mut cluster);
     let start = cluster.world.now();
     cluster.await_health();
     assert!(cluster.history.longest_gap(start, cluster.world.now()) < ms(25));
@@ -315,13 +319,7 @@ fn an_empty_node_replays_a_short_log_and_takes_an_image_for_a_long_one() {
     for (replay_rate, images) in [(32 << 20, None), (1 << 10, Some(&1))] {
         let mut cluster = Cluster::new(12);
         (cluster.options.history, cluster.replay_rate) = (Some(1 << 30), replay_rate);
-        cluster.create();
-        cluster.add_client(ms(4));
-        cluster.run_for(ms(2000));
-        (0..3).for_each(|node| cluster.stop(node));
-        cluster.empty_disk(2);
-        (0..3).for_each(|node| cluster.start(node));
-        await_commit(&mut cluster);
+        load_then_empty_a_disk(&mut cluster);
         cluster.await_health();
         cluster.finish();
         assert_eq!(cluster.counts.get("images installed"), images);

@@ -59,6 +59,16 @@ fn strike_once(
     move || seen.load(Ordering::Relaxed)
 }
 
+/// Runs each seed below `runs`, or below the number in `variable`, on `lanes` threads.
+fn run_seeds(variable: &str, runs: u64, lanes: u64, run: fn(u64)) {
+    let runs = std::env::var(variable).map_or(runs, |runs| runs.parse().expect("a number"));
+    std::thread::scope(|scope| {
+        for lane in 0..lanes {
+            scope.spawn(move || (lane..runs).step_by(lanes as usize).for_each(run));
+        }
+    });
+}
+
 /// Says where a sweep was if it panics while this is alive.
 struct Context(String);
 

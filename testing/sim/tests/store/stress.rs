@@ -217,10 +217,5 @@ fn run(seed: u64) {
 
 #[test]
 fn everything_at_once_keeps_the_promises() {
-    let runs = std::env::var("STRESS_RUNS").map_or(6, |runs| runs.parse().expect("a number"));
-    std::thread::scope(|scope| {
-        for lane in 0..3 {
-            scope.spawn(move || (lane..runs).step_by(3).for_each(run));
-        }
-    });
+    crate::run_seeds("STRESS_RUNS", 6, 3, run);
 }

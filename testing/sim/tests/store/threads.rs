@@ -104,10 +104,5 @@ fn run(seed: u64) {
 
 #[test]
 fn overlapping_jobs_keep_the_promises() {
-    let runs = std::env::var("THREADED_RUNS").map_or(24, |runs| runs.parse().expect("a number"));
-    std::thread::scope(|scope| {
-        for lane in 0..6 {
-            scope.spawn(move || (lane..runs).step_by(6).for_each(run));
-        }
-    });
+    crate::run_seeds("THREADED_RUNS", 24, 6, run);
 }
