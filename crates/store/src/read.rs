@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 
 use crate::commit::check_key;
+use crate::table::Edge;
 use crate::tree::{Forest, Lookup, Reach, Tree};
 use crate::{Error, Head, Result, Seq, ShardId, limits};
 
@@ -110,8 +111,7 @@ impl Scan {
     /// The keys that begin with `prefix`.
     pub fn prefix(shard: ShardId, prefix: impl Into<Bytes>) -> Self {
         let start: Bytes = prefix.into();
-        let last = start.iter().rposition(|&byte| byte != u8::MAX);
-        let end = last.map(|last| [&start[..last], &[start[last] + 1]].concat().into());
+        let end = Edge::after_prefix(start.to_vec()).key().cloned();
         Self { start, end, ..Self::all(shard) }
     }
 

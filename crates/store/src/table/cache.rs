@@ -1,6 +1,6 @@
 //! The one cache of blocks, for every table of every shard.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use quick_cache::sync::DefaultLifecycle;
@@ -20,6 +20,8 @@ pub(crate) struct Cache {
     pub(super) pins: Allowance,
     /// Blocks that reads had to fetch from a file.
     pub misses: AtomicU64,
+    /// Threads that are waiting for a block from a file.
+    pub(super) waiting: AtomicU32,
 }
 
 /// How much a new item deserves to stay.
@@ -60,6 +62,7 @@ impl Cache {
             capacity: capacity.into(),
             pins: Allowance::new(capacity / 8),
             misses: 0.into(),
+            waiting: 0.into(),
         }
     }
 

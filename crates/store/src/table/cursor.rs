@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use super::block::Block;
 use super::cache::Rank;
+use super::ceilings::ceiling;
 use super::frame::Location;
 use super::parts::Top;
 use super::{Access, Direction, Edge, Reader, Record, Span, Step, TableMeta, overlapping};
@@ -45,6 +46,7 @@ pub(crate) struct Cursor<'a> {
     data: Level,
     key: Vec<u8>,
     has_key: bool,
+    is_at_ceiling: bool,
     /// Where the next key is put together.
     next: Vec<u8>,
     /// Bytes of the current table that were read ahead, and their offset.
@@ -58,8 +60,14 @@ struct Level {
     at: usize,
 }
 
+/// The first bound at or above `edge` names the one block that can hold both sides of it.
+fn around(bounds: &Block, edge: &Edge) -> usize {
+    bounds.below(edge).min(bounds.len().saturating_sub(1))
+}
+
 impl<'a> Cursor<'a> {
     /// At the first key of `span` in `direction`, for a caller that wants about `wanted` keys.
+    /// In reverse it may stop short of that, [at a ceiling](Self::is_at_ceiling).
     pub fn new(
         reader: Reader<'a>,
         tables: &'a [TableMeta],
@@ -70,7 +78,7 @@ impl<'a> Cursor<'a> {
         let mut cursor = Self {
             reader,
             direction,
-            tables,
+            tables: overlapping(tables, span),
             span: span.clone(),
             wanted: wanted as u64,
             exit: Edge::End,
@@ -80,11 +88,39 @@ impl<'a> Cursor<'a> {
             data: Level::default(),
             key: Vec::with_capacity(64),
             has_key: false,
+            is_at_ceiling: false,
             next: Vec::with_capacity(64),
             ahead: Default::default(),
         };
-        cursor.enter_span()?;
+        match cursor.ceiling()?.filter(|edge| *edge < span.end).as_ref().and_then(Edge::key) {
+            Some(key) => {
+                cursor.key.extend_from_slice(key);
+                cursor.is_at_ceiling = true;
+            }
+            None => cursor.enter_span()?,
+        }
         Ok(cursor)
+    }
+
+    /// For a reverse walk: an edge above all its keys, from the top block alone.
+    fn ceiling(&self) -> Step<Option<Edge>> {
+        let (Some(table), Direction::Reverse) = (self.table(), self.direction) else {
+            return Ok(None);
+        };
+        let top = self.reader.top(table)?;
+        let number = around(&top.partitions, (&self.span.end).min(&table.span.end));
+        let partition = self.reader.partition(table, &top, number)?;
+        let Some(own) = partition.and_then(|it| ceiling(it.ceilings, self.span.prefix())) else {
+            return Ok(Some(table.span.end.clone()));
+        };
+        let earlier = number.checked_sub(1).map(|at| Edge::after(&top.partitions.key(at)));
+        Ok([own, table.span.start.clone()].into_iter().chain(earlier).max())
+    }
+
+    /// Whether its key is only one that all its real keys come after. It has read no index or data
+    /// yet, and has no [`record`](Self::record) until it moves on.
+    pub fn is_at_ceiling(&self) -> bool {
+        self.is_at_ceiling
     }
 
     /// The table that it is in, or `None` once it has ended.
@@ -112,6 +148,9 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn advance(&mut self) -> Step<()> {
+        if self.is_at_ceiling {
+            return self.enter_span();
+        }
         self.data.at = self.direction.step(self.data.at);
         match self.table() {
             Some(table) if !self.settle(table)? => self.seek(&self.exit.clone()),
@@ -124,6 +163,9 @@ impl<'a> Cursor<'a> {
         let Some(table) = self.table() else { return Ok(()) };
         if !self.direction.is_short_of(&self.key, edge) {
             return Ok(());
+        }
+        if self.is_at_ceiling {
+            return self.seek(edge);
         }
         let at = self.direction.first(self.data.block.below(edge));
         if at < self.data.block.len() {
@@ -153,6 +195,7 @@ impl<'a> Cursor<'a> {
     }
 
     fn enter_span(&mut self) -> Step<()> {
+        self.is_at_ceiling = false;
         loop {
             self.tables = overlapping(self.tables, &self.span);
             match self.table() {
@@ -171,15 +214,13 @@ impl<'a> Cursor<'a> {
         self.exit = self.direction.exit(&span).clone();
         self.ahead = Default::default();
 
-        // The first bound at or above the edge names the one block that can hold both sides of it.
-        let around = |bounds: &Block| bounds.below(edge).min(bounds.len().saturating_sub(1));
         let top = self.reader.top(table)?;
-        self.partition = around(&top.partitions);
+        self.partition = around(&top.partitions, edge);
         self.top = Some(top);
         if !self.load_index(table)? {
             return Ok(false);
         }
-        self.index.at = around(&self.index.block);
+        self.index.at = around(&self.index.block, edge);
         if !self.load_data(table)? {
             return Err(self.reader.malformed(table));
         }

@@ -11,6 +11,7 @@
 
 mod block;
 mod cache;
+mod ceilings;
 mod cursor;
 mod frame;
 mod parts;

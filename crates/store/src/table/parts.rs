@@ -3,7 +3,7 @@
 //! ```text
 //! data   = block of  key -> (seq * 2 + is_deleted):varint value
 //! index  = block of  bound -> data:location
-//! top    = ranges, then a block of  bound -> filter:location index:location
+//! top    = ranges, then a block of  bound -> filter:location index:location ceilings
 //! filter = seed:u64 fingerprint:u8*
 //! ```
 //!
@@ -40,9 +40,11 @@ pub(super) struct Top {
     pub partitions: Block,
 }
 
-pub(super) struct Partition {
+pub(super) struct Partition<'a> {
     pub filter: Location,
     pub index: Location,
+    /// For [`ceiling`](super::ceilings::ceiling).
+    pub ceilings: &'a [u8],
 }
 
 /// A block of any kind, as the cache holds it.
@@ -88,15 +90,16 @@ impl<'a> Record<'a> {
     }
 }
 
-impl Partition {
+impl<'a> Partition<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         self.filter.encode(out);
         self.index.encode(out);
+        out.extend_from_slice(self.ceilings);
     }
 
-    pub fn decode(mut payload: &[u8]) -> Option<Self> {
-        let filter = Location::decode(&mut payload)?;
-        Some(Self { filter, index: Location::decode(&mut payload)? })
+    pub fn decode(mut payload: &'a [u8]) -> Option<Self> {
+        let (filter, index) = (Location::decode(&mut payload)?, Location::decode(&mut payload)?);
+        Some(Self { filter, index, ceilings: payload })
     }
 }
 

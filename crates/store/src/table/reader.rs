@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use xorf::{Filter, Xor8};
@@ -23,6 +24,11 @@ const SMALL_TABLE: u64 = 128 << 10;
 
 /// A larger one's top block comes with this much before it: the last partition's filter and index.
 const BEFORE_TOP: u64 = 12 << 10;
+
+/// Once this many threads wait for the disk, a read that may not wait leaves the files alone. A miss
+/// starts a request, so a line of reads would fill the disk's queue ahead of commits, with pages that
+/// are evicted before their turn comes.
+const CROWD: u32 = 24;
 
 /// What a read may do for a block that is not cached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,7 +144,7 @@ impl Reader<'_> {
         &self,
         table: &'t TableMeta,
         number: usize,
-        partition: &Partition,
+        partition: &Partition<'_>,
         last: bool,
     ) -> Step<Option<Cow<'t, Arc<Xor8>>>> {
         if let Some(pinned) = table.pins.filter(number) {
@@ -214,7 +220,7 @@ impl Reader<'_> {
         &self,
         table: &'t TableMeta,
         number: usize,
-        partition: &Partition,
+        partition: &Partition<'_>,
     ) -> Step<Cow<'t, Block>> {
         if let Some(pinned) = table.pins.index(number) {
             return Ok(Cow::Borrowed(pinned));
@@ -227,12 +233,12 @@ impl Reader<'_> {
     }
 
     /// Partition number `at`, if there are that many.
-    pub(super) fn partition(
+    pub(super) fn partition<'t>(
         &self,
         table: &TableMeta,
-        top: &Top,
+        top: &'t Top,
         at: usize,
-    ) -> Step<Option<Partition>> {
+    ) -> Step<Option<Partition<'t>>> {
         let payload = (at < top.partitions.len()).then(|| top.partitions.entry(at).1);
         payload
             .map(|bytes| Partition::decode(bytes).ok_or_else(|| self.malformed(table)))
@@ -288,15 +294,23 @@ impl Reader<'_> {
         at: Location,
         among: Range<u64>,
     ) -> Step<Bytes> {
+        let waiting = &self.cache.waiting;
+        if self.access == Access::Memory && waiting.load(Relaxed) >= CROWD {
+            return Err(Stop::NeedsDisk);
+        }
         let file = self.file_with(table, at)?;
         // Even for one block: a read that finds its pages missing lets the kernel guess at more.
         file.prefetch(among);
-        Ok(Bytes::from(match self.access {
-            Access::Memory => {
-                file.read_resident(at.offset, at.len as usize).ok_or(Stop::NeedsDisk)?
-            }
-            _ => file.read(at.offset, at.len as usize)?,
-        }))
+        if self.access == Access::Memory {
+            return Ok(file
+                .read_resident(at.offset, at.len as usize)
+                .ok_or(Stop::NeedsDisk)?
+                .into());
+        }
+        waiting.fetch_add(1, Relaxed);
+        let read = file.read(at.offset, at.len as usize);
+        waiting.fetch_sub(1, Relaxed);
+        Ok(read?.into())
     }
 
     fn file_with(&self, table: &TableMeta, location: Location) -> Step<Arc<Handle>> {

@@ -5,6 +5,8 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::shared_prefix;
+
 /// A place between keys. Seeking to one means the same in both directions.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Edge {
@@ -40,6 +42,14 @@ impl Edge {
         Edge::Before([key, &[0]].concat().into())
     }
 
+    /// Just above the keys that start with `prefix`.
+    pub fn after_prefix(mut prefix: Vec<u8>) -> Self {
+        let Some(last) = prefix.iter().rposition(|&byte| byte != u8::MAX) else { return Edge::End };
+        prefix.truncate(last + 1);
+        prefix[last] += 1;
+        Edge::Before(prefix.into())
+    }
+
     /// The lowest key above this edge.
     pub fn key(&self) -> Option<&Bytes> {
         match self {
@@ -66,6 +76,15 @@ impl Span {
 
     pub fn overlaps(&self, other: &Span) -> bool {
         self.start < other.end && other.start < self.end
+    }
+
+    /// What all its keys start with.
+    pub fn prefix(&self) -> &[u8] {
+        let (Some(start), Some(end)) = (self.start.key(), self.end.key()) else { return &[] };
+        let shared = shared_prefix(start, end);
+        // The range of a prefix ends at that prefix with its last byte raised.
+        let raised = start.get(shared).and_then(|byte| byte.checked_add(1));
+        &start[..shared + usize::from(raised.is_some_and(|byte| end[shared..] == [byte]))]
     }
 
     /// The keys that are in both.

@@ -36,10 +36,7 @@ impl Stems {
 
     /// False if no range overlaps `span`.
     pub fn may_touch(&self, span: &Span) -> bool {
-        let shared = match (span.start.key(), span.end.key()) {
-            (Some(start), Some(end)) => &start[..shared_prefix(start, end)],
-            _ => &[],
-        };
+        let shared = span.prefix();
         self.lengths.iter().skip(shared.len() / STEP + 1).any(|&used| used) || self.may_hold(shared)
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use xorf::{Filter, Xor8};
 
 use super::block::Block;
+use super::ceilings::ceiling;
 use super::parts::Top;
 use super::{Access, Cache, Reader, Record, Step, TableMeta, key_hash};
 use crate::disk::Files;
@@ -48,6 +49,7 @@ fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
                 let sound = previous.is_none_or(|previous| previous < key)
                     && (top.partitions.rank(&key), index.rank(&key)) == (number, block)
                     && filter.contains(&key_hash(&key))
+                    && ceiling(partition.ceilings, &key).is_none_or(|edge| edge.is_above(&key))
                     && Record::decode(data.entry(at).1).is_some_and(|it| it.seq < table.horizon);
                 if !sound {
                     return Err(reader.malformed(table));

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::block::{self, Builder, shared_prefix};
+use super::ceilings::Ceilings;
 use super::frame::{self, Location};
 use super::parts::{Partition, encode_filter};
 use super::pins::Pins;
@@ -31,6 +32,7 @@ pub(crate) struct Writer<'a> {
     index: Builder,
     top: Builder,
     hashes: Vec<u64>,
+    ceilings: Ceilings,
     ranges: Ranges,
     range_bytes: usize,
     first_key: Option<Bytes>,
@@ -90,6 +92,7 @@ impl<'a> Writer<'a> {
             index: Builder::default(),
             top: Builder::default(),
             hashes: Vec::new(),
+            ceilings: Ceilings::default(),
             ranges: Ranges::default(),
             range_bytes: 0,
             first_key: None,
@@ -110,6 +113,9 @@ impl<'a> Writer<'a> {
         // A large value gets a block of its own, so that reading its neighbours stays cheap.
         if self.data.size() >= self.block_bytes || size >= self.block_bytes {
             self.finish_data(Some(key))?;
+        }
+        if !self.hashes.is_empty() {
+            self.ceilings.add(&self.last_key, Some(key));
         }
         self.data.add(key, |out| record.encode(out));
         self.hashes.push(key_hash(key));
@@ -185,7 +191,11 @@ impl<'a> Writer<'a> {
             let filter = self.output.frame(&mut self.body, false)?;
             self.index.finish(&mut self.body);
             let index = self.output.frame(&mut self.body, false)?;
-            self.top.add(bound, |out| Partition { filter, index }.encode(out));
+            self.ceilings.add(&self.last_key, None);
+            self.ceilings.finish(&mut self.body);
+            self.top
+                .add(bound, |out| Partition { filter, index, ceilings: &self.body }.encode(out));
+            self.body.clear();
         }
         Ok(())
     }

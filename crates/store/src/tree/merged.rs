@@ -12,6 +12,10 @@ use crate::table::{Cursor, Direction, Edge, Moment, Reader, Record, Span, Step};
 pub(super) trait Source {
     /// The current key, or `None` at the end. The other methods need one.
     fn key(&self) -> Option<&[u8]>;
+    /// See [`Cursor::is_at_ceiling`].
+    fn is_at_ceiling(&self) -> bool {
+        false
+    }
     fn record(&self) -> Step<(Moment, Record<'_>)>;
     /// The current `value`, to keep.
     fn keep(&self, value: &[u8]) -> Bytes;
@@ -52,7 +56,7 @@ impl<'a> Merged<'a> {
             }
         }
         let mut merged = Self { direction, sources, order: Vec::new() };
-        merged.sort();
+        merged.sort()?;
         Ok(merged)
     }
 
@@ -75,21 +79,35 @@ impl<'a> Merged<'a> {
             }
             self.sink(place);
         }
-        Ok(())
+        self.pass_ceilings()
     }
 
     pub fn skip_to(&mut self, edge: &Edge) -> Step<()> {
         for &at in &self.order {
             self.sources[at].skip_to(edge)?;
         }
-        self.sort();
+        self.sort()
+    }
+
+    /// How many runs it has had no need to read.
+    pub fn spared(&self) -> usize {
+        self.sources.iter().filter(|source| source.is_at_ceiling()).count()
+    }
+
+    /// A run is read only once the walk has come to its ceiling.
+    fn pass_ceilings(&mut self) -> Step<()> {
+        while let Some(&at) = self.order.first().filter(|&&at| self.sources[at].is_at_ceiling()) {
+            self.sources[at].advance()?;
+            self.sink(0);
+        }
         Ok(())
     }
 
-    fn sort(&mut self) {
+    fn sort(&mut self) -> Step<()> {
         self.order.clear();
         self.order.extend(0..self.sources.len());
         (0..self.order.len()).rev().for_each(|place| self.sink(place));
+        self.pass_ceilings()
     }
 
     /// Moves the source at `place` back among the sorted ones behind it, or out if it has ended.
@@ -111,6 +129,10 @@ impl<'a> Merged<'a> {
 impl Source for Cursor<'_> {
     fn key(&self) -> Option<&[u8]> {
         Cursor::key(self)
+    }
+
+    fn is_at_ceiling(&self) -> bool {
+        Cursor::is_at_ceiling(self)
     }
 
     fn record(&self) -> Step<(Moment, Record<'_>)> {

@@ -19,6 +19,8 @@ struct Walk {
     oldest: Option<Seq>,
     /// Stretches with no live key.
     gaps: Vec<Gap>,
+    /// How many of the runs their ceilings kept it out of.
+    spared: usize,
 }
 
 impl View<'_> {
@@ -36,7 +38,9 @@ impl View<'_> {
                 walk = self.walk(scan, last, runs)?;
             }
             let learned = question.fact(&walk.page, walk.oldest, at);
-            if let Some(learned) = learned.filter(|it| it.runs(runs).len() < runs.len()) {
+            if let Some(learned) =
+                learned.filter(|it| it.runs(runs).len() + walk.spared < runs.len())
+            {
                 recall.learn(learned);
             }
         }
@@ -99,7 +103,7 @@ fn take_page(
         }
     }
     dead.end_streak();
-    Ok(Walk { page, oldest, gaps: dead.found })
+    Ok(Walk { page, oldest, gaps: dead.found, spared: keys.spared() })
 }
 
 /// The deleted keys that one scan meets.

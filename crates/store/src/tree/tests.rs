@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use proptest::test_runner::{Config, RngSeed};
+use proptest::test_runner::{Config, RngSeed, TestRunner};
 
 use super::merge::Stretch;
 use super::*;
@@ -248,7 +248,10 @@ impl Rig {
 
     /// Checks `scan`, and a point read of its start, with and without the disk.
     fn check(&self, scan: Scan, at: Seq) {
-        let model = &self.history[at as usize].0;
+        self.check_against(&self.history[at as usize].0, scan, at);
+    }
+
+    fn check_against(&self, model: &Model, scan: Scan, at: Seq) {
         let in_range = |key: &Bytes| scan.end.as_ref().is_none_or(|end| key < end);
         let mut entries: Vec<Item> = (model.range(scan.start.clone()..))
             .filter(|(key, _)| in_range(key))
@@ -462,6 +465,74 @@ fn a_second_scan_leaves_out_expired_runs_only_while_they_are() {
     assert!(!latest_needs_oldest(&rig, usize::MAX));
     rig.act(Action::RollBack { age: 1 });
     assert!(latest_needs_oldest(&rig, usize::MAX));
+}
+
+#[test]
+fn a_first_scan_of_rising_ids_reads_only_the_runs_that_it_needs() {
+    let rig = Rig::new(1 << 22, 1 << 20);
+    let message = |chat: u64, id: Seq| Bytes::from(format!("c/{chat}/m/{id:04}"));
+    for seq in 1..=9 {
+        let mut log = Vec::new();
+        entry::begin(&mut log, seq);
+        for key in (0..40).flat_map(|chat| [message(chat, seq), format!("c/{chat}/name").into()]) {
+            LoggedOp::Put { key: &key, value: b"" }.encode(&mut log);
+        }
+        entry::finish(&mut log, SHARD);
+        rig.tree.append(&rig.forest, &log);
+        rig.flush(seq);
+    }
+    let runs = rig.tree.tables().0.runs().to_vec();
+    for chat in 0..40 {
+        let scan = Scan::prefix(SHARD, format!("c/{chat}/m/")).reverse().limit(2);
+        let Ok(Lookup::Found(page)) = rig.tree.scan(&rig.forest, &scan, 9, Reach::Disk) else {
+            panic!("the scan of {chat} needed an old run");
+        };
+        assert_eq!(Vec::from_iter(page.entries.iter().map(|item| item.version)), [9, 8]);
+        assert_eq!(page.cursor, Some(message(chat, 7)));
+        // The first scan has pinned their top blocks, and no other block of theirs can be read.
+        for table in runs[4..].iter().flat_map(|run| run.tables.iter()) {
+            rig.forest.files().remove(table.name(SHARD)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn conversations_read_right_whether_or_not_their_ids_rise() {
+    let mut rng = TestRunner::deterministic().new_rng();
+    let (rig, mut model) = (Rig::new(1 << 22, 2000), BTreeMap::new());
+    for seq in 1..=40 {
+        let mut log = Vec::new();
+        entry::begin(&mut log, seq);
+        for _ in 0..rng.random_range(1..150) {
+            let id = if rng.random_range(0..50) == 0 {
+                rng.random_range(0..500)
+            } else {
+                10 * seq + rng.random_range(0..10)
+            };
+            let key = Bytes::from(format!("c/{}/m/{id:03}", rng.random_range(0..12)));
+            if rng.random_range(0..5) == 0 {
+                LoggedOp::Delete { key: &key }.encode(&mut log);
+                model.remove(&key);
+            } else {
+                LoggedOp::Put { key: &key, value: b"" }.encode(&mut log);
+                model.insert(key, Versioned { value: Bytes::new(), version: seq });
+            }
+        }
+        entry::finish(&mut log, SHARD);
+        rig.tree.append(&rig.forest, &log);
+        rig.flush(seq);
+        if seq.is_multiple_of(15) {
+            rig.merge_all().unwrap();
+        }
+        for chat in 0..12 {
+            let scan = Scan::prefix(SHARD, format!("c/{chat}/m/")).reverse();
+            let older =
+                scan.clone().resume(format!("c/{chat}/m/{:03}", rng.random_range(0..500)).into());
+            for scan in [scan, older] {
+                rig.check_against(&model, scan.limit(rng.random_range(0..60)), seq);
+            }
+        }
+    }
 }
 
 #[test]
