@@ -33,7 +33,7 @@ impl Core {
     fn flush(&self, shard: ShardId, seq: Seq) -> Locked<'_> {
         let tree = self.tree(shard);
         let flushed =
-            self.write_tables(shard, false, 0.0, |output| tree.flush(&self.forest, seq, output));
+            self.write_tables(shard, 0, 0.0, |output| tree.flush(&self.forest, seq, output));
         let mut planner = self.maintenance.planner.lock();
         match flushed {
             Ok(run) => {
@@ -71,8 +71,10 @@ impl Core {
 
     fn merge(&self, shard: ShardId, mut merge: Merge, rest: f64) -> Locked<'_> {
         let tree = self.tree(shard);
-        let holds_most = merge.takes_oldest(&tree.tables().0);
-        let step = self.write_tables(shard, holds_most, rest, |output| {
+        // The oldest runs hold most of the store, so the size of its indexes is theirs to keep down.
+        let is_oldest = merge.takes_oldest(&tree.tables().0);
+        let among = if is_oldest { self.maintenance.planner.lock().merges.bytes } else { 0 };
+        let step = self.write_tables(shard, among, rest, |output| {
             tree.merge_step(&self.forest, &merge, output)
         });
         let mut planner = self.maintenance.planner.lock();
@@ -131,11 +133,12 @@ impl Core {
         }
     }
 
-    /// Each stretch of the work is followed by `rest` times its length.
+    /// The new tables are `among` so many bytes of others. Each stretch of the work is followed by
+    /// `rest` times its length.
     fn write_tables<T>(
         &self,
         shard: ShardId,
-        holds_most: bool,
+        among: u64,
         rest: f64,
         work: impl Fn(&Output<'_>) -> Result<T>,
     ) -> Result<T> {
@@ -153,7 +156,7 @@ impl Core {
             pause: &pause,
             next_id: &|| self.new_table_id(),
             table_bytes: usual.min(room.max(usual / 64)),
-            block_bytes: budget.block(holds_most),
+            block_bytes: budget.block(among),
             cancelled: &self.closing,
         };
         self.attempt(shard, || work(&output))

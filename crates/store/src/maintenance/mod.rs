@@ -48,6 +48,8 @@ pub(crate) struct Maintenance {
     last_batch: AtomicU64,
     /// When the heap was last trimmed, likewise.
     last_trim: AtomicU64,
+    /// How many shards the planner has heard of.
+    written_shards: AtomicU64,
 }
 
 impl Maintenance {
@@ -61,6 +63,7 @@ impl Maintenance {
             is_poked: AtomicBool::new(false),
             last_batch: AtomicU64::new(0),
             last_trim: AtomicU64::new(0),
+            written_shards: AtomicU64::new(0),
         }
     }
 
@@ -116,15 +119,19 @@ impl Core {
         for shard in self.forest.take_notices() {
             planner.noticed(shard, self.tree(shard).status(&self.forest), now);
         }
+        self.maintenance.written_shards.store(planner.reviews.shards() as u64, Ordering::Relaxed);
 
         // Reads make logs weigh more and the cache larger, but alone they must not cause a write.
+        let withheld = self.forest.withheld();
+        let push_back = planner.budget.push_back(withheld).start;
         let limit = match self.maintenance.last_batch.load(Ordering::Relaxed) {
-            0 => planner.budget.push_back().start,
-            _ => planner.budget.logs(self.forest.cache_memory() + self.forest.withheld()),
+            0 => push_back,
+            _ => planner.budget.logs(self.forest.cache_memory(), withheld),
         };
         planner.choose_logs(limit, now);
         self.close_logs(&mut planner, now);
-        let jobs: Vec<_> = std::iter::from_fn(|| planner.next_job(limit, now, is_idle)).collect();
+        let jobs: Vec<_> =
+            std::iter::from_fn(|| planner.next_job(limit..push_back, now, is_idle)).collect();
         *self.maintenance.overfull.lock() = planner.flushes.overfull(planner.budget);
         let mut throttle = self.maintenance.throttle.lock();
         (throttle.merges, throttle.stuck) = (planner.merge_pressure(now), planner.flushes.damaged);

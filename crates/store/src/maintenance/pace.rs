@@ -60,7 +60,7 @@ impl Throttle {
     /// From 0, when commits run freely, to 1, when they crawl.
     pub fn pressure(&self, forest: &Forest) -> f64 {
         let logs = forest.log_memory().saturating_sub(self.stuck);
-        pressure(logs, Budget(forest.memory()).push_back()).max(self.merges)
+        pressure(logs, Budget(forest.memory()).push_back(forest.withheld())).max(self.merges)
     }
 
     /// Charges for what the logs have grown by, and gives how long commits must wait before this

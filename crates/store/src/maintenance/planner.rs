@@ -1,6 +1,7 @@
 //! Decides what background work runs, and how much of it at once.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::compact::{Compaction, Progress};
@@ -24,8 +25,8 @@ const WAIT_PER_WORKER: Duration = Duration::from_millis(500);
 const MERGE_REST: f64 = 2.0;
 
 /// Commits slow down as merges fall behind: by a shard's runs, and by seconds of waiting.
-const TOO_DEEP: std::ops::Range<u64> = 26..52;
-const TOO_LATE_MS: std::ops::Range<u64> = 10_000..40_000;
+const TOO_DEEP: Range<u64> = 26..52;
+const TOO_LATE_MS: Range<u64> = 10_000..40_000;
 
 /// Under load, a review is followed by this many times its length of rest.
 const REVIEW_REST: u32 = 30;
@@ -164,10 +165,11 @@ impl Planner {
     }
 
     /// The next job to start, if there is one and room for it. Work that is on time gets few
-    /// workers, so that commits do not feel it, and more as it falls behind.
-    pub fn next_job(&mut self, limit: u64, now: Duration, is_idle: bool) -> Option<Job> {
+    /// workers, so that commits do not feel it, and more as it falls behind: for flushes, as the
+    /// logs grow through the range `late`.
+    pub fn next_job(&mut self, late: Range<u64>, now: Duration, is_idle: bool) -> Option<Job> {
         let hurry = is_idle || !self.compactions.is_empty();
-        let behind = pressure(self.flushes.backlog(), limit..self.budget.push_back().start);
+        let behind = pressure(self.flushes.backlog(), late);
         let flushers =
             if hurry { usize::MAX } else { 4 + (behind * self.most.flushes as f64) as usize };
         if self.running.flushes < flushers.min(self.most.flushes)

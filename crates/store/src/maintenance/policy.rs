@@ -25,19 +25,26 @@ const LEAST_UPPER_SHARE: f64 = 0.35;
 /// Bytes of filter for each key.
 const FILTER_BYTES: f64 = 1.23;
 
+/// About the bytes of index for each data block.
+const INDEX_BYTES: u64 = 32;
+
 /// Sizes that scale with the memory budget, down to the few kilobytes that tests use.
 #[derive(Clone, Copy)]
 pub(super) struct Budget(pub u64);
 
 impl Budget {
-    /// Flushing keeps all logs together under this. They borrow what the cache does not use.
-    pub fn logs(self, cached: u64) -> u64 {
-        (self.0 / 4 * 3).saturating_sub(cached).clamp(self.0 / 8 * 3, self.0 / 8 * 5)
+    /// Flushing keeps all logs together under this. They borrow what the cache does not use, and
+    /// give way to what is `withheld` once the cache has.
+    pub fn logs(self, cached: u64, withheld: u64) -> u64 {
+        let room = (self.0 / 4 * 3).saturating_sub(withheld);
+        room.saturating_sub(cached).clamp(room.min(self.0 / 8 * 3), self.0 / 8 * 5)
     }
 
-    /// Commits slow down from nothing to a crawl as the logs grow through this range.
-    pub fn push_back(self) -> Range<u64> {
-        self.0 / 4 * 3..self.0 / 8 * 7
+    /// Commits slow down from nothing to a crawl as the logs grow through this range. It falls as
+    /// memory is `withheld`, which is half at most, and stays above where flushes start.
+    pub fn push_back(self, withheld: u64) -> Range<u64> {
+        let start = self.0 / 4 * 3 - withheld / 8 * 7;
+        start..start + self.0 / 8
     }
 
     /// One shard's log is flushed at this size, which bounds what a read must load and index.
@@ -60,10 +67,11 @@ impl Budget {
         (shard_bytes / 16).clamp((self.0 / 2).clamp(512, 8 << 20), 64 << 20)
     }
 
-    /// The size of data blocks. Where the keys are too many to cache, it is the index that should
-    /// fit, and larger blocks make it smaller.
-    pub fn block(self, holds_most: bool) -> usize {
-        (self.0 / 32).clamp(128, if holds_most { 16 << 10 } else { 4 << 10 }) as usize
+    /// The size of data blocks, for a run that is among `bytes` of others like it. Small blocks are
+    /// the quickest to read, so they grow only as far as keeps the indexes within an eighth of the budget.
+    pub fn block(self, bytes: u64) -> usize {
+        let needed = (bytes * INDEX_BYTES / (self.0 / 8).max(1)).next_power_of_two();
+        needed.clamp(4 << 10, 16 << 10).min((self.0 / 32).max(128)) as usize
     }
 
     /// The share of a shard that may lie above its oldest run, in a store of `records` keys. On

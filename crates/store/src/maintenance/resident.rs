@@ -20,17 +20,26 @@ const ALLOWANCE: u64 = 104 << 20;
 const TRIMS: [(u64, Duration); 2] =
     [(ALLOWANCE, Duration::from_secs(30)), (116 << 20, Duration::from_secs(1))];
 
-/// How much of `budget` to leave unspent in a process of `resident` bytes: at most half.
-fn withheld(budget: u64, resident: u64) -> u64 {
+/// What a written shard takes outside the budget, with a table or two, at the height of a checkpoint.
+const SHARD_BYTES: u64 = 2 << 10;
+
+/// The allowance has room for that much of so many shards.
+const FREE_SHARDS: u64 = 8192;
+
+/// How much of `budget` to leave unspent in a process of `resident` bytes: at most half. Room for
+/// `shards` is left beforehand, since a heap that has once held the whole budget does not shrink.
+fn withheld(budget: u64, resident: u64, shards: u64) -> u64 {
     let calm = (budget / 8 * 7).saturating_add(ALLOWANCE);
-    resident.saturating_sub(calm).min(budget / 8) * 4
+    let for_shards = shards.saturating_sub(FREE_SHARDS) * SHARD_BYTES;
+    (4 * resident.saturating_sub(calm) + for_shards).min(budget / 2)
 }
 
 impl Core {
     pub(super) fn watch_resident(self: &Arc<Self>, now: Duration) {
         let Some(resident) = self.options.resident.map(|resident| resident()) else { return };
         let budget = self.options.memory;
-        self.forest.withhold(withheld(budget, resident));
+        let shards = self.maintenance.written_shards.load(Ordering::Relaxed);
+        self.forest.withhold(withheld(budget, resident, shards));
 
         // After a burst, the allocator may be holding on to far more than the store can give up.
         let last_trim = &self.maintenance.last_trim;

@@ -46,6 +46,11 @@ pub(super) enum Verdict {
 }
 
 impl Reviews {
+    /// How many shards it has heard of, which is all that were ever written.
+    pub fn shards(&self) -> usize {
+        self.shards.len()
+    }
+
     /// Notes that a shard has changed.
     pub fn changed(&mut self, shard: ShardId, now: Duration) {
         if !std::mem::replace(&mut self.shards.entry(shard).or_default().is_queued, true) {

@@ -1,4 +1,4 @@
-//! A shard's unflushed log in memory: the same bytes as on disk, in chunks that never move.
+//! A shard's unflushed log in memory: the same bytes as on disk, in chunks.
 
 use std::ops::RangeInclusive;
 
@@ -8,8 +8,11 @@ use crate::Seq;
 use crate::format::entry::{self, Entry, HEADER, LoggedOp};
 use crate::table::{Moment, Record};
 
-/// A new chunk is about an eighth of the log within these sizes, so a small log wastes little.
+/// A log grows by about an eighth at a time, within these sizes, so a small one wastes little.
 const CHUNK_BYTES: RangeInclusive<usize> = 128..=32 << 10;
+
+/// Up to this size the last chunk itself grows, since each new one costs a hundred bytes to keep.
+const SMALL_CHUNK: usize = 2 << 10;
 
 const CACHE_LINE: usize = 64;
 
@@ -58,9 +61,7 @@ impl Log {
         for entry in entry::entries(entries) {
             let bytes = entries.split_off(..entry.size()).expect("the entry came from there");
             if bytes.len() > self.open.capacity() - self.open.len() {
-                self.seal();
-                let usual = (self.sealed_bytes / 8).clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
-                self.open = Vec::with_capacity(usual.next_power_of_two().max(bytes.len()));
+                self.make_room(bytes.len());
             }
             self.open.extend_from_slice(bytes);
             self.last_seq = entry.seq;
@@ -68,6 +69,16 @@ impl Log {
                 self.seal();
             }
         }
+    }
+
+    fn make_room(&mut self, len: usize) {
+        let eighth = (self.sealed_bytes + self.open.len()) / 8;
+        let usual = eighth.clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end()).next_power_of_two();
+        let room = usual.max(len);
+        if self.open.len() + room > SMALL_CHUNK {
+            self.seal();
+        }
+        self.open.reserve_exact(room);
     }
 
     fn seal(&mut self) {
