@@ -11,13 +11,13 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use shardroot_load::{Control, Library, LoadArgs, Reply, Report, Session, Target, Usage};
+use shardroot_load::{Control, Library, LoadArgs, Reply, Report, Second, Session, Target, Usage};
 use shardroot_store::disk::OsDisk;
 use shardroot_store::env::Env;
 use shardroot_store::observer::{Observer, POLL_INTERVAL};
@@ -49,12 +49,18 @@ struct Args {
     /// Run one backup after another, to a folder on the same disk
     #[arg(long, value_name = "KIND", num_args = 0..=1, default_missing_value = "full")]
     backup: Option<Backups>,
+    /// Keep the backups under this folder instead
+    #[arg(long, value_name = "DIR", requires = "backup")]
+    backup_in: Option<PathBuf>,
     /// Prune all but the newest after each backup
     #[arg(long, requires = "backup")]
     prune: bool,
     /// How many times to run the load alone, and then with company
     #[arg(long, default_value_t = 3)]
     rounds: usize,
+    /// Print each second's waits too
+    #[arg(long)]
+    timeline: bool,
     #[arg(long, default_value_t = Options::default().carry_limit)]
     carry_limit: u64,
     #[command(flatten)]
@@ -187,8 +193,8 @@ fn start_observers(args: &Args, dir: &Path, seq: Seq) -> Result<Vec<Group>> {
 }
 
 /// Says how many backups it made, and how fast.
-fn back_up_until(stop: &AtomicBool, dir: &Path, kind: Backups, prunes: bool) -> Result<Value> {
-    let place = tempfile::tempdir_in(dir.join(".."))?;
+fn back_up_until(stop: &AtomicBool, dir: &Path, kind: Backups, args: &Args) -> Result<Value> {
+    let place = tempfile::tempdir_in(args.backup_in.clone().unwrap_or(dir.join("..")))?;
     let mut backup = shardroot(&["backup", "--dir"], dir);
     backup.arg("--to").arg(place.path()).args((kind == Backups::Full).then_some("--full"));
     let mut prune = shardroot(&["backup", "prune", "--keep=1", "--from"], place.path());
@@ -196,7 +202,7 @@ fn back_up_until(stop: &AtomicBool, dir: &Path, kind: Backups, prunes: bool) -> 
     while !stop.load(Ordering::Relaxed) {
         bytes += result_of(&mut backup)?["bytes_copied"].as_u64().unwrap_or(0);
         count += 1;
-        if prunes {
+        if args.prune {
             result_of(&mut prune)?;
         }
     }
@@ -215,8 +221,18 @@ impl Noting {
         Self(store.clone(), Library::new(store.clone(), 8), Arc::default())
     }
 
-    fn run(&self, load: &LoadArgs) -> Report {
-        load.run(self, self.0.shards(), Control { warmup: WARMUP, ..Control::default() })
+    fn run(&self, load: &LoadArgs, timeline: bool) -> Report {
+        let mut print = |&Second { second, p50_ms, p99_ms, max_ms, .. }: &Second| {
+            let at = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+            let line = json!({ "second": second, "at": at, "p50_ms": p50_ms, "p99_ms": p99_ms, "max_ms": max_ms });
+            println!("{line}");
+        };
+        let each_second = timeline.then_some(&mut print as _);
+        load.run(
+            self,
+            self.0.shards(),
+            Control { warmup: WARMUP, each_second, ..Control::default() },
+        )
     }
 }
 
@@ -227,8 +243,8 @@ fn run_in_company(args: &Args, store: &Store, dir: &Path) -> Result<Report> {
     let (target, start, stop) = (Noting::new(store), Instant::now(), &AtomicBool::new(false));
     thread::scope(|scope| {
         let backups =
-            args.backup.map(|kind| scope.spawn(move || back_up_until(stop, dir, kind, args.prune)));
-        let report = target.run(&args.load);
+            args.backup.map(|kind| scope.spawn(move || back_up_until(stop, dir, kind, args)));
+        let report = target.run(&args.load, args.timeline);
         stop.store(true, Ordering::Relaxed);
         thread::sleep(Duration::from_secs(1));
         let stopped = groups.into_iter().map(|group| group.stop(&target.2.lock(), start.elapsed()));
@@ -262,11 +278,11 @@ fn main() -> Result<()> {
     if let Some(preload) = args.load.preload.take() {
         // The untimed run after it lets compaction catch up.
         let first = LoadArgs { preload: Some(preload), duration: SETTLE, ..args.load.clone() };
-        Noting::new(&store).run(&first);
+        Noting::new(&store).run(&first, false);
     }
     for _ in 0..args.rounds {
         args.load.seed += 1;
-        let alone = Noting::new(&store).run(&args.load);
+        let alone = Noting::new(&store).run(&args.load, args.timeline);
         print_commits("alone", &alone);
         let beside = run_in_company(&args, &store, &dir)?;
         print_commits("in company", &beside);
