@@ -8,7 +8,7 @@ use shardroot_store::image::{Blob, BlobKind, Piece, Source};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Head, Root, ShardId};
 
-use crate::pack::{self, Chunk, Class, Needs, Packer, Stock};
+use crate::pack::{self, Chunk, Class, Needs, PackId, Packer, Stock};
 use crate::record::{self, Contents, History, Numbers, Record, Stored};
 use crate::work::Meter;
 use crate::{Error, Place, Result, Work, history};
@@ -21,7 +21,7 @@ const READ_BYTES: u64 = 1 << 20;
 /// What a backup copies.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Scope {
-    /// Copies everything anew, and relies on nothing that the place holds.
+    /// Copies everything anew, and relies on no earlier backup.
     pub full: bool,
     /// Leaves out the commits since the last backup, so only the backup's own root can be restored.
     pub skip_history: bool,
@@ -56,7 +56,7 @@ struct Copier<'a> {
 
 /// Backs up the root of `snapshot`. If it is interrupted, the next one reuses what it copied.
 pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> Result<Made> {
-    let snapshot = snapshot.in_turns()?;
+    let snapshot = snapshot.in_background()?;
     let source = Source::new(snapshot.clone());
     let (image, numbers) = (source.image(), Numbers::list(place)?);
     let number = numbers.newest() + 1;
@@ -80,8 +80,8 @@ pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> R
         let mut held = Held::default();
         if !scope.full {
             parent.iter().for_each(|(record, contents)| held.add_backup(&stock, record, contents));
-            held.add_unfinished(place, &stock, number)?;
         }
+        held.add_unfinished(place, &stock, number, scope)?;
         let packer = Packer::new(place, &snapshot, number, held.chunks);
         let copier = Copier { source: &source, packer: &packer, meter, held: &held.blobs };
         let lacking = image.blobs().filter(|blob| copier.holds(blob).is_none());
@@ -100,8 +100,7 @@ pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> R
 
 impl Made {
     fn of(record: &Record, numbers: &Numbers, bytes_copied: u64) -> Self {
-        let history = record.usable_history(&numbers.kept);
-        let from_seq = history.map_or(record.head.seq, |history| history.base_seq);
+        let from_seq = record.first_seq(&numbers.kept);
         Self { number: record.number, head: record.head, bytes_copied, from_seq }
     }
 }
@@ -159,10 +158,23 @@ impl Held {
         self.blobs.retain(|_, blob| blob.chunks.iter().all(|chunk| stock.holds(chunk)));
     }
 
-    /// Adds what earlier tries at backup `number` copied.
-    fn add_unfinished(&mut self, place: &Place, stock: &Stock, number: u64) -> Result<()> {
+    /// Adds what earlier tries at backup `number` copied. A full backup checks it first.
+    fn add_unfinished(
+        &mut self,
+        place: &Place,
+        stock: &Stock,
+        number: u64,
+        scope: Scope,
+    ) -> Result<()> {
+        let chunks_of = |(pack, &len): (&PackId, &u64)| {
+            let chunks = pack.read_list(place, len)?;
+            if scope.full {
+                pack::read(place, &chunks)?;
+            }
+            Ok(chunks)
+        };
         let packs = stock.0.par_iter().filter(|(pack, _)| pack.backup == number);
-        let lists = packs.map(|(pack, &len)| unless_damaged(pack.read_list(place, len)));
+        let lists = packs.map(|pack| unless_damaged(chunks_of(pack)));
         self.chunks.extend(lists.collect::<Result<Vec<_>>>()?.into_iter().flatten().flatten());
         Ok(())
     }
@@ -224,8 +236,8 @@ impl Copier<'_> {
 
     /// A log grows, so the last backup often has its start.
     fn log(&self, blob: &Blob) -> Result<Vec<Chunk>> {
-        let bytes = self.read(blob, 0, blob.len)?;
-        self.source.image().check_log(blob.shard, &bytes)?;
+        let bytes = self.source.read_log(blob.shard)?;
+        self.meter.count(blob.len);
         let of_shard = self.held.range((blob.shard, Root([0; 32]))..=(blob.shard, Root([255; 32])));
         let earlier = of_shard.filter(|(_, held)| held.is_log).flat_map(|(_, held)| &held.chunks);
         let (mut chunks, mut rest) = (Vec::new(), &bytes[..]);

@@ -83,7 +83,7 @@ fn list_once(place: &Place, numbers: &Numbers) -> Result<Vec<Listed>> {
         stock.meets(&record.needs)?;
         stock.meets(&history.into_iter().flat_map(History::chunks).collect())?;
         let Record { head, time, store_bytes, info, .. } = record;
-        let from_seq = history.map_or(head.seq, |history| history.base_seq);
+        let from_seq = record.first_seq(&numbers.kept);
         Ok(State::Complete { head, epoch: info.epoch, from_seq, time, store_bytes })
     };
     let mut listed = Vec::new();

@@ -30,12 +30,25 @@ impl Folder {
                 written => at + written,
             };
             snapshot.take_turn(|| file.write_back(at as u64..end as u64))?;
+            // The next step takes the same pages again, so the page cache does not grow.
+            file.uncache();
             at = end;
         }
         snapshot.take_turn(|| file.sync())?;
-        // The page cache is better spent on the node's tables.
-        file.uncache();
         self.0.rename(draft.as_ref(), path)
+    }
+
+    /// The names and sizes of the files in `dir`. object_store leaves out one that it fails to look
+    /// at, so a restore could take an older backup for the newest.
+    pub fn list(&self, dir: &str) -> io::Result<Vec<(String, u64)>> {
+        let mut found = Vec::new();
+        for file in if_present(self.0.list(dir.as_ref()))?.unwrap_or_default() {
+            let file = format!("{dir}/{file}");
+            let size = if_present(self.0.size(file.as_ref()))
+                .map_err(|error| io::Error::new(error.kind(), format!("{file}: {error}")))?;
+            found.extend(size.map(|size| (file, size)));
+        }
+        Ok(found)
     }
 
     /// Makes the names in `dir` durable.
@@ -55,9 +68,13 @@ impl Folder {
 
     /// Removes a file, if it is there.
     pub fn remove(&self, file: &str) -> io::Result<()> {
-        match self.0.remove(file.as_ref()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed,
-        }
+        if_present(self.0.remove(file.as_ref())).map(drop)
+    }
+}
+
+fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
     }
 }

@@ -1,22 +1,37 @@
 //! Where backups are kept: a folder or an S3 bucket, behind blocking calls.
 
-use std::fmt;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{
+    BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
 use shardroot_store::disk::{Disk, OsDisk};
 use shardroot_store::observer::Snapshot;
 use tokio::runtime::Runtime;
 
 use crate::folder::Folder;
-use crate::{Error, Result, pack};
+use crate::{Error, Result, pack, record};
+
+/// Outlasts a server's restart: a minute at least. The default gives up after about three seconds,
+/// and never retries a request that itself took three minutes.
+const PATIENT: RetryConfig = RetryConfig {
+    backoff: BackoffConfig {
+        init_backoff: Duration::from_millis(500),
+        max_backoff: Duration::from_secs(5),
+        base: 2.0,
+    },
+    max_retries: 120,
+    retry_timeout: Duration::from_secs(30 * 60),
+};
 
 /// A folder or a prefix in a bucket. It holds the backups of one store.
 ///
@@ -32,10 +47,10 @@ impl Place {
     /// Opens a folder that exists, or `s3://BUCKET/PREFIX`. The endpoint, region and credentials
     /// come from the usual `AWS_*` variables.
     pub fn open(text: &str) -> Result<Self> {
-        match text.split_once("://") {
-            None => Self::folder(text),
-            Some(("s3", path)) => Self::bucket(text, path),
-            Some(_) => Err(Error::Invalid(format!(
+        match text.strip_prefix("s3://") {
+            Some(path) => Self::bucket(text, path),
+            None if !is_url(text) => Self::folder(text),
+            None => Err(Error::Invalid(format!(
                 "cannot keep backups at {text}: give a folder's path or s3://BUCKET/PREFIX"
             ))),
         }
@@ -43,7 +58,7 @@ impl Place {
 
     /// As [`open`](Self::open), but a missing folder is made.
     pub fn create(text: &str) -> Result<Self> {
-        if !text.contains("://") && !text.is_empty() && !Path::new(text).is_file() {
+        if !is_url(text) && !text.is_empty() && !Path::new(text).is_file() {
             OsDisk::new(text).create_dir(Path::new("")).map_err(failure(text))?;
         }
         Self::open(text)
@@ -74,19 +89,27 @@ impl Place {
         #[allow(deprecated, reason = "it lacks post-quantum key exchange, but needs no CMake")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let objects = AmazonS3Builder::from_env()
+        let builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
             // Only an endpoint that is spelled http:// is reached without TLS.
             .with_allow_http(true)
             // The default, 30 s for a whole request, fails large packs on a slow link.
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "10 minutes")
-            .build()
-            .map_err(failure(url))?;
-        Self::with(url, Arc::new(PrefixStore::new(objects, prefix)))
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "10 minutes");
+        let with_retries = |retries| -> Result<Arc<dyn ObjectStore>> {
+            let objects = builder.clone().with_retry(retries).build().map_err(failure(url))?;
+            Ok(Arc::new(PrefixStore::new(objects, prefix)))
+        };
+        // A wrong endpoint fails in seconds. One that has answered is worth waiting for.
+        let place = Self::with(url, with_retries(RetryConfig::default())?)?;
+        place.list(record::DIR)?;
+        Ok(Self { objects: with_retries(PATIENT)?, ..place })
     }
 
     /// The names and sizes of the objects in `dir`.
     pub(crate) fn list(&self, dir: &str) -> Result<Vec<(String, u64)>> {
+        if let Some(folder) = &self.folder {
+            return folder.list(dir).map_err(failure(&self.name));
+        }
         let found = self.objects.list(Some(&dir.into()));
         let found = found.map_ok(|object| (object.location.to_string(), object.size));
         self.runtime.block_on(found.try_collect()).map_err(failure(&self.name))
@@ -154,10 +177,11 @@ impl Place {
         folder.remove_drafts(dir, abandoned).map_err(failure(&self.name))
     }
 
-    /// For reads: a missing object is damage.
+    /// For reads: a missing object is damage, and so is a bad sector.
     fn failure(&self, object: &str) -> impl FnOnce(object_store::Error) -> Error {
         move |error| match error {
             object_store::Error::NotFound { .. } => Error::damaged(object, "it is missing"),
+            error if is_bad_sector(&error) => Error::damaged(object, "the disk cannot read it"),
             error => self.write_failure(object)(error),
         }
     }
@@ -165,6 +189,16 @@ impl Place {
     fn write_failure(&self, object: &str) -> impl FnOnce(object_store::Error) -> Error {
         move |error| failure(&format!("{}/{object}", self.name))(error)
     }
+}
+
+/// With a slash too few, a bucket's name must not become a folder on the store's own disk.
+fn is_url(text: &str) -> bool {
+    text.contains("://") || text.to_ascii_lowercase().starts_with("s3:")
+}
+
+fn is_bad_sector(error: &(dyn std::error::Error + 'static)) -> bool {
+    let code = error.downcast_ref().and_then(io::Error::raw_os_error);
+    code == Some(libc::EIO) || error.source().is_some_and(is_bad_sector)
 }
 
 fn failure<E: fmt::Display>(what: &str) -> impl FnOnce(E) -> Error {

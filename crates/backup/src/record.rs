@@ -158,6 +158,11 @@ impl Record {
         history.filter(|history| history.base.is_none_or(|base| kept.contains(&base)))
     }
 
+    /// Every root from here to its own can be restored.
+    pub fn first_seq(&self, kept: &BTreeSet<u64>) -> Seq {
+        self.usable_history(kept).map_or(self.head.seq, |history| history.base_seq)
+    }
+
     /// The chunks of its image and index.
     pub fn description(&self) -> impl Iterator<Item = &Chunk> {
         self.image.iter().flatten().chain(&self.index)

@@ -25,20 +25,30 @@ pub struct Target {
 }
 
 impl Target {
-    /// A root that the store had reached at `time`, in the first backup made after it. It is never too
-    /// late, and too early by about a second or 2% of the time to that backup.
+    /// A root that the store had reached at `time`. It is never too late, and too early by about a
+    /// second or 2% of the time to the next backup. Fails if no backup has the commits of that time.
     pub fn at(place: &Place, time: SystemTime) -> Result<Self> {
         let (numbers, time) = (Numbers::list(place)?, record::micros(time));
         numbers.expect_some(place)?;
-        let oldest = numbers.kept.first().copied().unwrap_or_default();
+        let stock = Stock::list(place)?;
         let mut closest = Record::read(place, numbers.newest())?;
-        let newest = closest.info;
+        let (newest, mut before, mut later) = (closest.info, None, Vec::new());
         for &number in numbers.kept.iter().rev().skip(1) {
-            match Record::read(place, number)? {
-                earlier if earlier.time >= time => closest = earlier,
-                _ => break,
+            let earlier = Record::read(place, number)?;
+            if earlier.time < time {
+                before = Some(earlier);
+                break;
             }
+            later.push(std::mem::replace(&mut closest, earlier));
         }
+        // That is the first backup to end after `time`, but its root may be hours older than its end.
+        let seq = loop {
+            let seq = closest.contents(place, &stock)?.image.seq_at(time);
+            match later.pop_if(|next| seq == closest.head.seq && next.info == closest.info) {
+                Some(next) => before = Some(std::mem::replace(&mut closest, next)),
+                None => break seq,
+            }
+        };
         if closest.info != newest {
             tracing::warn!(
                 "that time is in backup {}, of an earlier epoch: the store has since been \
@@ -46,12 +56,25 @@ impl Target {
                 closest.number
             );
         }
-        let seq = closest.contents(place, &Stock::list(place)?)?.image.seq_at(time);
-        // The backup before was made by then, however coarse the dates are.
-        let base = closest.history.filter(|history| history.base.is_some());
-        let seq =
-            seq.max(base.filter(|_| closest.number > oldest).map_or(0, |history| history.base_seq));
-        Ok(Self { backup: Some(closest.number), seq: Some(seq) })
+        if closest.time < time {
+            tracing::warn!("the newest backup ended before that time, and may lack later commits");
+        } else if seq == 0 {
+            tracing::warn!("that time is before the first commit, so the store is empty");
+        }
+        let (backup, seq) = match before {
+            // Its root was reached by then, however coarse the later backup's dates are.
+            Some(it) if it.info == closest.info && it.head.seq >= seq => (it.number, it.head.seq),
+            _ if seq >= closest.first_seq(&numbers.kept) => (closest.number, seq),
+            _ => {
+                let before = before.map(|it| format!("--backup {} from before it, or ", it.number));
+                return Err(Error::Invalid(format!(
+                    "no backup has the commits of that time: restore {}--backup {} from after it",
+                    before.unwrap_or_default(),
+                    closest.number
+                )));
+            }
+        };
+        Ok(Self { backup: Some(backup), seq: Some(seq) })
     }
 }
 
@@ -123,7 +146,7 @@ impl Route {
             let covering = Record::read(place, number)?;
             let (end, seq) = (covering.head, target.seq.unwrap_or(covering.head.seq));
             let history = covering.usable_history(&numbers.kept).cloned();
-            let start = history.as_ref().map_or(end.seq, |history| history.base_seq);
+            let start = covering.first_seq(&numbers.kept);
             let is_current = *epoch.get_or_insert(covering.info.epoch) == covering.info.epoch;
             match ((start..=end.seq).contains(&seq), is_current) {
                 (true, true) => return Self::through(place, stock, covering, history, seq),

@@ -49,7 +49,7 @@ impl Site {
     /// Takes `dir`, and keeps what an earlier try staged there.
     pub fn claim(dir: &Path) -> Result<Self> {
         let files = Files::new(Env::os(dir).disk, 1);
-        files.create_dir(Dir::Top)?;
+        files.disk().create_dir(Path::new("")).map_err(failed(dir))?;
         let lock = files.lock_writer()?;
         Self::inspect(dir)?;
         let site = Self { dir: dir.into(), workshop: dir.join(WORKSHOP), files, _lock: lock };

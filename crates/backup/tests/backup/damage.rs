@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use shardroot_backup::{Error, Scope, State, Work, check, list, prune};
 use shardroot_sim::Rng;
+use shardroot_store::Commit;
 
-use crate::support::{Subject, keep};
+use crate::faulty::{plain, with_bad_sector};
+use crate::support::{Subject, keep, noise};
 
 fn files_in(dir: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect();
@@ -111,4 +114,47 @@ fn damage_in_the_store_does_not_enter_a_backup() {
         fs::write(&file, good).unwrap();
     }
     assert_eq!(check(&place, &Work::default()).unwrap().whole, [1, 2, 3]);
+}
+
+#[test]
+fn a_record_that_cannot_be_looked_at_is_not_passed_over() {
+    let subject = scene(4);
+    let newest = subject.path("place/backups/0000000003.backup");
+    fs::remove_file(&newest).unwrap();
+    // Looking at it fails, as it may on a failing disk or a stale mount.
+    std::os::unix::fs::symlink(&newest, &newest).unwrap();
+    let error = subject.try_restore(&subject.folder(), None).unwrap_err().to_string();
+    assert!(error.contains("0000000003.backup"), "{error}");
+}
+
+#[test]
+fn a_bad_sector_is_damage_and_does_not_stop_later_backups() {
+    let (mut subject, objects) = (Subject::new(5, 2), Arc::default());
+    subject.work(3);
+    subject.backup(&plain(&objects));
+    let place = with_bad_sector(&objects, "backups/0000000001.backup");
+    subject.work(3);
+    subject.backup(&place);
+    let checked = check(&place, &Work::default()).unwrap();
+    assert_eq!((&*checked.damage[0].object, checked.whole), ("backups/0000000001.backup", vec![2]));
+    assert_eq!(subject.try_restore(&place, None).unwrap(), 6);
+}
+
+#[test]
+fn a_full_backup_resumes_with_the_packs_that_are_still_sound() {
+    let mut subject = Subject::new(6, 2);
+    (0..2).for_each(|at| subject.commit(Commit::new().put(at, "k", noise(at.into(), 3 << 20))));
+    subject.store.compact(None).unwrap();
+    let (place, full) = (subject.folder(), Scope { full: true, skip_history: true });
+    subject.try_backup(&place, full).unwrap();
+    // As if it had been killed just before its record.
+    fs::remove_file(subject.path("place/backups/0000000001.backup")).unwrap();
+    let packs = files_in(&subject.path("place/packs"));
+    let table = packs.iter().max_by_key(|pack| pack.metadata().unwrap().len()).unwrap();
+    let good = fs::read(table).unwrap();
+    fs::write(table, [&[!good[0]], &good[1..]].concat()).unwrap();
+
+    let copied = subject.try_backup(&place, full).unwrap().bytes_copied;
+    assert!((3 << 20..4 << 20).contains(&copied), "{copied}");
+    assert_eq!(subject.try_restore(&place, None).unwrap(), 2);
 }

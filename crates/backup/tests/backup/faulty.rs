@@ -22,6 +22,7 @@ struct Hooked {
     objects: Arc<InMemory>,
     hook: Hook,
     requests: Arc<AtomicUsize>,
+    unreadable: Option<Path>,
 }
 
 /// A way to `objects` that calls `hook` first.
@@ -29,9 +30,12 @@ pub fn hooked(
     objects: &Arc<InMemory>,
     hook: impl Fn(usize) -> bool + Send + Sync + 'static,
 ) -> Place {
-    let hooked =
-        Hooked { objects: objects.clone(), hook: Arc::new(hook), requests: Arc::default() };
-    Place::with("memory", Arc::new(hooked)).unwrap()
+    Hooked::new(objects, Arc::new(hook)).place()
+}
+
+/// A way to `objects` on which reading `object` fails, as it does in a folder at a bad sector.
+pub fn with_bad_sector(objects: &Arc<InMemory>, object: &str) -> Place {
+    Hooked { unreadable: Some(object.into()), ..Hooked::new(objects, Arc::new(|_| true)) }.place()
 }
 
 pub fn plain(objects: &Arc<InMemory>) -> Place {
@@ -39,6 +43,14 @@ pub fn plain(objects: &Arc<InMemory>) -> Place {
 }
 
 impl Hooked {
+    fn new(objects: &Arc<InMemory>, hook: Hook) -> Self {
+        Self { objects: objects.clone(), hook, requests: Arc::default(), unreadable: None }
+    }
+
+    fn place(self) -> Place {
+        Place::with("memory", Arc::new(self)).unwrap()
+    }
+
     fn admit(&self) -> Result<()> {
         let number = self.requests.fetch_add(1, Ordering::SeqCst);
         // On a thread of its own, so that the hook may use another place.
@@ -64,6 +76,10 @@ impl ObjectStore for Hooked {
 
     async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
         self.admit()?;
+        if self.unreadable.as_ref() == Some(path) {
+            let source = std::io::Error::from_raw_os_error(libc::EIO).into();
+            return Err(object_store::Error::Generic { store: "memory", source });
+        }
         self.objects.get_opts(path, how).await
     }
 

@@ -225,3 +225,28 @@ fn history_is_not_claimed_across_a_store_that_took_another_course() {
     assert_invalid(second.try_restore(&place, Some(5)), "choose from 0 to 3, 6 to 6");
     second.try_restore(&place, None).unwrap();
 }
+
+#[test]
+fn a_time_while_a_backup_ran_is_in_the_next_one_and_a_time_in_a_gap_is_refused() {
+    let mut subject = Subject::new(11, 2);
+    let place = subject.folder();
+    let work_until_a_time = |subject: &mut Subject| {
+        subject.work(3);
+        let time = SystemTime::now();
+        std::thread::sleep(Duration::from_millis(1100));
+        time
+    };
+    subject.work(3);
+    let slow = subject.snapshot();
+    let while_it_ran = work_until_a_time(&mut subject);
+    backup(slow, &place, Scope::default(), &Work::default()).unwrap();
+    subject.work(3);
+    subject.backup(&place);
+    let in_a_gap = work_until_a_time(&mut subject);
+    subject.work(3);
+    subject.try_backup(&place, Scope { full: false, skip_history: true }).unwrap();
+
+    let target = Target::at(&place, while_it_ran).unwrap();
+    assert_eq!((target.backup, target.seq), (Some(2), Some(6)));
+    assert_invalid(Target::at(&place, in_a_gap), "--backup 2 from before it, or --backup 3");
+}

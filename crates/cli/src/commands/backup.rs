@@ -34,7 +34,7 @@ pub struct Args {
     /// Go on even if the directory may be behind its partition
     #[arg(long)]
     allow_stale: bool,
-    /// Copy everything anew, and rely on nothing that the place holds
+    /// Copy everything anew, and rely on no earlier backup
     #[arg(long)]
     full: bool,
     /// Leave out the commits since the last backup, so only this root can be restored

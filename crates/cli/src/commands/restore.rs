@@ -32,7 +32,7 @@ pub struct Args {
     pace: Pace,
 }
 
-fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+pub(super) fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
     humantime::parse_rfc3339_weak(text).map_err(|_| "write a time in UTC, like 2027-01-04T13:30:00")
 }
 

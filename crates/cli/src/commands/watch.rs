@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, value_name = "SEQ", group = "start")]
     from: Option<Cursor>,
     /// Start after this time, such as 2027-01-04T09:30:00Z
-    #[arg(long, value_name = "TIME", group = "start", value_parser = humantime::parse_rfc3339_weak)]
+    #[arg(long, value_name = "TIME", group = "start", value_parser = super::restore::parse_time)]
     since: Option<SystemTime>,
     /// Stop once this seq is reached [default: never]
     #[arg(long, value_name = "SEQ")]

@@ -1,6 +1,7 @@
 //! `backup` and `restore`, to a folder and to a real S3 server.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -73,6 +74,8 @@ fn a_folder_takes_backups_and_names_its_damage() {
     shardroot(["restore", "--from", place]).dir(temp.path().join("none")).run().fails_with(&name);
     shardroot(["backup", "prune", "--from", place]).run().fails_with("--keep");
     shardroot(["restore", "--from=ftp://host/path", "--dir=none"]).run().fails_with("s3://");
+    let mistyped = shardroot(["backup", "--allow-stale", "--to=s3:/bucket"]);
+    mistyped.dir(temp.path().join("store")).run().fails_with("s3://BUCKET");
 }
 
 #[test]
@@ -90,6 +93,32 @@ fn a_crashed_nodes_directory_is_stale_unless_asked_for() {
     assert_eq!(backup(&["--durable"]).run().success().last()["root"], last["root"]);
     let restore = shardroot(["restore", "--from"]).args([&place]).dir(temp.path().join("copy"));
     assert_eq!(restore.run().success().last()["root"], last["root"]);
+}
+
+/// A command that can reach `endpoint` and no other server.
+fn with_s3(endpoint: &str, args: &[&str], secret: &str) -> Call {
+    let call = shardroot(args).env("AWS_ACCESS_KEY_ID", "tester").env("NO_PROXY", "*");
+    call.env("AWS_SECRET_ACCESS_KEY", secret).env("AWS_ENDPOINT_URL_S3", endpoint)
+}
+
+#[test]
+fn an_s3_server_is_waited_for_only_once_it_has_answered() {
+    // Lists an empty bucket, but is unavailable for more requests than object_store's own retries.
+    let list_with_an_outage_from = |first| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for (number, mut stream) in listener.incoming().flatten().enumerate() {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                let status = if (first..first + 11).contains(&number) { 503 } else { 200 };
+                let reply = "Connection: close\r\n\r\n<ListBucketResult></ListBucketResult>";
+                write!(stream, "HTTP/1.1 {status} \r\n{reply}").unwrap();
+            }
+        });
+        with_s3(&endpoint, &["backup", "list", "--from=s3://bucket/p"], "secret").run()
+    };
+    list_with_an_outage_from(0).fails_with("503");
+    list_with_an_outage_from(1).success();
 }
 
 /// SeaweedFS on loopback, with one bucket and one key.
@@ -130,11 +159,8 @@ impl Seaweed {
         seaweed
     }
 
-    /// A command that can reach this server and no other.
     fn call(&self, args: &[&str], secret: &str) -> Call {
-        let call = shardroot(args).env("AWS_ACCESS_KEY_ID", "tester").env("NO_PROXY", "*");
-        let call = call.env("AWS_SECRET_ACCESS_KEY", secret);
-        call.env("AWS_ENDPOINT_URL_S3", &self.endpoint)
+        with_s3(&self.endpoint, args, secret)
     }
 }
 

@@ -81,7 +81,7 @@ pub fn verify(
     let (files, bytes) = (tasks.len(), tasks.iter().map(Task::size).sum());
 
     let (sender, receiver) = oneshot::channel();
-    let (env, shared) = (snapshot.env(), snapshot.in_turns()?);
+    let (env, shared) = (snapshot.env(), snapshot.in_background()?);
     let work = move |at: usize| tasks[at].run(&shared).inspect(|_| progress(tasks[at].size()));
     env.fan_out(Pool::Background, env.scheduler.cores().max(DEPTH), files, work, |found| {
         drop(sender.send(found))

@@ -110,11 +110,6 @@ impl Image {
         blobs_of(&self.catalog)
     }
 
-    /// Checks that `bytes` are the log blob of `shard`: that they lead to the shard's root.
-    pub fn check_log(&self, shard: ShardId, bytes: &[u8]) -> Result<()> {
-        check_log(shard, self.catalog.shard(shard), bytes)
-    }
-
     /// The description in pages. A page keeps its bytes for as long as its shards or clients do not
     /// change, so a backup need only store those that differ.
     pub fn pages(&self) -> Vec<Vec<u8>> {

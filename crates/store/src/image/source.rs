@@ -32,6 +32,14 @@ impl Source {
         Ok(bytes)
     }
 
+    /// All of `shard`'s log blob, checked against the shard's root. That check lets it trust the log's
+    /// files, where a piece must gather each unsynced part from the commit log.
+    pub fn read_log(&self, shard: ShardId) -> Result<Vec<u8>> {
+        let logs = self.image.catalog.shard(shard).logs.iter();
+        let files: Result<Vec<_>> = logs.map(|log| self.snapshot.read_log(shard, log)).collect();
+        Ok(files?.concat())
+    }
+
     /// Appends the bytes of `piece` to `out`.
     pub fn read_piece(&self, piece: &Piece, out: &mut Vec<u8>) -> Result<()> {
         let blob = self.blobs.get(&(piece.shard, piece.blob));

@@ -18,6 +18,7 @@
 mod cursor;
 mod feed;
 mod follower;
+mod pace;
 mod pin;
 mod snapshot;
 mod source;
@@ -47,7 +48,7 @@ use self::view::View;
 use crate::catalog::Info;
 use crate::disk::Files;
 use crate::env::Env;
-use crate::{Answer, Page, Read, Result, Scan, Seq, ShardId, Versioned};
+use crate::{Answer, Error, Page, Read, Result, Scan, Seq, ShardId, Versioned};
 
 /// A good pause between polls. It adds up to this much lag, and costs well under 1% of a core.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -91,7 +92,13 @@ impl Observer {
     /// Opens the store on `env`'s disk.
     pub fn open_in(env: Env, options: ObserverOptions) -> Result<Self> {
         let context = Context::new(env, &options);
-        let (follower, info) = Follower::open(context.clone())?;
+        // The usual failure is a lack of permission, and a bare "watermark" would not say where.
+        let (follower, info) = Follower::open(context.clone()).map_err(|error| match error {
+            Error::Io { file, source } => {
+                Error::Io { file: context.env.disk.location().join(file), source }
+            }
+            error => error,
+        })?;
         Ok(Self(Arc::new(Shared {
             context,
             info,
@@ -200,7 +207,7 @@ impl Observer {
                 let found = self.pin_latest().and_then(|(it, sight)| Ok((read(it)?, sight)));
                 // A replica may have held the shown root in unsaved records, and replaced them.
                 found.inspect_err(|error| {
-                    if matches!(error, crate::Error::Damaged { .. }) {
+                    if matches!(error, Error::Damaged { .. }) {
                         self.0.follower.lock().forget_trail();
                     }
                 })

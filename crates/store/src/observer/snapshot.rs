@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 
 use super::follower::is_final;
+use super::pace::Pace;
 use super::pin::{Pin, look_again};
 use super::source::{Context, Source};
 use super::turns::Turns;
@@ -93,7 +94,17 @@ impl Snapshot {
     /// The same snapshot, for a job that reads whole files on many threads. While a node is live,
     /// those reads go to the disk one small step at a time, so that they do not hold up its commits.
     pub fn in_turns(&self) -> Result<Self> {
-        let turns = Turns::new(self.files().clone(), self.env().scheduler.is_simulated())?;
+        self.at(Pace::new(false))
+    }
+
+    /// As [`in_turns`](Self::in_turns), for a job that nothing waits for. While it is gaining on the
+    /// node it takes fewer turns, and fewer still after the disk has stalled.
+    pub fn in_background(&self) -> Result<Self> {
+        self.at(Pace::new(true))
+    }
+
+    fn at(&self, pace: Pace) -> Result<Self> {
+        let turns = Turns::new(self.files().clone(), pace, self.env().scheduler.is_simulated())?;
         let Source { context, overview, .. } = &**self.source();
         let disk = Arc::new(turns.around(context.env.disk.clone()));
         let options = ObserverOptions { memory: context.memory };

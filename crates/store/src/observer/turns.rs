@@ -1,36 +1,32 @@
 //! Lets a job that reads a whole store share the machine with the node.
 //!
 //! A commit's write and its sync each wait for whatever the device was asked before. So what hurts
-//! them is not how much such a job moves, but how much it has queued. Beside a live node it keeps
-//! to one small step at a time, and leaves the disk free for as long again while commits are coming.
-//! So its speed follows the disk's, with no rate to choose.
+//! them is less how much such a job moves than how much it has queued. Beside a live node it keeps
+//! to one small step at a time, and rests between them as its [`Pace`] says.
+//!
+//! It also leaves the page cache as large as it found it. A cache that grows must evict the node's
+//! pages, or on a virtual machine wait for the host to supply new ones, and the disk waits with it.
 
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
+use super::pace::Pace;
 use crate::disk::{Disk, File, Files, Lock, Mode, Space};
-use crate::format::Name;
 use crate::log::history_segments;
-use crate::{Result, Seq, watermark};
+use crate::{Result, watermark};
 
 /// The most bytes that one turn should read or write.
 pub const TURN_BYTES: usize = 256 << 10;
 /// A file's first read is no more trouble than a get, and needs no turn, if it is this small.
 const SMALL_BYTES: usize = 32 << 10;
-/// A quicker step than the first of these did not reach the disk. The second bounds a rest.
-const RESTS: Range<Duration> = Duration::from_micros(100)..Duration::from_millis(10);
 /// Bytes read between two looks at the node.
 const LOOK_BYTES: u64 = 16 << 20;
-/// A backup reads each record once, and its data again in a table or two. So a job that reads this
-/// many times what the node logs is gaining on the node.
-const LEAD: u64 = 3;
-/// The commit log grows a whole segment at a time, so this much of it is not counted.
-const GRACE_BYTES: u64 = 256 << 20;
 
 /// One job's share of the disk.
 pub(super) struct Turns {
@@ -38,28 +34,22 @@ pub(super) struct Turns {
     files: Arc<Files>,
     /// None in a simulation, which may run one job inside another's read.
     turn: Option<Mutex<()>>,
-    race: Mutex<Race>,
+    pace: Mutex<Pace>,
 }
 
-/// How the job stands to the node.
-#[derive(Clone, Copy, Default)]
-struct Race {
-    /// The node's `seq` at the last look, if it was live.
-    node_seq: Option<Seq>,
-    /// That differed from the look before.
-    node_is_busy: bool,
-    read: u64,
-    /// Bytes of commit log that the node has made since the job began.
-    logged: u64,
-    last_segment: Option<Name>,
-}
-
-/// A disk, or one of its files, that is read in turns.
-pub(super) struct InTurns<T> {
-    inner: T,
+/// A disk whose files are read in turns.
+pub(super) struct DiskInTurns {
+    inner: Arc<dyn Disk>,
     turns: Arc<Turns>,
-    /// What the last turn fetched of the file.
+}
+
+struct FileInTurns {
+    inner: Box<dyn File>,
+    turns: Arc<Turns>,
+    /// What the last turn fetched.
     fetched: Mutex<Option<Range<u64>>>,
+    /// Some of it had to come from the device, and so is cached for this job's sake alone.
+    was_cold: AtomicBool,
 }
 
 /// Lowers the CPU priority of this thread and of those that it starts, for good. Eight such threads
@@ -69,70 +59,63 @@ pub fn give_way() {
     let _ = rustix::process::nice(10);
 }
 
-impl Race {
-    fn look(&mut self, files: &Files) -> Result<()> {
-        let seq = watermark::read(files)?.map(|mark| mark.seq);
-        (self.node_seq, self.node_is_busy) = (seq, seq != self.node_seq);
-        self.note(&history_segments(files)?);
-        Ok(())
-    }
-
-    fn note(&mut self, segments: &[Name]) {
-        let new = segments.iter().filter(|&&it| self.last_segment.is_some_and(|last| it > last));
-        self.logged += new.map(|it| it.segment_size()).sum::<u64>();
-        self.last_segment = self.last_segment.max(segments.last().copied());
-    }
-
-    /// A job that falls behind would lose its pin or its history, so it stops holding back.
-    fn should_wait(&self) -> bool {
-        self.node_seq.is_some() && self.read >= LEAD * self.logged.saturating_sub(GRACE_BYTES)
-    }
-}
-
 impl Turns {
-    pub fn new(files: Arc<Files>, is_simulated: bool) -> Result<Arc<Self>> {
-        let mut race = Race::default();
-        race.look(&files)?;
+    pub fn new(files: Arc<Files>, mut pace: Pace, is_simulated: bool) -> Result<Arc<Self>> {
+        look(&files, &mut pace)?;
         let turn = (!is_simulated).then(Mutex::default);
-        Ok(Arc::new(Self { files, turn, race: Mutex::new(race) }))
+        Ok(Arc::new(Self { files, turn, pace: Mutex::new(pace) }))
     }
 
     #[expect(clippy::disallowed_methods, reason = "a simulation takes no turns")]
     pub fn take<T>(&self, step: impl FnOnce() -> T) -> T {
-        let race = *self.race.lock();
-        let Some(_turn) = self.turn.as_ref().filter(|_| race.should_wait()).map(Mutex::lock) else {
+        let Some(_turn) = self.turn.as_ref().filter(|_| self.are_taken()).map(Mutex::lock) else {
             return step();
         };
         let start = Instant::now();
         let done = step();
-        if race.node_is_busy && start.elapsed() > RESTS.start {
-            std::thread::sleep(start.elapsed().min(RESTS.end));
-        }
+        let took = start.elapsed();
+        let rest = self.pace.lock().rest_after(took);
+        std::thread::sleep(rest);
         done
     }
 
-    pub fn around<T>(self: &Arc<Self>, inner: T) -> InTurns<T> {
-        InTurns { inner, turns: self.clone(), fetched: Mutex::default() }
+    pub fn around(self: &Arc<Self>, inner: Arc<dyn Disk>) -> DiskInTurns {
+        DiskInTurns { inner, turns: self.clone() }
+    }
+
+    fn are_taken(&self) -> bool {
+        self.pace.lock().takes_turns()
     }
 
     fn count(&self, bytes: usize) {
-        let mut race = self.race.lock();
-        let before = race.read;
-        race.read += bytes as u64;
-        if race.read / LOOK_BYTES > before / LOOK_BYTES {
+        let mut pace = self.pace.lock();
+        let before = pace.read;
+        pace.read += bytes as u64;
+        if pace.read / LOOK_BYTES > before / LOOK_BYTES {
             // The job's own reads will say what is wrong with the directory.
-            let _ = race.look(&self.files);
+            let _ = look(&self.files, &mut pace);
         }
     }
 }
 
-impl InTurns<Box<dyn File>> {
+fn look(files: &Files, pace: &mut Pace) -> Result<()> {
+    pace.saw(watermark::read(files)?.map(|mark| mark.seq), &history_segments(files)?);
+    Ok(())
+}
+
+impl FileInTurns {
     /// Each read is of bytes that were asked for first. Otherwise the kernel would read ahead by
     /// itself, megabytes at a time.
     fn read_fetched(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let wanted = buffer.len();
         let mut read = |end: u64| {
-            self.inner.read_at(&mut buffer[..wanted.min((end - offset) as usize)], offset)
+            let buffer = &mut buffer[..wanted.min((end - offset) as usize)];
+            if self.inner.read_resident(buffer, offset) {
+                return Ok(buffer.len());
+            }
+            let len = self.inner.read_at(buffer, offset)?;
+            self.was_cold.fetch_or(len == buffer.len(), Ordering::Relaxed);
+            Ok(len)
         };
         let mut fetched = self.fetched.lock();
         if let Some(range) = fetched.as_ref().filter(|range| range.contains(&offset)) {
@@ -149,10 +132,17 @@ impl InTurns<Box<dyn File>> {
     }
 }
 
-impl File for InTurns<Box<dyn File>> {
+impl Drop for FileInTurns {
+    fn drop(&mut self) {
+        if *self.was_cold.get_mut() {
+            self.inner.uncache();
+        }
+    }
+}
+
+impl File for FileInTurns {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let should_wait = self.turns.race.lock().should_wait();
-        let read = match should_wait {
+        let read = match self.turns.are_taken() {
             true => self.read_fetched(buffer, offset),
             false => self.inner.read_at(buffer, offset),
         };
@@ -196,9 +186,10 @@ impl File for InTurns<Box<dyn File>> {
     }
 }
 
-impl Disk for InTurns<Arc<dyn Disk>> {
+impl Disk for DiskInTurns {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(self.turns.around(self.inner.open(path, mode)?)))
+        let (inner, turns) = (self.inner.open(path, mode)?, self.turns.clone());
+        Ok(Box::new(FileInTurns { inner, turns, fetched: None.into(), was_cold: false.into() }))
     }
 
     fn location(&self) -> &Path {
@@ -241,7 +232,8 @@ mod tests {
     use crate::{Options, Store};
 
     fn turns_in(dir: &Path) -> Arc<Turns> {
-        Turns::new(Arc::new(Files::new(Arc::new(OsDisk::new(dir)), 0)), false).unwrap()
+        let files = Files::new(Arc::new(OsDisk::new(dir)), 0);
+        Turns::new(Arc::new(files), Pace::new(true), false).unwrap()
     }
 
     fn waits(turns: &Turns) -> bool {
@@ -279,18 +271,28 @@ mod tests {
     }
 
     #[test]
-    fn a_job_that_falls_behind_the_node_stops_waiting_until_it_has_caught_up() {
-        let segments = |numbers: Range<u64>| -> Vec<Name> {
-            numbers.map(|number| Name::Segment { number, size: GRACE_BYTES }).collect()
+    fn a_file_leaves_the_page_cache_only_if_the_job_brought_it_in() {
+        let dir = tempfile::tempdir().unwrap();
+        let _node = Store::open(dir.path(), Options::creating()).unwrap();
+        let (turns, path) = (turns_in(dir.path()), Path::new("file"));
+        let file = turns.files.disk().open(path, Mode::Create).unwrap();
+        let bytes = vec![7; 32 * TURN_BYTES];
+        assert_eq!(file.write_at(&bytes, 0).unwrap(), bytes.len());
+        file.sync().unwrap();
+        let is_cached = || file.read_resident(&mut bytes.clone(), 0);
+        if !is_cached() {
+            return eprintln!("SKIPPED: this file system cannot say what is cached");
+        }
+        let read_in_turns = || {
+            let file = turns.around(turns.files.disk().clone()).open(path, Mode::Read).unwrap();
+            for offset in (0..bytes.len() as u64).step_by(TURN_BYTES) {
+                assert_eq!(file.read_at(&mut [0; TURN_BYTES], offset).unwrap(), TURN_BYTES);
+            }
         };
-        let mut race = Race { node_seq: Some(0), ..Race::default() };
-        race.note(&segments(1..10));
-        race.note(&segments(1..11));
-        assert!(race.should_wait());
-        race.note(&segments(5..13));
-        race.read = 2 * LEAD * GRACE_BYTES - 1;
-        assert!(!race.should_wait());
-        race.read += 1;
-        assert!(race.should_wait());
+        read_in_turns();
+        assert!(is_cached());
+        file.uncache();
+        read_in_turns();
+        assert!(!is_cached());
     }
 }

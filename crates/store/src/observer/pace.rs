@@ -1,0 +1,146 @@
+//! How long a job that takes turns leaves the disk free between them.
+//!
+//! There is no rate to choose. The job's speed follows the disk's, since it rests in proportion to
+//! its steps; and the node's, since it rests less once it is no longer gaining on the commit log.
+
+use std::time::Duration;
+
+use crate::Seq;
+use crate::format::Name;
+
+/// A backup reads each record once, and its data again in a table or two. So a job that reads this
+/// many times what the node logs is gaining on the node.
+const LEAD: u64 = 3;
+/// The commit log grows a whole segment at a time, so a job may be this far behind it.
+const GRACE_BYTES: u64 = 256 << 20;
+/// A quicker step did not reach the disk.
+const CACHED: Duration = Duration::from_micros(100);
+/// A step that takes this long, and four times the usual, has stalled. So have the node's syncs.
+const STALL: Duration = Duration::from_millis(2);
+/// A patient job rests this many times as long as each step.
+const REST_PER_STEP: u32 = 3;
+/// And this many times as long as each stall, so that it stalls the disk for well under 1% of the time.
+const REST_PER_STALL: u32 = 200;
+/// The longest rest, which sets the lowest speed.
+const LONGEST_REST: Duration = Duration::from_millis(10);
+/// Stalls are forgotten this long after the last.
+const MOST_OWED: Duration = Duration::from_secs(10);
+
+/// How a job stands to the node and to the disk.
+pub(super) struct Pace {
+    /// Nothing waits for the job, so it need only keep up.
+    is_patient: bool,
+    /// The node's `seq` at the last look, if it was live.
+    node_seq: Option<Seq>,
+    /// That differed from the look before.
+    node_is_busy: bool,
+    pub read: u64,
+    /// Bytes of commit log that the node has made since the job began.
+    logged: u64,
+    last_segment: Option<Name>,
+    /// About the median of the steps that reached the disk.
+    usual_step: Duration,
+    /// Rest that stalls have earned, and that is still to be taken.
+    owed: Duration,
+}
+
+impl Pace {
+    pub fn new(is_patient: bool) -> Self {
+        Self {
+            is_patient,
+            node_seq: None,
+            node_is_busy: false,
+            read: 0,
+            logged: 0,
+            last_segment: None,
+            usual_step: STALL / 4,
+            owed: Duration::ZERO,
+        }
+    }
+
+    /// Takes in a look at the node: its `seq` if it is live, and its commit log.
+    pub fn saw(&mut self, seq: Option<Seq>, segments: &[Name]) {
+        (self.node_seq, self.node_is_busy) = (seq, seq != self.node_seq);
+        let new = segments.iter().filter(|&&it| self.last_segment.is_some_and(|last| it > last));
+        self.logged += new.map(|it| it.segment_size()).sum::<u64>();
+        self.last_segment = self.last_segment.max(segments.last().copied());
+    }
+
+    /// A job that falls far behind would lose its pin or its history, so it stops holding back.
+    pub fn takes_turns(&self) -> bool {
+        self.node_seq.is_some() && self.read >= LEAD * self.logged.saturating_sub(GRACE_BYTES)
+    }
+
+    /// How long to leave the disk free after a step that `took` so long.
+    pub fn rest_after(&mut self, took: Duration) -> Duration {
+        if !self.node_is_busy || took < CACHED {
+            return Duration::ZERO;
+        }
+        let usual = self.usual_step;
+        self.usual_step = if took > usual { usual + usual / 64 } else { usual - usual / 64 };
+        if took > STALL.max(4 * usual) {
+            self.owed = MOST_OWED.min(self.owed + REST_PER_STALL * took);
+        }
+        if !self.is_patient || self.read < LEAD * self.logged {
+            return took.min(LONGEST_REST);
+        }
+        let rest = LONGEST_REST.min(REST_PER_STEP * took + self.owed);
+        self.owed = self.owed.saturating_sub(rest);
+        rest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_micros(300);
+
+    fn segments(numbers: Range<u64>) -> Vec<Name> {
+        numbers.map(|number| Name::Segment { number, size: GRACE_BYTES }).collect()
+    }
+
+    fn beside_a_busy_node(is_patient: bool) -> Pace {
+        let mut pace = Pace::new(is_patient);
+        pace.saw(Some(0), &segments(1..10));
+        pace
+    }
+
+    #[test]
+    fn a_job_that_falls_behind_the_node_rests_less_and_then_not_at_all() {
+        let mut pace = beside_a_busy_node(true);
+        assert_eq!(pace.rest_after(STEP), REST_PER_STEP * STEP);
+        pace.saw(Some(1), &segments(1..11));
+        assert!(pace.takes_turns());
+        pace.rest_after(10 * STALL);
+        assert_eq!(pace.rest_after(STEP), STEP);
+        pace.saw(Some(2), &segments(5..13));
+        pace.read = 2 * LEAD * GRACE_BYTES - 1;
+        assert!(!pace.takes_turns());
+        pace.read += 1;
+        assert!(pace.takes_turns());
+    }
+
+    #[test]
+    fn a_stall_slows_a_patient_job_for_a_while() {
+        for (is_patient, slowed_for) in [(true, 1000), (false, 0)] {
+            let mut pace = beside_a_busy_node(is_patient);
+            let usual = pace.rest_after(STEP);
+            let first = pace.rest_after(Duration::from_millis(5));
+            let longer = std::iter::repeat_with(|| pace.rest_after(STEP));
+            let longer: Duration = longer.take_while(|&rest| rest > usual).sum();
+            assert_eq!((first + longer).as_millis() / 10 * 10, slowed_for);
+        }
+    }
+
+    #[test]
+    fn a_disk_that_is_always_slow_has_not_stalled_and_an_idle_node_needs_no_rest() {
+        let (mut pace, slow) = (beside_a_busy_node(true), Duration::from_millis(3));
+        let rests: Vec<_> = (0..2000).map(|_| pace.rest_after(slow)).collect();
+        assert_eq!(rests.last(), Some(&(REST_PER_STEP * slow)));
+        pace.saw(Some(0), &segments(1..10));
+        assert_eq!(pace.rest_after(slow), Duration::ZERO);
+    }
+}
