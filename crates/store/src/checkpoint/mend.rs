@@ -65,18 +65,20 @@ impl Mender {
     pub fn step(&self, progress: Progress) -> Result<Option<Progress>> {
         let (shard, log, ref range) = self.files[progress.file];
         self.core.logs.take_turn(shard, log, |file, trusted_from| {
+            let size = file.size()?;
             // Up to the present end, since the sync will also write what was appended since.
             if range.start < trusted_from {
                 self.rewrite(file, shard, log, trusted_from)?;
-                let steps = range.start / STEP_BYTES..file.size()? / STEP_BYTES;
+                let steps = range.start / STEP_BYTES..size / STEP_BYTES;
                 steps
                     .map(|at| at * STEP_BYTES)
                     .try_for_each(|at| file.write_back(at..at + STEP_BYTES))?;
-            } else if progress.sent + STEP_BYTES < file.size()? {
+            } else if progress.sent + STEP_BYTES < size {
                 let sent = progress.sent + STEP_BYTES;
                 file.write_back(progress.sent..sent)?;
                 return Ok(Some(Progress { sent, ..progress }));
             }
+            self.core.logs.note_sent(shard, log, size);
             file.sync().map(|()| None)
         })
     }

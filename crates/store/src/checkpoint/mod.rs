@@ -1,6 +1,7 @@
 //! Checkpoints: sync the shard logs that changed, then publish a manifest, so that the commit log
 //! before it is needed only as history. This file decides when one is due, and `run` carries it out.
 
+mod dirty;
 mod history;
 mod mend;
 mod reclaim;
@@ -30,7 +31,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(60);
 /// than this must be forced by the full `checkpoint_bytes`.
 const SHORTEST_EASY_GAP: Duration = Duration::from_secs(15);
 /// The longest that one checkpoint's syncs are spread over.
-const LONGEST_SPREAD: Duration = Duration::from_secs(4);
+const LONGEST_SPREAD: Duration = Duration::from_secs(10);
 /// How often pins and history are looked at.
 const RECLAIM_GAP: Duration = Duration::from_secs(1);
 
@@ -61,10 +62,14 @@ pub(crate) struct Published {
 struct Schedule {
     /// A checkpoint or a reclaim is under way. One runs at a time.
     running: bool,
+    /// A job is going round the dirty logs.
+    tending: bool,
     requests: Vec<Done>,
     next_generation: u64,
     last_commit: Duration,
     last_start: Duration,
+    /// What the last checkpoint's syncs were spread over.
+    spread: Duration,
     last_failed: bool,
     last_reclaim: Duration,
     last_roll: Duration,
@@ -122,10 +127,16 @@ impl Core {
         self.hold_commits(Duration::from_millis(2).mul_f64((backlog - 3.0).clamp(0.0, 25.0)));
     }
 
-    /// Starts a checkpoint or a reclaim, if one is due.
+    /// Starts a checkpoint, a reclaim or the care of dirty logs, if one is due.
     pub fn tick_checkpoints(self: &Arc<Self>) {
         let mut schedule = self.checkpointer.schedule.lock();
-        if schedule.running || self.is_closing() {
+        if self.is_closing() {
+            return;
+        }
+        if self.logs.dirty_shards() > 0 && !std::mem::replace(&mut schedule.tending, true) {
+            self.tend_logs_soon();
+        }
+        if schedule.running {
             return;
         }
         let now = self.now();
@@ -145,7 +156,7 @@ impl Core {
             (schedule.running, schedule.last_reclaim) = (true, now);
             let core = self.clone();
             self.env.spawn(Pool::Checkpoint, move || {
-                core.reclaim(if core.is_idle() { Duration::ZERO } else { RECLAIM_GAP });
+                core.reclaim(if core.is_idle() { Duration::ZERO } else { core.removal_spread() });
                 core.checkpointer.schedule.lock().running = false;
             });
         }
@@ -186,13 +197,18 @@ impl Core {
             }
             // The oldest segment may expire now, and be the next spare.
             if !core.checkpointer.reclaimer.is_locked() {
-                core.reclaim(RECLAIM_GAP);
+                core.reclaim(core.removal_spread());
             }
         });
     }
 
     fn is_idle(&self) -> bool {
         self.now() >= self.checkpointer.schedule.lock().last_commit + self.options.idle_checkpoint
+    }
+
+    /// A reader that ends frees as many files as a checkpoint does, so they get as long to go.
+    fn removal_spread(&self) -> Duration {
+        self.checkpointer.schedule.lock().spread.max(RECLAIM_GAP)
     }
 
     fn checkpoint_bytes(&self) -> u64 {
@@ -210,6 +226,7 @@ impl Core {
         } else {
             Duration::ZERO
         };
+        schedule.spread = spread;
         drop(schedule);
         Run::start(self.clone(), closed, requests, spread);
     }

@@ -13,12 +13,15 @@ use crate::env::Pool;
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
 
-/// Shard logs stepped together while commits go on. A record's sync may queue behind all of them.
-const SYNC_GROUP: usize = 8;
-/// The same when nothing waits on the disk, or the checkpoint is late.
+/// Shard logs are stepped in groups, and a record's sync may queue behind a whole one. So groups
+/// are as small as they can be if one starts this often.
+const GROUP_GAP: Duration = Duration::from_millis(4);
+/// The smallest group once the disk has proved too slow for that.
+const OVERDUE_GROUP: usize = 8;
+/// The group when commits have stopped, or the checkpoint is in someone's way.
 const HURRIED_GROUP: usize = 64;
-/// Groups grow if there would be more than this.
-const MOST_GROUPS: usize = 1024;
+/// A checkpoint of a few logs gains nothing by taking all its time.
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Run {
     core: Arc<Core>,
@@ -33,11 +36,12 @@ pub(super) struct Run {
     mender: Arc<Mender>,
     /// The logs that are not yet durable. Those at the end are next.
     unsynced: Vec<Progress>,
+    /// The steps that were counted, and those taken. Logs grow meanwhile, so these may be more.
     steps: u64,
+    taken: u64,
+    started: Duration,
     /// The time to spread the syncs over; zero to hurry.
     spread: Duration,
-    /// No pause lasts beyond this. Logs grow meanwhile, so there may be more steps than were counted.
-    deadline: Duration,
 }
 
 impl Run {
@@ -54,7 +58,7 @@ impl Run {
 
         let mender = Arc::new(Mender::new(core.clone(), &base.catalog, &catalog));
         let run = Self {
-            deadline: core.now() + spread,
+            started: core.now(),
             core,
             base,
             catalog,
@@ -66,6 +70,7 @@ impl Run {
             requests,
             unsynced: mender.starts(),
             steps: mender.steps(),
+            taken: 0,
             mender,
             spread,
         };
@@ -75,17 +80,16 @@ impl Run {
     /// Takes a group of logs one step on, and then pauses, so that the disk has room for records.
     fn sync_group(mut self) {
         let core = self.core.clone();
-        let late = core.replay_bytes() > 2 * core.checkpoint_bytes();
-        let hurry = self.spread.is_zero() || late || core.is_closing();
-        let size =
-            if hurry { HURRIED_GROUP } else { SYNC_GROUP.max(self.steps as usize / MOST_GROUPS) };
+        let hurry = self.must_hurry();
+        let size = if hurry { HURRIED_GROUP } else { self.paced_group() };
         let group = self.unsynced.split_off(self.unsynced.len().saturating_sub(size));
         if group.is_empty() {
             let result = self.publish();
             return self.end(result);
         }
-        let share = if hurry { 0.0 } else { group.len() as f64 / self.steps as f64 };
-        let (mender, until) = (self.mender.clone(), core.now() + self.spread.mul_f64(share));
+        self.taken += group.len() as u64;
+        let share = if hurry { 0.0 } else { (self.taken as f64 / self.steps as f64).min(1.0) };
+        let (mender, until) = (self.mender.clone(), self.started + self.spread.mul_f64(share));
         let (count, work) = (group.len(), move |at| mender.step(group[at]));
         core.env.fan_out(Pool::Checkpoint, core.sync_width, count, work, move |results| {
             match results.into_iter().collect::<Result<Vec<_>>>() {
@@ -93,9 +97,22 @@ impl Run {
                 Err(error) => return self.end(Err(error)),
             }
             let core = self.core.clone();
-            let pause = until.min(self.deadline).saturating_sub(core.now());
+            let pause = until.saturating_sub(core.now()).min(LONGEST_PAUSE);
             core.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_group());
         });
+    }
+
+    fn must_hurry(&self) -> bool {
+        let core = &self.core;
+        let is_late = core.replay_bytes() > 2 * core.checkpoint_bytes();
+        let is_awaited = !core.checkpointer.schedule.lock().requests.is_empty();
+        self.spread.is_zero() || is_late || is_awaited || core.is_idle() || core.is_closing()
+    }
+
+    fn paced_group(&self) -> usize {
+        let size = (self.steps as f64 * GROUP_GAP.div_duration_f64(self.spread)).ceil() as usize;
+        let is_overdue = self.core.now() > self.started + self.spread;
+        size.max(if is_overdue { OVERDUE_GROUP } else { 1 })
     }
 
     fn publish(&self) -> Result<Option<Manifest>> {

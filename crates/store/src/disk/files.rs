@@ -302,6 +302,11 @@ impl Handle {
         self.file.uncache();
     }
 
+    /// See [`File::keep_cached`].
+    pub fn keep_cached(&self, range: Range<u64>) {
+        self.file.keep_cached(range);
+    }
+
     /// See [`File::try_lock`].
     pub fn try_lock(&self, lock: Lock, range: Range<u64>) -> Result<bool> {
         self.named(self.file.try_lock(lock, range))

@@ -72,6 +72,8 @@ pub trait File: Send + Sync {
     fn allocate(&self, size: u64) -> io::Result<()>;
     /// Hints that the file's clean pages need not stay cached.
     fn uncache(&self);
+    /// Hints that the pages of `range` are in use, so that memory is taken from others first.
+    fn keep_cached(&self, _range: Range<u64>) {}
     /// Locks or unlocks a byte range for this handle, without waiting. False if another handle's
     /// lock is in the way. An exclusive lock needs a writable handle.
     fn try_lock(&self, lock: Lock, range: Range<u64>) -> io::Result<bool>;

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, io};
@@ -185,6 +186,18 @@ impl File for OsFile {
     fn uncache(&self) {
         // Only a hint: nothing depends on it.
         let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
+    }
+
+    /// Linux counts a read as a use of a page, but not a write. Sending pages to `/dev/null` reads
+    /// them without a copy.
+    fn keep_cached(&self, mut range: Range<u64>) {
+        static NULL: LazyLock<io::Result<fs::File>> =
+            LazyLock::new(|| fs::OpenOptions::new().write(true).open("/dev/null"));
+        if let Ok(null) = &*NULL {
+            let len = range.end.saturating_sub(range.start) as usize;
+            // Only a hint: nothing depends on it.
+            let _ = rustix::fs::sendfile(null, &self.file, Some(&mut range.start), len);
+        }
     }
 
     fn try_lock(&self, lock: Lock, range: Range<u64>) -> io::Result<bool> {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_sim::{Call, CallKind, Fault, Rig};
+use shardroot_sim::{Call, CallKind, Fault, Rig, Survival};
 use shardroot_store::format::Name;
 use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Options};
 
-use crate::{on_commit_log, on_log, roomy_options};
+use crate::{on_commit_log, on_log, roomy_options, strike_once};
 
 const SEGMENT: u64 = 64 << 10;
 const HISTORY: u64 = 32 * SEGMENT;
@@ -96,4 +96,47 @@ fn history_expires_in_small_steps_whatever_the_commits_size() {
             assert!((least..=CAP / 2 * 3).contains(&kept), "{value_bytes}, round {round}: {kept}");
         }
     }
+}
+
+/// Writes 400 KB a second to one log for five seconds, which brings on no checkpoint.
+fn grow_a_log(rig: &Rig) {
+    for number in 0..500 {
+        rig.commit(Commit::new().put(1, number.to_string(), vec![b'x'; 4000])).unwrap().unwrap();
+        rig.world.run_for(Duration::from_millis(10));
+    }
+}
+
+fn growing_options() -> Options {
+    let idle_checkpoint = Duration::from_secs(2);
+    Options { idle_checkpoint, descriptors: Some(4096), ..roomy_options(4, 1 << 20) }
+}
+
+#[test]
+fn a_growing_log_is_sent_to_the_disk_once_and_ahead_of_its_sync() {
+    let rig = Rig::opened(1, growing_options());
+    let sent = Arc::new(Mutex::new(0));
+    let seen = sent.clone();
+    rig.process.set_hook(move |call| {
+        assert!(!on_log(call, CallKind::Sync));
+        if on_log(call, CallKind::WriteBack) {
+            assert_eq!(std::mem::replace(&mut *seen.lock(), call.range.end), call.range.start);
+        }
+        Fault::None
+    });
+    grow_a_log(&rig);
+    let waiting = 2_000_000u64.saturating_sub(*sent.lock());
+    assert!(waiting < 128 << 10, "{waiting}");
+    rig.process.set_hook(|_| Fault::None);
+}
+
+#[test]
+fn a_log_that_could_not_be_sent_early_is_written_again() {
+    let mut rig = Rig::opened(1, growing_options());
+    let struck = strike_once(&rig.process, Fault::Fail, |call| on_log(call, CallKind::WriteBack));
+    grow_a_log(&rig);
+    assert!(struck());
+    rig.store().checkpoint().unwrap();
+    rig.power_loss(Survival::Nothing);
+    rig.recover();
+    assert_eq!(rig.store().head().seq, 500);
 }

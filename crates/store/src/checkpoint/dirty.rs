@@ -1,0 +1,67 @@
+//! Looks after the shard logs' dirty pages between checkpoints, so that the kernel never has to.
+//!
+//! When Linux finds a tenth of its page cache dirty, or when reclaim comes to a row of dirty pages,
+//! it writes *every* dirty file at once. That is thousands of requests ahead of the next record's
+//! sync. So a log's pages are sent to the disk as soon as they make a request of a good size, and
+//! those that must wait are marked as in use, which keeps them away from reclaim.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::core::Core;
+use crate::disk::STEP_BYTES;
+use crate::env::Pool;
+use crate::log::Unsent;
+
+/// Each dirty log gets a turn this often. A page that is not used for a second or two can be
+/// next in line for reclaim.
+const ROUND: Duration = Duration::from_millis(500);
+/// A round is made in this many slices.
+const SLICES: u32 = 20;
+/// A log that is still growing is sent in multiples of this, so its last page stays.
+const SEND_BYTES: u64 = 64 << 10;
+/// A slice ends after this many shards or bytes, which bounds what a round costs in a large or a
+/// very busy store.
+const SLICE_SHARDS: usize = 256;
+const SLICE_BYTES: u64 = 4 * STEP_BYTES;
+
+impl Core {
+    /// Goes round the dirty logs for as long as there are any.
+    pub(super) fn tend_logs_soon(self: &Arc<Self>) {
+        self.spawn_after(ROUND / SLICES, Pool::Checkpoint, |core| {
+            core.tend_logs();
+            if core.logs.dirty_shards() > 0 {
+                core.tend_logs_soon();
+            } else {
+                core.checkpointer.schedule.lock().tending = false;
+            }
+        });
+    }
+
+    fn tend_logs(&self) {
+        let mut room = SLICE_BYTES;
+        for _ in 0..self.logs.dirty_shards().div_ceil(SLICES as usize).min(SLICE_SHARDS) {
+            for mut log in self.logs.next_dirty() {
+                room -= self.send_ripe(&mut log, room);
+                log.keep_cached();
+            }
+            if room == 0 {
+                break;
+            }
+        }
+    }
+
+    /// Sends up to `room` bytes that need wait no longer, and says how many.
+    fn send_ripe(&self, log: &mut Unsent, room: u64) -> u64 {
+        let (start, end) = (log.range.start, log.range.end);
+        let ripe = if log.is_growing { end - end % SEND_BYTES } else { end }.min(start + room);
+        while log.range.start < ripe {
+            let end = ripe.min(log.range.start + STEP_BYTES);
+            if let Err(error) = self.logs.send(log, end) {
+                tracing::warn!(%error, "the next checkpoint will write this log again");
+                break;
+            }
+        }
+        log.range.start - start
+    }
+}
