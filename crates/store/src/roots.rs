@@ -6,6 +6,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{Seq, ShardId};
@@ -129,8 +130,69 @@ impl HashTree {
         (0..leaf.ilog2()).map(|level| self.nodes[(leaf >> level) ^ 1]).collect()
     }
 
+    /// The `height` levels under node `top`, as a tree of their own.
+    fn under(&self, top: usize, height: u32) -> HashTree {
+        let levels = (0..=height).flat_map(|level| &self.nodes[top << level..(top + 1) << level]);
+        let nodes = [&Root::default()].into_iter().chain(levels).copied().collect();
+        HashTree { shards: 1 << height, nodes }
+    }
+
     fn leaf(&self, shard: ShardId) -> usize {
         self.nodes.len() / 2 + shard as usize
+    }
+}
+
+/// A [`HashTree`] cut below its top, so that several cores can each rehash a branch.
+pub(crate) struct SplitTree {
+    shards: u32,
+    /// Each has `1 << height` leaves, numbered from 0.
+    branches: Vec<Mutex<HashTree>>,
+    height: u32,
+    /// Its leaves are the branches' tops.
+    crown: Mutex<HashTree>,
+}
+
+impl SplitTree {
+    const MOST_BRANCHES: usize = 16;
+
+    pub fn new(whole: &HashTree) -> Self {
+        let leaves = whole.nodes.len() / 2;
+        let count = leaves.min(Self::MOST_BRANCHES);
+        let height = (leaves / count).ilog2();
+        let branches = (count..2 * count).map(|top| whole.under(top, height).into()).collect();
+        Self { shards: whole.shards, branches, height, crown: whole.under(1, count.ilog2()).into() }
+    }
+
+    /// Shards with the same number here are on one branch.
+    pub fn branch_of(&self, shard: ShardId) -> u32 {
+        shard >> self.height
+    }
+
+    /// Gives some shards of one branch, in order, the roots that `next` makes of their present ones.
+    pub fn advance<T>(
+        &self,
+        changes: &[T],
+        shard: impl Fn(&T) -> ShardId,
+        next: impl Fn(&T, Root) -> Root,
+    ) -> Vec<Root> {
+        let Some(number) = changes.first().map(|it| self.branch_of(shard(it))) else {
+            return Vec::new();
+        };
+        let leaf = |change: &T| shard(change) - (number << self.height);
+        let mut branch = self.branches[number as usize].lock();
+        let roots: Vec<_> =
+            changes.iter().map(|it| next(it, branch.shard_root(leaf(it)))).collect();
+        branch.update(changes.iter().map(leaf).zip(roots.iter().copied()));
+        roots
+    }
+
+    /// The global root. No branch may be advancing.
+    pub fn root(&self) -> Root {
+        let mut crown = self.crown.lock();
+        let tops = (0..).zip(self.branches.iter().map(|branch| branch.lock().nodes[1]));
+        let moved: Vec<_> = tops.filter(|&(at, top)| crown.shard_root(at) != top).collect();
+        crown.update(moved);
+        global(self.shards, crown.nodes[1])
     }
 }
 
@@ -151,5 +213,30 @@ impl FromStr for Root {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         hex::FromHex::from_hex(text).map(Root)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_split_tree_has_the_whole_ones_root() {
+        for shards in [1, 2, 3, 16, 17, 100, 4096] {
+            let mut whole = HashTree::new(shards);
+            whole.update([(shards / 2, Root([7; 32]))]);
+            let split = SplitTree::new(&whole);
+            let next = |&shard: &ShardId, root: Root| root.advance(shard.into(), b"ops");
+            for stride in [1, 3, 61] {
+                let dirty: Vec<ShardId> = (0..shards).step_by(stride).collect();
+                for branch in dirty.chunk_by(|&a, &b| split.branch_of(a) == split.branch_of(b)) {
+                    split.advance(branch, |&shard| shard, next);
+                }
+                for shard in dirty {
+                    whole.update([(shard, next(&shard, whole.shard_root(shard)))]);
+                }
+                assert_eq!(split.root(), whole.root(), "{shards} shards, one in {stride}");
+            }
+        }
     }
 }

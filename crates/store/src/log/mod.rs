@@ -14,4 +14,4 @@ pub use reader::{Reader, Remains, batch_of};
 pub(crate) use segments::Segments;
 pub use segments::create_segments;
 pub(crate) use shard::{Appended, ShardLogs, ShardTail, Unsent};
-pub(crate) use writer::Writer;
+pub(crate) use writer::{OpenSegment, SYNC_LANES, Writer};

@@ -9,7 +9,14 @@ use crate::Result;
 use crate::disk::{Files, Handle, Mode};
 use crate::format::batch::Batch;
 use crate::format::record::{Header, Place, Placed, Position, Record};
-use crate::format::{Extent, checksum};
+use crate::format::{Extent, Name, checksum};
+
+/// How many syncs of the commit log may run at once.
+pub(crate) const SYNC_LANES: usize = 4;
+
+/// A segment that takes records, with a handle for each lane. They are opened before any of those
+/// records is written, so each hears of a failure to write one.
+pub(crate) struct OpenSegment(Vec<Handle>);
 
 /// The end of the commit log. Syncing is the caller's, so that it can overlap the next append.
 pub(crate) struct Writer {
@@ -23,8 +30,23 @@ pub(crate) struct Writer {
     floor: Place,
     /// Bytes of the uncarried parts that this run's records in the last segment name.
     uncarried: u64,
-    open: Option<Arc<Handle>>,
+    open: Option<Arc<OpenSegment>>,
     buffer: Vec<u8>,
+}
+
+impl OpenSegment {
+    pub fn name(&self) -> Name {
+        self.file().name()
+    }
+
+    /// One lane makes one sync at a time.
+    pub fn sync(&self, lane: usize) -> Result<()> {
+        self.0[lane].sync()
+    }
+
+    fn file(&self) -> &Handle {
+        &self.0[0]
+    }
 }
 
 impl Writer {
@@ -55,7 +77,7 @@ impl Writer {
         note: &Option<Bytes>,
         batch: &Batch,
         parts: &[Placed],
-    ) -> Result<(Record, Arc<Handle>)> {
+    ) -> Result<(Record, Arc<OpenSegment>)> {
         self.buffer.clear();
         self.buffer.shrink_to(4 << 20);
         self.buffer.resize(Header::SIZE, 0);
@@ -78,7 +100,7 @@ impl Writer {
         self.buffer[..Header::SIZE].copy_from_slice(&header.encode(self.salt, place));
         self.buffer.resize(len as usize, 0);
         self.touched = Place { offset: place.offset + len, ..place };
-        file.write(&self.buffer, place.offset)?;
+        file.file().write(&self.buffer, place.offset)?;
 
         let extent = Extent { file: file.name(), offset: place.offset, len };
         let record = Record {
@@ -113,6 +135,8 @@ impl Writer {
     pub fn void_after(&mut self, mut last: Position) -> Result<()> {
         last.end = last.end.max(self.floor);
         if self.touched > last.end {
+            // Its other lanes have yet to hear of the error that is being dealt with.
+            self.open = None;
             self.blank(last.end, self.touched.segment)?;
         }
         (self.last, self.touched) = (last, last.end);
@@ -135,17 +159,18 @@ impl Writer {
     /// Blanks all that follows the last record, what is left in reused segments included.
     ///
     /// A record after `saved_index` may be waiting for its sync, and an error is reported only to
-    /// the first sync of a file. So that record's segment is left as it is.
+    /// the first sync of a handle. So that record's segment is left as it is.
     pub fn blank_spares(&mut self, saved_index: u64) -> Result<()> {
         let next = Place { segment: self.last.end.segment + 1, offset: 0 };
         let from = if self.last.index > saved_index { next } else { self.last.end };
         let through = self.segments.all().last().map_or(0, |name| name.segment_number());
-        self.blank(from, through)
+        self.blank(from, through).inspect_err(|_| self.open = None)
     }
 
     fn blank(&mut self, from: Place, through: u64) -> Result<()> {
         for number in from.segment..=through {
-            let file = self.segment(number)?;
+            let segment = self.segment(number)?;
+            let file = segment.file();
             let range = if number == from.segment { from.offset } else { 0 }..file.size()?;
             if !range.is_empty() {
                 file.punch(range)?;
@@ -155,13 +180,14 @@ impl Writer {
         Ok(())
     }
 
-    fn segment(&mut self, number: u64) -> Result<Arc<Handle>> {
+    fn segment(&mut self, number: u64) -> Result<Arc<OpenSegment>> {
         if let Some(open) = self.open.as_ref().filter(|open| open.name().segment_number() == number)
         {
             return Ok(open.clone());
         }
         let name =
             self.segments.name(number).expect("a segment is made before its predecessor is used");
-        Ok(self.open.insert(Arc::new(self.files.open(name, Mode::Write)?)).clone())
+        let lanes = (0..SYNC_LANES).map(|_| self.files.open(name, Mode::Write));
+        Ok(self.open.insert(Arc::new(OpenSegment(lanes.collect::<Result<_>>()?))).clone())
     }
 }

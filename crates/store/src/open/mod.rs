@@ -14,6 +14,7 @@ use crate::disk::{Files, Handle};
 use crate::env::{Env, raise_descriptor_limit};
 use crate::format::Dir;
 use crate::layout::Layout;
+use crate::log::SYNC_LANES;
 use crate::space::SpaceGuard;
 use crate::{Error, Options, Result, image};
 
@@ -55,7 +56,11 @@ impl Descriptors {
             .unwrap_or_else(|| (raise_descriptor_limit() / 4 * 3).saturating_sub(64));
         let (readers, syncs) = ((all / 4).max(2), (all / 16).clamp(1, 256));
         // Flushes open as many files as syncs do, and a few more are always open.
-        Self { readers, writers: all.saturating_sub(readers + 2 * syncs + 8).max(1), syncs }
+        Self {
+            readers,
+            writers: all.saturating_sub(readers + 2 * syncs + 6 + 2 * SYNC_LANES).max(1),
+            syncs,
+        }
     }
 }
 

@@ -6,10 +6,10 @@
 //! | write | Computes the roots and appends the parts to the shard logs, on several cores. A leader sends the batch as soon as it has the root |
 //! | settle | Writes and syncs the parts that are too large to carry |
 //! | record | Appends the commit record |
-//! | sync | Syncs every record that is waiting |
+//! | sync | Syncs every record that is waiting, without waiting for the sync before |
 //! | finish | Makes saved batches readable, answers, and then releases them to observers |
 //!
-//! Each stage takes one batch at a time, in order, and the stages run side by side. A job goes on
+//! Each other stage takes one batch at a time, in order, and the stages run side by side. A job goes on
 //! with its batch into the next stage if that is free, so a lightly loaded store does a whole batch
 //! on one thread. An error stops the stages, and a rollback then removes every batch that is not
 //! durable, since each was built on the one before.
@@ -27,6 +27,7 @@ mod rollback;
 mod seal;
 mod show;
 mod state;
+mod syncs;
 mod write;
 
 use std::sync::Arc;
@@ -43,19 +44,18 @@ use self::order::Sequencer;
 use self::show::Shown;
 use self::state::Task;
 use crate::core::Core;
-use crate::disk::Handle;
 use crate::env::Pool;
 use crate::format::batch::Batch;
 use crate::format::record::{Placed, Position, Record};
-use crate::log::Writer;
-use crate::roots::HashTree;
+use crate::log::{OpenSegment, Writer};
+use crate::roots::{HashTree, SplitTree};
 
 pub(crate) struct Pipeline {
     pub state: Mutex<State>,
     shown: Shown,
     // Each of these belongs to one stage, and to rollback, which runs alone.
     sequencer: Mutex<Sequencer>,
-    hash_tree: Mutex<HashTree>,
+    hash_tree: SplitTree,
     pub writer: Mutex<Writer>,
 }
 
@@ -75,7 +75,7 @@ pub(crate) struct Flight {
     /// From `record` on.
     record: Option<Record>,
     /// From `record` until `sync`: the record's file.
-    unsynced: Option<Arc<Handle>>,
+    unsynced: Option<Arc<OpenSegment>>,
 }
 
 impl Flight {
@@ -93,7 +93,7 @@ impl Pipeline {
             state: Mutex::new(state),
             shown: Shown::new(hash_tree.shards()),
             sequencer: Mutex::new(Sequencer::new(last, hash_tree.shards())),
-            hash_tree: Mutex::new(hash_tree),
+            hash_tree: SplitTree::new(&hash_tree),
             writer: Mutex::new(writer),
         }
     }
@@ -136,7 +136,7 @@ impl Core {
                 Task::Write(flight) => self.write(flight),
                 Task::Settle(flight) => self.settle(flight),
                 Task::Record(flight) => self.record(flight),
-                Task::Sync(flights) => self.sync(flights),
+                Task::Sync(turn) => self.sync(turn),
                 Task::Finish => self.finish(),
                 Task::Rollback => self.rollback(),
             };

@@ -100,7 +100,9 @@ impl Core {
                 .cut(part)
                 .unwrap_or_else(|error| tracing::warn!(%error, "could not cut a shard's log back"));
         }
-        self.pipeline.hash_tree.lock().update(roots);
+        for undone in roots.chunks(1) {
+            self.pipeline.hash_tree.advance(undone, |&(shard, _)| shard, |&(_, root), _| root);
+        }
         self.pipeline.sequencer.lock().rewind(last);
     }
 }

@@ -4,68 +4,62 @@
 //! here, and all copies append side by side.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
-
-use parking_lot::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::Flight;
 use super::state::Role;
 use crate::core::Core;
-use crate::format::batch::Batch;
+use crate::format::batch::{Batch, Part};
 use crate::format::entry;
 use crate::replica::{Event, LogEntry};
 use crate::{Error, Result, Root};
 
-/// A batch whose parts are being hashed, in any order and on any threads.
+/// A batch whose parts are being hashed, a branch of the hash tree at a time, on any threads.
 pub(super) struct Sealing {
     /// What the batch's entry in the replicated log will say, but for the batch.
     entry: LogEntry,
     own: bool,
-    /// Each part's shard's root before the batch.
-    before: Vec<Root>,
-    /// The roots after it, and how many of them are still to come.
-    after: Mutex<(Vec<Root>, usize)>,
+    /// The parts on each branch that has some. A batch with no parts has one empty range.
+    pub branches: Vec<Range<usize>>,
+    /// How many of those are not yet hashed.
+    left: AtomicUsize,
 }
 
-pub(super) struct Sealed {
-    /// The batch, with its global root.
-    pub batch: Batch,
-    /// Each part's shard's root.
+/// What came of hashing one branch.
+pub(super) struct Hashed {
+    /// Each of its parts' shard's root.
     pub roots: Vec<Root>,
+    /// If it was the last to end: the batch, with its global root.
+    pub sealed: Option<Box<Result<Batch>>>,
 }
 
 impl Core {
     pub(super) fn begin_sealing(&self, flight: &Flight) -> Sealing {
         let Flight { index, term, own, ref note, ref batch, .. } = *flight;
-        let tree = self.pipeline.hash_tree.lock();
-        let before: Vec<_> = batch.parts.iter().map(|part| tree.shard_root(part.shard)).collect();
-        let after = Mutex::new((before.clone(), before.len()));
+        let branch = |part: &Part| self.pipeline.hash_tree.branch_of(part.shard);
+        let mut end = 0;
+        let mut branches: Vec<_> = (batch.parts.chunk_by(|a, b| branch(a) == branch(b)))
+            .map(|parts| {
+                end += parts.len();
+                end - parts.len()..end
+            })
+            .collect();
+        branches.resize(branches.len().max(1), 0..0);
         let entry = LogEntry { index, term, note: note.clone(), ..LogEntry::default() };
-        Sealing { entry, own, before, after }
+        Sealing { entry, own, left: branches.len().into(), branches }
     }
 
-    /// Advances the roots of the parts in `range`. The call that does the last seals the batch.
-    pub(super) fn hash_parts(
-        &self,
-        sealing: &Sealing,
-        batch: &Batch,
-        range: Range<usize>,
-    ) -> Option<Result<Sealed>> {
-        let advance = |at| entry::advance(sealing.before[at], batch.entries(&batch.parts[at]));
-        let advanced: Vec<Root> = range.clone().map(advance).collect();
-        let mut after = sealing.after.lock();
-        let (roots, left) = &mut *after;
-        roots[range].copy_from_slice(&advanced);
-        *left -= advanced.len();
-        (*left == 0).then(|| self.seal(sealing, batch.clone(), std::mem::take(roots)))
+    /// Advances the roots on one of `sealing`'s branches. The call that ends last seals the batch.
+    pub(super) fn hash_branch(&self, sealing: &Sealing, batch: &Batch, at: usize) -> Hashed {
+        let parts = &batch.parts[sealing.branches[at].clone()];
+        let next = |part: &Part, root| entry::advance(root, batch.entries(part));
+        let roots = self.pipeline.hash_tree.advance(parts, |part| part.shard, next);
+        let is_last = sealing.left.fetch_sub(1, Ordering::SeqCst) == 1;
+        Hashed { roots, sealed: is_last.then(|| Box::new(self.seal(sealing, batch.clone()))) }
     }
 
-    fn seal(&self, sealing: &Sealing, mut batch: Batch, roots: Vec<Root>) -> Result<Sealed> {
-        let mut tree = self.pipeline.hash_tree.lock();
-        tree.update(batch.parts.iter().zip(&roots).map(|(part, &root)| (part.shard, root)));
-        let root = tree.root();
-        drop(tree);
-
+    fn seal(&self, sealing: &Sealing, mut batch: Batch) -> Result<Batch> {
+        let root = self.pipeline.hash_tree.root();
         let summary = &mut batch.summary;
         if !sealing.own && summary.commits > 0 && summary.head.root != root {
             let (seq, theirs) = (summary.head.seq, summary.head.root);
@@ -81,7 +75,7 @@ impl Core {
             let LogEntry { index, term, ref note, .. } = sealing.entry;
             self.propose(LogEntry::of(index, term, note.clone(), &batch));
         }
-        Ok(Sealed { batch, roots })
+        Ok(batch)
     }
 
     fn propose(&self, entry: LogEntry) {

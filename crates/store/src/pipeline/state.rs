@@ -7,16 +7,16 @@ use bytes::Bytes;
 use super::Flight;
 use super::admit::{Load, Pending, Queue};
 use super::finish::Replies;
+use super::syncs::{Syncs, Turn};
+use crate::log::SYNC_LANES;
 use crate::replica::{LogEntry, Recent};
 use crate::{Cause, Error};
 
 /// The most batches between order and finish.
 const DEPTH: u64 = 16;
 /// So many waiting commits are worth a batch while another is on its way to the disk. The bar rises
-/// with each more that is, since larger batches share more of their appends.
+/// with each more that is, so that the batches about fill the sync lanes, and share more appends.
 const EAGER_COMMITS: usize = 64;
-/// A higher bar would save little, and make each stage take longer.
-const EAGER_GROWTH: usize = 2;
 /// While the disk is free and batches only wait for followers, this many may be on their way.
 const EAGER_DEPTH: u64 = 3;
 
@@ -37,7 +37,7 @@ pub(super) enum Task {
     Write(Flight),
     Settle(Flight),
     Record(Flight),
-    Sync(Vec<Flight>),
+    Sync(Turn),
     Finish,
     Rollback,
 }
@@ -84,6 +84,7 @@ pub(crate) struct State {
     pub(super) abandoned: bool,
 
     busy: [bool; 7],
+    pub(super) syncs: Syncs,
     /// The batches in front of each stage.
     waiting: [VecDeque<Flight>; 6],
     /// The callers that wait, in order.
@@ -128,6 +129,7 @@ impl State {
             is_winding_down: false,
             abandoned: false,
             busy: [false; 7],
+            syncs: Syncs::default(),
             waiting,
             replies: VecDeque::new(),
             failure: None,
@@ -151,9 +153,10 @@ impl State {
         if self.can_finish() && self.claim(Stage::Finish) {
             return Some(Task::Finish);
         }
-        let log_failed = self.failure.as_ref().is_some_and(|failure| failure.log_failed);
-        if !log_failed && !self.waiting(Stage::Sync).is_empty() && self.claim(Stage::Sync) {
-            return Some(Task::Sync(self.waiting(Stage::Sync).drain(..).collect()));
+        if !self.has_log_failed()
+            && let Some(turn) = self.syncs.begin(&mut self.waiting[Stage::Sync as usize])
+        {
+            return Some(Task::Sync(turn));
         }
         if self.failure.is_none() {
             let stages = [
@@ -170,8 +173,7 @@ impl State {
         let wants_rollback =
             self.failure.as_ref().map_or(self.truncate_to.is_some(), |failure| failure.retry);
         if wants_rollback {
-            return (!self.busy.contains(&true) && self.claim(Stage::Rollback))
-                .then_some(Task::Rollback);
+            return (!self.is_running() && self.claim(Stage::Rollback)).then_some(Task::Rollback);
         }
         (self.can_order() && self.claim(Stage::Order)).then_some(Task::Order)
     }
@@ -197,6 +199,10 @@ impl State {
         let (cause, message) = (Cause::of(error), error.to_string());
         let first = Failure { cause, message, log_failed, stuck: false, retry: true };
         self.failure.get_or_insert(first).log_failed |= log_failed;
+    }
+
+    pub(super) fn has_log_failed(&self) -> bool {
+        self.failure.as_ref().is_some_and(|failure| failure.log_failed)
     }
 
     pub(super) fn retry_rollback(&mut self) {
@@ -235,7 +241,7 @@ impl State {
 
     /// Whether nothing runs, and nothing will unless it is asked to.
     pub fn is_quiet(&self) -> bool {
-        !self.busy.contains(&true) && self.queue.is_empty() && self.parked.commits == 0
+        !self.is_running() && self.queue.is_empty() && self.parked.commits == 0
     }
 
     /// Whether no caller waits for a commit that was ordered.
@@ -258,6 +264,10 @@ impl State {
         self.abandoned = true;
         self.replies.clear();
         self.queue.take_all()
+    }
+
+    fn is_running(&self) -> bool {
+        self.busy.contains(&true) || !self.syncs.is_empty()
     }
 
     fn claim(&mut self, stage: Stage) -> bool {
@@ -308,12 +318,11 @@ impl State {
         if self.is_catching_up() || self.is_winding_down {
             return false;
         }
-        // A batch cut while the disk is busy would only wait for it, and cost a record of its own.
+        // A batch cut while the disk is busy costs a record and a sync of its own.
         let depth = self.ordered_index - self.saved_index;
         let unsynced = (self.ordered_index - self.durable_index) as usize;
         let worth_it = (unsynced == 0 && depth < EAGER_DEPTH)
-            || (self.queue.len() >= EAGER_COMMITS * unsynced.clamp(1, EAGER_GROWTH)
-                && depth < DEPTH);
+            || (self.queue.len() >= EAGER_COMMITS * unsynced.clamp(1, SYNC_LANES) && depth < DEPTH);
         !self.notes.is_empty() || (has_commits && worth_it)
     }
 }

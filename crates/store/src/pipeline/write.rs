@@ -1,10 +1,10 @@
-//! The stages that put a batch on disk: write, settle, record and sync.
+//! The stages that put a batch on disk: write, settle and record.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use super::Flight;
-use super::seal::{Sealed, Sealing};
+use super::seal::{Hashed, Sealing};
 use super::state::{Stage, Task};
 use crate::Result;
 use crate::core::Core;
@@ -12,13 +12,13 @@ use crate::env::Pool;
 use crate::format::Dir;
 use crate::format::batch::{Batch, Part};
 use crate::log::Appended;
-use crate::replica::Event;
 
-/// Parts that a core hashes at a time, and parts that it appends.
-const HASH_CHUNK: usize = 32;
+/// Parts that a core appends at a time.
 const APPEND_CHUNK: usize = 8;
-/// Another core is worth waking for this many parts.
+/// Another core is worth waking for as much work as this many small parts.
 const PARTS_PER_CORE: usize = 48;
+/// Hashing and copying this many bytes takes about as long as a small part does.
+const BYTES_PER_PART: usize = 2 << 10;
 const MOST_CORES: usize = 16;
 
 /// The write stage's work on one batch, cut into pieces that any core may do. The hashing comes
@@ -31,36 +31,29 @@ struct Writing {
 }
 
 enum Piece {
-    Hashed(Option<Box<Result<Sealed>>>),
+    Hashed(Hashed),
     Appended(Vec<Appended>),
 }
 
 impl Writing {
-    /// A batch with no parts is sealed too.
-    fn hash_pieces(&self) -> usize {
-        self.batch.parts.len().div_ceil(HASH_CHUNK).max(1)
-    }
-
     fn pieces(&self) -> usize {
-        self.hash_pieces() + self.batch.parts.len().div_ceil(APPEND_CHUNK)
+        self.sealing.branches.len() + self.batch.parts.len().div_ceil(APPEND_CHUNK)
     }
 
     fn work(&self, piece: usize) -> Piece {
         let Self { core, batch, carried, sealing } = self;
-        let chunk = |at: usize, size| at * size..batch.parts.len().min((at + 1) * size);
-        match piece.checked_sub(self.hash_pieces()) {
-            None => Piece::Hashed(
-                core.hash_parts(sealing, batch, chunk(piece, HASH_CHUNK)).map(Box::new),
-            ),
-            Some(at) => Piece::Appended(core.append_parts(batch, carried, chunk(at, APPEND_CHUNK))),
-        }
+        let Some(at) = piece.checked_sub(sealing.branches.len()) else {
+            return Piece::Hashed(core.hash_branch(sealing, batch, piece));
+        };
+        let chunk = at * APPEND_CHUNK..batch.parts.len().min((at + 1) * APPEND_CHUNK);
+        Piece::Appended(core.append_parts(batch, carried, chunk))
     }
 }
 
 impl Core {
     pub(super) fn write(self: &Arc<Self>, flight: Flight) -> Option<Task> {
         let batch = flight.batch.clone();
-        let width = batch.parts.len() / PARTS_PER_CORE;
+        let width = (batch.parts.len() + batch.data.len() / BYTES_PER_PART) / PARTS_PER_CORE;
         let width = width.min(self.env.scheduler.cores()).min(MOST_CORES);
         let (carried, sealing) = (self.choose_carried(&batch), self.begin_sealing(&flight));
         let writing = Writing { core: self.clone(), batch, carried, sealing };
@@ -99,11 +92,14 @@ impl Core {
         mut flight: Flight,
         pieces: impl IntoIterator<Item = Piece>,
     ) -> Option<Task> {
-        let (mut sealed, mut result) = (None, Ok(()));
+        let (mut sealed, mut roots, mut result) = (None, Vec::new(), Ok(()));
         flight.placed.reserve(flight.batch.parts.len());
         for piece in pieces {
             match piece {
-                Piece::Hashed(last) => sealed = sealed.or(last),
+                Piece::Hashed(branch) => {
+                    roots.extend(branch.roots);
+                    sealed = sealed.or(branch.sealed);
+                }
                 Piece::Appended(parts) => {
                     for part in parts {
                         flight.placed.push(part.placed);
@@ -113,10 +109,9 @@ impl Core {
                 }
             }
         }
-        let sealed = sealed.expect("one piece seals the batch").map(|Sealed { batch, roots }| {
-            flight.batch = Arc::new(batch);
-            flight.placed.iter_mut().zip(roots).for_each(|(part, root)| part.root = root);
-        });
+        flight.placed.iter_mut().zip(roots).for_each(|(part, root)| part.root = root);
+        let sealed = sealed.expect("one piece seals the batch");
+        let sealed = sealed.map(|batch| flight.batch = Arc::new(batch));
         let all_carried = flight.placed.iter().all(|part| part.carried);
         let next = if all_carried { Stage::Record } else { Stage::Settle };
         self.pass(Stage::Write, flight, result.and(sealed), next)
@@ -158,29 +153,6 @@ impl Core {
         // A record that failed must not be synced. It waits here for the rollback.
         let next = if result.is_ok() { Stage::Sync } else { Stage::Record };
         self.pass(Stage::Record, flight, result, next)
-    }
-
-    pub(super) fn sync(self: &Arc<Self>, mut flights: Vec<Flight>) -> Option<Task> {
-        let mut files: Vec<_> =
-            flights.iter_mut().filter_map(|flight| flight.unsynced.take()).collect();
-        files.dedup_by_key(|file| file.name());
-        let started = self.now();
-        let result = files.iter().try_for_each(|file| file.sync());
-        self.counters.synced(self.now() - started);
-
-        let mut state = self.pipeline.state.lock();
-        match (result, flights.last()) {
-            (Err(error), _) => state.fail(&error, true),
-            (Ok(()), Some(&Flight { index, term, .. })) => {
-                state.durable_index = index;
-                if state.truncate_to.is_none_or(|kept| index <= kept) {
-                    self.emit(Event::Durable { index, term });
-                }
-            }
-            (Ok(()), None) => {}
-        }
-        state.leave(Stage::Sync, flights, Stage::Finish);
-        self.proceed(state)
     }
 
     fn pass(

@@ -6,7 +6,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use shardroot_store::disk::{Disk, File, Lock, Mode, Space};
+use shardroot_store::format::Name;
 
+use super::call::name_of;
 use super::content::{Content, Luck};
 use super::volume::{Volume, errno};
 use super::{Call, CallKind, Fault, SimDisk};
@@ -147,18 +149,22 @@ impl OpenFile {
     }
 
     /// Sends sectors to the disk. Like Linux, it reports an earlier failure, and only this once.
+    ///
+    /// Linux means once to each open handle. Only the commit log may rely on that, so for any other
+    /// file it is once in all.
     fn flush(&self, fault: Fault, succeed: impl FnOnce(&mut Content)) -> io::Result<()> {
         let percent = match fault {
             Fault::Fail | Fault::Full => Some(0),
             Fault::Torn(_) => Some(50),
             _ => None,
         };
+        let for_all = matches!(name_of(&self.path), Some(Name::Segment { .. }));
         self.with(|volume, node| {
             volume.edit(node, |content, rng| match percent {
                 Some(percent) => content.drop_unsynced(&mut Luck { rng, percent }),
                 None => succeed(content),
             });
-            let failed_earlier = std::mem::take(&mut volume.node(node).unreported_error);
+            let failed_earlier = volume.take_error(self.handle, percent.is_some(), for_all);
             suffer(if failed_earlier { Fault::Fail } else { fault }, || Ok(()))
         })
     }

@@ -43,6 +43,8 @@ struct Move {
 struct Handle {
     node: NodeId,
     process: usize,
+    /// Another handle has heard of a failed write-back, and this one will too.
+    is_owed_error: bool,
 }
 
 #[derive(Clone)]
@@ -163,13 +165,26 @@ impl Volume {
         }
         node.handles += 1;
         self.last_id += 1;
-        self.handles.insert(self.last_id, Handle { node: id, process });
+        self.handles.insert(self.last_id, Handle { node: id, process, is_owed_error: false });
         Ok(self.last_id)
     }
 
     /// The file behind `handle`, unless its process or its machine has died.
     pub fn opened(&self, handle: u64) -> io::Result<NodeId> {
         self.handles.get(&handle).map(|handle| handle.node).ok_or(errno(libc::EBADF))
+    }
+
+    /// Takes the failed write-back that `handle` has yet to hear of, if there is one. With
+    /// `for_all`, the file's other handles hear of it too, and of one that `fails_now`.
+    pub fn take_error(&mut self, handle: u64, fails_now: bool, for_all: bool) -> bool {
+        let id = self.handles[&handle].node;
+        let is_news = std::mem::take(&mut self.node(id).unreported_error);
+        let was_owed = self.handles[&handle].is_owed_error;
+        for (&number, other) in self.handles.iter_mut().filter(|(_, other)| other.node == id) {
+            other.is_owed_error |= for_all && (is_news || fails_now);
+            other.is_owed_error &= number != handle;
+        }
+        is_news || was_owed
     }
 
     pub fn open_files(&self) -> usize {
@@ -293,6 +308,7 @@ impl Volume {
 
     pub fn forget_errors(&mut self) {
         self.nodes.values_mut().for_each(|node| node.unreported_error = false);
+        self.handles.values_mut().for_each(|handle| handle.is_owed_error = false);
     }
 
     pub fn evict(&mut self) {

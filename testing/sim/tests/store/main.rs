@@ -8,6 +8,7 @@ mod failure_kinds;
 mod full_disk;
 mod identities;
 mod model;
+mod overlapping_syncs;
 mod steady;
 mod storms;
 mod stress;

@@ -1,0 +1,79 @@
+//! The sync stage: makes records durable, several syncs at a time.
+//!
+//! A record that waited for the sync before it would wait twice as long when the disk is slow. So
+//! syncs overlap, each in a lane with a descriptor of its own, and count in the order that they
+//! began. A lane hears of every failed write of the file, in this sync or in its last one, so a
+//! record is never believed over an error that some other sync took.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::Flight;
+use super::state::{Stage, Task};
+use crate::core::Core;
+use crate::log::{OpenSegment, SYNC_LANES};
+use crate::replica::Event;
+
+/// The syncs that have begun and do not count yet, oldest first.
+#[derive(Default)]
+pub(super) struct Syncs(VecDeque<Begun>);
+
+struct Begun {
+    lane: usize,
+    flights: Vec<Flight>,
+    has_ended: bool,
+}
+
+/// One sync to make.
+pub(super) struct Turn {
+    lane: usize,
+    files: Vec<Arc<OpenSegment>>,
+}
+
+impl Syncs {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Takes all the records that are `waiting` into a sync, if there are any and a lane is free.
+    pub fn begin(&mut self, waiting: &mut VecDeque<Flight>) -> Option<Turn> {
+        waiting.front()?;
+        let lane = (0..SYNC_LANES).find(|&lane| self.0.iter().all(|begun| begun.lane != lane))?;
+        let mut files: Vec<_> =
+            waiting.iter_mut().filter_map(|flight| flight.unsynced.take()).collect();
+        files.dedup_by_key(|file| file.name());
+        self.0.push_back(Begun { lane, flights: waiting.drain(..).collect(), has_ended: false });
+        Some(Turn { lane, files })
+    }
+
+    /// Ends the sync in `lane`. Gives the batches that no longer wait for it or an earlier one.
+    fn end(&mut self, lane: usize) -> Vec<Flight> {
+        self.0.iter_mut().for_each(|begun| begun.has_ended |= begun.lane == lane);
+        let ended = std::iter::from_fn(|| self.0.pop_front_if(|begun| begun.has_ended));
+        ended.flat_map(|begun| begun.flights).collect()
+    }
+}
+
+impl Core {
+    pub(super) fn sync(self: &Arc<Self>, Turn { lane, files }: Turn) -> Option<Task> {
+        let started = self.now();
+        let result = files.iter().try_for_each(|file| file.sync(lane));
+        self.counters.synced(self.now() - started);
+
+        let mut state = self.pipeline.state.lock();
+        if let Err(error) = result {
+            state.fail(&error, true);
+        }
+        let flights = state.syncs.end(lane);
+        if let Some(&Flight { index, term, .. }) = flights.last()
+            && !state.has_log_failed()
+        {
+            state.durable_index = index;
+            if state.truncate_to.is_none_or(|kept| index <= kept) {
+                self.emit(Event::Durable { index, term });
+            }
+        }
+        state.waiting(Stage::Finish).extend(flights);
+        self.proceed(state)
+    }
+}
