@@ -4,10 +4,16 @@
 //! it writes *every* dirty file at once. That is thousands of requests ahead of the next record's
 //! sync. So a log's pages are sent to the disk as soon as they make a request of a good size, and
 //! those that must wait are marked as in use, which keeps them away from reclaim.
+//!
+//! A log that goes out bit by bit also ends up in many pieces, and ext4 then gives it a block to
+//! list them in. Those blocks get dirty too, where no hint can reach them. So under lasting load
+//! each log has space booked ahead, and an idle store gives that back.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::Result;
 use crate::core::Core;
 use crate::disk::STEP_BYTES;
 use crate::env::Pool;
@@ -24,6 +30,10 @@ const SEND_BYTES: u64 = 64 << 10;
 /// very busy store.
 const SLICE_SHARDS: usize = 256;
 const SLICE_BYTES: u64 = 4 * STEP_BYTES;
+/// A log that outgrows its space books eight times its size, but no less or more than this ahead.
+const BOOK_BYTES: RangeInclusive<u64> = 256 << 10..=4 << 20;
+/// Fewer dirty logs than this are soon written, even all at once.
+const MANY_LOGS: u64 = 256;
 
 impl Core {
     /// Goes round the dirty logs for as long as there are any.
@@ -39,9 +49,14 @@ impl Core {
     }
 
     fn tend_logs(&self) {
-        let mut room = SLICE_BYTES;
+        let (mut room, books) = (SLICE_BYTES, self.should_book());
         for _ in 0..self.logs.dirty_shards().div_ceil(SLICES as usize).min(SLICE_SHARDS) {
             for mut log in self.logs.next_dirty() {
+                let size = log.range.end;
+                if books && log.is_growing && size > log.booked {
+                    let ahead = (7 * size).clamp(*BOOK_BYTES.start(), *BOOK_BYTES.end());
+                    self.logs.book(&log, size + ahead);
+                }
                 room -= self.send_ripe(&mut log, room);
                 log.keep_cached();
             }
@@ -49,6 +64,21 @@ impl Core {
                 break;
             }
         }
+    }
+
+    /// Whether the load has lasted into a checkpoint, on a disk that will not miss the space.
+    fn should_book(&self) -> bool {
+        let logs = self.logs.dirty_shards() as u64;
+        logs >= MANY_LOGS
+            && !self.checkpointer.schedule.lock().spread.is_zero()
+            && self.files.space().is_ok_and(|space| space.free / 4 > logs * BOOK_BYTES.start())
+    }
+
+    /// Gives back booked space for as long as the store is idle or its disk full.
+    pub(super) fn cancel_bookings(&self) -> Result<()> {
+        let is_due = || (self.is_idle() || self.space.is_full()) && !self.is_closing();
+        while is_due() && self.logs.cancel_a_booking()? {}
+        Ok(())
     }
 
     /// Sends up to `room` bytes that need wait no longer, and says how many.

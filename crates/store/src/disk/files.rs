@@ -297,6 +297,11 @@ impl Handle {
         self.named(self.file.allocate(size))
     }
 
+    /// See [`File::book`].
+    pub fn book(&self, size: u64) {
+        self.file.book(size);
+    }
+
     /// See [`File::uncache`].
     pub fn uncache(&self) {
         self.file.uncache();

@@ -70,6 +70,9 @@ pub trait File: Send + Sync {
     fn punch(&self, range: Range<u64>) -> io::Result<()>;
     /// Extends the file to `size` and takes the space for it.
     fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Hints that the file will grow to `size`, so that it can lie in one piece. The length stays,
+    /// and [`set_size`](Self::set_size) gives back the space that is past it.
+    fn book(&self, _size: u64) {}
     /// Hints that the file's clean pages need not stay cached.
     fn uncache(&self);
     /// Hints that the pages of `range` are in use, so that memory is taken from others first.

@@ -183,6 +183,11 @@ impl File for OsFile {
         }
     }
 
+    fn book(&self, size: u64) {
+        // Only a hint: nothing depends on it.
+        let _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE, 0, size);
+    }
+
     fn uncache(&self) {
         // Only a hint: nothing depends on it.
         let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);

@@ -5,11 +5,15 @@
 //! both an error and an eviction simply drop it. Carried bytes below that offset are written again
 //! from the commit log before their copies may go.
 
+mod unsent;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+
+pub(crate) use unsent::Unsent;
 
 use crate::disk::{Files, Handle, Mode};
 use crate::format::record::Placed;
@@ -29,6 +33,8 @@ pub(crate) struct ShardLogs {
     cuts: Mutex<BTreeSet<(ShardId, Seq)>>,
     /// The shards that may have unsent bytes, in the order of their turns.
     dirty: Mutex<VecDeque<ShardId>>,
+    /// The shards whose logs may have space booked past their ends.
+    booked: Mutex<BTreeSet<ShardId>>,
 }
 
 #[derive(Default)]
@@ -67,25 +73,9 @@ struct OpenLog {
     trusted_from: u64,
     /// The carried parts that may be only in the page cache. Durability never rests on this.
     unsent: Range<u64>,
+    /// The size that space is booked for.
+    booked: u64,
     _counted: Arc<()>,
-}
-
-/// The bytes of a log file that have yet to be sent to the disk.
-pub(crate) struct Unsent {
-    shard: ShardId,
-    first_seq: Seq,
-    handle: Arc<Handle>,
-    pub range: Range<u64>,
-    /// The file still takes appends.
-    pub is_growing: bool,
-}
-
-impl Unsent {
-    pub fn keep_cached(&self) {
-        if !self.range.is_empty() {
-            self.handle.keep_cached(self.range.clone());
-        }
-    }
 }
 
 /// A part that has its place in a log.
@@ -101,8 +91,17 @@ pub(crate) struct Appended {
 impl ShardLogs {
     pub fn new(files: Arc<Files>, shards: u32, descriptors: usize) -> Self {
         let shards = (0..shards).map(|_| Slot::default()).collect();
-        let (holders, census, cuts, dirty) = Default::default();
-        Self { files, shards, holders, census, cuts, dirty, most_handles: descriptors.max(1) }
+        let (holders, census, cuts, dirty, booked) = Default::default();
+        Self {
+            files,
+            shards,
+            holders,
+            census,
+            cuts,
+            dirty,
+            booked,
+            most_handles: descriptors.max(1),
+        }
     }
 
     /// Says where a shard's log stands as of the batch that ends at `seq`. No batch after
@@ -174,57 +173,9 @@ impl ShardLogs {
         work(&handle, trusted_from).inspect_err(|_| self.release(shard, first_seq))
     }
 
-    /// At most how many shards have unsent bytes.
-    pub fn dirty_shards(&self) -> usize {
-        self.dirty.lock().len()
-    }
-
-    /// The unsent bytes of the next of those shards. It gets another turn if it has any.
-    pub fn next_dirty(&self) -> Vec<Unsent> {
-        let Some(shard) = self.dirty.lock().pop_front() else { return Vec::new() };
-        let mut log = self.slot(shard).log.lock();
-        let describe = |open: &OpenLog| Unsent {
-            shard,
-            first_seq: open.first_seq,
-            handle: open.handle.clone(),
-            range: open.unsent.clone(),
-            is_growing: log.tail.is_some_and(|tail| tail.first_seq == open.first_seq),
-        };
-        let files = log.handles.iter().filter(|open| !open.unsent.is_empty());
-        let unsent: Vec<_> = files.map(describe).collect();
-        log.is_dirty = !unsent.is_empty();
-        if log.is_dirty {
-            self.dirty.lock().push_back(shard);
-        }
-        unsent
-    }
-
-    /// Sends the bytes below `end` to the disk. That can take an error away from a sync, so it takes
-    /// a turn like one. It opens nothing, since the file may be gone by now.
-    pub fn send(&self, log: &mut Unsent, end: u64) -> Result<()> {
-        let Unsent { shard, first_seq, ref handle, ref mut range, .. } = *log;
-        let _turn = self.slot(shard).syncing.lock();
-        handle.write_back(range.start..end).inspect_err(|_| self.release(shard, first_seq))?;
-        range.start = end;
-        self.note_sent(shard, first_seq, end);
-        Ok(())
-    }
-
-    /// Notes that a log file's bytes below `end` have gone to the disk.
-    pub fn note_sent(&self, shard: ShardId, first_seq: Seq, end: u64) {
-        self.narrow_unsent(shard, first_seq, end..u64::MAX);
-    }
-
-    fn narrow_unsent(&self, shard: ShardId, first_seq: Seq, within: Range<u64>) {
-        let mut log = self.slot(shard).log.lock();
-        if let Some(open) = log.handles.iter_mut().find(|open| open.first_seq == first_seq) {
-            open.unsent = open.unsent.start.max(within.start)..open.unsent.end.min(within.end);
-        }
-    }
-
     /// Removes the bytes of a part that will not be saved, and of all after it in that file.
     pub fn cut(&self, part: &Placed) -> Result<()> {
-        let name = part.extent().file;
+        let (name, _turn) = (part.extent().file, self.slot(part.shard).syncing.lock());
         self.narrow_unsent(part.shard, part.log, 0..part.offset);
         if part.offset == 0 {
             self.release(part.shard, part.log);
@@ -299,6 +250,7 @@ impl ShardLogs {
             handle,
             trusted_from,
             unsent: 0..0,
+            booked: 0,
             _counted: self.census.clone(),
         });
         Ok(log.handles.last_mut().expect("one was just added"))
