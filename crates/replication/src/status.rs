@@ -25,6 +25,9 @@ pub struct Status {
     pub last_index: u64,
     /// The last entry that is committed, and durable here.
     pub saved_index: u64,
+    /// How fast a peer may fetch from it without slowing commits, from
+    /// [`FIRST_GEAR`](crate::FIRST_GEAR) to [`TOP_GEAR`](crate::TOP_GEAR).
+    pub gear: u32,
 }
 
 /// What a replica does.

@@ -98,7 +98,7 @@ impl Cluster {
                 ..Options::default()
             },
             timing: Timing::default(),
-            replay_rate: 32 << 20,
+            replay_rate: 128 << 20,
             counts: BTreeMap::new(),
             clients: Vec::new(),
             agenda: Agenda { timeline: world.timeline(), due: Arc::default() },

@@ -18,8 +18,9 @@ pub struct MemberArgs {
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// The most to fetch from a peer each second, when far behind or damaged. A follower that
-    /// replays this node's history gains on it at a quarter of this
-    #[arg(long, value_name = "SIZE", default_value = "128MiB")]
+    /// replays this node's history gains on it at a quarter of this. Both slow to as little as a
+    /// quarter while they hold up commits
+    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
     fetch_rate: Size,
     /// The most to read each second in search of damage; 0 turns the scrub off
     #[arg(long, value_name = "SIZE", default_value = "16MiB")]

@@ -1,8 +1,8 @@
 //! Getting entries to each follower, and deciding when only an image will do.
 //!
 //! A leader keeps nothing for the sake of a slow follower. One that falls out of the entries in
-//! memory is fed from the store's history, by jobs, a fixed rate faster than the log grows. It
-//! then catches up under any load that it can take, and leaves the disks to the commits.
+//! memory is fed from the store's history, by jobs, faster than the log grows by a rate that the
+//! gear sets. It then catches up under any load that it can take.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -13,7 +13,7 @@ use raft::{Progress, ProgressState};
 use shardroot_store::env::Pool;
 use shardroot_store::{Error, LogEntry, Result};
 
-use super::Replica;
+use super::{Replica, TOP_GEAR};
 use crate::NodeId;
 use crate::driver::News;
 use crate::log::{self, Position};
@@ -28,9 +28,8 @@ pub(super) const MESSAGES_IN_FLIGHT: usize = 64;
 /// The most bytes of history that a follower has not acknowledged.
 const HISTORY_IN_FLIGHT: usize = 8 << 20;
 
-/// Roughly what a commit adds to its entry, and how long an empty node may take over the entries.
+/// Roughly what a commit adds to its entry.
 const USUAL_COMMIT_BYTES: u64 = 512;
-const LONG_REPLAY_SECONDS: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct Feed {
@@ -134,10 +133,10 @@ impl Replica {
     }
 
     /// Whether an empty node is better off with an image, which is written once and holds no
-    /// garbage. It comes without history, so a short log is replayed.
+    /// garbage. It comes without history, so a log that takes a second at best is replayed.
     fn is_long_to_replay(&self) -> bool {
         let bytes = self.store.head().seq.saturating_mul(USUAL_COMMIT_BYTES);
-        self.raft.store().is_old(1) && bytes / LONG_REPLAY_SECONDS > self.config.replay_rate
+        self.raft.store().is_old(1) && bytes > self.config.replay_rate
     }
 
     fn touch_feed(&mut self, id: NodeId) {
@@ -213,8 +212,8 @@ impl Replica {
             return self.set_verdict(follower, Verdict::Behind);
         }
         let (now, matched) = (self.now, self.matched(follower));
-        let (grown, rate, heartbeat) =
-            (self.raft.store().grown, self.config.replay_rate, self.heartbeat());
+        let (grown, heartbeat) = (self.raft.store().grown, self.heartbeat());
+        let rate = self.config.replay_rate / u64::from(TOP_GEAR) * u64::from(self.gear());
         let Some(feed) = self.tracked(follower).map(|tracked| &mut tracked.feed) else { return };
         feed.history.retain(|&(last, _)| matched < last && last < next);
         let in_flight: usize = feed.history.iter().map(|&(_, bytes)| bytes).sum();

@@ -8,6 +8,7 @@ use shardroot_store::Event;
 
 use super::Replica;
 use super::feed::{self, Feed};
+use super::gear::Gearbox;
 use super::handover::{Handover, LAST_ANSWERS};
 use super::rounds::Waiter;
 use crate::NodeId;
@@ -35,6 +36,7 @@ pub(super) struct Leader {
     /// The commit index at the last two regular rounds. A follower that has the older is caught up.
     pub marks: [u64; 2],
     pub handover: Option<Handover>,
+    pub gearbox: Gearbox,
 }
 
 /// What a leader knows of one start of a follower.
@@ -79,6 +81,7 @@ impl Replica {
             quorum_until: self.now + 2 * self.config.timing.election,
             marks: [first_index; 2],
             handover: None,
+            gearbox: Gearbox::default(),
         });
         // Raft would send to everyone at once. No follower gets entries before it counts.
         self.raft.msgs.clear();
@@ -146,6 +149,7 @@ impl Replica {
         self.settle_entries();
         if let Some(leader) = &mut self.leader {
             leader.proposing &= entries.iter().all(|entry| entry.context.is_empty());
+            leader.gearbox.proposed(self.raft.raft_log.last_index(), self.now);
         }
         self.reread_membership(&entries);
         self.feed_followers();

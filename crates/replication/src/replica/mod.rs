@@ -7,6 +7,7 @@ mod election;
 mod epoch;
 mod feed;
 mod follower;
+mod gear;
 mod handover;
 mod leader;
 mod mail;
@@ -23,6 +24,8 @@ use std::time::Duration;
 use raft::Raft;
 use shardroot_store::env::Env;
 use shardroot_store::{Event, Options, ReplicaLog, Result, ShardId, Store};
+
+pub use self::gear::{FIRST_GEAR, TOP_GEAR};
 
 use self::election::Election;
 use self::follower::Follower;
@@ -293,6 +296,9 @@ impl Replica {
             self.raft.on_persist_entries(index, term);
         }
         self.raft.mut_store().trim(bounds.saved_index, bounds.first_index);
+        if let Some(leader) = &mut self.leader {
+            leader.gearbox.saved(bounds.saved_index, self.now);
+        }
     }
 
     /// Stops for good. What the disk now holds is unknown, so only a new start can go on.

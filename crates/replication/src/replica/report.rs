@@ -19,6 +19,7 @@ impl Replica {
             membership_index: self.membership_index,
             last_index: self.raft.raft_log.last_index(),
             saved_index: self.log().bounds().saved_index,
+            gear: self.gear(),
         }
     }
 

@@ -172,6 +172,9 @@ impl Replica {
                 self.send_beat(id);
             }
         }
+        if regular {
+            self.shift_gear();
+        }
     }
 
     pub(super) fn send_beat(&mut self, to: NodeId) {

@@ -9,7 +9,7 @@
 //! | `life` | Opens the store, and opens it again after a failure or a fetch |
 //! | `driver` | Feeds the replica its inputs, and carries out its outputs |
 //! | `link`, `peer` | Connections to and from other nodes |
-//! | `transfer` | Fetches what a store lacks from a peer |
+//! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `scrub` | Looks for damage |
 //! | `map`, `gossip` | Where every partition lives |
 //! | `control`, `relay` | The operator's requests |
@@ -26,6 +26,7 @@ mod peer;
 mod relay;
 mod scrub;
 mod seat;
+mod source;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -88,6 +89,8 @@ struct Shared {
     view: watch::Sender<View>,
     /// What the scrub found, until it finds the shard whole.
     damage: parking_lot::Mutex<BTreeMap<ShardId, String>>,
+    /// The roots that peers are fetching.
+    pins: source::Pins,
     /// Set when the node is told to stop. A leader still needs its links, to hand over.
     stopping: SetOnce<()>,
     /// Set when it has stopped.
@@ -116,6 +119,7 @@ impl Member {
             map: MapFile::open(dir),
             view: watch::Sender::default(),
             damage: parking_lot::Mutex::default(),
+            pins: source::Pins::default(),
             stopping: SetOnce::new(),
             closed: SetOnce::new(),
             settings,

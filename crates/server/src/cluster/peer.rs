@@ -9,7 +9,7 @@ use shardroot_wire::pb::peer_server::Peer;
 use shardroot_wire::pb::{self, Chunk, Done, Envelope, FetchRequest};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::{Shared, gossip, seat, transfer};
+use super::{Shared, gossip, seat, source};
 
 type Answers<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -52,8 +52,8 @@ impl Peer for Service {
     ) -> Result<Response<Answers<Chunk>>, Status> {
         let mut requests = request.into_inner();
         let opening = requests.message().await?.unwrap_or_default();
-        seat::check(self.0.seat()?, &seat::parse(opening.hello)?.1)?;
-        let chunks = transfer::serve(&self.0, opening.only_if_serving, requests).await?;
+        seat::check(self.0.seat()?, &seat::parse(opening.hello.clone())?.1)?;
+        let chunks = source::serve(&self.0, &opening, requests).await?;
         Ok(self.while_running(chunks.boxed()))
     }
 

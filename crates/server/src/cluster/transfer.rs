@@ -5,11 +5,14 @@
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::vec;
 
+use futures_util::future::try_join_all;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use shardroot_replication::{FIRST_GEAR, TOP_GEAR};
 use shardroot_store::ShardId;
-use shardroot_store::image::{Image, Request, Source, Staging};
-use shardroot_store::observer::Observer;
+use shardroot_store::image::{Image, Request, Staging};
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{Chunk, FetchRequest, Host, Seat};
 use shardroot_wire::status_of;
@@ -20,45 +23,15 @@ use super::pace::Pace;
 use super::{PEER_MESSAGE_BYTES, Shared, blocking, map};
 
 /// The size of one request.
-const CHUNK_BYTES: u64 = 1 << 20;
-/// How many chunks a source reads at once, and how many a fetcher writes at once.
-const READERS: usize = 2;
-const WRITERS: usize = 8;
+const CHUNK_BYTES: u64 = 512 << 10;
+/// The most connections. Networks limit each one, and a distant one idles between its requests.
+const LINES: usize = 8;
+/// How many neighbouring requests a connection takes at a time.
+const RUN: usize = 16;
+/// How many chunks are written at once. One may hold a hundred small files, each with its own sync.
+const WRITERS: usize = 32;
 /// How long a source may take over one chunk. Its connection's pings do not notice a hung disk.
 const PATIENCE: Duration = Duration::from_secs(60);
-
-/// Pins this node's store, and gives its image and then the answer to each of `requests`.
-pub async fn serve(
-    shared: &Arc<Shared>,
-    only_if_serving: bool,
-    requests: Streaming<FetchRequest>,
-) -> Result<impl Stream<Item = Result<Chunk, Status>> + use<>, Status> {
-    let inbox = shared.inbox()?;
-    if only_if_serving && shared.view.borrow().serving().is_none() {
-        return Err(Status::unavailable("it is recovering too"));
-    }
-    let env = shared.env.clone();
-    let (source, image) = blocking(move || {
-        let snapshot = Observer::open_in(env, Default::default())?.snapshot()?;
-        let source = Source::new(snapshot.in_turns()?);
-        let image = source.image().encode();
-        Ok((Arc::new(source), image))
-    })
-    .await
-    .map_err(status_of)?;
-    let read = move |request: FetchRequest| {
-        let (source, inbox) = (source.clone(), inbox.clone());
-        async move {
-            let read = blocking(move || source.read(&Request::decode(&request.parts)?)).await;
-            if let Err(shardroot_store::Error::Damaged { shard: Some(shard), .. }) = read {
-                inbox.repair(shard);
-            }
-            read.map_err(status_of)
-        }
-    };
-    let data = stream::iter([Ok(image)]).chain(requests.map_ok(read).try_buffered(READERS));
-    Ok(data.map_ok(|data| Chunk { data: data.into() }))
-}
 
 /// Installs the image of `from`, or failing that of any peer that serves. The error says what
 /// went wrong with each.
@@ -91,12 +64,8 @@ async fn fetch_from(
     damaged: Vec<ShardId>,
 ) -> Result<(), Status> {
     let started = Instant::now();
-    let (asks, mut asked) = mpsc::channel(1);
-    let outgoing = stream::iter([opening]).chain(stream::poll_fn(move |it| asked.poll_recv(it)));
-    let mut client =
-        PeerClient::new(shared.dial(addr)?).max_decoding_message_size(PEER_MESSAGE_BYTES);
-    let mut chunks = patiently(client.fetch(outgoing)).await?.into_inner();
-    let image = Image::decode(&next(&mut chunks).await?.data).map_err(status_of)?;
+    let (first, Chunk { data, pin, .. }) = Line::open(shared, addr, opening.clone()).await?;
+    let image = Image::decode(&data).map_err(status_of)?;
     let (env, seq, repaired) = (shared.env.clone(), image.head().seq, damaged.clone());
     let staging =
         blocking(move || Staging::begin(&env, image, &damaged)).await.map_err(status_of)?;
@@ -105,22 +74,19 @@ async fn fetch_from(
     let total: u64 = requests.iter().map(Request::bytes).sum();
     tracing::info!("fetching {total} bytes from {addr}, to reach seq {seq}");
 
-    let ask = async {
-        let mut pace = Pace::new(shared.settings.fetch_rate);
-        for request in &requests {
-            tokio::time::sleep(pace.book(request.bytes())).await;
-            let parts = request.encode().into();
-            // If the stream broke, the other half has the reason.
-            let _ = asks.send(FetchRequest { parts, ..<_>::default() }).await;
-        }
-        Ok(())
-    };
+    let joining = FetchRequest { pin, ..opening };
+    let more =
+        (1..LINES.min(requests.len() / RUN)).map(|_| Line::open(shared, addr, joining.clone()));
+    let lines = try_join_all(more).await?.into_iter().map(|(line, _)| line).chain([first]);
+    let pace = Pace::new(shared.settings.fetch_rate);
+    let errands = Mutex::new(Errands { requests: requests.into_iter(), pace, gear: FIRST_GEAR });
+    let answers = stream::select_all(lines.map(|line| line.carry(&errands).boxed()));
     let show = |done| {
         let detail = format!("it is fetching from {addr}: {} of {} MiB", done >> 20, total >> 20);
         // Nobody needs waking for this.
         shared.view.send_if_modified(|view| view.standing.detail.replace(detail.into()).is_none());
     };
-    tokio::try_join!(ask, stage(&staging, &requests, chunks, show))?;
+    stage(&staging, answers, show).await?;
     let staging = Arc::into_inner(staging).expect("every write has ended");
     blocking(move || staging.install()).await.map_err(status_of)?;
     shared.damage.lock().retain(|shard, _| !repaired.contains(shard));
@@ -128,21 +94,19 @@ async fn fetch_from(
     Ok(())
 }
 
-/// Writes the answer to each of `requests`, and reports the bytes done so far.
+/// Writes each answer, and reports the bytes done so far.
 async fn stage(
     staging: &Arc<Staging>,
-    requests: &[Request],
-    mut chunks: Streaming<Chunk>,
+    mut answers: impl Stream<Item = Result<(Request, Chunk), Status>> + Unpin,
     show: impl Fn(u64),
 ) -> Result<(), Status> {
     let mut writes = tokio::task::JoinSet::new();
     let mut done = 0;
     let staged = async {
-        for request in requests {
-            show(done);
+        while let Some((request, chunk)) = answers.try_next().await? {
             done += request.bytes();
-            let (staging, request, chunk) =
-                (staging.clone(), request.clone(), next(&mut chunks).await?);
+            show(done);
+            let staging = staging.clone();
             writes.spawn_blocking(move || staging.put(&request, &chunk.data).map_err(status_of));
             if writes.len() == WRITERS {
                 writes.join_next().await.expect("there are some").expect("a writer's panic")?;
@@ -155,8 +119,69 @@ async fn stage(
     writes.join_all().await.into_iter().chain([staged]).collect()
 }
 
-async fn next(chunks: &mut Streaming<Chunk>) -> Result<Chunk, Status> {
-    patiently(chunks.message()).await?.ok_or_else(|| Status::unavailable("it stopped"))
+/// What is still to be asked for, and how fast.
+struct Errands {
+    requests: vec::IntoIter<Request>,
+    pace: Pace,
+    /// The last that the source named.
+    gear: u32,
+}
+
+impl Errands {
+    /// Books `request`, and says how long to wait before sending it.
+    fn book(&mut self, request: &Request) -> Duration {
+        let gear = self.gear.clamp(FIRST_GEAR, TOP_GEAR);
+        self.pace.book(request.bytes() * u64::from(TOP_GEAR) / u64::from(gear))
+    }
+}
+
+/// One connection to the source.
+struct Line {
+    asks: mpsc::UnboundedSender<FetchRequest>,
+    chunks: Streaming<Chunk>,
+}
+
+impl Line {
+    /// Also gives the answer to `opening`.
+    async fn open(
+        shared: &Shared,
+        addr: &str,
+        opening: FetchRequest,
+    ) -> Result<(Self, Chunk), Status> {
+        let (asks, mut asked) = mpsc::unbounded_channel();
+        let outgoing =
+            stream::iter([opening]).chain(stream::poll_fn(move |it| asked.poll_recv(it)));
+        let mut client =
+            PeerClient::new(shared.dial(addr)?).max_decoding_message_size(PEER_MESSAGE_BYTES);
+        let chunks = patiently(client.fetch(outgoing)).await?.into_inner();
+        let mut line = Self { asks, chunks };
+        line.next().await.map(|first| (line, first))
+    }
+
+    /// Takes a run of requests whenever it is free, and gives each with its answer.
+    fn carry(
+        self,
+        errands: &Mutex<Errands>,
+    ) -> impl Stream<Item = Result<(Request, Chunk), Status>> {
+        let runs =
+            std::iter::repeat_with(|| Vec::from_iter(errands.lock().requests.by_ref().take(RUN)));
+        let requests = runs.take_while(|run| !run.is_empty()).flatten();
+        stream::try_unfold((self, requests), move |(mut line, mut requests)| async move {
+            let Some(request) = requests.next() else { return Ok(None) };
+            let wait = errands.lock().book(&request);
+            tokio::time::sleep(wait).await;
+            // If the stream broke, its other half has the reason.
+            let _ =
+                line.asks.send(FetchRequest { parts: request.encode().into(), ..<_>::default() });
+            let chunk = line.next().await?;
+            errands.lock().gear = chunk.gear;
+            Ok(Some(((request, chunk), (line, requests))))
+        })
+    }
+
+    async fn next(&mut self) -> Result<Chunk, Status> {
+        patiently(self.chunks.message()).await?.ok_or_else(|| Status::unavailable("it stopped"))
+    }
 }
 
 async fn patiently<T>(call: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {

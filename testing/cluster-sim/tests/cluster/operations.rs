@@ -1,7 +1,7 @@
 //! Creating, draining, replacing and forcing, and what a partition says when it waits.
 
 use shardroot_cluster_sim::{Cluster, SHARDS, ms};
-use shardroot_replication::{Input, Member, Message, Refusal, Request, Role};
+use shardroot_replication::{FIRST_GEAR, Input, Member, Message, Refusal, Request, Role, TOP_GEAR};
 use shardroot_sim::Workload;
 use shardroot_store::observer::Observer;
 use shardroot_store::{Options, Store, image};
@@ -292,6 +292,11 @@ fn a_node_that_ran_through_a_forced_recovery_shows_nothing_that_was_lost() {
 }
 
 fn load_then_empty_a_disk(cluster: &mut Cluster) {
+    restart_with_an_empty_disk(cluster);
+    await_commit(cluster);
+}
+
+fn restart_with_an_empty_disk(cluster: &mut Cluster) {
     cluster.create();
     cluster.add_client(ms(4));
     cluster.run_for(ms(2000));
@@ -299,7 +304,6 @@ fn load_then_empty_a_disk(cluster: &mut Cluster) {
     (0..3).for_each(|node| cluster.stop(node));
     cluster.empty_disk(2);
     (0..3).for_each(|node| cluster.start(node));
-    await_commit(cluster);
 }
 
 #[test]
@@ -312,6 +316,27 @@ fn an_empty_node_is_rebuilt_from_an_image_while_commits_go_on() {
     assert!(cluster.history.longest_gap(start, cluster.world.now()) < ms(25));
     cluster.finish();
     assert_eq!(cluster.counts["images installed"], 1);
+}
+
+#[test]
+fn a_node_may_fetch_quickly_only_while_commits_are_quick() {
+    let mut cluster = Cluster::new(12);
+    cluster.options.history = Some(256 << 10);
+    restart_with_an_empty_disk(&mut cluster);
+    cluster.wait_for("a fetch", |cluster| cluster.nodes[2].store().is_none());
+    cluster.pause(2);
+    let gear_after = |cluster: &mut Cluster, span| {
+        cluster.run_for(ms(span));
+        cluster.status().unwrap().gear
+    };
+    assert_eq!(gear_after(&mut cluster, 2000), TOP_GEAR);
+    let quick = std::mem::replace(&mut cluster.network.latency, ms(30));
+    assert_eq!(gear_after(&mut cluster, 500), FIRST_GEAR);
+    assert_eq!(gear_after(&mut cluster, 10_000), FIRST_GEAR);
+    cluster.network.latency = quick;
+    assert_eq!(gear_after(&mut cluster, 2000), TOP_GEAR);
+    cluster.resume(2);
+    cluster.finish();
 }
 
 #[test]

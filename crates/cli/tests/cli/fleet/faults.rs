@@ -68,25 +68,39 @@ fn fetch_progress(rig: &Rig) -> Option<(u64, u64)> {
     Some((before.rsplit(' ').next()?.parse().ok()?, after.parse().ok()?))
 }
 
-#[test]
-fn an_interrupted_fetch_goes_on_where_it_stopped_while_commits_continue() {
-    let mut rig = Rig::three(&["--history", "0", "--fetch-rate", "2MiB"]);
+/// Fills a few shards of a partition with no history, and destroys a follower. Gives the leader
+/// and that follower.
+fn fill_and_lose_a_disk(rig: &mut Rig, shards: u32, commits: u32) -> [usize; 2] {
     let [leader, follower, _] = rig.roles();
-    rig.call(&[
-        "bench",
-        "--workload=even",
-        "--use-shards=64",
-        "--preload=40000",
-        "--duration=100ms",
-        "--rate=100",
-    ])
-    .run()
-    .success();
+    let (shards, commits) = (format!("--use-shards={shards}"), format!("--preload={commits}"));
+    let bench = ["bench", "--workload=even", &shards, &commits, "--duration=100ms", "--rate=100"];
+    rig.call(&bench).run().success();
     rig.destroy(follower);
     eventually("the leader's log no longer starts at the beginning", || {
         let mut names = fs::read_dir(rig.path(leader).join("commits")).unwrap().flatten();
         names.all(|it| !it.file_name().to_str().unwrap().starts_with("0000000001-")).then_some(())
     });
+    [leader, follower]
+}
+
+#[test]
+fn logs_that_are_split_between_connections_arrive_whole() {
+    let mut rig = Rig::three(&["--history", "0"]);
+    // Logs of about 6 MB, where a connection takes 8 MiB at a time.
+    let [leader, follower] = fill_and_lose_a_disk(&mut rig, 8, 100_000);
+    rig.start(follower);
+    rig.healthy();
+    let dump = |machine| shardroot(["dump"]).dir(rig.path(machine)).run();
+    let original = dump(leader).success().stdout;
+    eventually("the copy is fresh, and the same", || {
+        (dump(follower).stdout == original).then_some(())
+    });
+}
+
+#[test]
+fn an_interrupted_fetch_goes_on_where_it_stopped_while_commits_continue() {
+    let mut rig = Rig::three(&["--history", "0", "--fetch-rate", "2MiB"]);
+    let [leader, follower] = fill_and_lose_a_disk(&mut rig, 64, 40_000);
     rig.start(follower);
     let (_, all) = eventually("some is fetched", || fetch_progress(&rig).filter(|it| it.0 >= 5));
     rig.put(leader, 0, "meanwhile").run().success();
