@@ -19,6 +19,9 @@ pub struct Status {
     pub waiting: Option<String>,
     /// The members. Empty until it holds part of the partition.
     pub members: Vec<MemberStatus>,
+    /// On a leader: a change of members is under way. Until it ends, a new voter cannot stand in
+    /// for an old one.
+    pub changing: bool,
     /// The index of the entry that names the members. It rises with each change.
     pub membership_index: u64,
     /// The last entry in its log.

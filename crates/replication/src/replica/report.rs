@@ -16,11 +16,16 @@ impl Replica {
             trusted: self.trusted,
             waiting: self.waiting(),
             members: self.membership.seats.iter().map(|seat| self.member_status(seat)).collect(),
+            changing: self.leader.is_some() && !self.are_members_settled(),
             membership_index: self.membership_index,
             last_index: self.raft.raft_log.last_index(),
             saved_index: self.log().bounds().saved_index,
             gear: self.gear(),
         }
+    }
+
+    fn are_members_settled(&self) -> bool {
+        !self.membership.is_joint() && self.membership_index <= self.raft.raft_log.committed
     }
 
     fn member_status(&self, seat: &Seat) -> MemberStatus {

@@ -158,7 +158,8 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         (env.disk.space().unwrap_or_default(), blank.then(|| found_store(env)).flatten())
     })
     .await;
-    let (last_index, members) = status.map(|it| (it.last_index, it.members)).unwrap_or_default();
+    let (last_index, members, changing) =
+        status.map(|it| (it.last_index, it.members, it.changing)).unwrap_or_default();
     Description {
         cluster: shared.settings.cluster.clone(),
         addr: shared.settings.advertise.clone(),
@@ -174,6 +175,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         disk_free_bytes: space.free,
         release: env!("CARGO_PKG_VERSION").into(),
         map: None,
+        changing,
     }
 }
 

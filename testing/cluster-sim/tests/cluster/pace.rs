@@ -31,6 +31,23 @@ fn commits_resume_within_a_second_of_losing_the_leader() {
 }
 
 #[test]
+fn a_partition_can_lose_any_node_from_the_instant_that_it_says_it_is_whole() {
+    for seed in 0..8 {
+        let (mut cluster, [leader, follower, returning]) = loaded(seed);
+        cluster.kill(returning);
+        cluster.run_for(ms(6000));
+        cluster.start(returning);
+        cluster.wait_for("three healthy voters", |cluster| {
+            let status = cluster.status().unwrap();
+            !status.changing && status.members.iter().all(|it| it.voter && it.healthy == Some(true))
+        });
+        let lost = [leader, follower][seed as usize % 2];
+        let pause = pause_after(&mut cluster, |cluster| cluster.kill(lost));
+        assert!(pause < ms(1000), "seed {seed}: {pause:?}");
+    }
+}
+
+#[test]
 fn a_rolling_restart_pauses_for_under_50_ms_and_refuses_nothing() {
     (0..12).for_each(restart_each_node_twice);
 }

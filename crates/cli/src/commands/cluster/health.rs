@@ -37,6 +37,9 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
             if placement.version == 0 { "it is planned, but not created" } else { "no leader" };
         found.push((Severity::Critical, why.to_owned()));
     }
+    if leader.is_some_and(|leader| leader.changing) {
+        found.push((Severity::Degraded, "its members are changing".to_owned()));
+    }
     found.extend(disagreement(reports).map(|message| (Severity::Critical, message)));
     for report in reports {
         let mut members = leader.iter().flat_map(|leader| &leader.members);
@@ -98,6 +101,14 @@ mod tests {
             ..Description::default()
         };
         Report { host: Host { addr: addr.into(), ..Host::default() }, answer: Ok(description) }
+    }
+
+    #[test]
+    fn a_partition_is_degraded_while_its_members_change() {
+        let mut leader = node("a", Role::Leader, "x", 500);
+        leader.answer.as_mut().unwrap().changing = true;
+        let found = problems(&Placement::default(), &[leader]);
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.severity)), [Severity::Degraded]);
     }
 
     #[test]
