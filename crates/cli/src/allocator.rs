@@ -8,6 +8,9 @@
 //! block that enters the cache pushes out one of about its size, so a few spare blocks of each size
 //! keep most of that traffic away from the arenas.
 //!
+//! A block goes back to the arena that it came from, and the logs' chunks come from whichever thread
+//! is committing. Each arena would grow to hold them all in its turn, so they have many spares.
+//!
 //! What mimalloc keeps after an overload is about 100 MiB whatever the budget. A large one can give
 //! that up. With a small one, mimalloc gets only the tiniest blocks.
 
@@ -16,7 +19,7 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicPtr};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 
 use libmimalloc_sys::mi_any_heap_contains;
 use mimalloc::MiMalloc;
@@ -34,17 +37,26 @@ const STEP: usize = 256;
 /// What the C library aligns every block to.
 const ALIGN: usize = 2 * size_of::<usize>();
 
-#[repr(align(64))]
-struct Spares([AtomicPtr<u8>; 8]);
+/// The size of a chunk of a shard's log in memory.
+const CHUNK: usize = 32 << 10;
 
-static SPARES: [Spares; MEDIUM / STEP + 1] =
-    [const { Spares([const { AtomicPtr::new(null_mut()) }; 8]) }; _];
+#[repr(align(64))]
+struct Slots<const COUNT: usize>([AtomicPtr<u8>; COUNT]);
+
+static SPARES: [Slots<8>; MEDIUM / STEP + 1] = [const { Slots::new() }; _];
+static SPARE_CHUNKS: Slots<512> = Slots::new();
+/// How many of those the budget allows.
+static CHUNK_SLOTS: AtomicUsize = AtomicUsize::new(0);
+
+/// Free blocks of one size.
+#[derive(Clone, Copy)]
+struct Spares(&'static [AtomicPtr<u8>]);
 
 /// Where a block comes from.
 enum Source {
     Mimalloc,
     /// With the layout that they all have.
-    Spares(&'static Spares, Layout),
+    Spares(Spares, Layout),
     System,
 }
 
@@ -60,8 +72,10 @@ pub fn share_arenas() {
     };
 }
 
-/// From now on, trades some speed for memory if the store's `budget` is small.
+/// From now on, keeps spares to suit the store's `budget`, and trades some speed for memory if that
+/// is small.
 pub fn fit(budget: u64) {
+    CHUNK_SLOTS.store(SPARE_CHUNKS.0.len().min(budget as usize / 12 / CHUNK), Relaxed);
     if budget < SMALL_BUDGET {
         IS_FRUGAL.store(true, Relaxed);
         // SAFETY: it only sets a limit, under the main arena's lock.
@@ -90,12 +104,22 @@ impl Source {
             return if is_fast { Source::Mimalloc } else { Source::System };
         }
         let class = layout.size().div_ceil(STEP);
-        match (SPARES.get(class), Layout::from_size_align(class * STEP, ALIGN)) {
+        let spares = match SPARES.get(class) {
+            Some(slots) => Some(&slots.0[..]),
+            None => (class == CHUNK / STEP).then(|| &SPARE_CHUNKS.0[..CHUNK_SLOTS.load(Relaxed)]),
+        };
+        match (spares, Layout::from_size_align(class * STEP, ALIGN)) {
             (Some(spares), Ok(rounded)) if layout.align() <= ALIGN => {
-                Source::Spares(spares, rounded)
+                Source::Spares(Spares(spares), rounded)
             }
             _ => Source::System,
         }
+    }
+}
+
+impl<const COUNT: usize> Slots<COUNT> {
+    const fn new() -> Self {
+        Self([const { AtomicPtr::new(null_mut()) }; COUNT])
     }
 }
 
@@ -165,15 +189,16 @@ mod tests {
 
     #[test]
     fn a_block_keeps_its_bytes_through_every_source_and_across_a_fit() {
-        let sizes = [1, TINY, TINY + 1, SMALL, SMALL + 1, 4100, 4200, MEDIUM, MEDIUM + 1, 1 << 20];
+        let sizes = [1, TINY, TINY + 1, SMALL, SMALL + 1, 4100, 4200, MEDIUM, MEDIUM + 1];
+        let sizes = [&sizes[..], &[CHUNK - 1, CHUNK, CHUNK + 1, 1 << 20]].concat();
         let mut held = Vec::new();
-        for budget in [SMALL_BUDGET, 0] {
+        for budget in [SMALL_BUDGET, SMALL_BUDGET / 2] {
             fit(budget);
             for (mark, (size, align)) in
                 sizes.iter().flat_map(|&it| [(it, 8), (it, 64)]).enumerate()
             {
                 let layout = Layout::from_size_align(size, align).unwrap();
-                for new_size in sizes {
+                for &new_size in &sizes {
                     // SAFETY: the size is not zero, and the block is as long as what is written.
                     unsafe {
                         let block = BySize.alloc(layout);
