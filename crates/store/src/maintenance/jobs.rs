@@ -33,7 +33,7 @@ impl Core {
     fn flush(&self, shard: ShardId, seq: Seq) -> Locked<'_> {
         let tree = self.tree(shard);
         let flushed =
-            self.write_tables(shard, 0, 0.0, |output| tree.flush(&self.forest, seq, output));
+            self.write_tables(shard, false, 0.0, |output| tree.flush(&self.forest, seq, output));
         let mut planner = self.maintenance.planner.lock();
         match flushed {
             Ok(run) => {
@@ -71,10 +71,8 @@ impl Core {
 
     fn merge(&self, shard: ShardId, mut merge: Merge, rest: f64) -> Locked<'_> {
         let tree = self.tree(shard);
-        // The oldest runs hold most of the store, so the size of its indexes is theirs to keep down.
-        let is_oldest = merge.takes_oldest(&tree.tables().0);
-        let among = if is_oldest { self.maintenance.planner.lock().merges.bytes } else { 0 };
-        let step = self.write_tables(shard, among, rest, |output| {
+        let holds_most = merge.takes_oldest(&tree.tables().0);
+        let step = self.write_tables(shard, holds_most, rest, |output| {
             tree.merge_step(&self.forest, &merge, output)
         });
         let mut planner = self.maintenance.planner.lock();
@@ -133,12 +131,11 @@ impl Core {
         }
     }
 
-    /// The new tables are `among` so many bytes of others. Each stretch of the work is followed by
-    /// `rest` times its length.
+    /// Each stretch of the work is followed by `rest` times its length.
     fn write_tables<T>(
         &self,
         shard: ShardId,
-        among: u64,
+        holds_most: bool,
         rest: f64,
         work: impl Fn(&Output<'_>) -> Result<T>,
     ) -> Result<T> {
@@ -156,7 +153,7 @@ impl Core {
             pause: &pause,
             next_id: &|| self.new_table_id(),
             table_bytes: usual.min(room.max(usual / 64)),
-            block_bytes: budget.block(among),
+            block_bytes: budget.block(holds_most),
             cancelled: &self.closing,
         };
         self.attempt(shard, || work(&output))

@@ -26,8 +26,6 @@ pub(super) struct Merges {
     depths: BTreeSet<(usize, ShardId)>,
     /// Keys in all tables.
     records: u64,
-    /// Bytes in all tables.
-    pub bytes: u64,
     /// Bytes that the merges which are due or begun have yet to read.
     pub debt: u64,
 }
@@ -48,7 +46,6 @@ struct Shard {
 #[derive(Clone, Copy, Default)]
 struct Counted {
     records: u64,
-    bytes: u64,
     debt: u64,
     /// Its rank and its depth, if it is in the queue.
     queued: Option<(i128, usize)>,
@@ -142,7 +139,6 @@ impl Shard {
         let merges = self.claims.iter().chain(&proposal);
         Counted {
             records: self.tables.tables().map(|table| table.records).sum(),
-            bytes: self.tables.bytes(),
             debt: merges.map(|claim| claim.merge.bytes_left(&self.tables)).sum(),
             queued: self.queued_at.map(|queued_at| (Self::rank(queued_at, depth), depth)),
         }
@@ -157,16 +153,7 @@ impl Shard {
 impl Merges {
     pub fn new(budget: Budget) -> Self {
         let (queue, failed, depths) = Default::default();
-        Self {
-            budget,
-            shards: Map::default(),
-            queue,
-            failed,
-            depths,
-            records: 0,
-            bytes: 0,
-            debt: 0,
-        }
+        Self { budget, shards: Map::default(), queue, failed, depths, records: 0, debt: 0 }
     }
 
     /// Notes a shard's new tables.
@@ -290,7 +277,6 @@ impl Merges {
             state.count(policy::stagger(self.budget.upper_share(self.records), shard, oldest), now);
         let old = std::mem::replace(&mut state.counted, new);
         self.records = self.records - old.records + new.records;
-        self.bytes = self.bytes - old.bytes + new.bytes;
         self.debt = self.debt - old.debt + new.debt;
         if let Some((rank, depth)) = old.queued {
             self.queue.remove(&(rank, shard));

@@ -25,9 +25,6 @@ const LEAST_UPPER_SHARE: f64 = 0.35;
 /// Bytes of filter for each key.
 const FILTER_BYTES: f64 = 1.23;
 
-/// About the bytes of index for each data block.
-const INDEX_BYTES: u64 = 32;
-
 /// Sizes that scale with the memory budget, down to the few kilobytes that tests use.
 #[derive(Clone, Copy)]
 pub(super) struct Budget(pub u64);
@@ -67,11 +64,10 @@ impl Budget {
         (shard_bytes / 16).clamp((self.0 / 2).clamp(512, 8 << 20), 64 << 20)
     }
 
-    /// The size of data blocks, for a run that is among `bytes` of others like it. Small blocks are
-    /// the quickest to read, so they grow only as far as keeps the indexes within an eighth of the budget.
-    pub fn block(self, bytes: u64) -> usize {
-        let needed = (bytes * INDEX_BYTES / (self.0 / 8).max(1)).next_power_of_two();
-        needed.clamp(4 << 10, 16 << 10).min((self.0 / 32).max(128)) as usize
+    /// The size of data blocks. Where the keys are too many to cache, it is the index that should
+    /// fit, and larger blocks make it smaller.
+    pub fn block(self, holds_most: bool) -> usize {
+        (self.0 / 32).clamp(128, if holds_most { 16 << 10 } else { 4 << 10 }) as usize
     }
 
     /// The share of a shard that may lie above its oldest run, in a store of `records` keys. On

@@ -54,3 +54,21 @@ impl Core {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::policy::Budget;
+    use super::*;
+
+    #[test]
+    fn however_much_is_withheld_logs_are_flushed_before_commits_wait_and_fit_the_rest() {
+        let budget = Budget(256 << 20);
+        for (resident, shards) in (0..500).flat_map(|mib| [(mib << 20, 4096), (mib << 20, 65_536)])
+        {
+            let withheld = withheld(budget.0, resident, shards);
+            let push_back = budget.push_back(withheld);
+            assert!(budget.logs(0, withheld) < push_back.start);
+            assert!(push_back.end + withheld <= budget.0);
+        }
+    }
+}

@@ -21,7 +21,7 @@ pub(crate) struct Cache {
     /// Blocks that reads had to fetch from a file.
     pub misses: AtomicU64,
     /// Threads that are waiting for a block from a file.
-    pub(super) waiting: AtomicU32,
+    pub waiting: AtomicU32,
 }
 
 /// How much a new item deserves to stay.

@@ -468,6 +468,18 @@ fn a_second_scan_leaves_out_expired_runs_only_while_they_are() {
 }
 
 #[test]
+fn a_quick_read_leaves_the_files_alone_while_a_crowd_waits_for_the_disk() {
+    let rig = history();
+    let get = |reach| rig.tree.get(&rig.forest, &key(150), rig.last(), reach).unwrap();
+    let cache = rig.forest.reader(SHARD, Access::Memory).cache;
+    cache.waiting.store(100, Ordering::Relaxed);
+    assert_eq!((get(Reach::Memory), rig.forest.block_reads()), (Lookup::NeedsDisk, 0));
+    assert!(matches!(get(Reach::Disk), Lookup::Found(Some(_))));
+    assert_eq!(get(Reach::Memory), get(Reach::Disk));
+    assert_eq!(cache.waiting.load(Ordering::Relaxed), 100);
+}
+
+#[test]
 fn a_first_scan_of_rising_ids_reads_only_the_runs_that_it_needs() {
     let rig = Rig::new(1 << 22, 1 << 20);
     let message = |chat: u64, id: Seq| Bytes::from(format!("c/{chat}/m/{id:04}"));
