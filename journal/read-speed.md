@@ -136,5 +136,4 @@ of 3 ms, and hosts that at times withheld a whole core from one replica.
 The leader changed four times, each by its own choice. In a rehearsal, commits were slow for tens of seconds after a
 change, probably because a new leader has indexed and cached the counters of only a third of the shards.
 
-**Next:** have the store start its logs' write-back itself, a few at a time, so that no page grows old. Then keep a
-leader in place when its peers' disks stall as its own does.
+[dirty-pages.md](dirty-pages.md) has what ended most of these stalls, with no kernel setting.
