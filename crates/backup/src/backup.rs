@@ -139,12 +139,15 @@ fn check_follows(place: &Place, parent: &Record, source: &Source) -> Result<()> 
 
 /// Gives the record's length.
 fn publish(place: &Place, record: &Record) -> Result<u64> {
-    let bytes = record.encode();
+    let (bytes, stock) = (record.encode(), Stock::list(place)?);
     // Asking first covers a number that was taken so long ago that a prune has freed it again.
-    if Numbers::list(place)?.newest() < record.number
-        && place.put_new(&record::name(record.number), bytes.clone())?
-    {
-        return Ok(bytes.len() as u64);
+    if Numbers::list(place)?.newest() < record.number {
+        // In hours, a volume can be unmounted, or a bucket's own rules can expire packs.
+        stock.meets(&record.needs)?;
+        stock.meets(&record.history.iter().flat_map(History::chunks).collect())?;
+        if place.put_new(&record::name(record.number), bytes.clone())? {
+            return Ok(bytes.len() as u64);
+        }
     }
     Err(Error::Invalid(format!("another backup to {place} finished first: run this one again")))
 }

@@ -1,5 +1,6 @@
 //! Where backups are kept: a folder or an S3 bucket, behind blocking calls.
 
+use std::error::Error as StdError;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -48,9 +49,9 @@ impl Place {
     /// come from the usual `AWS_*` variables.
     pub fn open(text: &str) -> Result<Self> {
         match text.strip_prefix("s3://") {
-            Some(path) => Self::bucket(text, path),
+            Some(path) if path.starts_with(|first| first != '/') => Self::bucket(text, path),
             None if !is_url(text) => Self::folder(text),
-            None => Err(Error::Invalid(format!(
+            _ => Err(Error::Invalid(format!(
                 "cannot keep backups at {text}: give a folder's path or s3://BUCKET/PREFIX"
             ))),
         }
@@ -196,13 +197,23 @@ fn is_url(text: &str) -> bool {
     text.contains("://") || text.to_ascii_lowercase().starts_with("s3:")
 }
 
-fn is_bad_sector(error: &(dyn std::error::Error + 'static)) -> bool {
-    let code = error.downcast_ref().and_then(io::Error::raw_os_error);
-    code == Some(libc::EIO) || error.source().is_some_and(is_bad_sector)
+fn root_cause<'a>(error: &'a (dyn StdError + 'static)) -> &'a (dyn StdError + 'static) {
+    error.source().map_or(error, root_cause)
 }
 
-fn failure<E: fmt::Display>(what: &str) -> impl FnOnce(E) -> Error {
-    move |error| Error::Place(format!("{what}: {error}"))
+fn is_bad_sector(error: &object_store::Error) -> bool {
+    root_cause(error).downcast_ref().and_then(io::Error::raw_os_error) == Some(libc::EIO)
+}
+
+fn failure<E: StdError + 'static>(what: &str) -> impl FnOnce(E) -> Error {
+    move |error| {
+        // object_store says "error sending request" for a bad name, port and certificate alike.
+        let (said, cause) = (error.to_string(), root_cause(&error).to_string());
+        Error::Place(match said.contains(&cause) {
+            true => format!("{what}: {said}"),
+            false => format!("{what}: {said}: {cause}"),
+        })
+    }
 }
 
 impl fmt::Display for Place {

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use shardroot_backup::{Error, Scope, State, Work, check, list, prune};
+use shardroot_backup::{Error, Scope, State, Work, backup, check, list, prune};
 use shardroot_sim::Rng;
 use shardroot_store::Commit;
 
@@ -157,4 +157,18 @@ fn a_full_backup_resumes_with_the_packs_that_are_still_sound() {
     let copied = subject.try_backup(&place, full).unwrap().bytes_copied;
     assert!((3 << 20..4 << 20).contains(&copied), "{copied}");
     assert_eq!(subject.try_restore(&place, None).unwrap(), 2);
+}
+
+#[test]
+fn a_backup_whose_packs_vanish_while_it_runs_does_not_look_complete() {
+    let mut subject = scene(7);
+    subject.work(1);
+    let (place, packs) = (subject.folder(), files_in(&subject.path("place/packs")));
+    let progress = Box::new(move |_, _| packs.iter().for_each(|pack| _ = fs::remove_file(pack)));
+    let work = Work { progress, ..Work::default() };
+    let made = backup(subject.snapshot(), &place, Scope::default(), &work);
+    assert!(matches!(made, Err(Error::Damaged { .. })), "{made:?}");
+    assert!(matches!(list(&place).unwrap()[3].state, State::Incomplete { .. }));
+    assert_eq!(subject.backup(&place).number, 4);
+    assert_eq!(subject.try_restore(&place, None).unwrap(), 19);
 }

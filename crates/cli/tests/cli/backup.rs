@@ -181,6 +181,10 @@ fn s3_takes_backups() {
     seaweed.call(&["backup", "list", "--from", place], "wrong").run().fails_with("403");
     let missing = seaweed.call(&["backup", "list", "--from", "s3://absent/x"], "secret");
     missing.run().fails_with("NoSuchBucket");
+    seaweed
+        .call(&["backup", "list", "--from", "s3:///x"], "secret")
+        .run()
+        .fails_with("s3://BUCKET");
     let elsewhere = seaweed.call(&["backup", "check", "--from", "s3://bucket/partition"], "secret");
     elsewhere.run().fails_with("no complete backup");
 }
