@@ -11,7 +11,7 @@ use crate::format::Name;
 /// A backup reads each record once, and its data again in a table or two. So a job that reads this
 /// many times what the node logs is gaining on the node.
 const LEAD: u64 = 3;
-/// The commit log grows a whole segment at a time, so a job may be this far behind it.
+/// How far a job may fall behind the commit log, which grows a whole segment at a time.
 const GRACE_BYTES: u64 = 256 << 20;
 /// A quicker step did not reach the disk.
 const CACHED: Duration = Duration::from_micros(100);
@@ -23,8 +23,10 @@ const REST_PER_STEP: u32 = 3;
 const REST_PER_STALL: u32 = 200;
 /// The longest rest, which sets the lowest speed.
 const LONGEST_REST: Duration = Duration::from_millis(10);
+/// Rests shrink by up to this factor as a job uses up its grace.
+const MOST_HASTE: f64 = 32.0;
 /// Stalls are forgotten this long after the last.
-const MOST_OWED: Duration = Duration::from_secs(10);
+const MOST_OWED: Duration = Duration::from_secs(30);
 
 /// How a job stands to the node and to the disk.
 pub(super) struct Pace {
@@ -81,10 +83,13 @@ impl Pace {
         if took > STALL.max(4 * usual) {
             self.owed = MOST_OWED.min(self.owed + REST_PER_STALL * took);
         }
-        if !self.is_patient || self.read < LEAD * self.logged {
-            return took.min(LONGEST_REST);
-        }
-        let rest = LONGEST_REST.min(REST_PER_STEP * took + self.owed);
+        let least = took.min(LONGEST_REST);
+        let wanted = if self.is_patient { REST_PER_STEP * took + self.owed } else { least };
+        // By degrees, so that a job which is behind settles at the node's speed. To catch up in
+        // bursts would stall a slow disk again.
+        let behind = (LEAD * self.logged).saturating_sub(self.read) as f64;
+        let haste = MOST_HASTE.powf((behind / (LEAD * GRACE_BYTES) as f64).min(1.0));
+        let rest = wanted.min(LONGEST_REST).div_f64(haste).max(least);
         self.owed = self.owed.saturating_sub(rest);
         rest
     }
@@ -112,10 +117,14 @@ mod tests {
     fn a_job_that_falls_behind_the_node_rests_less_and_then_not_at_all() {
         let mut pace = beside_a_busy_node(true);
         assert_eq!(pace.rest_after(STEP), REST_PER_STEP * STEP);
+        assert_eq!(pace.rest_after(10 * STALL), LONGEST_REST);
         pace.saw(Some(1), &segments(1..11));
+        let rests = [5, 3, 1].map(|fifths| {
+            pace.read = LEAD * GRACE_BYTES / 5 * fifths;
+            pace.rest_after(STEP).as_secs_f64() / LONGEST_REST.as_secs_f64()
+        });
+        assert_eq!(rests.map(|share| share.recip().round()), [1.0, 4.0, 16.0]);
         assert!(pace.takes_turns());
-        pace.rest_after(10 * STALL);
-        assert_eq!(pace.rest_after(STEP), STEP);
         pace.saw(Some(2), &segments(5..13));
         pace.read = 2 * LEAD * GRACE_BYTES - 1;
         assert!(!pace.takes_turns());
