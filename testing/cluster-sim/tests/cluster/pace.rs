@@ -37,10 +37,14 @@ fn a_partition_can_lose_any_node_from_the_instant_that_it_says_it_is_whole() {
         cluster.kill(returning);
         cluster.run_for(ms(6000));
         cluster.start(returning);
-        cluster.wait_for("three healthy voters", |cluster| {
-            let status = cluster.status().unwrap();
-            !status.changing && status.members.iter().all(|it| it.voter && it.healthy == Some(true))
-        });
+        let all_vote = |it: &Cluster| it.status().unwrap().members.iter().all(|it| it.voter);
+        let is_whole = |it: &Cluster| all_vote(it) && !it.status().unwrap().changing;
+        // The entry that begins the promotion has left. The one that ends it is lost for a while.
+        cluster.wait_for("a promotion", all_vote);
+        cluster.network.starved.extend([follower, returning]);
+        cluster.run_until(ms(50), is_whole);
+        cluster.network.starved.clear();
+        cluster.wait_for("three voters", is_whole);
         let lost = [leader, follower][seed as usize % 2];
         let pause = pause_after(&mut cluster, |cluster| cluster.kill(lost));
         assert!(pause < ms(1000), "seed {seed}: {pause:?}");
