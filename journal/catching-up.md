@@ -1,0 +1,58 @@
+# Catching up
+
+## The problem
+
+The rig's runs on 9 and 30 machines failed: planned faults were skipped, because a partition was not healthy in time. A
+machine that returned empty took 33 s with under 2 GB. Until then its partition had two copies.
+
+## Where the time went
+
+One partition on three 4-core machines, at 25,000 commits/s, with a disk emptied every 16 s. We expected the 4,096
+syncs of small files, or the restart. Waiting for writes took under 1% of a fetch, and a restart takes 0.1 to 0.7 s.
+
+| Cause | How we knew |
+|---|---|
+| The fixed rates: 128 MiB/s, and 32 for a replay | On quiet machines 1.6 GB took 12.1 s, and the replay after it 5 s, with a p99 of 8 ms throughout |
+| One connection | With no limit, some fetches still ran at 67 MB/s. Plain TCP between those machines gave 68 MB/s, and 140 over four connections. Other pairs gave 320 and 600 |
+| The source gathered unsynced logs from the commit log, one read for each part | On a quick pair of machines, 240 MB took as long as 640 MB |
+
+The second is most of the 33 s. We first blamed the source's paced reads for it, and turned them off for nothing.
+
+## What was tried
+
+Single runs, on three sets of machines whose links differ. Times are from the node's start to a healthy partition.
+
+| | 0.65 GB | About 1.4 GB | p99 of single seconds, ms |
+|---|---|---|---|
+| As it was, on a quick link | 7 s | 17 s | 6–21 |
+| No limit at all. An empty node then chose to replay | 11 s | 24 s | 8–19, and 63 |
+| One connection and no limit, on a slow link | 12–16 s | 25 s | 8–19, and 70 |
+| Eight connections that each take 8 MiB at once, paced where they are read | 5–8 s | 13–14 s | Often 30–200 |
+| Eight connections with one request of 512 KiB each, paced where they are sent, and two readers | 6–7 s | 11–14 s | 8–20, and a few up to 70 |
+
+The fourth is no quicker than the fifth. Its bursts filled the leader's cores before any pace could act.
+
+A higher fixed rate would suit these machines and hurt a busier one. So the leader sets the rate from how long its
+batches wait, and the old rate is the least. A fixed limit on that wait would hold a partition with distant or noisy
+machines at the least for ever, so the limit rises with the wait that is usual while nobody catches up.
+
+One rule was built and dropped: full speed whenever too few voters keep up, since the commits then wait for the node
+that is behind. A fetch that slows the other follower would meet that condition too, and speed up.
+
+## Healthy too soon
+
+One of these runs stopped for 19 s. The rig had asked for the partition's health, and killed a node at once. The leader
+had just begun to promote the third, and called it a voter. In that joint step both old voters are still needed. It lasts
+a few milliseconds, but a script that polls for health aims at just that moment. `drain` already waited for the end
+of a change, and now `cluster status` does.
+
+## Left as it is
+
+- A follower replays only three to five times as fast as the load, whatever the pace. It writes each small batch as
+  the leader did. Joining the appends of several batches should help, and was not built.
+- On a disk of 8 GiB, history lasts about 10 s. A longer fetch is followed by a second, of what has changed, which takes
+  about as long as the replay would.
+- A log that has grown has a new name, so an interrupted fetch keeps only its tables. In a young store that is little.
+- A store reviews the shards that it was opened with after 30 s, even if it is idle by then. In one run on 9 machines a node
+  finished its rebuild after the load had ended. Thirty seconds later it wrote 137 MB, during the last check that a resting
+  node writes nothing. That run failed, though no fault was skipped.
