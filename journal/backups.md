@@ -62,3 +62,18 @@ that was then run again verified at the node's root.
 
 What cannot be noticed: a place that has lost its oldest record looks pruned, and one that has lost its newest looks
 interrupted. A restore warns in the second case.
+
+## What a second reading found
+
+Each now has a test, but for the limit of three minutes.
+
+- A record's time is when its backup ended, and `--at` took that for the time of its root. For any time during a backup of
+  three hours it restored the root from the start, with no warning. The image now decides.
+- `object_store` leaves out of a folder's listing any file that it fails to look at, so a restore could take an older backup
+  for the newest. Folders are listed without it.
+- A backup whose packs vanished while it ran still wrote its record. It lists them once more first.
+- A bad sector in the newest record was not damage but a failure, so it ended a check and every later backup, `--full` included.
+- `object_store`'s ten retries take about three seconds, and none is made after three minutes, though a request may take ten.
+  Long retries alone would hang on a mistyped endpoint, so the first request has the short ones. SeaweedFS was killed in
+  mid-backup and started again, and the backup ended whole.
+- `--full` began afresh after an interruption, and so might never end within a pin's cap. It now reuses the packs that check.

@@ -71,13 +71,62 @@ cores, or the host's, run short: the things to try next are `SCHED_IDLE` with a 
 `watch`. Each incremental backup also starts by reading the commit log's tail before it takes turns.
 
 That guess was wrong. On 32 idle cores both together gave 0.5%, 87% and 123%, with the median all but unchanged, so the
-cost is a few long stalls and not CPU. A backup to another disk would tell whether they are the disk's own.
+cost is a few long stalls and not CPU.
+
+## The stalls
+
+`--timeline` prints each second's p99. Beside it, a throwaway build logged the node's slow disk calls, the kernel's block
+trace gave each request over 2 ms, and a real-time thread on each core noted its late wake-ups. All on 8 cores, 60 s a run.
+
+| Company | Rise in p99 | The seconds with a p99 over 6 ms |
+|---|---|---|
+| None | 1, 4% | |
+| Sixteen observers | 9–13% | |
+| Those, and backups | 15–28% | Mostly the first 15, while the backup read cold files and the page cache grew from 4 to 7 GB |
+| Those, and backups to tmpfs | (It filled) | Most of the run, as memory grew to 22 GB, with nothing of the backup's written to the disk |
+
+So it was neither the backup's writes nor a lock. The worst stalls were a record's sync of 7 to 13 ms, in a second in which
+one of the backup's reads took as long. The cores were hardly ever late. The others came with the node's own discards and
+checkpoints, which also happen with no company. A probe then read 14 GB in steps of 256 KiB, twice:
+
+| Reads | p99, ms | Over 2 ms |
+|---|---|---|
+| `O_DIRECT`, into one buffer | 0.16, 0.16 | 1, 1 |
+| Through the cache, dropped after each MiB | 0.40, 0.41 | 0, 3 |
+| Through the cache, which grows | 1.34, 1.18 | 43, 2 |
+
+With 3 GB, which the machine had used before, the three did not differ, and nor did data that was 90 s old. I read that as the
+host having to supply each new page while the virtual disk, which does one request at a time, waits. That cannot be seen
+from inside. The backup now drops a file that it found cold. `O_DIRECT` would be cheaper, but it reads cached tables from the
+disk again, and `verify` reads each table twice. The price is that the node's own pages of such a file go too.
+
+Logs were also read the slow way: each job built the list of the commit log's copies, and read every part from there. They now come
+from their files, checked against the root. With both changes a backup ran at 300 to 400 MB/s and filled the disk, and a few stalls were left.
+
+The second cause shows on a disk that is slow. A rest as long as the step does nothing where the limit is a budget of bytes:
+the backup spends the budget, and the node waits with it. The virtual disks that
+[slow down after half a minute](steady-state.md#the-disk-slows-too) may be such a case, but did not do it that day, so the 32-core runs were not reproduced. A p99 is about
+1% of the time, so the backup now pays for each stall that it sees with 200 times as much rest.
+
+| Rise in p99, and MB/s copied | No cap | 16,000 IOPS | 200 MiB/s |
+|---|---|---|---|
+| As it was (`ac41023`) | 15, 17, 23, 24, 24%; 219–228 | 51%; 187 | 1,727%; 153 |
+| Rests of one step, and paying for stalls | 12, 18%; 187–223 | | |
+| Rests of three steps, and not paying | 5, 14%; 133–199 | 9%; 136 | 1,706%; 148 |
+| Rests of three, and paying (`c557d4e`) | 5, 5, 7, 8, 9, 13%; 124–133 | 6%; 130 | 13, 13, 410%; 58–67 |
+
+The first and last rows alternated on two machines; a sixth run of the first filled its disk. The others are `REST_PER_STEP = 1` and
+`REST_PER_STALL = 0` in `observer/pace.rs`. A replica's catch-up keeps the old pace, since its partition is short of a copy meanwhile.
+
+I put the 410% down to the rule for keeping up, which went from the longest rests to the shortest whenever a new segment put the
+backup behind. Rests now shrink by degrees, and stalls are remembered for 30 s instead of 10. Three rounds then gave 15, 1 and 13%, on a store
+that had also changed how it writes its logs.
 
 ## Keeping up
 
 A fixed rate cannot suit both a slow disk and a store that writes fast. One step at a time already follows the
 disk's speed. For the store's, the job compares what it has read with what the commit log has grown by since it
-began, and stops waiting for turns while it is not three times that. Parts above the carry limit are not in the
+began, and holds back less and less while it is not three times that. Parts above the carry limit are not in the
 commit log, so a store of very large values is underestimated.
 
 At first, being behind only skipped the queue of turns. At 150,000 commits/s a backup then copied 125 MB/s, about what
