@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use shardroot_backup::{Error, Scope, State, Work, backup, check, list, prune};
+use shardroot_backup::{Error, Place, Scope, State, Work, backup, check, list, prune};
 use shardroot_sim::Rng;
 use shardroot_store::Commit;
 
@@ -119,12 +119,15 @@ fn damage_in_the_store_does_not_enter_a_backup() {
 #[test]
 fn a_record_that_cannot_be_looked_at_is_not_passed_over() {
     let subject = scene(4);
-    let newest = subject.path("place/backups/0000000003.backup");
-    fs::remove_file(&newest).unwrap();
-    // Looking at it fails, as it may on a failing disk or a stale mount.
-    std::os::unix::fs::symlink(&newest, &newest).unwrap();
-    let error = subject.try_restore(&subject.folder(), None).unwrap_err().to_string();
-    assert!(error.contains("0000000003.backup"), "{error}");
+    // A path so long that the records can be listed and not looked at, as on a failing disk.
+    let mut deep = subject.path("deep");
+    while deep.as_os_str().len() < libc::PATH_MAX as usize - 24 {
+        deep.push("deeper");
+    }
+    fs::create_dir_all(&deep).unwrap();
+    fs::rename(subject.path("place"), &deep).unwrap();
+    let error = list(&Place::open(deep.to_str().unwrap()).unwrap()).unwrap_err().to_string();
+    assert!(error.contains(".backup: File name too long"), "{error}");
 }
 
 #[test]
