@@ -38,7 +38,7 @@ pub fn read_text(file: &Path) -> Result<String> {
     let decoded = |bytes| DecodeReaderBytesBuilder::new().utf8_passthru(true).build(bytes);
     std::fs::File::open(file)
         .and_then(|bytes| std::io::read_to_string(decoded(bytes)))
-        .with_context(|| format!("cannot read {} as UTF-8 text", file.display()))
+        .with_context(|| format!("cannot read {}", file.display()))
 }
 
 fn find(cli: &Command, key: &str) -> Result<Arg> {

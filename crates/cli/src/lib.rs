@@ -56,6 +56,6 @@ fn run() -> Result<()> {
         cli = Cli::from_arg_matches(&config::apply(Cli::command(), file)?.get_matches())?;
     }
     shardroot_store::env::raise_descriptor_limit();
-    cli.logging.start(matches!(cli.command, Command::Serve(_)))?;
+    cli.logging.start(matches!(cli.command, Command::Serve(_)));
     cli.command.run(Output::new(cli.json))
 }

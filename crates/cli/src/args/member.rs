@@ -1,6 +1,9 @@
 //! The settings of a node that is part of a cluster.
 
+use std::time::Duration;
+
 use anyhow::{Result, anyhow, ensure};
+use bytesize::MIB;
 use shardroot_server::Tls;
 use shardroot_server::cluster::Settings;
 
@@ -8,7 +11,7 @@ use super::{Size, Span};
 use crate::commands::cluster::topology::parse_address;
 
 /// How a node takes part in a cluster.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, PartialEq, clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct MemberArgs {
     /// Be a node of this cluster. On an empty directory it waits for `cluster init` or its peers
@@ -19,35 +22,35 @@ pub struct MemberArgs {
     advertise: Option<String>,
     /// The most to fetch from a peer each second, when far behind or damaged. A follower that
     /// replays this node's history gains on it at a quarter of this. Both slow to as little as a
-    /// quarter while they hold up commits
-    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
-    fetch_rate: Size,
-    /// The most to read each second in search of damage; 0 turns the scrub off
-    #[arg(long, value_name = "SIZE", default_value = "16MiB")]
-    scrub_rate: Size,
-    /// The least time from the start of one scrub of the whole store to the next
-    #[arg(long, value_name = "DURATION", default_value = "24h")]
-    scrub_period: Span,
+    /// quarter while they hold up commits [default: 512MiB]
+    #[arg(long, value_name = "SIZE", value_parser = Size::large)]
+    fetch_rate: Option<Size>,
+    /// The most to read each second in search of damage; 0 turns the scrub off [default: 16MiB]
+    #[arg(long, value_name = "SIZE", value_parser = Size::large)]
+    scrub_rate: Option<Size>,
+    /// The least time from the start of one scrub of the whole store to the next [default: 24h]
+    #[arg(long, value_name = "DURATION")]
+    scrub_period: Option<Span>,
 }
 
 impl MemberArgs {
     /// The settings of a node that listens on `listen`, or `None` if it is in no cluster.
     pub fn settings(self, listen: &str, tls: Option<Tls>) -> Result<Option<Settings>> {
         let Some(cluster) = self.cluster else {
-            ensure!(self.advertise.is_none(), "--advertise is for a node with a --cluster");
+            ensure!(
+                self == Self::default(),
+                "--advertise, --fetch-rate, --scrub-rate and --scrub-period need --cluster: \
+                 leave them out, or make this a cluster of one node"
+            );
             return Ok(None);
         };
         let advertise = parse_address(self.advertise.as_deref().unwrap_or(listen))
             .map_err(|why| anyhow!("{why}, as --listen or --advertise"))?;
-        ensure!(self.fetch_rate.0 > 0, "with --fetch-rate 0 a node would never catch up");
-        ensure!(!self.scrub_period.0.is_zero(), "to turn the scrub off, give --scrub-rate 0");
-        Ok(Some(Settings {
-            cluster,
-            advertise,
-            tls,
-            fetch_rate: self.fetch_rate.0,
-            scrub_rate: self.scrub_rate.0,
-            scrub_period: self.scrub_period.0,
-        }))
+        let fetch_rate = self.fetch_rate.map_or(512 * MIB, |size| size.0);
+        let scrub_rate = self.scrub_rate.map_or(16 * MIB, |size| size.0);
+        let scrub_period = self.scrub_period.map_or(Duration::from_hours(24), |span| span.0);
+        ensure!(fetch_rate > 0, "with --fetch-rate 0 a node would never catch up");
+        ensure!(!scrub_period.is_zero(), "to turn the scrub off, give --scrub-rate 0");
+        Ok(Some(Settings { cluster, advertise, tls, fetch_rate, scrub_rate, scrub_period }))
     }
 }

@@ -3,9 +3,10 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::Result;
 use shardroot_store::disk::OsDisk;
 use shardroot_store::env::Env;
-use shardroot_store::{Options, Store, limits};
+use shardroot_store::{Error, Options, Store, limits};
 
 use super::{Size, Span};
 
@@ -17,11 +18,11 @@ pub struct StoreArgs {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::SHARDS)))]
     pub shards: Option<u32>,
     /// Memory for recent writes, cached blocks and queued commits [default: 1GiB]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     pub memory: Option<Size>,
     /// History for the change feed, backups and lagging peers [default: an hour, at most 2% of the
     /// disk]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = Size::not_a_time)]
     pub history: Option<Size>,
     /// A shard's part of a batch up to this size is copied into the commit record instead of being
     /// synced first; 0 syncs every dirty shard [default: 1MiB]
@@ -29,7 +30,7 @@ pub struct StoreArgs {
     pub carry_limit: Option<Size>,
     /// The most space in dead files that readers may hold before their pins are ended [default: 10%
     /// of the disk]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     pub pin_cap: Option<Size>,
     /// Added to every fsync, for test rigs
     #[arg(long, value_name = "DURATION")]
@@ -69,8 +70,13 @@ impl StoreArgs {
     }
 
     /// Opens the store in `dir` as its writer.
-    pub fn open(&self, dir: &Path, create: Create) -> shardroot_store::Result<Store> {
-        Store::open_in(self.env(dir), self.options(create.create))
+    pub fn open(&self, dir: &Path, create: Create) -> Result<Store> {
+        Store::open_in(self.env(dir), self.options(create.create)).map_err(|error| match error {
+            // It names only a file within the store.
+            Error::Io { .. } => anyhow::Error::from(error)
+                .context(format!("cannot open {} as a directory to write in", dir.display())),
+            _ => error.into(),
+        })
     }
 
     /// The same settings as flags, for a child process.

@@ -12,6 +12,29 @@ pub struct Size(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span(pub Duration);
 
+impl Size {
+    /// Parses a size that is usually megabytes or more, where `8` has surely lost its unit.
+    pub fn large(text: &str) -> Result<Self, String> {
+        match text.trim().parse() {
+            Ok(bytes @ 1..bytesize::MIB) => {
+                Err(format!("that is only {bytes} bytes: give a size with its unit, like 256MiB"))
+            }
+            _ => text.parse(),
+        }
+    }
+
+    /// Parses a large size where people expect to give a time, so `30m` is not 30 megabytes.
+    pub fn not_a_time(text: &str) -> Result<Self, String> {
+        match text.parse() {
+            // A duration takes `M` for months, which nobody means here.
+            Ok(Span(time)) if !time.is_zero() && !text.ends_with('M') => {
+                Err("this is a size on disk, not a time: write one like 256MiB or 20GiB".into())
+            }
+            _ => Self::large(text),
+        }
+    }
+}
+
 impl FromStr for Size {
     type Err = String;
 
@@ -34,7 +57,7 @@ impl FromStr for Span {
 
 impl fmt::Display for Size {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
+        write!(formatter, "{}B", self.0)
     }
 }
 

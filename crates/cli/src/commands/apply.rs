@@ -21,6 +21,7 @@ use crate::writer::{Writer, WriterArgs};
 
 /// Bytes of commits in flight, so that large ones do not fill the store's queue and get refused.
 const WINDOW_BYTES: usize = 8 << 20;
+const INTERRUPTED: &str = "interrupted: later lines were not applied";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -60,7 +61,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             // Once the window is empty and closed, every request that started has been printed.
             let _all = stopping.acquire_many(size).await;
             stopping.close();
-            stopped.send(Event::Ended(Err(anyhow!("interrupted: later lines were not applied"))))
+            stopped.send(Event::Ended(Err(anyhow!(INTERRUPTED))))
         });
         // Not joined: it may be waiting for input that never comes.
         thread::spawn(move || {
@@ -144,7 +145,7 @@ impl Starter {
         let mut permits = match self.window.try_acquire_many(wanted) {
             Ok(permits) => permits,
             Err(_) => runtime::block_on(self.window.acquire_many(wanted))
-                .map_err(|_| anyhow!("interrupted: later lines were not applied"))?,
+                .map_err(|_| anyhow!(INTERRUPTED))?,
         };
         permits.split(share as usize).expect("no share exceeds the window").forget();
         Ok(share)

@@ -1,7 +1,5 @@
 //! `shardroot completions`
 
-use std::io::{Write, stdout};
-
 use anyhow::Result;
 use clap::CommandFactory;
 
@@ -14,8 +12,8 @@ pub struct Args {
     shell: clap_complete::Shell,
 }
 
-pub fn run(args: Args, _: Output) -> Result<()> {
+pub fn run(args: Args, out: Output) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut Cli::command(), "shardroot", &mut script);
-    Ok(stdout().write_all(&script)?)
+    out.raw(&script)
 }

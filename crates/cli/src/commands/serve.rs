@@ -55,9 +55,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let stop = runtime::stop_signal()?;
     let tls = args.tls.load()?;
     let settings = args.member.settings(&args.listen, tls.clone())?;
+    let belongs_to = cluster::cluster_of(&dir);
     if settings.is_some() {
         ensure!(!args.create.create, "leave out --create: `cluster init` makes a cluster's stores");
-    } else if let Some(name) = cluster::cluster_of(&dir) {
+    } else if let Some(name) = &belongs_to {
         bail!("{} belongs to a cluster: serve it with --cluster {name}", dir.display());
     }
     let config =
@@ -74,8 +75,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         match settings {
             Some(settings) => {
                 let member =
-                    Member::open(args.store.env(&dir), args.store.options(false), settings);
-                serve_member(listener, Arc::new(member?), ready, stop).await
+                    Member::open(args.store.env(&dir), args.store.options(false), settings)?;
+                if belongs_to.is_none() {
+                    tracing::info!(dir = %dir.display(), "blank: waiting for its peers, or for `cluster init`");
+                }
+                serve_member(listener, Arc::new(member), ready, stop).await
             }
             None => serve_lone(listener, args.store.open(&dir, args.create)?, ready, stop).await,
         }

@@ -96,7 +96,9 @@ impl Node {
     }
 
     fn describe(&self) -> String {
-        let mut lines = vec![format!("\n\n{}  {}  {}", self.addr, self.role, self.detail)];
+        let Self { addr, role, detail, .. } = self;
+        let detail = detail.strip_prefix(&format!("{addr}: ")).unwrap_or(detail);
+        let mut lines = vec![format!("\n\n{addr}  {role}  {detail}").trim_end().to_owned()];
         if let (Some(lag), Some(stats)) = (self.lag, &self.stats) {
             lines.extend(describe_stats(lag, stats));
         }

@@ -51,6 +51,13 @@ impl Output {
         lines.flush()
     }
 
+    /// Prints bytes as they are, for people and programs alike.
+    pub fn raw(self, bytes: &[u8]) -> Result<()> {
+        let mut lines = self.lines();
+        lines.writer.write_all(bytes).map_err(write_error)?;
+        lines.flush()
+    }
+
     /// Starts printing many results.
     pub fn lines(self) -> Lines {
         Lines { json: self.json, writer: BufWriter::with_capacity(64 << 10, io::stdout().lock()) }

@@ -54,6 +54,8 @@ fn a_mistake_in_a_config_file_gets_its_line_and_cause() {
     for (mistake, cause) in [
         ("memroy = '1GiB'", "unknown setting `memroy`"),
         ("memory = 'lots'", "not a size"),
+        ("memory = 8", "only 8 bytes"),
+        ("log = 'warning'", "give error, warn"),
         ("fsync_delay = 5", "not a duration"),
         ("shards = 0", "`shards`"),
         ("create = 'yes'", "true or false"),

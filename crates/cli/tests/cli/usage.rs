@@ -14,11 +14,32 @@ fn a_misspelled_command_gets_a_suggestion() {
 }
 
 #[test]
+fn sizes_and_filters_are_taken_as_people_write_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "--memory=512m --memory=268435456 --history=0 --history=30M --history=64KiB \
+                 --log=WARN --log=warn,shardroot_store=debug";
+    for flag in flags.split(' ') {
+        shardroot(["apply", "--create", flag]).dir(&dir).run().success();
+    }
+}
+
+#[test]
+fn a_store_that_cannot_be_opened_is_named() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    shardroot(["apply", "--create"]).dir(&file).run().fails_with(file.path().to_str().unwrap());
+}
+
+#[test]
 fn bad_flags_are_named_and_create_nothing() {
     let parent = tempfile::tempdir().unwrap();
     for (command, cause) in [
         ("apply --create --shards=65537", "--shards"),
         ("apply --create --memory=big", "not a size"),
+        ("apply --create --memory=8", "only 8 bytes"),
+        ("apply --create --history=3600", "only 3600 bytes"),
+        ("apply --create --history=30m", "not a time"),
+        ("apply --create --log=warning", "give error, warn"),
+        ("serve --create --listen=127.0.0.1:0 --scrub-rate=1MiB", "need --cluster"),
         ("apply --create --fsync-delay=1", "not a duration"),
         ("apply --create --in-flight=0", "--in-flight"),
         ("apply --create --partition=1", "--partition"),
