@@ -100,6 +100,39 @@ def test_the_largest_value_passes_and_bad_requests_are_named(node, connect):
         connect("localhost")
 
 
+@pytest.mark.parametrize("addr", ["7400", "http://localhost:7400", ["localhost:1,localhost:2"]])
+def test_a_malformed_address_fails_at_once(connect, addr):
+    with pytest.raises(ValueError, match="HOST:PORT"):
+        connect(addr)
+
+
+def test_none_is_never_taken_for_zero_or_empty(node, connect):
+    client, commit = connect(node.addr), Commit()
+    for call, args in [
+        (commit.put, (1, "k", "v")),
+        (commit.delete, (1, "k")),
+        (lambda shard, start: commit.delete_range(shard, start, "z"), (1, "a")),
+        (commit.add, (1, "n", 1)),
+        (commit.append, (1, "m/", "v")),
+        (commit.if_absent, (1, "k")),
+        (commit.if_present, (1, "k")),
+        (commit.if_version, (1, "k", 1)),
+        (commit.if_value, (1, "k", "v")),
+        (client.get, (1, "k")),
+        (lambda *fields: client.scan(Scan(*fields)), (1, "k")),
+        (lambda *fields: client.commit(Commit(), Identity(*fields)), ("me", 1)),
+    ]:
+        call(*args)
+        for at in range(len(args)):
+            with pytest.raises(TypeError):
+                call(*args[:at], None, *args[at + 1 :])
+
+
+def test_milliseconds_are_not_taken_for_a_time(node, connect):
+    with pytest.raises(ValueError, match="not milliseconds"):
+        connect(node.addr).seq_at(time.time() * 1000)
+
+
 def test_concurrent_commits_each_apply_once(node, connect):
     client = connect(node.addr)
     with ThreadPoolExecutor(16) as pool:

@@ -3,11 +3,13 @@
 import os
 import secrets
 from collections import deque
+from operator import index
 
 from shardroot._errors import Conflict, Error, Invalid, Refused, Unavailable, Unknown
+from shardroot._patience import TRANSIENT
 from shardroot._requests import Commit, Identity, encode
 from shardroot._results import Receipt
-from shardroot._routing import TRANSIENT, Route, Router
+from shardroot._routing import Route, Router
 from shardroot._transport import Call, Failure, Operation
 from shardroot.v1 import commit_pb2
 
@@ -79,7 +81,7 @@ class Saving:
         request.commit.id.CopyFrom(
             commit_pb2.Identity(
                 client=encode(identity.client),
-                number=identity.number,
+                number=index(identity.number),
                 settled_below=identity.number if self._own_identity else 0,
                 since=identity.since,
             )

@@ -6,6 +6,10 @@ from shardroot._requests import Identity
 class Error(Exception):
     """Anything that a request can fail with. Raised as itself when a node fails, as on damage."""
 
+    def __str__(self) -> str:
+        # Further arguments are there only so that the error can be pickled.
+        return str(self.args[0]) if self.args else ""
+
 
 class Invalid(Error):
     """The request breaks a limit, or is meant for another store. Correct it."""
@@ -35,9 +39,6 @@ class Refused(Error):
         self.cause = cause
         """Such as `disk_full` or `overloaded`."""
 
-    def __str__(self) -> str:
-        return str(self.args[0])
-
 
 class Unknown(Error):
     """The commit may or may not be applied. Send it again under `identity` to find out."""
@@ -45,6 +46,3 @@ class Unknown(Error):
     def __init__(self, message: str, identity: Identity) -> None:
         super().__init__(message, identity)
         self.identity = identity
-
-    def __str__(self) -> str:
-        return str(self.args[0])

@@ -16,6 +16,10 @@ from shardroot._routing import Cluster, Route, Router
 from shardroot._transport import Call, Failure, Operation, Receive
 from shardroot.v1 import node_pb2, read_pb2, store_pb2
 
+# Thousands of years away in seconds, and long past in milliseconds. Taken as it is, such a time
+# would make an expiry delete everything.
+LATEST_TIME = 1e11
+
 
 class Partition:
     """The operations on one partition."""
@@ -60,6 +64,8 @@ class Partition:
         return Reads(Head(response.head.seq, response.head.root), results)
 
     def seq_at(self, time: float) -> Operation[int]:
+        if time > LATEST_TIME:
+            raise ValueError(f"{time} is not a time: give seconds since 1970, not milliseconds")
         micros = max(0, round(time * 1e6))
         response = yield from self._call(
             "SeqAt",

@@ -1,6 +1,11 @@
-"""What a caller asks for. Wherever bytes go, text is taken as UTF-8."""
+"""What a caller asks for. Wherever bytes go, text is taken as UTF-8.
+
+A message takes None for "not set", which a node would read as shard 0 or as the empty key. So
+every required field goes through `index` or `encode`, which refuse it.
+"""
 
 from dataclasses import dataclass, replace
+from operator import index
 from typing import Self
 
 from shardroot.v1 import commit_pb2, read_pb2
@@ -9,6 +14,8 @@ Data = bytes | str
 
 
 def encode(data: Data) -> bytes:
+    if not isinstance(data, Data):
+        raise TypeError(f"keys and values are bytes or text, not {type(data).__name__}")
     return data.encode() if isinstance(data, str) else data
 
 
@@ -43,12 +50,13 @@ class Commit:
 
     def put(self, shard: int, key: Data, value: Data) -> Self:
         """Sets `key` to `value`."""
-        self.message.ops.add(put=commit_pb2.Put(shard=shard, key=encode(key), value=encode(value)))
+        op = commit_pb2.Put(shard=index(shard), key=encode(key), value=encode(value))
+        self.message.ops.add(put=op)
         return self
 
     def delete(self, shard: int, key: Data) -> Self:
         """Removes `key`."""
-        self.message.ops.add(delete=commit_pb2.Delete(shard=shard, key=encode(key)))
+        self.message.ops.add(delete=commit_pb2.Delete(shard=index(shard), key=encode(key)))
         return self
 
     def delete_range(
@@ -59,40 +67,40 @@ class Commit:
         With `before_seq`, it removes only keys whose version is lower.
         """
         op = commit_pb2.DeleteRange(
-            shard=shard, start=encode(start), end=encode_optional(end), before_seq=before_seq
+            shard=index(shard), start=encode(start), end=encode_optional(end), before_seq=before_seq
         )
         self.message.ops.add(delete_range=op)
         return self
 
     def add(self, shard: int, key: Data, by: int) -> Self:
         """Adds to a counter: a signed 64-bit number in decimal text, 0 when absent."""
-        self.message.ops.add(add=commit_pb2.Add(shard=shard, key=encode(key), by=by))
+        self.message.ops.add(add=commit_pb2.Add(shard=index(shard), key=encode(key), by=index(by)))
         return self
 
     def append(self, shard: int, prefix: Data, value: Data) -> Self:
         """Puts `value` under `appended_key(prefix, seq)`."""
-        op = commit_pb2.Append(shard=shard, prefix=encode(prefix), value=encode(value))
+        op = commit_pb2.Append(shard=index(shard), prefix=encode(prefix), value=encode(value))
         self.message.ops.add(append=op)
         return self
 
     def if_absent(self, shard: int, key: Data) -> Self:
         """Requires that `key` has no value."""
-        self.message.conditions.add(shard=shard, key=encode(key), absent=True)
+        self.message.conditions.add(shard=index(shard), key=encode(key), absent=True)
         return self
 
     def if_present(self, shard: int, key: Data) -> Self:
         """Requires that `key` has a value."""
-        self.message.conditions.add(shard=shard, key=encode(key), absent=False)
+        self.message.conditions.add(shard=index(shard), key=encode(key), absent=False)
         return self
 
     def if_version(self, shard: int, key: Data, version: int) -> Self:
         """Requires that `key` has a value, last written by commit `version`."""
-        self.message.conditions.add(shard=shard, key=encode(key), version=version)
+        self.message.conditions.add(shard=index(shard), key=encode(key), version=index(version))
         return self
 
     def if_value(self, shard: int, key: Data, value: Data) -> Self:
         """Requires that `key` has this value."""
-        self.message.conditions.add(shard=shard, key=encode(key), value=encode(value))
+        self.message.conditions.add(shard=index(shard), key=encode(key), value=encode(value))
         return self
 
 
@@ -132,9 +140,9 @@ class Scan:
 
 def read_message(read: Get | Scan) -> read_pb2.Read:
     if isinstance(read, Get):
-        return read_pb2.Read(get=read_pb2.Get(shard=read.shard, key=encode(read.key)))
+        return read_pb2.Read(get=read_pb2.Get(shard=index(read.shard), key=encode(read.key)))
     scan = read_pb2.Scan(
-        shard=read.shard,
+        shard=index(read.shard),
         start=encode(read.start),
         end=encode_optional(read.end),
         reverse=read.reverse,

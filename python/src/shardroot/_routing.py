@@ -1,6 +1,6 @@
 """Finds each partition's leader, and tries a request until some node answers it."""
 
-import random
+import re
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -8,10 +8,9 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
-from grpc import StatusCode
-
-from shardroot._errors import Denied, Error, Invalid, TooOld, Unavailable
-from shardroot._transport import Call, Failure, Operation, Sleep
+from shardroot._errors import Error, Invalid
+from shardroot._patience import Patience
+from shardroot._transport import Call, Failure, Operation
 from shardroot.v1 import common_pb2, node_pb2
 
 T = TypeVar("T")
@@ -22,68 +21,6 @@ PROTOCOL_VERSION = 1
 # that is too old would make the store answer that it has forgotten the client. Asking
 # again is also how a client learns of nodes that were replaced.
 ROUTE_SECONDS = 2.0
-
-# The first try's timeout. It doubles whenever it runs out, so that large requests get through.
-FIRST_TRY_SECONDS = 1.0
-
-# Statuses that say nothing against the request. A broken connection can give any of them.
-TRANSIENT = {
-    StatusCode.UNAVAILABLE,
-    StatusCode.DEADLINE_EXCEEDED,
-    StatusCode.CANCELLED,
-    StatusCode.UNKNOWN,
-    StatusCode.INTERNAL,
-}
-
-ERRORS: dict[StatusCode, type[Error]] = {
-    StatusCode.INVALID_ARGUMENT: Invalid,
-    StatusCode.FAILED_PRECONDITION: Invalid,
-    StatusCode.OUT_OF_RANGE: TooOld,
-    StatusCode.PERMISSION_DENIED: Denied,
-    StatusCode.UNAUTHENTICATED: Denied,
-}
-
-
-def error_of(failure: Failure) -> Error:
-    return ERRORS.get(failure.code, Error)(str(failure))
-
-
-class Patience:
-    """One request's deadline, timeouts and backoff."""
-
-    def __init__(self, seconds: float) -> None:
-        self._seconds = seconds
-        self._deadline = time.monotonic() + seconds
-        self._try_seconds = FIRST_TRY_SECONDS
-        self._pause = 0.005
-        self.problem = ""
-        # Kept apart, since the last try may get almost no time, and must not hide the real cause.
-        self._silence = ""
-
-    def timeout(self) -> float:
-        """For the next call. Raises `Unavailable` once the deadline has passed."""
-        left = self._deadline - time.monotonic()
-        if left <= 0:
-            why = "; ".join(filter(None, [self.problem, self._silence])) or "no node was asked"
-            raise Unavailable(
-                f"no answer within {self._seconds:g} s ({why}): "
-                "check the addresses, the certificates and `shardroot status`"
-            )
-        return min(left, self._try_seconds)
-
-    def failed(self, addr: str, failure: Failure) -> None:
-        """Takes note of a failure that is worth another try, and raises for any other."""
-        if failure.code not in TRANSIENT:
-            raise error_of(failure) from None
-        if failure.code == StatusCode.DEADLINE_EXCEEDED:
-            self._silence = f"{addr}: {failure}"
-            self._try_seconds *= 2
-        else:
-            self.problem, self._silence = f"{addr}: {failure}", ""
-
-    def pause(self) -> Sleep:
-        self._pause = min(self._pause * 2, 0.25)
-        return Sleep(random.uniform(self._pause / 2, self._pause))
 
 
 @dataclass(frozen=True)
@@ -101,7 +38,7 @@ class Cluster:
     def __init__(self, seeds: str | Sequence[str], timeout: float) -> None:
         listed = seeds.split(",") if isinstance(seeds, str) else seeds
         self.seeds = [seed.strip() for seed in listed]
-        if not self.seeds or not all(seed.rpartition(":")[2].isdigit() for seed in self.seeds):
+        if not self.seeds or not all(re.fullmatch(r"[^\s,/]+:\d+", seed) for seed in self.seeds):
             raise ValueError(f"cannot connect to {seeds!r}: give one or more HOST:PORT")
         self.timeout = timeout
         # Every address that any node has named, the latest last.

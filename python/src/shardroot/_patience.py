@@ -1,0 +1,67 @@
+"""Which failures a request tries again, how soon, and for how long."""
+
+import random
+import time
+
+from grpc import StatusCode
+
+from shardroot._errors import Denied, Error, Invalid, TooOld, Unavailable
+from shardroot._transport import Failure, Sleep
+
+# The first try's timeout. It doubles whenever it runs out, so that large requests get through.
+FIRST_TRY_SECONDS = 1.0
+
+# Statuses that say nothing against the request. A broken connection can give any of them.
+TRANSIENT = {
+    StatusCode.UNAVAILABLE,
+    StatusCode.DEADLINE_EXCEEDED,
+    StatusCode.CANCELLED,
+    StatusCode.UNKNOWN,
+    StatusCode.INTERNAL,
+}
+
+ERRORS: dict[StatusCode, type[Error]] = {
+    StatusCode.INVALID_ARGUMENT: Invalid,
+    StatusCode.FAILED_PRECONDITION: Invalid,
+    StatusCode.OUT_OF_RANGE: TooOld,
+    StatusCode.PERMISSION_DENIED: Denied,
+    StatusCode.UNAUTHENTICATED: Denied,
+}
+
+
+class Patience:
+    """One request's deadline, timeouts and backoff."""
+
+    def __init__(self, seconds: float) -> None:
+        self._seconds = seconds
+        self._deadline = time.monotonic() + seconds
+        self._try_seconds = FIRST_TRY_SECONDS
+        self._pause = 0.005
+        self.problem = ""
+        # Kept apart, since the last try may get almost no time, and must not hide the real cause.
+        self._silence = ""
+
+    def timeout(self) -> float:
+        """For the next call. Raises `Unavailable` once the deadline has passed."""
+        left = self._deadline - time.monotonic()
+        if left <= 0:
+            why = "; ".join(filter(None, [self.problem, self._silence])) or "no node was asked"
+            raise Unavailable(
+                f"no answer within {self._seconds:g} s ({why}): "
+                "check the addresses, the certificates and `shardroot status`"
+            )
+        return min(left, self._try_seconds)
+
+    def failed(self, addr: str, failure: Failure) -> None:
+        """Takes note of a failure that is worth another try, and raises for any other."""
+        if failure.code not in TRANSIENT:
+            raise ERRORS.get(failure.code, Error)(str(failure)) from None
+        if failure.code == StatusCode.DEADLINE_EXCEEDED:
+            self._silence = f"{addr}: {failure}"
+            self._try_seconds *= 2
+        else:
+            self.problem, self._silence = f"{addr}: {failure}", ""
+
+    def pause(self) -> Sleep:
+        self._pause = min(self._pause * 2, 0.25)
+        return Sleep(random.uniform(self._pause / 2, self._pause))
