@@ -13,7 +13,7 @@ from pathlib import Path
 from blake3 import blake3
 
 import shardroot
-from shardroot import Change, Client, Delete, DeleteRange, Put
+from shardroot import Change, Client, Delete, DeleteRange, Put, Tls
 
 ZERO = bytes(32)
 
@@ -57,12 +57,21 @@ def global_root(roots: list[bytes]) -> bytes:
     return keyed("global", len(roots).to_bytes(4, "little") + level[0])
 
 
+def load(state: Path) -> tuple[int, list[bytes]]:
+    try:
+        saved = json.loads(state.read_bytes())
+        return saved["seq"], [bytes.fromhex(root) for root in saved["roots"]]
+    except (KeyError, TypeError, ValueError):
+        sys.exit(f"error: {state} is not an auditor's state: give --state another file")
+
+
 def audit(client: Client, state: Path | None) -> None:
     info = client.info()
     seq, roots = 0, [ZERO] * info.shards
+    source = "its history"
     if state is not None and state.exists():
-        saved = json.loads(state.read_text())
-        seq, roots = saved["seq"], [bytes.fromhex(root) for root in saved["roots"]]
+        seq, roots = load(state)
+        source = f"if {state} is this partition's, its history"
 
     changes = (change for batch in client.watch(seq) for change in batch.changes)
     while seq < info.head.seq:
@@ -72,7 +81,7 @@ def audit(client: Client, state: Path | None) -> None:
         apply(roots, change)
     if (seq, root := global_root(roots)) != (info.head.seq, info.head.root):
         claim = f"{info.head.root.hex()} at seq {info.head.seq}"
-        sys.exit(f"the node claims {claim}, but its history gives {root.hex()} at seq {seq}")
+        sys.exit(f"the node claims {claim}, but {source} gives {root.hex()} at seq {seq}")
 
     print(json.dumps({"seq": seq, "root": root.hex()}))
     if state is not None:
@@ -86,11 +95,12 @@ def main() -> None:
     parser.add_argument("--addr", required=True, help="any nodes, as HOST:PORT[,...]")
     parser.add_argument("--partition", type=int, default=0)
     parser.add_argument("--state", type=Path, help="keeps the shard roots from one run to the next")
+    parser.add_argument("--tls", nargs=3, metavar=("CA", "CERT", "KEY"), help="PEM files")
     args = parser.parse_args()
     try:
-        with Client(args.addr, partition=args.partition) as client:
+        with Client(args.addr, partition=args.partition, tls=args.tls and Tls(*args.tls)) as client:
             audit(client, args.state)
-    except (shardroot.Error, ValueError) as error:
+    except (shardroot.Error, OSError, ValueError) as error:
         sys.exit(f"error: {error}")
 
 

@@ -13,6 +13,7 @@ its users are in. A commit stays within one partition, so the others are reached
 import argparse
 import json
 import secrets
+import signal
 import sys
 import time
 import zlib
@@ -23,7 +24,7 @@ from threading import Thread
 from typing import Literal
 
 import shardroot
-from shardroot import Client, Commit, Conflict, Scan, appended_key
+from shardroot import Client, Commit, Conflict, Scan, Tls, appended_key
 
 
 @dataclass(frozen=True)
@@ -154,6 +155,7 @@ class Lanternpost:
 
 
 def run_relays(service: Lanternpost) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # There is nothing to finish first.
     pairs = permutations(range(len(service.partitions)), 2)
     relays = [Thread(target=service.relay_forever, args=pair, daemon=True) for pair in pairs]
     for relay in relays:
@@ -192,11 +194,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description="A small chat service on Shardroot.")
     parser.add_argument("command", choices=["tour", "relay"])
     parser.add_argument("--addr", required=True, help="any nodes, as HOST:PORT[,...]")
+    parser.add_argument("--tls", nargs=3, metavar=("CA", "CERT", "KEY"), help="PEM files")
     args = parser.parse_args()
     try:
-        with Client(args.addr) as client:
+        with Client(args.addr, tls=args.tls and Tls(*args.tls)) as client:
             (tour if args.command == "tour" else run_relays)(Lanternpost(client))
-    except (shardroot.Error, ValueError) as error:
+    except (shardroot.Error, OSError, ValueError) as error:
         sys.exit(f"error: {error}")
 
 

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from conftest import Node, example, run
+from conftest import SHARDROOT, Node, example, run
 from shardroot import Client, Commit
 
 
@@ -54,3 +54,23 @@ def test_it_catches_a_rewritten_history(processes, tmp_path):
     assert audit("honest", ["owes 100"]).returncode == 0
     forged = audit("forged", ["owes 1", "later"])
     assert forged.returncode == 1 and "its history gives" in forged.stderr
+
+
+def test_it_names_a_state_file_that_is_not_one(node, tmp_path):
+    (state := tmp_path / "state").write_text("{}")
+    auditor = example("auditor.py", "--addr", node.addr, "--state", state)
+    ran = subprocess.run(auditor, capture_output=True, text=True)
+    assert ran.returncode == 1 and ran.stderr.startswith(f"error: {state} is not")
+
+
+def test_it_audits_the_tour_over_tls(processes, tmp_path):
+    run(SHARDROOT, "certs", "--dir", tmp_path)
+
+    def files(role):
+        return [tmp_path / name for name in ["ca.pem", f"{role}.pem", f"{role}.key"]]
+
+    ca, cert, key = files("peer")
+    node = Node(processes, tmp_path / "store", "--tls-ca", ca, "--tls-cert", cert, "--tls-key", key)
+    run(*example("lanternpost.py", "tour", "--addr", node.addr, "--tls", *files("write")))
+    audited = run(*example("auditor.py", "--addr", node.addr, "--tls", *files("read")))
+    assert json.loads(audited)["seq"] > 0
