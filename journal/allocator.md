@@ -63,13 +63,46 @@ A thread that loses its core in an arena stops the others. With 25,000 commits a
 
 The host's noise is as large as the gap between the second and the last, so that gain is likely and not proven.
 
+### Spare chunks
+
+On 190 MiB the process sat at 288 MiB with half of its budget withheld. A sampling heap profile found 118 MiB live, in arenas of 263.
+All four arenas were the same size: a log's chunk is allocated by whichever thread is committing and goes back to that arena, so each
+had held most of the logs at some time. Withholding cannot help there, since it only makes more holes.
+
+| 1.2 GB in 100 shards, in tmpfs, single runs | Peak MiB when writing | And with reads | Cache, MiB |
+|---|---|---|---|
+| Four arenas | 232 | 288 | 59 |
+| One arena, or two | 156, 182 | 238, 238 | 116 |
+| Chunks mapped by themselves | 162 | 234 | 117 |
+| 512 spare chunks (chosen) | 175 | 249 | 116 |
+
+Fewer arenas bring back the locks above, and a mapping for each chunk costs two system calls and eight page faults.
+
 ## Small budgets
 
 On 64 MiB a node at a rate that it can hold took 148 MiB. Overrun, it took 416: 128 read threads and 64 MiB of queued commits,
 and the allocator kept all that they had touched. Both now follow the budget, which gave 260. Drawing mimalloc's line at 256 bytes
 gave 203, but puts the standard load's commits on the slow side. So the line follows the budget too: below 512 MiB it is at 128
-bytes, and blocks from 256 KiB are mapped by themselves. That gave 212 on 64 MiB, which still misses by 20, and took 256 MiB from 410 to 378.
+bytes, and blocks from 256 KiB are mapped by themselves. That gave 212 on 64 MiB, and took 256 MiB from 410 to 378.
+
+The last 20 MiB were not the allocator's. Of 112 MiB live, 50 were requests that the node had taken and not begun: HTTP/2 windows that
+ignored the budget, and 256 KiB of reads for each stream, which are eight times that once decoded. With windows of a sixteenth of the
+budget and batches of 64 KiB, three alternating runs gave 172 to 177 MiB against 204 to 213, and a tenth more commits.
 
 The first 40 GB run, on 190 MiB and 32 cores, peaked at 356 against a limit of 318, and then sat at 291 with its cache at the floor.
 A trim came every second, freed nothing for long, and put reads' p99 at 24 to 30 ms. Sixteen merges had run at once, where 8 cores
 allow four. Merges now number one for each 32 MiB of budget, and only a process that is nearly out of its allowance trims that often.
+
+## 65,536 shards
+
+On 256 MiB under `ulimit -n 256`, the documented 460 MiB was a lucky run: another reached 638. The profile gave four causes.
+
+| Where the bytes were | MiB | What changed |
+|---|---|---|
+| Logs, since commits were held back at 3/4 of the budget however much was withheld | 200 | That mark now falls, and many shards are allowed for beforehand: 105 |
+| Of those, the headers of 128-byte chunks | Up to 70 | A small log's last chunk grows in place |
+| A checkpoint's list of carried copies, which it needs for every log whose descriptor was closed | 65, and the holes that it left | Varints: 31 |
+| Each shard's entries in the catalog, the planner and the tree | 130 | Only empty room in maps and lists went |
+
+Smaller logs mean twice as many tables, and cost about a third of the rate (131,000 commits/s before and 77,000 to 102,000 after, in tmpfs).
+Doubling a small log's chunk was tried first. It wasted so much of a tiny budget that a test's damaged shard was refused commits too soon.

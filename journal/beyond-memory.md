@@ -4,7 +4,7 @@
 
 The target is 25,000 commits/s with five reads each, on data 200 times the budget and a capped page cache, at a p99
 of 10 ms for commits and 15 ms for reads. On a quiet 8-core VM, with 12 GB on 56 MiB and 512 MiB in all, commits had
-33 to 108 ms and reads fell behind by 70 s in four minutes. We had blamed a busy machine. There were five causes.
+33 to 108 ms and reads fell behind by 70 s in four minutes. We had blamed a busy machine. There were eight causes.
 
 The traffic was checked first, and left alone. Nine reads in ten are of the last second's commits, and the rest of any
 live key. One in ten scans the latest 20 of a conversation, of which there are 193,000. Those 20 span about 44 s of
@@ -22,13 +22,13 @@ from each run, mostly to learn that the run had nothing later.
 |---|---|---|
 | It does not | 1.5 | 92,000, falling behind |
 | Index bounds | Not built: they prove nothing for a conversation smaller than a block | |
-| Each table's highest suffix at each offset | Not built: it needs time-ordered ids of one width, and one kind of key | |
+| Each table's highest suffix at each offset | Not built: it needs ids of one width, and one kind of key. [Ceilings](#6-first-scans) do without those | |
 | The last scan lists the tables it did not need, in the block cache (`8997f65`) | 1.87 | 87,000, falling behind |
 | The last scan notes the lowest version in its answer (`tree/recall.rs`) | 1.05 | 48,000 |
 
 The list took 400 bytes and was lost at each merge, so 193,000 of them only pushed the filters out. The note takes 56,
 and stays true whatever is merged, because it speaks of versions and not of files. It does nothing for a conversation's
-first scan, so after a restart this load overruns the disk for about half a minute. The benchmark reports that apart.
+first scan.
 
 ## 2. The cap itself slept
 
@@ -61,6 +61,43 @@ long as it works. In alternating intervals of 30 s, commit p99 was 6.7 to 11.5 m
 which is within this host's noise for all but the intervals with the most merging. Merges also ask for 128 KiB at a time,
 where the kernel's read-ahead grew to 8 MiB for each input; that was not measured by itself.
 
+## 6. First scans
+
+Two runs of 30 minutes still missed, with a read p99 of 436 and 13,000 ms. Counting the disk's requests by who made them showed why.
+Only 175,000 notes fit, so one scan in eight was a first one for ever, and in the first minute half were.
+
+| Thousands of requests a second | First 20 s | Later | With ceilings: first 20 s | Later |
+|---|---|---|---|---|
+| Scans | 45 | 25 | 22 to 25 | 16 |
+| Gets: the oldest run's data and index | 12 | 11 | 12 | 11 |
+| Gets: newer runs | 6 | 5 | 6 | 4 |
+
+A partition now notes the highest suffix under each *shape* of prefix (`table/ceilings.rs`), and a reverse scan opens a run only when it
+comes down to that. Shapes, in place of offsets, keep `c/7/name` and ids of other widths from raising the ceiling of `c/*/m/`. It needs
+no memory of earlier scans, so it also holds for more conversations than any budget could note. It needs ids that rise with time across
+conversations, as this benchmark's and `append`'s do. `bench --workload customer` counts within each conversation, and gains nothing.
+
+Cutting blocks where a prefix ends, with both fences in the index, would serve any keys. It was not built: it helps only in runs where a
+conversation fills a block, and still reads each run's index.
+
+## 7. A busy disk stayed behind
+
+On a slower disk, reads fell 20 s behind and stayed there, making twice as many requests for the oldest run as they read blocks.
+A read that finds its block missing starts the request, and then waits for a thread. In a long line the page was evicted before its
+turn, and those requests also filled the disk's queue ahead of commits. With 200,000 reads a second on that machine, one run each:
+
+| A read that may not wait | Commit p50 | Read p99 | Requests for each read |
+|---|---|---|---|
+| Always starts its request | 13.1 ms | 10,000 ms | 0.39 |
+| Asks `cachestat`, and never starts one | 4.9 ms | 8.5 ms | 0.26 |
+| Leaves the files alone while 24 threads wait (chosen) | 3.9 ms | 5.0 ms | 0.24 |
+
+`cachestat` keeps the page cache's hits out of the line, but needs Linux 6.5. On two faster machines the three did not differ beyond the noise.
+
+## 8. Holes in the heap
+
+What the allocator keeps comes out of the page cache here. [Spare chunks](allocator.md#spare-chunks) gave about 25 MiB back to it.
+
 ## The benchmark's own faults
 
 It gave each of 48 threads its own arrivals, so a cached read waited behind another's disk read. It now sends reads as a
@@ -82,6 +119,8 @@ alternate the two allocator modes on one quiet machine, and to let a small budge
   half of its cache for pages seen once, and at 48 GB a twentieth, so the gain is an artefact of the small scale. It would
   also keep data that fits in the page cache out of it.
 - **Keeping 16 KiB blocks out of the store's cache** saved 13% of the block reads, and none of the disk's.
+- **4 KiB blocks in the oldest run of a small store.** We had blamed the larger ones for cold gets being behind RocksDB's. Over six
+  alternating rounds they ran at 0.94 to 1.07 of its rate with small blocks, and 0.88 to 1.11 with large.
 - **Short scheduler slices for the commit threads** changed nothing that we could see.
 - **A cheap first scan over a million deletes.** Only a walk can show that nothing lives between them. Doing it in the
   background would charge every shard for the few that are then read, and a review already merges such garbage away.
