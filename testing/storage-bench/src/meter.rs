@@ -22,7 +22,7 @@ pub struct Meter {
     stolen_ticks: u64,
     /// Requests to read that the store's device has served.
     disk_reads: u64,
-    /// Bytes given to write calls.
+    /// Bytes that it has written, with the file system's own.
     written: u64,
     /// Bytes of pages made dirty. Where the cache uses large pages, far less reaches the disk.
     dirtied: u64,
@@ -41,13 +41,14 @@ impl Meter {
     pub fn now(store: &Store) -> Result<Self> {
         let process = Process::myself()?;
         let (stat, io) = (process.stat()?, process.io()?);
+        let (disk_reads, written) = disk_counts(store.env().disk.location())?;
         Ok(Self {
             at: Instant::now(),
             seq: store.head().seq,
             cpu_ticks: stat.utime + stat.stime,
             stolen_ticks: KernelStats::current()?.total.steal.unwrap_or(0),
-            disk_reads: disk_reads(store.env().disk.location())?,
-            written: io.wchar,
+            disk_reads,
+            written,
             dirtied: io.write_bytes,
             storage: store.storage_stats(),
         })
@@ -95,11 +96,13 @@ impl Meter {
     }
 }
 
-fn disk_reads(dir: &Path) -> Result<u64> {
+/// The requests to read that `dir`'s device has served, and the bytes that it has written.
+fn disk_counts(dir: &Path) -> Result<(u64, u64)> {
     let id = dir.metadata()?.dev();
     let is_ours =
         |disk: &procfs::DiskStat| libc::makedev(disk.major as u32, disk.minor as u32) == id;
-    Ok(procfs::diskstats()?.into_iter().find(is_ours).map_or(0, |disk| disk.reads))
+    let disk = procfs::diskstats()?.into_iter().find(is_ours);
+    Ok(disk.map_or((0, 0), |disk| (disk.reads, disk.sectors_written * 512)))
 }
 
 /// Disk space in use. Files that go while it looks are left out.
