@@ -105,13 +105,12 @@ node does. It also spent much of a core on waking for each arrival, and ran on a
 
 ## Where it stands
 
-Two runs of 30 minutes [missed both targets](../docs/storage.md#commits-and-reads-together). Intervals of 10 to 30 s in which the host
-stole nothing had a p99 of 6 to 9 ms for commits and 1.3 to 5 for reads, so what is lacking is headroom.
+[Two machines of three](../docs/storage.md#commits-and-reads-together) meet both targets over 30 minutes. So did two of three others, before the
+spare chunks and the changes to how logs are synced: commit and read p99s of 5.5 and 1.0 ms, 8.3 and 1.7, and 13.1 and 3.1. The last had the slow
+disk of the seventh cause. No host reported stealing any time, so that is no measure of how busy it is; CPU time for each commit is a better one.
 
-The second run was worse, and we cannot say how much of that is ours. Its host stole over twice as much. But it also had the
-allocator's small-budget mode, and it followed a flat-out write in the same process. That left it at 155 MiB, where the store
-starts to withhold, so its cache was 23 to 33 MiB and not 34, and a read took 1.42 blocks and not 1.16. The next step is to
-alternate the two allocator modes on one quiet machine, and to let a small budget use more of its allowance before it withholds.
+On two of those earlier machines a cold get made 1.7 and 2.2 requests, and 1.1 and 1.2 after a reopen. The count is the device's, and probably took
+in the merges that start when a store goes idle. A scan still costs 1.2 requests, since the conversations' latest messages alone are larger than memory.
 
 ## Tried and left out
 
