@@ -24,8 +24,8 @@ hears of for a number, and a command goes on only if most of partition 0's nodes
 The price is one window. After `add-partition --recreate`, an old node that came back used to serve until
 its first gossip. A client cannot close that: one that starts from the old address, or never left it, has
 no map to hold against it. Making every start depend on another partition would close it, and would let one
-outage spread. So a starting node asks three others and waits at most a second, which is one round trip
-when they are up or refuse the connection. The window remains for a node that hears from none of them.
+outage spread. So a starting node asks three others and waits at most a second for two answers. That is one
+round trip even if one of them is dead. The window remains for a node that hears from none of them.
 
 ## How an emptied node knows who it is
 

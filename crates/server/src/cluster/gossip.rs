@@ -7,6 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
 use shardroot_wire::{PROTOCOL_VERSION, check_version};
@@ -23,15 +25,25 @@ const WITNESSES: usize = 3;
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Fetches the news that a node missed, before it serves: it may have been superseded meanwhile.
-/// Only other partitions' nodes can tell it, and it goes on without those that do not answer.
+/// Only other partitions' nodes can tell it. One that is dead must not delay every start in the
+/// fleet, so it goes on once all but one have answered.
 pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
     let others = shared.load_map().await.placements.into_iter();
     let hosts = others.filter(|it| it.partition != seat.partition).flat_map(|it| it.hosts);
     let mut addrs: Vec<String> = hosts.map(|host| host.addr).collect();
     addrs.sort_by_cached_key(|_| (shared.env.random)());
-    let calls = addrs.iter().take(WITNESSES).map(|addr| exchange_or_log(shared, seat, addr));
-    timeout(WITNESS_TIMEOUT, futures_util::future::join_all(calls)).await.ok();
+    let calls = addrs.iter().take(WITNESSES).map(|addr| exchange(shared, seat, addr));
+    timeout(WITNESS_TIMEOUT, successes(calls, WITNESSES - 1)).await.ok();
     check_generation(seat, map::placement(&shared.load_map().await, seat.partition))
+}
+
+/// Runs `calls` until `enough` of them have succeeded, or all have ended.
+async fn successes<F>(calls: impl Iterator<Item = F>, enough: usize) -> usize
+where
+    F: Future<Output = Result<(), Status>>,
+{
+    let ended: FuturesUnordered<F> = calls.collect();
+    ended.filter(|result| std::future::ready(result.is_ok())).take(enough).count().await
 }
 
 fn check_generation(seat: &Seat, held: Option<&Placement>) -> Result<(), String> {
@@ -162,5 +174,26 @@ impl Shared {
         let shared = self.clone();
         let merged = blocking(move || shared.map.absorb(map)).await;
         merged.map_err(|error| Status::internal(format!("cannot write the map: {error}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_silent_witness_is_awaited_only_while_too_few_have_answered() {
+        let heard = |answers: [Option<bool>; 3]| {
+            let call = async |answer: Option<bool>| match answer {
+                Some(is_up) => is_up.then_some(()).ok_or_else(|| Status::unavailable("refused")),
+                None => std::future::pending().await,
+            };
+            successes(answers.into_iter().map(call), 2).now_or_never()
+        };
+        assert_eq!(heard([None, Some(true), Some(true)]), Some(2));
+        assert_eq!(heard([None, Some(false), Some(true)]), None);
+        assert_eq!(heard([Some(false), Some(false), Some(true)]), Some(1));
     }
 }
