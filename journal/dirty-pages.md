@@ -58,3 +58,40 @@ The files that a finished backup had pinned went within a second, as up to 5,500
   of a usual second takes 2 to 4 ms, during a checkpoint or not.
 - **The kernel's settings** (`vm.dirty_expire_centisecs=300`) were shipped for a while. They changed the whole machine, and a log's last page
   is dirty again at once, in its old place in the list.
+- **Running background threads at nice 10,** switched on and off every 15 s for five minutes, left the median second's p99 at 10.2 ms.
+
+## What it costs
+
+The library on one 8-core machine with memory to spare, with and without these changes, in alternating runs of 50 s:
+
+| Commits/s | p99 before, ms | After | CPU µs a commit before | After |
+|---|---|---|---|---|
+| 25,000 | 4.9, 4.5, 4.6 | 4.4, 5.0, 4.9 | 39, 37, 38 | 37, 46, 45 |
+| 150,000 | 7.7, 9.6, 7.4 | 5.9, 6.0, 9.0 | 29, 33, 30 | 27, 29, 32 |
+
+Three more pairs at 25,000/s, under `perf`, took 47, 47 and 43 µs before and 46, 42 and 46 after, so most of that is the host. The
+checkpoint threads' share went from 6.1% to 9.6%, which is 1.5 µs a commit. Bytes written did not rise.
+
+## Thirty minutes, and what is left
+
+One run at `f0d0475`, with 4 GiB a machine and round trips of 0.9 to 1.4 ms. Commits had a p99 of 103 ms and reads of 67, so **the
+target is still missed.** The leader never changed.
+
+| Minutes | Commit p99 of the median second, ms | The same for reads | Seconds with a commit p99 over 50 ms |
+|---|---|---|---|
+| 0 to 5 | 9.2 | 11.5 | 0 |
+| 5 to 10 | 11.4 | 13.1 | 12 |
+| 10 to 15 | 14.2 | 15.4 | 43 |
+| 15 to 20 | 13.1 | 13.8 | 27 |
+| 20 to 25 | 14.2 | 15.7 | 33 |
+| 25 to 30 | 13.2 | 15.7 | 26 |
+
+The flusher still ran in 11 to 17 of each node's 1,800 seconds. But most of the stalls were not the disk's. From the seventh minute the
+process is at its memory limit, and `malloc_trim` runs about every 11 s. In a trace of the leader, each trim was 17,000 calls of `madvise`,
+and each matched a stall of 180 to 200 ms in commits and reads alike. A trim frees about 300 MiB. The store then sees room, lets its cache
+grow again, and so brings on the next.
+
+Two builds ran for 12 minutes, on different machines. With 32 threads for cold reads in place of 128, the three nodes trimmed 7, 1 and 6
+times. With that, and the store slow to forget its peak size, they trimmed 3, 0 and 0 times. Neither has run for 30 minutes.
+
+Even a second with no stall is at or over the limit of about 12 ms, once reads go to the disk and the leader is two thirds busy.
