@@ -16,7 +16,7 @@ syncs of small files, or the restart. Waiting for writes took under 1% of a fetc
 | One connection | With no limit, some fetches still ran at 67 MB/s. Plain TCP between those machines gave 68 MB/s, and 140 over four connections. Other pairs gave 320 and 600 |
 | The source gathered unsynced logs from the commit log, one read for each part | On a quick pair of machines, 240 MB took as long as 640 MB |
 
-The second is most of the 33 s. We first blamed the source's paced reads for it, and turned them off for nothing.
+The second alone would explain the 33 s. We first blamed the source's paced reads for it, and turned them off for nothing.
 
 ## What was tried
 
@@ -32,6 +32,9 @@ Single runs, on three sets of machines whose links differ. Times are from the no
 
 The fourth is no quicker than the fifth. Its bursts filled the leader's cores before any pace could act.
 
+The benchmark's rebuild of 3.0 to 3.5 GiB, alternating on three 8-core machines, nine times each, went from 35–39 s to
+9–11 s. Its p99 went from 5.8–8.8 ms to 6.7–17.8, where 20 is allowed.
+
 A higher fixed rate would suit these machines and hurt a busier one. So the leader sets the rate from how long its
 batches wait, and the old rate is the least. A fixed limit on that wait would hold a partition with distant or noisy
 machines at the least for ever, so the limit rises with the wait that is usual while nobody catches up.
@@ -46,8 +49,21 @@ had just begun to promote the third, and called it a voter. In that joint step b
 a few milliseconds, but a script that polls for health aims at just that moment. `drain` already waited for the end
 of a change, and now `cluster status` does.
 
+## Back on 30 machines
+
+| Run, on loop devices | Skipped | Why |
+|---|---|---|
+| First | 2 of 16 | Our script struck 35 s late with every fault from outside. The zone then took the source of a rebuild, and a second node of three partitions |
+| Second | 1 of 16 | A rebuild of 1.4 GB took 15.5 s, and ended just as the next fault gave up. One of those seconds was the node waiting for a dead one, which it had picked to ask for news |
+| Third, with no such wait | 0 | That rebuild took 7.4 s. Most of the difference is that another node led, on a quicker link |
+
+A run on plain disks then skipped two. The same rebuild had the slow link and took 15.9 s. And the rig took 15 s to copy a
+directory that held its whole history, which is more than it allows for an old disk. Neither the rig nor the plan was changed.
+
 ## Left as it is
 
+- A source that has just lost power is slow. In the first run it had not served 1.3 GB after 29 s, when its pin ran out of
+  room and the other peer took over. Its logs must then be gathered from a cold commit log, which we take to be the cause.
 - A follower replays only three to five times as fast as the load, whatever the pace. It writes each small batch as
   the leader did. Joining the appends of several batches should help, and was not built.
 - On a disk of 8 GiB, history lasts about 10 s. A longer fetch is followed by a second, of what has changed, which takes
