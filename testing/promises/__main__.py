@@ -12,9 +12,12 @@ from itertools import pairwise
 from pathlib import Path
 from time import monotonic
 
+import busy
 import epochs
+import past
 import quiet
 import resources
+import scans
 from forgeries import check_forgeries
 from judge import judge
 from machine import Rig
@@ -24,6 +27,7 @@ from scenarios import PLANS, Scenario
 from verdict import report
 
 STORIES = quiet.STORIES | epochs.STORIES | resources.STORIES
+STORIES |= busy.STORIES | scans.STORIES | past.STORIES
 NAMES = [*PLANS, *STORIES]
 
 
@@ -55,6 +59,8 @@ def play(name: str, args: argparse.Namespace, work: Path) -> Tally:
         print(*(f"  {name}: {n} x {text}" for text, n in kinds.most_common(12)), sep="\n")
         gaps = [(round(b[0] - a[0]), a[1], b[1]) for a, b in pairwise(record.events)]
         print(f"  {name}: longest wait between events: {max(gaps, default=None)}")
+        if name in busy.STORIES:
+            print(*(f"  {name}: {event}" for _, event in record.events), sep="\n")
         if name in STORIES:
             print(
                 *(f"  {name}: {rule}: {str(fact)[:300]}" for rule, fact in record.facts), sep="\n"

@@ -46,7 +46,7 @@ class Client:
         self.again = deque(sorted(self.again, key=lambda call: call.request["id"]["n"]))
         with suppress(BrokenPipeError), process.stdin:
             while process.poll() is None and not self.is_done():
-                burst = self.window - len(self.waiting)
+                burst, text = self.window - len(self.waiting), ""
                 for _ in range(burst):
                     if self.again:
                         tag, request = self.again[0].tag, self.again.popleft().request
@@ -57,7 +57,8 @@ class Client:
                     call = Call(stream, tag, request, monotonic())
                     self.waiting.append(call)
                     self.rig.record.calls.append(call)
-                    process.stdin.write(json.dumps(request).encode() + b"\n")
+                    text += json.dumps(request) + "\n"
+                process.stdin.write(text.encode())
                 sleep(max(1, burst) / self.rate)
         reader.join()
 

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from functools import cache
 from itertools import accumulate, pairwise
 from math import inf
 
@@ -219,6 +220,7 @@ class Judge:
         returned = {call.result.get("root_seq") for call in self.record.calls}
         returned |= set(range(len(self.order) + 1)) - self.receipts.keys()
         last: dict[str, int] = {}
+        contents = cache(lambda seq: digest(self.model.contents(seq)))
         for seen in self.record.sightings:
             seq = seen.line["seq"]
             if seen.kind in OBSERVERS:
@@ -236,7 +238,7 @@ class Judge:
                 self.check(name, seq >= self.floor.at(seen.after), self.floor.at(seen.after), seen)
             if seen.contents:
                 name = CONTENTS.get(seen.kind, "Whole: dumps match their root")
-                self.check(name, seen.contents == digest(self.model.contents(seq)), seen)
+                self.check(name, seen.contents == contents(seq), seen)
 
     def check_feeds(self) -> None:
         for feed in self.record.feeds:

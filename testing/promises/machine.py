@@ -24,6 +24,7 @@ Process = subprocess.Popen[bytes]
 PATIENCE = 90.0
 EXT4_IOC_SHUTDOWN = 0x8004587D
 NO_LOG_FLUSH = 2
+IMAGE_SIZES = {"ext4": "512M", "large ext4": "10G"}  # Both are sparse.
 
 
 class Stuck(Exception):
@@ -176,8 +177,8 @@ class Node:
         self.disk.mkdir()
         if disk == "tmpfs":
             system("mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", self.disk)
-        elif disk == "ext4":
-            system("mkfs.ext4", "-q", "-b", "4096", self.image, "512M")
+        elif disk in IMAGE_SIZES:
+            system("mkfs.ext4", "-q", "-b", "4096", self.image, IMAGE_SIZES[disk])
             self.mount()
         rig.cleanup.callback(self.release)
 

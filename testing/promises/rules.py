@@ -10,7 +10,7 @@ from record import MIB, Json, Tally
 @dataclass
 class Rule:
     holds: Callable[[Json], object]
-    lies: list[Json]  # Each is laid over a true fact.
+    lies: list[Json | Callable[[Json], Json]]  # Each is laid over a true fact.
 
 
 def same(field: str) -> Rule:
@@ -37,7 +37,53 @@ ERROR = Rule(
 AT_REST = Rule(lambda f: f["after"] <= 1.5 * f["live"], [{"after": 20 * MIB}])
 UNDER_LOAD = Rule(lambda f: f["after"] <= 2 * f["live"], [{"after": 20 * MIB}])
 
+NONE_BOOKED = Rule(lambda f: not f["booked"], [{"booked": 256 * 1024}])
+
+
+def each_answer(forge: Callable[[list[Json]], list[Json]]) -> Callable[[Json], Json]:
+    return lambda f: {"answers": [forge(answer) for answer in f["answers"]]}
+
+
+SCANS = Rule(
+    lambda f: f["tables"] and f["answers"] == f["expected"],
+    [
+        each_answer(lambda entries: entries[1:]),
+        each_answer(lambda entries: entries[:-1]),
+        each_answer(lambda entries: entries[::-1]),
+        each_answer(lambda entries: [entry | {"version": 1} for entry in entries]),
+        {"tables": 0},
+    ],
+)
+
 RULES = {
+    "Whole: recovery removes a torn commit's bytes and files": Rule(
+        lambda f: f["torn"] and not f["left"] and f["logs"] == f["expected"] and f["same_root"],
+        [
+            {"torn": 0},
+            {"left": ["logs/00001-1.log"]},
+            {"same_root": False},
+            lambda f: {"logs": f["logs"] | {"00063-2.log": 0}},
+            lambda f: {"logs": {name: size + 1 for name, size in f["logs"].items()}},
+        ],
+    ),
+    "Whole: no log runs past the recovered root": Rule(
+        lambda f: f["highest"] == f["seq"] and not f["ragged"],
+        [lambda f: {"highest": f["seq"] + 1}, {"ragged": ["00001-1.log"]}],
+    ),
+    "Reads: scans over many runs": SCANS,
+    "Reads: scans after a compaction": SCANS,
+    "Reads: scans after a crash": SCANS,
+    "Backup: a time gives a root saved by then": Rule(
+        lambda f: f["earliest"] <= f["seq"] <= f["latest"] and f["found"] == f["expected"],
+        [
+            lambda f: {"seq": f["latest"] + 1},
+            lambda f: {"seq": f["earliest"] - 1},
+            {"found": "forged"},
+        ],
+    ),
+    "Backup: a time in a gap is an error": fails_with("backup"),
+    "Space: booked space comes back at rest": NONE_BOOKED,
+    "Space: booked space comes back with a flush after a crash": NONE_BOOKED,
     "Whole: verify runs to its end": Rule(
         lambda f: not f["complaint"] and f["output"] and f["output"][-1].get("damaged") == 0,
         [{"complaint": "exit 1"}, {"output": []}, {"output": [{"damaged": 1}]}],
@@ -132,5 +178,6 @@ def check_facts(facts: list[tuple[str, Json]]) -> Tally:
         rule = RULES[name]
         if tally.check(name, rule.holds(fact), fact):
             for lie in rule.lies:
-                tally.check("Forgeries: facts of stories", not rule.holds(fact | lie), name, lie)
+                forged = fact | (lie(fact) if callable(lie) else lie)
+                tally.check("Forgeries: facts of stories", not rule.holds(forged), name, lie)
     return tally

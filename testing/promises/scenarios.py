@@ -145,8 +145,10 @@ class Scenario:
         if self.plan.replicas:
             wait_until("every node to serve", lambda: all(n.ready.is_set() for n in self.nodes))
         if self.plan.replicas == 3:
-            status = ["cluster", "status", "--check", *self.rig.target()]
-            wait_until("a healthy partition", lambda: not self.rig.attempt(*status)[0])
+            wait_until("a healthy partition", self.is_healthy)
+
+    def is_healthy(self) -> bool:
+        return not self.rig.attempt("cluster", "status", "--check", *self.rig.target())[0]
 
     def drain(self) -> None:
         clients = [*self.clients, *filter(None, [self.spread])]

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import busy
 from forgeries import FORGERIES
 from record import Tally
 from rules import RULES
@@ -62,6 +63,7 @@ REQUIRED = {
     "History": [],
     "Pins": [],
     "Budgets": [],
+    "Load": busy.REQUIRED,
     "Faults": ["tables written", "tables removed"],
     "Forgeries": [*FORGERIES, "facts of stories"],
     "Run": ["scenarios finish"],
