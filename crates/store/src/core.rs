@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use crate::catalog::Info;
 use crate::checkpoint::Checkpointer;
 use crate::close::Closer;
+use crate::congestion::Congestion;
 use crate::disk::{Files, Handle};
 use crate::env::{Env, Pool};
 use crate::ledger::Ledger;
@@ -57,6 +58,7 @@ pub(crate) struct Core {
     pub pipeline: Pipeline,
     pub checkpointer: Checkpointer,
     pub maintenance: Maintenance,
+    pub congestion: Congestion,
 
     /// Held while commits are returned, so that no time is published between a reply and the
     /// raising of the watermark. `None` once the store is closed.

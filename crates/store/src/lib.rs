@@ -29,6 +29,7 @@ pub mod catalog;
 mod checkpoint;
 mod close;
 mod commit;
+mod congestion;
 mod core;
 pub mod disk;
 pub mod env;

@@ -17,6 +17,8 @@ use crate::env::Pool;
 const FILE_COST: u64 = 256 << 10;
 /// With this many waiting, the caller waits too, which holds checkpoints and so commits back.
 const MOST_WAITING: usize = 1 << 15;
+/// With fewer than this, they give way to a congested disk until their time is up.
+const MOST_GIVING_WAY: usize = MOST_WAITING / 4;
 
 /// No name here is ever used again, so a file may go at any time, or be left to the next open.
 #[derive(Default)]
@@ -79,7 +81,9 @@ impl Core {
             Ok(0) => removals.is_running = false,
             Ok(cost) => {
                 let until = started + time.mul_f64(cost as f64 / all as f64);
-                self.remove_after(until.saturating_sub(self.now()));
+                let (now, can_wait) = (self.now(), removals.files.len() < MOST_GIVING_WAY);
+                let given = if can_wait { self.congestion.left(now) } else { Duration::ZERO };
+                self.remove_after(until.saturating_sub(now).max(given.min(time)));
             }
             Err(error) => {
                 tracing::warn!(%error, "could not remove a dead file, and will try again");

@@ -98,6 +98,7 @@ impl Run {
             }
             let core = self.core.clone();
             let pause = until.saturating_sub(core.now()).min(LONGEST_PAUSE);
+            let pause = if hurry { pause } else { pause.max(core.congestion.left(core.now())) };
             core.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_group());
         });
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 
 use super::compact::Progress;
+use super::pace::Rest;
 use super::planner::{Job, Planner};
 use super::policy::Budget;
 use super::reviews;
@@ -23,7 +24,7 @@ impl Core {
     pub(super) fn run_job(self: &Arc<Self>, job: Job) {
         let mut planner = match &job {
             Job::Flush(shard, seq) => self.flush(*shard, *seq),
-            Job::Merge { shard, merge, rest } => self.merge(*shard, merge.clone(), *rest),
+            Job::Merge(shard, merge, rest) => self.merge(*shard, merge.clone(), *rest),
             Job::Review(shard, flushed) => self.review(*shard, *flushed),
         };
         planner.job_ended(&job);
@@ -32,8 +33,9 @@ impl Core {
 
     fn flush(&self, shard: ShardId, seq: Seq) -> Locked<'_> {
         let tree = self.tree(shard);
-        let flushed =
-            self.write_tables(shard, false, 0.0, |output| tree.flush(&self.forest, seq, output));
+        let flushed = self.write_tables(shard, false, Rest::default(), |output| {
+            tree.flush(&self.forest, seq, output)
+        });
         let mut planner = self.maintenance.planner.lock();
         match flushed {
             Ok(run) => {
@@ -69,7 +71,7 @@ impl Core {
         }
     }
 
-    fn merge(&self, shard: ShardId, mut merge: Merge, rest: f64) -> Locked<'_> {
+    fn merge(&self, shard: ShardId, mut merge: Merge, rest: Rest) -> Locked<'_> {
         let tree = self.tree(shard);
         let holds_most = merge.takes_oldest(&tree.tables().0);
         let step = self.write_tables(shard, holds_most, rest, |output| {
@@ -131,12 +133,12 @@ impl Core {
         }
     }
 
-    /// Each stretch of the work is followed by `rest` times its length.
+    /// Each stretch of the work is followed by a `rest`.
     fn write_tables<T>(
         &self,
         shard: ShardId,
         holds_most: bool,
-        rest: f64,
+        rest: Rest,
         work: impl Fn(&Output<'_>) -> Result<T>,
     ) -> Result<T> {
         let budget = Budget(self.options.memory);
@@ -145,8 +147,10 @@ impl Core {
         let room = self.files.space().map_or(usual, |space| space.free / 8);
         let resumed = Cell::new(self.now());
         let pause = || {
-            let worked = (self.now() - resumed.get()).min(LONGEST_STRETCH);
-            self.env.scheduler.rest(worked.mul_f64(rest));
+            let now = self.now();
+            let earned = (now - resumed.get()).min(LONGEST_STRETCH).mul_f64(rest.share);
+            let given = self.congestion.left(now).min(rest.gives_way_until.saturating_sub(now));
+            self.env.scheduler.rest(earned.max(given));
             resumed.set(self.now());
         };
         let output = Output {

@@ -21,6 +21,15 @@ const SLICE: Duration = Duration::from_millis(2);
 #[derive(Clone, Copy, Default)]
 pub(super) struct Backoff(Duration);
 
+/// How much of the machine a flush or a merge leaves to commits. The default is none.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Rest {
+    /// Seconds of rest for each second of work.
+    pub share: f64,
+    /// Until this time it also rests while the disk is congested.
+    pub gives_way_until: Duration,
+}
+
 /// Spaces commits out. The rate falls smoothly from unlimited to a crawl as the pressure rises from
 /// 0 to 1, so a writer that is too fast settles where the background work can keep up.
 ///

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::compact::{Compaction, Progress};
 use super::flushes::Flushes;
 use super::merges::Merges;
-use super::pace::pressure;
+use super::pace::{Rest, pressure};
 use super::policy::Budget;
 use super::reviews::{self, Reviews, Verdict};
 use super::stats::Tally;
@@ -23,6 +23,9 @@ const WAIT_PER_WORKER: Duration = Duration::from_millis(500);
 /// A merge that is on time rests this many times as long as it works, so that it takes a steady
 /// share of the disk and not all of it in bursts. The rest is gone once four workers have joined.
 const MERGE_REST: f64 = 2.0;
+
+/// Merges give way to a congested disk until they are this late, which is short of [`TOO_LATE_MS`].
+const MOST_GIVEN_WAY: Duration = Duration::from_secs(7);
 
 /// Commits slow down as merges fall behind: by a shard's runs, and by seconds of waiting.
 const TOO_DEEP: Range<u64> = 26..52;
@@ -65,12 +68,7 @@ pub(super) struct Closing {
 
 pub(super) enum Job {
     Flush(ShardId, Seq),
-    Merge {
-        shard: ShardId,
-        merge: Merge,
-        /// How long it rests for each second of work.
-        rest: f64,
-    },
+    Merge(ShardId, Merge, Rest),
     Review(ShardId, Unreviewed),
 }
 
@@ -180,15 +178,19 @@ impl Planner {
         }
 
         self.merges.retry(now);
-        let late = self.merges.lateness(now).unwrap_or_default().div_duration_f64(WAIT_PER_WORKER);
+        let lateness = self.merges.lateness(now).unwrap_or_default();
+        let late = lateness.div_duration_f64(WAIT_PER_WORKER);
         let is_deep = self.merges.deepest() as u64 >= TOO_DEEP.start;
         let mergers = if hurry || is_deep { usize::MAX } else { 1 + late as usize };
         if self.running.merges < mergers.min(self.most.merges)
             && let Some((shard, merge)) = self.merges.next(now)
         {
             self.running.merges += 1;
-            let rest = if hurry || is_deep { 0.0 } else { (MERGE_REST - late / 2.0).max(0.0) };
-            return Some(Job::Merge { shard, merge, rest });
+            let rest = (!hurry && !is_deep).then(|| Rest {
+                share: (MERGE_REST - late / 2.0).max(0.0),
+                gives_way_until: now + MOST_GIVEN_WAY.saturating_sub(lateness),
+            });
+            return Some(Job::Merge(shard, merge, rest.unwrap_or_default()));
         }
 
         let reviewers =
@@ -204,7 +206,7 @@ impl Planner {
     pub fn job_ended(&mut self, job: &Job) {
         match job {
             Job::Flush(..) => self.running.flushes -= 1,
-            Job::Merge { .. } => self.running.merges -= 1,
+            Job::Merge(..) => self.running.merges -= 1,
             Job::Review(..) => self.running.reviews -= 1,
         }
     }

@@ -10,6 +10,7 @@ use super::repair::Repaired;
 use super::resume::Tail;
 use crate::Result;
 use crate::checkpoint::{Checkpointer, Garbage, Reclaimer};
+use crate::congestion::Congestion;
 use crate::core::Core;
 use crate::format::Name;
 use crate::format::record::Place;
@@ -65,6 +66,7 @@ impl Opening {
             watermark: Mutex::new(Some(watermark)),
             writer_lock: Mutex::new(Some(writer_lock)),
             events,
+            congestion: Congestion::default(),
             counters: Counters::default(),
             closer: Mutex::default(),
             closing: AtomicBool::new(false),

@@ -58,7 +58,9 @@ impl Core {
     pub(super) fn sync(self: &Arc<Self>, Turn { lane, files }: Turn) -> Option<Task> {
         let started = self.now();
         let result = files.iter().try_for_each(|file| file.sync(lane));
-        self.counters.synced(self.now() - started);
+        let now = self.now();
+        self.counters.synced(now - started);
+        self.congestion.synced(now - started, now);
 
         let mut state = self.pipeline.state.lock();
         if let Err(error) = result {
