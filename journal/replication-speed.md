@@ -76,7 +76,7 @@ of 30, 17 and 37 ms for the new code and 16, 47 and 31 for the old, which measur
 code had 10.5 to 16 there. On a single VM the p99 rose and fell with its steal time, and the slowest commits had lost
 their time in every step, not in one.
 
-Two designs were not built:
+Two designs were not built then. The first [was later](overlapping-syncs.md):
 
 - **Several syncs of the commit log at once** would remove about 1 ms from the mean and 2 from the tail. One sync may
   then take the error that belongs to another. Linux reports it to each open file, so a descriptor for each would do,

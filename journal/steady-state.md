@@ -115,7 +115,5 @@ promises a refusal. So appends stay as they are.
 
 ## Not built
 
-- **Overlapping syncs of the commit log** would save the wait for the sync before: 0.9 ms at the median and 2.5 at
-  p99. It needs each descriptor to hear of every error, which is more than the store assumes of a kernel today.
-- **Writing an 8 MiB value before it is ordered**, into a log file of its own, would keep small commits from waiting
-  19 ms behind its write and sync. Followers would still wait, so it would help only lone nodes.
+**Writing an 8 MiB value before it is ordered**, into a log file of its own, would keep small commits from waiting
+19 ms behind its write and sync. Followers would still wait, so it would help only lone nodes.

@@ -17,7 +17,7 @@ pub enum Error {
     Invalid(String),
     /// Check the path, or ask for the store to be created.
     #[error(
-        "no store at {0}: check the path and that its volume is mounted, or create one (--create)"
+        "no store at {0}: check the path and that its volume is mounted, or create one (serve --create)"
     )]
     NoStore(PathBuf),
     /// Stop the other writer, or open the directory as an observer.

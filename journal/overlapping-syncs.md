@@ -1,0 +1,70 @@
+# Overlapping the commit log's syncs
+
+## The problem
+
+A throwaway build timed each stage of each batch. At 300,000 commits/s, with 1 ms added to each fsync, a commit took
+3.4 ms, and 0.8 of that was its record waiting for the sync before. In the slowest 2% it was 2.4 of 7.9. So a slow
+sync was paid for twice: once by its own records, and once by the next.
+
+The design says one sync at a time for each file, because an error is reported once. Overlap is safe only if no sync can
+take an error that belongs to another.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Believe a sync only when all that overlapped it have succeeded | Safe on any kernel, and waits for the later sync, which is the whole gain |
+| Write records back one at a time, and overlap only the `fdatasync`s | Safe too: whoever can take a record's error began before it. But on a network disk the time is in the write. It would have won only against our own added sleep |
+| `O_DIRECT` with `O_DSYNC`, so that each write reports for itself | Observers read this file. Each record would cost them a disk read, and their cached pages would race with the writes |
+| Records that alternate between files | A new format, and a second way for a log to have a gap |
+| A descriptor for each sync, counted in order | Chosen. Linux has reported a failed write-back to every open descriptor since 4.13 |
+
+A lane's descriptor is opened before any record that it will sync is written. So it hears of that record's failure, in this
+sync or in its last, and that one counts first. After a failure all descriptors are opened again, or the other lanes would
+each refuse one more batch for the same error.
+
+The price is one more assumption about the kernel. The simulated disk makes it for the commit log alone, and keeps the harsher
+rule for every other file. Its jobs run whole, so it cannot show the race. `overlapping_syncs` forces it on real threads, and
+fails when the lanes share a descriptor.
+
+RocksDB cannot do the same: `SyncWAL` waits for a sync in progress.
+
+## Figures
+
+18 cores of a 32-core virtual machine, while others built on the rest. Single runs.
+
+| | One sync at a time | Overlapping |
+|---|---|---|
+| 500,000/s for 60 s: mean wait for the sync before | 1,086 µs | 124 µs |
+| Its p50 | 4.6 ms | 3.2 ms |
+| Its p99 | 15.6 ms | 33 ms, probably from a [heap trim](giving-way.md#what-else-showed) |
+| Three copies at 25,000/s for 15 s: p50, p99 | 3.6, 5.1 ms | 3.6, 5.0 ms |
+| At 100,000/s | 4.4, 6.7 ms | 3.4, 5.3 ms |
+| At 150,000/s | 4.9, 8.6 ms | 3.9, 6.9 ms |
+
+The three-copy builds also differ by the branches below, and by the [care of dirty pages](dirty-pages.md). In the last two rows
+p99.9 rose from 11 to 18 ms. Nothing changes at 25,000/s, where a batch is still cut only when the disk is free.
+
+| At 450,000/s for 8 to 10 s | Commits a batch | Mean wait for a lane, µs | p50, ms |
+|---|---|---|---|
+| Four lanes; a batch at 64 waiting, or 128 behind two others | 157 | 221 | 2.9 |
+| Four lanes; 64 for each batch ahead, up to four (chosen) | 258 | 72 | 2.9 |
+| Three lanes | 265 | 238 | 3.2 |
+| Eight lanes | 256 | 17 | 2.8 |
+
+CAPPED
+
+A drive with a volatile cache gains less, since Linux sends it one flush at a time. We had none to measure.
+
+## Hashing by branches
+
+The same trace showed one core rehashing the whole tree while the others waited. The tree is now cut into 16 branches, and a piece
+of work is a branch: its shards' chains, then its nodes. At 450,000/s the root is ready after 139 µs, not 246, which is when a
+leader can send. The peak of 4,096 shards did not move (812,000 and 814,000 a second, for 10 s), since there the disk is the limit.
+
+Timing 64 shards, which we did only for the ratio to 65,536, found the larger fault. The write stage took a core for each 48 *parts*,
+so a store of few shards did all its hashing on one. Counting bytes too took that peak from 422,000 to 1,115,000 a second. It makes
+the ratio worse: 65,536 shards went only from 144,000 to 164,000. With 20,000 descriptors most of their appends also open and close
+a file, and each checkpoint has sixteen times the syncs.
+
+BLAKE3 can hash 16 nodes in one pass, and single hashes are 9% of a commit's CPU. The crate hides that call as unstable, so we left it.
