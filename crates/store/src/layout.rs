@@ -10,9 +10,10 @@ use bytes::Bytes;
 
 use crate::catalog::{Catalog, ShardState};
 use crate::disk::{Files, Mode};
+use crate::format::entry::{put_varint, take_varint};
 use crate::format::manifest::Manifest;
 use crate::format::record::{Header, Position, Record};
-use crate::format::{Dir, Extent};
+use crate::format::{Dir, Extent, Name};
 use crate::log::{Reader, Remains};
 use crate::{Error, Map, Result, Seq, ShardId};
 
@@ -35,8 +36,12 @@ pub struct Layout {
 }
 
 /// Where the commit log has copies of parts that no checkpoint has synced in their shards' logs.
+/// There can be millions, so each is kept as five varints.
 #[derive(Clone, Default)]
-pub struct Copies(Map<ShardId, Vec<Copy>>);
+pub struct Copies {
+    shards: Map<ShardId, Vec<u8>>,
+    segments: Vec<Name>,
+}
 
 /// One carried part.
 #[derive(Clone, Copy, Debug)]
@@ -52,28 +57,36 @@ pub struct Copy {
 impl Copies {
     /// Notes the carried parts of the next record.
     pub fn add(&mut self, record: &Record) {
+        if self.segments.last() != Some(&record.extent.file) {
+            self.segments.push(record.extent.file);
+        }
+        let segment = self.segments.len() as u64 - 1;
         for (part, source) in record.sources().filter(|(part, _)| part.carried) {
-            self.0.entry(part.shard).or_default().push(Copy {
-                log: part.log,
-                offset: part.offset,
-                source,
-            });
+            let packed = self.shards.entry(part.shard).or_default();
+            for number in [part.log, part.offset, segment, source.offset, source.len] {
+                put_varint(packed, number);
+            }
         }
     }
 
     /// A shard's copies, in log order.
-    pub fn of(&self, shard: ShardId) -> &[Copy] {
-        self.0.get(&shard).map_or(&[], Vec::as_slice)
+    pub fn of(&self, shard: ShardId) -> impl Iterator<Item = Copy> {
+        let mut packed = self.shards.get(&shard).map_or(&[][..], Vec::as_slice);
+        std::iter::from_fn(move || {
+            let mut next = || take_varint(&mut packed);
+            let (log, offset, file) = (next()?, next()?, self.segments[next()? as usize]);
+            Some(Copy { log, offset, source: Extent { file, offset: next()?, len: next()? } })
+        })
     }
 
     /// Where to read the log of a shard in `state`, in order: from the copies where there are any,
     /// since the log files may have lost those bytes, and otherwise from the files.
     pub fn extents(&self, shard: ShardId, state: &ShardState) -> Vec<Extent> {
-        let mut extents = Vec::with_capacity(state.logs.len() + self.of(shard).len());
+        let mut extents = Vec::with_capacity(state.logs.len() + self.of(shard).count());
         for log in &state.logs {
             let file = log.extent(shard).file;
             let mut offset = 0;
-            for copy in self.of(shard).iter().filter(|copy| copy.log == log.first_seq) {
+            for copy in self.of(shard).filter(|copy| copy.log == log.first_seq) {
                 extents.extend((copy.offset > offset).then(|| Extent {
                     file,
                     offset,

@@ -88,7 +88,7 @@ impl Mender {
         let copies =
             self.copies.get_or_init(|| self.find_copies()).as_ref().map_err(Clone::clone)?;
         let (mut start, mut run) = (0, Vec::new());
-        for copy in copies.of(shard).iter().filter(|copy| copy.log == log && copy.offset < end) {
+        for copy in copies.of(shard).filter(|copy| copy.log == log && copy.offset < end) {
             if copy.offset != start + run.len() as u64 || run.len() > WRITE_BYTES {
                 file.write(&run, start)?;
                 (start, run) = (copy.offset, Vec::new());

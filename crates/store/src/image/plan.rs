@@ -103,7 +103,7 @@ impl Planner<'_> {
             return Ok(self.replace(shard, &ShardState::default(), theirs));
         };
         let equal = ours.root == theirs.root;
-        if equal && own.copies.of(shard).is_empty() {
+        if equal && own.copies.of(shard).next().is_none() {
             return Ok(ours.clone());
         }
         let behind = (theirs.flushed_seq..theirs.last_seq()).contains(&ours.last_seq());

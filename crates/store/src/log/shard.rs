@@ -268,7 +268,7 @@ impl ShardLogs {
             match self.slot(other).log.try_lock() {
                 Some(mut log) if !log.recently_used => {
                     log.is_holder = false;
-                    evicted.append(&mut log.handles);
+                    evicted.extend(std::mem::take(&mut log.handles));
                 }
                 log => {
                     log.into_iter().for_each(|mut log| log.recently_used = false);

@@ -72,7 +72,7 @@ impl Tail {
             let cold_log = self.copies.extents(shard, state);
             let tree = Tree::new(shard, state.tables.clone(), state.flushed_seq, cold_log);
             core.trees[shard as usize].get_or_init(|| Box::new(tree));
-            if !self.copies.of(shard).is_empty() {
+            if self.copies.of(shard).next().is_some() {
                 relocations.push((shard, Copies::default().extents(shard, state)));
             }
         }
