@@ -1,5 +1,6 @@
 //! The terms of one connection.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -19,8 +20,9 @@ const MAX_CALLS: usize = 1024;
 /// the node half as much as an answer, so a flood of calls is better left to queue at its callers.
 const SHARED_CALLS: usize = 32_768;
 const FEWEST_CALLS: usize = 16;
-/// A connection may send this much ahead of the node, divided by the number open when it came.
-const SHARED_WINDOW: usize = 128 << 20;
+/// A connection may send a sixteenth of the memory budget ahead of the node, within these, divided
+/// by the number open when it came.
+const SHARED_WINDOW: RangeInclusive<usize> = 4 << 20..=128 << 20;
 /// HTTP/2 allows no smaller window for a connection.
 const SMALLEST_WINDOW: usize = 64 << 10;
 const PING_AFTER: Duration = Duration::from_secs(30);
@@ -74,11 +76,11 @@ impl Caller {
 
     /// What a caller may send ahead is memory that the node holds while it pushes back, so the
     /// windows, and the calls, shrink as connections multiply.
-    pub fn settings(&self) -> http2::Builder<TokioExecutor> {
+    pub fn settings(&self, memory: u64) -> http2::Builder<TokioExecutor> {
         let maybe_peer = self.access.map_or(self.spare.is_some(), |role| role == Access::Peer);
         let among = if maybe_peer { 1 } else { self.open + 1 };
-        let window =
-            (SHARED_WINDOW / among).clamp(SMALLEST_WINDOW, CONNECTION_WINDOW as usize) as u32;
+        let shared = (memory as usize / 16).clamp(*SHARED_WINDOW.start(), *SHARED_WINDOW.end());
+        let window = (shared / among).clamp(SMALLEST_WINDOW, CONNECTION_WINDOW as usize) as u32;
         let mut settings = http2::Builder::new(TokioExecutor::new());
         settings
             .timer(TokioTimer::new())

@@ -125,7 +125,7 @@ impl Front {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         caller: Caller,
     ) -> hyper::Result<()> {
-        let (front, settings) = (self.clone(), caller.settings());
+        let (front, settings) = (self.clone(), caller.settings(self.service.memory));
         let dispatch = service_fn(move |request| front.dispatch(request, &caller));
         let mut connection = settings.serve_connection(TokioIo::new(&mut stream), dispatch);
         if let Some(end) = self.service.stopping.run_until_cancelled(&mut connection).await {

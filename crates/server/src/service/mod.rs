@@ -37,6 +37,8 @@ type Sender<T> = mpsc::Sender<Result<T, Status>>;
 pub(crate) struct Service {
     pub replica: Arc<dyn Replica>,
     pub tls: Option<Tls>,
+    /// The store's budget.
+    pub memory: u64,
     pub metrics: Metrics,
     /// Cancelled when the node starts to shut down.
     pub stopping: CancellationToken,
@@ -54,6 +56,7 @@ impl Service {
         Arc::new(Self {
             replica,
             tls,
+            memory,
             metrics: Metrics::default(),
             stopping: CancellationToken::new(),
             queue: Queue::new(memory),

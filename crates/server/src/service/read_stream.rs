@@ -26,7 +26,9 @@ const COLD_PER_STREAM: usize = 32;
 const COLD_BACKLOG: usize = 4 << 20;
 /// About what a query in that line takes, besides its reads.
 const COLD_OVERHEAD: usize = 2 << 10;
-/// The size at which a stream stops gathering queries for one barrier, or replies for one message.
+/// The size at which a stream stops gathering queries for one barrier. Decoded, they take eight times that.
+const BATCH_BYTES: usize = 64 << 10;
+/// The size at which it stops gathering replies for one message.
 const GATHER_BYTES: usize = 256 << 10;
 /// Commits and replication share these threads, and get a turn after this many queries.
 const TURN_QUERIES: usize = 32;
@@ -88,7 +90,7 @@ impl Service {
     ) -> Result<Option<Cleared>, Status> {
         let Some(mut batch) = batches.try_next().await? else { return Ok(None) };
         let (since, mut bytes) = (Instant::now(), batch.encoded_len());
-        while bytes < GATHER_BYTES
+        while bytes < BATCH_BYTES
             && let Some(Some(more)) = batches.try_next().now_or_never().transpose()?
         {
             bytes += more.encoded_len();
