@@ -16,6 +16,8 @@ use super::{Service, blocking};
 /// allocator keeps for a thread that is still about a megabyte, so a small budget has fewer.
 const LIGHT_THREADS: RangeInclusive<usize> = 32..=128;
 const MEMORY_PER_THREAD: u64 = 4 << 20;
+/// So has a small machine, whose cores could not keep more of them busy.
+const THREADS_PER_CORE: usize = 8;
 /// The same for reads with large answers, which can be 32 MiB each.
 const HEAVY_THREADS: usize = 4;
 /// How long a read waits for one of those threads before it is turned away.
@@ -31,7 +33,8 @@ pub(super) struct ColdThreads {
 
 impl ColdThreads {
     pub fn new(memory: u64) -> Self {
-        let light = (memory / MEMORY_PER_THREAD) as usize;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let light = ((memory / MEMORY_PER_THREAD) as usize).min(cores * THREADS_PER_CORE);
         let light = light.clamp(*LIGHT_THREADS.start(), *LIGHT_THREADS.end());
         let [light, heavy] = [light, HEAVY_THREADS].map(Semaphore::new).map(Arc::new);
         Self { light, heavy }

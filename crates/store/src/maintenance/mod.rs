@@ -48,6 +48,8 @@ pub(crate) struct Maintenance {
     last_batch: AtomicU64,
     /// When the heap was last trimmed, likewise.
     last_trim: AtomicU64,
+    /// The most that the process has lately had resident.
+    resident_peak: AtomicU64,
     /// How many shards the planner has heard of.
     written_shards: AtomicU64,
 }
@@ -63,6 +65,7 @@ impl Maintenance {
             is_poked: AtomicBool::new(false),
             last_batch: AtomicU64::new(0),
             last_trim: AtomicU64::new(0),
+            resident_peak: AtomicU64::new(0),
             written_shards: AtomicU64::new(0),
         }
     }

@@ -15,10 +15,13 @@ use crate::env::{Pool, trim_heap};
 /// of the 128 MiB that are promised, since memory is looked at only now and then.
 const ALLOWANCE: u64 = 104 << 20;
 
-/// A trim holds up other threads' allocations for tens of milliseconds. So it comes only this far
+/// A trim holds up other threads' allocations for up to 300 ms a gigabyte. So it comes only this far
 /// above the budget, and then this seldom.
 const TRIMS: [(u64, Duration); 2] =
     [(ALLOWANCE, Duration::from_secs(30)), (116 << 20, Duration::from_secs(1))];
+
+/// How fast a past resident size is forgotten, in bytes a tick.
+const PEAK_DECAY: u64 = 32 << 10;
 
 /// What a written shard takes outside the budget, with a table or two, at the height of a checkpoint.
 const SHARD_BYTES: u64 = 2 << 10;
@@ -39,7 +42,11 @@ impl Core {
         let Some(resident) = self.options.resident.map(|resident| resident()) else { return };
         let budget = self.options.memory;
         let shards = self.maintenance.written_shards.load(Ordering::Relaxed);
-        self.forest.withhold(withheld(budget, resident, shards));
+        // A trim lowers the resident size at once. Spending that would bring on the next trim.
+        let peak = &self.maintenance.resident_peak;
+        let recent = resident.max(peak.load(Ordering::Relaxed).saturating_sub(PEAK_DECAY));
+        peak.store(recent, Ordering::Relaxed);
+        self.forest.withhold(withheld(budget, recent, shards));
 
         // After a burst, the allocator may be holding on to far more than the store can give up.
         let last_trim = &self.maintenance.last_trim;
