@@ -38,7 +38,8 @@ dropped what they had read, and their server had a machine of its own. \* We cop
 dirtied and evicted pages too. Even starting Python there reads 250 MB, since this disk reads 8 MiB ahead.
 
 Booking costs 1.3 GiB: the logs took 1.9 GB for 0.6 GB of bytes. A first booking of 64 KiB took as much, since a log that outgrows
-it books eight times its size. It is given back when the store goes idle.
+it books eight times its size. It is given back when the store goes idle or closes. No record says which logs are booked, so after
+a crash the first idle moment compares each log's blocks with its length.
 
 ## Checkpoints had a cliff
 

@@ -62,6 +62,8 @@ impl Core {
             return self.env.spawn_after(POLL, Pool::Checkpoint, move || core.close_when_quiet());
         }
 
+        // The next open of a cleanly closed store does not look for booked space.
+        while self.logs.cancel_a_booking() {}
         let untouched = self.checkpointer.published().manifest.closed && !self.needs_checkpoint();
         // Reused segments hold old records, which the next open would have to clear.
         let blanked = match untouched || stuck {

@@ -7,13 +7,12 @@
 //!
 //! A log that goes out bit by bit also ends up in many pieces, and ext4 then gives it a block to
 //! list them in. Those blocks get dirty too, where no hint can reach them. So under lasting load
-//! each log has space booked ahead, and an idle store gives that back.
+//! each log has space booked ahead, and a store that is idle or closing gives that back.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::Result;
 use crate::core::Core;
 use crate::disk::STEP_BYTES;
 use crate::env::Pool;
@@ -74,11 +73,12 @@ impl Core {
             && self.files.space().is_ok_and(|space| space.free / 4 > logs * BOOK_BYTES.start())
     }
 
-    /// Gives back booked space for as long as the store is idle or its disk full.
-    pub(super) fn cancel_bookings(&self) -> Result<()> {
-        let is_due = || (self.is_idle() || self.space.is_full()) && !self.is_closing();
-        while is_due() && self.logs.cancel_a_booking()? {}
-        Ok(())
+    /// Gives back booked space for as long as the store is idle. A full disk gets all of it, or it
+    /// would be full again a moment later.
+    pub(super) fn cancel_bookings(&self) {
+        let was_full = self.space.is_full();
+        let is_due = || (was_full || self.is_idle()) && !self.is_closing();
+        while is_due() && self.logs.cancel_a_booking() {}
     }
 
     /// Sends up to `room` bytes that need wait no longer, and says how many.

@@ -206,7 +206,9 @@ impl Reclaimer {
 impl Core {
     /// The files that this frees go within `spread`, or at once on a full disk.
     pub(super) fn reclaim(self: &Arc<Self>, spread: Duration) {
-        if let Err(error) = self.try_reclaim(spread).and_then(|()| self.cancel_bookings()) {
+        // First, since it may leave the disk no longer full, and so save the history and the pins.
+        self.cancel_bookings();
+        if let Err(error) = self.try_reclaim(spread) {
             tracing::warn!(%error, "could not reclaim space, and will try again");
         }
     }

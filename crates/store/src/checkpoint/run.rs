@@ -193,7 +193,7 @@ impl Core {
         // had to sync it, and through a new handle that would mean writing it again.
         for file in &retired {
             if let Name::Log { shard, first_seq } = file.name {
-                self.logs.release(shard, first_seq);
+                self.logs.retire(shard, first_seq);
             }
         }
         self.segments.uncache(base.catalog.position().end.segment..position.end.segment);

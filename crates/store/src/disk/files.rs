@@ -163,6 +163,11 @@ impl Files {
         name.if_present(self.disk.size(&name.path()))
     }
 
+    /// See [`Disk::unbook`].
+    pub fn unbook(&self, name: Name) {
+        self.disk.unbook(&name.path());
+    }
+
     /// See [`Disk::rename`].
     pub fn rename(&self, from: Name, to: Name) -> Result<()> {
         self.disk.rename(&from.path(), &to.path()).map_err(|error| from.failed(error))?;

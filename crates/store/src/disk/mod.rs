@@ -32,6 +32,9 @@ pub trait Disk: Send + Sync {
     fn list(&self, path: &Path) -> io::Result<Vec<String>>;
     /// A file's length.
     fn size(&self, path: &Path) -> io::Result<u64>;
+    /// Gives back any space that a file has [booked](File::book) past its end. Nothing may change
+    /// the file's length meanwhile.
+    fn unbook(&self, _path: &Path) {}
     /// Gives a file a new name in one step, in place of any file with that name.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     /// Removes a file's name. Open handles keep working.
@@ -70,8 +73,7 @@ pub trait File: Send + Sync {
     fn punch(&self, range: Range<u64>) -> io::Result<()>;
     /// Extends the file to `size` and takes the space for it.
     fn allocate(&self, size: u64) -> io::Result<()>;
-    /// Hints that the file will grow to `size`, so that it can lie in one piece. The length stays,
-    /// and [`set_size`](Self::set_size) gives back the space that is past it.
+    /// Hints that the file will grow to `size`, so that it can lie in one piece. The length stays.
     fn book(&self, _size: u64) {}
     /// Hints that the file's clean pages need not stay cached.
     fn uncache(&self);

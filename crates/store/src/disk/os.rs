@@ -6,7 +6,7 @@ use std::io::IoSliceMut;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -102,6 +102,17 @@ impl Disk for OsDisk {
 
     fn size(&self, path: &Path) -> io::Result<u64> {
         Ok(fs::metadata(self.dir.join(path))?.len())
+    }
+
+    fn unbook(&self, path: &Path) {
+        /// More than a file's last block and the list of its pieces take.
+        const SLACK: u64 = 64 << 10;
+        if let Ok(stat) = fs::metadata(self.dir.join(path))
+            && stat.blocks() * 512 > stat.len() + SLACK
+        {
+            // Only a hint: nothing depends on it.
+            let _ = self.open(path, Mode::Write).and_then(|file| file.set_size(stat.len()));
+        }
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

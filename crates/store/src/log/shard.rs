@@ -33,8 +33,8 @@ pub(crate) struct ShardLogs {
     cuts: Mutex<BTreeSet<(ShardId, Seq)>>,
     /// The shards that may have unsent bytes, in the order of their turns.
     dirty: Mutex<VecDeque<ShardId>>,
-    /// The shards whose logs may have space booked past their ends.
-    booked: Mutex<BTreeSet<ShardId>>,
+    /// Files that may have space booked past their ends, whether or not they are open.
+    booked: Mutex<BTreeSet<(ShardId, Seq)>>,
 }
 
 #[derive(Default)]
@@ -216,8 +216,14 @@ impl ShardLogs {
         (seq >= log.closed_through).then(|| log.tail.map_or(seq + 1, |tail| tail.first_seq))
     }
 
+    /// Lets go of a log file that no manifest will name again.
+    pub fn retire(&self, shard: ShardId, first_seq: Seq) {
+        self.release(shard, first_seq);
+        self.booked.lock().remove(&(shard, first_seq));
+    }
+
     /// Drops the handle of one log file.
-    pub fn release(&self, shard: ShardId, first_seq: Seq) {
+    fn release(&self, shard: ShardId, first_seq: Seq) {
         self.slot(shard).log.lock().handles.retain(|open| open.first_seq != first_seq);
     }
 

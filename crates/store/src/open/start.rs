@@ -36,6 +36,11 @@ impl Opening {
         let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes);
         let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers);
         tail.resume_logs(&logs, &checkpointed);
+        if !recovery.clean {
+            for (shard, state) in tail.durable.written() {
+                state.logs.iter().for_each(|log| logs.note_booked(shard, log.first_seq));
+            }
+        }
         let reclaimer = Reclaimer::open(&files, &manifest, orphans)?;
         let watermark = Watermark::take(&files, ledger.returned(), info.epoch, (env.random)())?;
         recovery.took = env.clock.monotonic() - started;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use super::{OpenLog, ShardLogs};
 use crate::disk::Handle;
+use crate::format::Name;
 use crate::{Result, Seq, ShardId};
 
 /// The bytes of a log file that have yet to be sent to the disk.
@@ -88,19 +89,22 @@ impl ShardLogs {
     pub fn book(&self, log: &Unsent, size: u64) {
         log.handle.book(size);
         self.if_open(log.shard, log.first_seq, |open| open.booked = size);
-        self.booked.lock().insert(log.shard);
+        self.note_booked(log.shard, log.first_seq);
     }
 
-    /// Gives back what one shard has booked and not used. False if none had any.
-    pub fn cancel_a_booking(&self) -> Result<bool> {
-        let Some(shard) = self.booked.lock().pop_first() else { return Ok(false) };
+    /// Notes that a log file may have space booked.
+    pub fn note_booked(&self, shard: ShardId, first_seq: Seq) {
+        self.booked.lock().insert((shard, first_seq));
+    }
+
+    /// Gives back what one log file has booked and not used. False if none had any.
+    pub fn cancel_a_booking(&self) -> bool {
+        let Some((shard, first_seq)) = self.booked.lock().pop_first() else { return false };
+        self.if_open(shard, first_seq, |open| open.booked = 0);
         // Whatever else changes a log's length holds one of these.
         let slot = self.slot(shard);
-        let (_turn, mut log) = (slot.syncing.lock(), slot.log.lock());
-        for open in log.handles.iter_mut().filter(|open| open.booked > 0) {
-            open.booked = 0;
-            open.handle.set_size(open.handle.size()?)?;
-        }
-        Ok(true)
+        let _held = (slot.syncing.lock(), slot.log.lock());
+        self.files.unbook(Name::Log { shard, first_seq });
+        true
     }
 }
