@@ -2,7 +2,7 @@
 //!
 //! It pins one root and goes on committing. Each chunk tells the peer how fast it may go.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
 
 use futures_util::{Stream, StreamExt, stream};
@@ -28,8 +28,8 @@ pub type Pins = Mutex<HashMap<u64, Weak<Pin>>>;
 /// One root of the store.
 pub struct Pin {
     source: Source,
-    /// The blobs that are logs.
-    logs: BTreeSet<(ShardId, Root)>,
+    /// The blobs that are logs, each with its bytes while some connection holds them.
+    logs: BTreeMap<(ShardId, Root), Mutex<Weak<Vec<u8>>>>,
     readers: Semaphore,
 }
 
@@ -40,7 +40,7 @@ pub struct Pin {
 struct Reader {
     pin: Arc<Pin>,
     /// The log of the last piece, which is likely that of the next.
-    last: Option<(ShardId, Vec<u8>)>,
+    last: Option<Arc<Vec<u8>>>,
 }
 
 /// Answers `opening`, and then each of `requests`.
@@ -90,7 +90,7 @@ impl Pin {
         let snapshot = Observer::open_in(env, Default::default())?.snapshot()?;
         let source = Source::new(snapshot.in_turns()?);
         let logs = source.image().blobs().filter(|blob| blob.kind == BlobKind::Log);
-        let logs = logs.map(|blob| (blob.shard, blob.id)).collect();
+        let logs = logs.map(|blob| ((blob.shard, blob.id), Mutex::default())).collect();
         Ok(Self { source, logs, readers: Semaphore::new(READERS) })
     }
 }
@@ -109,12 +109,39 @@ impl Reader {
 
     /// The bytes of `piece`, if it lies in a log.
     fn log_piece(&mut self, &Piece { shard, blob, offset, len }: &Piece) -> Result<Option<&[u8]>> {
-        if !self.pin.logs.contains(&(shard, blob)) {
-            return Ok(None);
+        let mut shared = self.pin.logs.get(&(shard, blob)).map(Mutex::lock);
+        // This lets go of the last log before the next is read.
+        self.last = shared.as_ref().and_then(|shared| shared.upgrade());
+        if let (Some(shared), None) = (&mut shared, &self.last) {
+            **shared = Arc::downgrade(self.last.insert(self.pin.source.read_log(shard)?.into()));
         }
-        let held = self.last.take().filter(|(last, _)| *last == shard);
-        let log = held.map_or_else(|| self.pin.source.read_log(shard), |(_, log)| Ok(log))?;
-        let (_, log) = self.last.insert((shard, log));
-        Ok(log.get(offset as usize..).and_then(|rest| rest.get(..len as usize)))
+        Ok(self.last.as_ref().and_then(|log| log.get(offset as usize..)?.get(..len as usize)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_store::{Commit, Options, Store};
+
+    use super::*;
+
+    #[test]
+    fn connections_hold_one_copy_of_a_log_and_only_while_they_are_in_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::creating()).unwrap();
+        store.commit(Commit::new().put(0, "key", "value").put(1, "key", "value")).unwrap();
+        store.close().unwrap();
+        let pin = Arc::new(Pin::new(Env::os(dir.path())).unwrap());
+        let logs = Vec::from_iter(pin.logs.keys());
+        let start_of = |at: usize| Piece { shard: logs[at].0, blob: logs[at].1, offset: 0, len: 8 };
+        let holders = || Vec::from_iter(pin.logs.values().map(|log| log.lock().strong_count()));
+
+        let mut readers = [(); 2].map(|()| Reader { pin: pin.clone(), last: None });
+        for (at, wanted) in [(0, [2, 0]), (1, [0, 2])] {
+            readers
+                .iter_mut()
+                .for_each(|it| assert!(it.log_piece(&start_of(at)).unwrap().is_some()));
+            assert_eq!(holders(), wanted);
+        }
     }
 }

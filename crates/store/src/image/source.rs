@@ -36,8 +36,11 @@ impl Source {
     /// files, where a piece must gather each unsynced part from the commit log.
     pub fn read_log(&self, shard: ShardId) -> Result<Vec<u8>> {
         let logs = self.image.catalog.shard(shard).logs.iter();
-        let files: Result<Vec<_>> = logs.map(|log| self.snapshot.read_log(shard, log)).collect();
-        Ok(files?.concat())
+        let mut files = logs.map(|log| self.snapshot.read_log(shard, log));
+        // There is mostly one, which is not copied.
+        let mut bytes = files.next().transpose()?.unwrap_or_default();
+        files.try_for_each(|file| file.map(|file| bytes.extend(file)))?;
+        Ok(bytes)
     }
 
     /// Appends the bytes of `piece` to `out`.
