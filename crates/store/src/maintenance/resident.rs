@@ -45,7 +45,8 @@ impl Core {
         // A trim lowers the resident size at once. Spending that would bring on the next trim.
         let peak = &self.maintenance.resident_peak;
         let recent = resident.max(peak.load(Ordering::Relaxed).saturating_sub(PEAK_DECAY));
-        peak.store(recent, Ordering::Relaxed);
+        // More would withhold no more, and only take longer to forget.
+        peak.store(recent.min(budget.saturating_add(ALLOWANCE)), Ordering::Relaxed);
         self.forest.withhold(withheld(budget, recent, shards));
 
         // After a burst, the allocator may be holding on to far more than the store can give up.
