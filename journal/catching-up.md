@@ -69,6 +69,6 @@ directory that held its whole history, which is more than it allows for an old d
 - On a disk of 8 GiB, history lasts about 10 s. A longer fetch is followed by a second, of what has changed, which takes
   about as long as the replay would.
 - A log that has grown has a new name, so an interrupted fetch keeps only its tables. In a young store that is little.
-- A store reviews the shards that it was opened with after 30 s, even if it is idle by then. In one run on 9 machines a node
+- A store reviewed the shards that it was opened with after 30 s, even if it was idle by then. In one run on 9 machines a node
   finished its rebuild after the load had ended. Thirty seconds later it wrote 137 MB, during the last check that a resting
-  node writes nothing. That run failed, though no fault was skipped.
+  node writes nothing. That run failed, though no fault was skipped. A store that has taken a commit now reviews them as soon as it is idle.

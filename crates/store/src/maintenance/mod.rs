@@ -150,6 +150,9 @@ impl Core {
     /// to run, so that opening stays quick, and a store that is only opened and closed is unchanged.
     fn adopt_shards(&self, planner: &mut Planner, now: Duration) {
         if let Some(review_at) = planner.adopt_at.take() {
+            // A store that is in use need not wait, and so comes to rest soon after its last commit.
+            let is_untouched = self.maintenance.last_batch.load(Ordering::Relaxed) == 0;
+            let review_at = Some(review_at).filter(|_| is_untouched);
             let catalog = self.ledger.lock().catalog.clone();
             for (shard, _) in catalog.written() {
                 let tree = self.tree(shard);

@@ -114,14 +114,17 @@ impl Planner {
         shard: ShardId,
         (tables, flushed): (TableSet, Seq),
         weight: u64,
-        review_at: Duration,
+        review_at: Option<Duration>,
         now: Duration,
     ) {
         self.flushes.weigh(shard, weight, self.budget);
         let upper = &tables.runs()[..tables.depth().saturating_sub(1)];
         self.reviews.flushed(shard, upper.iter().flat_map(|run| run.tables.iter()));
         if weight > 0 || !upper.is_empty() {
-            self.reviews.defer(shard, review_at);
+            match review_at {
+                Some(due) => self.reviews.defer(shard, due),
+                None => self.reviews.changed(shard, now),
+            }
         }
         if flushed > 0 {
             self.merges.set_tables(shard, tables, flushed, now);

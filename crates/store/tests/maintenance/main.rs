@@ -217,6 +217,19 @@ fn a_delete_just_before_a_restart_still_frees_its_space() {
 }
 
 #[test]
+fn a_store_that_is_used_after_a_restart_comes_to_rest_as_soon_as_any() {
+    let mut node = Node::new(2, 1 << 20);
+    node.fill(1, 0..2000);
+    node.commit(Commit::new().delete_range(1, key(0), key(2000)));
+    node.store.close().unwrap();
+    node.reopen();
+    node.commit(Commit::new().put(2, "key", "value"));
+    node.world.run_for(SETTLE);
+    assert!(node.space() < 1000, "{}", node.space());
+    node.assert_idle();
+}
+
+#[test]
 fn after_a_crash_only_the_last_commits_shards_wait_for_another() {
     let mut node = Node::new(1, 32 << 10);
     node.fill(0, 0..1000);
