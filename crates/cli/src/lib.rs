@@ -1,6 +1,7 @@
 //! The `shardroot` command line. Each command has one file in `commands`; the other modules are
 //! what they share.
 
+mod admin;
 pub mod allocator;
 pub mod args;
 mod commands;

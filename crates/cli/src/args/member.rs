@@ -8,7 +8,7 @@ use shardroot_server::Tls;
 use shardroot_server::cluster::Settings;
 
 use super::{Size, Span};
-use crate::commands::cluster::topology::parse_address;
+use crate::admin::topology::parse_address;
 
 /// How a node takes part in a cluster.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args)]

@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use shardroot_store::Options;
 
-use crate::commands::cluster::topology::{Machine, Topology};
+use crate::admin::topology::{Machine, Topology};
 
 const FILE: &str = "cluster.json";
 /// Below the ports that Linux gives to outgoing connections, which could take a stopped node's.

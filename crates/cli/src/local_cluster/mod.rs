@@ -15,9 +15,9 @@ pub use self::cores::Cores;
 use self::layout::Layout;
 pub use self::layout::Shape;
 pub use self::node::{Node, end_with_parent};
+use crate::admin::fleet::{ASKING, Fleet, Patience};
+use crate::admin::init::init;
 use crate::args::{StoreArgs, TlsArgs};
-use crate::commands::cluster::fleet::{ASKING, Fleet, Patience};
-use crate::commands::cluster::init::init;
 use crate::progress;
 
 /// Running nodes. Call [`stop`](Self::stop) on every path.

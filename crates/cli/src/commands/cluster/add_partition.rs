@@ -6,9 +6,9 @@ use shardroot_server::cluster::map;
 use shardroot_store::limits;
 use shardroot_wire::pb::{ClusterMap, Placement};
 
-use super::create;
-use super::fleet::{self, ASKING, Fleet, Patience, Seeds};
-use super::topology::{Machine, check_partition, parse_address};
+use crate::admin::create;
+use crate::admin::fleet::{self, ASKING, Fleet, Patience, Seeds};
+use crate::admin::topology::{Machine, check_partition, parse_address};
 use crate::output::Output;
 
 #[derive(clap::Args)]

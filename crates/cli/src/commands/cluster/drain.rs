@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use shardroot_wire::pb::DrainRequest;
 
-use super::fleet::{self, ACTING, Patience, Report, Seeds};
+use crate::admin::fleet::{self, ACTING, Patience, Report, Seeds};
 use crate::args::Span;
 use crate::output::Output;
 

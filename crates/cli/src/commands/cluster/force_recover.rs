@@ -7,8 +7,8 @@ use serde_json::json;
 use shardroot_server::cluster::map;
 use shardroot_wire::pb::{ForceRecoverRequest, Placement};
 
-use super::create;
-use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
+use crate::admin::create;
+use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
 use crate::output::Output;
 
 /// How long a node may take to open its store. One that is damaged never does.

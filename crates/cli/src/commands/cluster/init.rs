@@ -2,13 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow, bail, ensure};
-use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ClusterId, ClusterMap, Description, Placement};
+use anyhow::Result;
 
-use super::create;
-use super::fleet::{Fleet, Patience};
-use super::topology::Topology;
+use crate::admin::create;
+use crate::admin::fleet::{Fleet, Patience};
+use crate::admin::init::{init, plan};
+use crate::admin::topology::Topology;
 use crate::args::TlsArgs;
 use crate::output::Output;
 
@@ -53,68 +52,5 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     for placement in &map.placements {
         out.line_as(&create::placement_json(placement), || create::placement_text(placement))?;
     }
-    Ok(())
-}
-
-/// Creates the cluster, or whatever part of it an earlier run did not.
-pub async fn init(fleet: &Fleet, topology: &Topology, patience: Patience) -> Result<ClusterMap> {
-    let machines = topology.partitions.concat();
-    let nodes = create::meet(fleet, &topology.cluster, &machines, patience.timeout.0).await?;
-    let mut map = existing(fleet, &nodes).await?.unwrap_or_else(|| plan(topology));
-
-    let mut founders = Vec::new();
-    let groups = topology.partitions.iter().zip(nodes.chunks(topology.partitions[0].len()));
-    for (number, (machines, nodes)) in (0..).zip(groups) {
-        let Some(placement) = map::placement(&map, number).filter(|it| create::is_on(it, machines))
-        else {
-            bail!(
-                "cluster \"{}\" exists, and its partition {number} is not as in this topology: \
-                 change a cluster with `cluster add-partition` and `cluster replace`",
-                topology.cluster
-            );
-        };
-        if placement.version > 0 {
-            check_alive(placement, nodes)?;
-            continue;
-        }
-        let founder = create::founder(placement, nodes)?;
-        let numbered = (number as usize) < topology.listed || topology.partitions.len() == 1;
-        ensure!(
-            numbered || founder.seat.is_some() || founder.head.is_none(),
-            "{} holds a store: list it in a [[partition]] to say which number that has",
-            founder.addr
-        );
-        founders.push((number, founder.addr.clone()));
-    }
-    create::create(fleet, &mut map, &founders, topology.shards, patience).await?;
-    Ok(map)
-}
-
-fn plan(topology: &Topology) -> ClusterMap {
-    let numbered = (0..).zip(&topology.partitions);
-    ClusterMap {
-        cluster: Some(ClusterId { name: topology.cluster.clone(), nonce: create::draw() }),
-        placements: numbered.map(|(number, machines)| create::plan(number, 0, machines)).collect(),
-    }
-}
-
-/// The map of the cluster that some of `nodes` are already in.
-async fn existing(fleet: &Fleet, nodes: &[Description]) -> Result<Option<ClusterMap>> {
-    let mut seated = nodes.iter().filter_map(|node| Some((&node.addr, node.seat.as_ref()?)));
-    let Some((first, seat)) = seated.next() else { return Ok(None) };
-    if let Some((other, _)) = seated.find(|(_, other)| other.cluster != seat.cluster) {
-        bail!("{first} and {other} are in two clusters of one name: empty the directory of one");
-    }
-    Ok(Some(fleet.map_of(first).await.map_err(|why| anyhow!("{first}: {why}"))?))
-}
-
-fn check_alive(placement: &Placement, nodes: &[Description]) -> Result<()> {
-    ensure!(
-        nodes.iter().any(|node| node.seat.is_some()),
-        "partition {0} was created before, but none of its nodes has it now. Check that their \
-         volumes are mounted. If it is lost, restore a backup on one of them and run \
-         `cluster add-partition --recreate {0}`",
-        placement.partition
-    );
     Ok(())
 }

@@ -1,17 +1,11 @@
 //! `shardroot cluster`
 
 mod add_partition;
-mod census;
-mod create;
 mod drain;
-pub mod fleet;
 mod force_recover;
-mod health;
-pub mod init;
+mod init;
 mod replace;
-mod silence;
 mod status;
-pub mod topology;
 mod up;
 
 use anyhow::Result;

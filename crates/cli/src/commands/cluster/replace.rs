@@ -4,9 +4,9 @@ use anyhow::{Result, anyhow, bail, ensure};
 use shardroot_server::cluster::map;
 use shardroot_wire::pb::{ClusterMap, Host, Placement, ReplaceRequest};
 
-use super::create;
-use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
-use super::topology::{Machine, check_partition, parse_address};
+use crate::admin::create;
+use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
+use crate::admin::topology::{Machine, check_partition, parse_address};
 use crate::output::Output;
 
 #[derive(clap::Args)]

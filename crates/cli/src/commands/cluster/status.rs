@@ -3,9 +3,9 @@
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use super::census;
-use super::fleet::{Report, Seeds};
-use super::health::{self, Problem, Severity};
+use crate::admin::census;
+use crate::admin::fleet::{Report, Seeds};
+use crate::admin::health::{self, Problem, Severity};
 use crate::output::Output;
 
 /// In a cluster with more partitions than this, people see only the problems unless they ask.

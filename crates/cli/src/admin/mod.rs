@@ -1,0 +1,9 @@
+//! Creating, changing and judging a cluster: what the `cluster` commands and the demo share.
+
+pub mod census;
+pub mod create;
+pub mod fleet;
+pub mod health;
+pub mod init;
+mod silence;
+pub mod topology;
