@@ -27,6 +27,10 @@ The price is one more assumption about the kernel. The simulated disk makes it f
 rule for every other file. Its jobs run whole, so it cannot show the race. `overlapping_syncs` forces it on real threads, and
 fails when the lanes share a descriptor.
 
+A review found a second price, in the kernel's source. On ext4 with no journal, one sync can take the file's dirty extent block from
+another, which then returns before the block is written. We did not reproduce it. Such a file system does not keep a rename atomic either,
+so the manual now names the journal among its assumptions.
+
 RocksDB cannot do the same: `SyncWAL` waits for a sync in progress.
 
 ## Figures
@@ -52,7 +56,13 @@ p99.9 rose from 11 to 18 ms. Nothing changes at 25,000/s, where a batch is still
 | Three lanes | 265 | 238 | 3.2 |
 | Eight lanes | 256 | 17 | 2.8 |
 
-CAPPED
+A sleep makes parallel syncs look free, so these are on 8-core machines with disks capped at 16,000 IOPS: three alternating rounds
+of 60 s, of `ac41023` against all of this and [giving way](giving-way.md). Each rate had its own machine.
+
+| Commits/s | p50 before, and after | p99 before | After | CPU µs a commit before, and after |
+|---|---|---|---|---|
+| 100,000 | 3.7–4.0, 2.7–3.0 | 5.2, 5.7, 5.6 | 4.3, 4.3, 5.1 | 27–31, 30–36 |
+| 150,000 | 3.4–3.6, 2.6 | 4.9, 5.1, 5.6 | 3.8, 3.8, 4.1 | 20–23, 21–22 |
 
 A drive with a volatile cache gains less, since Linux sends it one flush at a time. We had none to measure.
 

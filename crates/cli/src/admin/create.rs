@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use shardroot_server::cluster::map;
@@ -41,7 +41,8 @@ pub async fn meet(
     machines: &[Machine],
     within: Duration,
 ) -> Result<Vec<Description>> {
-    let deadline = Instant::now() + within;
+    let started = Instant::now();
+    let has_waited = std::sync::Once::new();
     let meet_one = async |machine: &Machine| loop {
         let why = match fleet.describe(&machine.addr, ASKING).await {
             Ok(node) if node.cluster != cluster => {
@@ -51,7 +52,12 @@ pub async fn meet(
                 format!("it calls itself {}: use that, or change its --advertise", node.addr)
             }
             Ok(node) => return Ok(node),
-            Err(status) if status.code() == Code::Unavailable && Instant::now() < deadline => {
+            Err(status) if status.code() == Code::Unavailable && started.elapsed() < within => {
+                if started.elapsed() > ASKING {
+                    has_waited.call_once(|| {
+                        tracing::warn!("waiting for {machine}: {}", status.message())
+                    });
+                }
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
             }
@@ -130,7 +136,9 @@ async fn create_one(
             .call(founder, ACTING, |mut node| async move { node.create(request.clone()).await });
         match call.await {
             Err(status) if status.code() == Code::AlreadyExists => Ok(Ok(())),
-            answer => fleet::retry_if_unavailable(answer.map(drop)),
+            answer => fleet::retry_if_unavailable(answer.map(drop)).with_context(|| {
+                format!("{founder} could not create partition {partition} in its --dir")
+            }),
         }
     };
     fleet.until(plan, patience, ask).await?;
