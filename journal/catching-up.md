@@ -72,3 +72,4 @@ directory that held its whole history, which is more than it allows for an old d
 - A store reviewed the shards that it was opened with after 30 s, even if it was idle by then. In one run on 9 machines a node
   finished its rebuild after the load had ended. Thirty seconds later it wrote 137 MB, during the last check that a resting
   node writes nothing. That run failed, though no fault was skipped. A store that has taken a commit now reviews them as soon as it is idle.
+  One run on 9 machines since has passed, but its rebuilds all ended under load, so only the simulated test covers this case.
