@@ -25,6 +25,10 @@ was written from the design and the manual, without reading the code. It uses on
 | History | At rest the feed gives 0.7 to 1.25 times the cap, exactly, and `too_old` beyond it |
 | Pins | A stalled dump and a slow backup outlast three rewrites, compactions, their history and a kill. Past `--pin-cap` a dump fails, with no mixed data |
 | Damage | A flipped bit is named by `verify`, is never a wrong value, and is repaired from a peer |
+| High rates | About 27,000 commits a second over 4,096 shards on ext4, lone and on three copies, with `kill -9`, power loss and an emptied disk. The same judge reads every commit. Booked space then comes back, and nothing is written for 65 s |
+| Torn bytes | After a kill with 300 commits in flight, no file has their bytes, and the logs have their old names and lengths, also through a later power loss. After a kill at a high rate, no log runs past the root |
+| Scans | 400 scans with limits, most in reverse, equal the model for three pages: over many runs, repeated, after a crash and after a compaction |
+| Restore by time | `--at` each second gives a root saved by then, at most a second early, with its contents. A time in a gap is an error |
 | Budgets | 370 MB in 4,096 shards, on `--memory 56MiB` and 256 descriptors, stays under 184 MiB with no error |
 
 ## Choices
@@ -90,11 +94,41 @@ a commit returns it. So the story was given an empty commit. A reviewer put the 
 another shard, and it still failed: every shard was waiting for the store's last root, and not for its own. That was a bug
 of one line. With it fixed, all 33 scenarios pass at `861390a`, over 334,172 saved commits.
 
+## The third audit
+
+A third tester, again without the code, added the four rows from "High rates" to "Restore by time". At 150 commits a second a
+store never overlaps its syncs, books space or feeds a follower from history. So the `busy` stories count the times that they
+saw such states, under "Load", and a run that misses one says `NOT EXERCISED`. They use 8 ms syncs and `--memory 256MiB`, which
+reach those states within seconds, so that Python can judge every commit. None of the new checks found a wrong answer.
+
+| Seen, and no broken promise | |
+|---|---|
+| Booked space can outlast a crash | At 85eb938, an idle store of 152,000 commits kept 1,020 MiB booked until `compact`, as the manual allowed. In the last full run none was left even before `compact` |
+| Booked space can pass the manual's 1.3 GiB | Up to 3.6 GiB under load after two crashes. With no crash, at 25,000 commits a second, the most was 1.4 GiB |
+| An emptied node is sometimes slow to return | Seven to nine seconds in seven runs of nine, and 32 and 42 s in the others. In the one with logs, a fetch of 312 MB took 18 s in place of 3. That outlasted the 256 MiB of history, so it fetched again. Why it was slow is not known |
+
+The scan story first failed by its own fault. It required tables after a crash, but no checkpoint had named them yet. Every answer
+was right. It now waits for a checkpoint, and the rule is unchanged.
+
+### The last full run failed one check
+
+`--seed 857` ran once at commit 20b6d83, in tmpfs on a shared 32-core machine, for 201 s. It had 40 scenarios, 613 random faults,
+1,999,778 requests and 1,559,613 saved commits, of which 1,187,120 were at high rates. None was lost, torn, doubled or misread. Every
+check was exercised, and all 1,514 forgeries were caught. **One of 238 required runs of `verify` failed**, so the run exited with 1.
+
+That was the last `verify` of `lone-power-plain`, beside the live node. It said "this snapshot is gone", and the node logged that it had
+ended the pin for its space. Crashes every few seconds had kept the store at its second manifest. The first idle checkpoint came during
+that `verify`, and retired over 40 MiB of commit log and about 35 MB of shard logs, on a disk whose pin cap is 51 MB. Those sizes are
+inferred from the kept image, which verifies with no damage. The manual allows this error, so the check asks for more than is promised.
+The check is unchanged, and the run was not repeated. Either the rig should wait for that checkpoint, or `verify` should start again.
+
 ## Not covered
 
 TLS, S3, the Python and Rust clients as libraries, clock jumps, damage to logs and manifests, a disk that fills during a
-merge, that recovery removes a torn commit's bytes, history's default of an hour or 2%, and high rates: most stores take about
-150 commits a second, and none over 5,000 for long. History is measured only at rest, and nothing counts how many reads the
-followers answered. The seed fixes each client's random draws and the faults, but not the timing, so a
-failed scenario keeps its logs and its record. An observer that shows a synced root just before its reply is queued cannot be
-told apart from outside.
+merge or while space is booked, history's default of an hour or 2%, `watch --since`, and the scrub. High rates last under a
+minute, on under 1 GB, and meet no network cut, pause or disk error. History is measured only at rest, and nothing counts how
+many reads the followers answered. Power loss is a file system shut down without a flush, which tears no sector. In tmpfs the
+kernel counts no written bytes, so there only the files' sizes and change times show that a resting node writes nothing.
+
+The seed fixes each client's random draws and the faults, but not the timing, so a failed scenario keeps its logs and its
+record. An observer that shows a synced root just before its reply is queued cannot be told apart from outside.
