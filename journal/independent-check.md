@@ -103,7 +103,7 @@ reach those states within seconds, so that Python can judge every commit. None o
 
 | Seen, and no broken promise | |
 |---|---|
-| Booked space can outlast a crash | At 85eb938, an idle store of 152,000 commits kept 1,020 MiB booked until `compact`, as the manual allowed. In the last full run none was left even before `compact` |
+| Booked space can outlast a crash | At 85eb938, an idle store of 152,000 commits kept 1,020 MiB booked until `compact`, as the manual allowed. Since 6061e6d it comes back at rest, as the last full run saw. The story then still compacted, and now does not |
 | Booked space can pass the manual's 1.3 GiB | Up to 3.6 GiB under load after two crashes. With no crash, at 25,000 commits a second, the most was 1.4 GiB |
 | An emptied node is sometimes slow to return | Seven to nine seconds in seven runs of nine, and 32 and 42 s in the others. In the one with logs, a fetch of 312 MB took 18 s in place of 3. That outlasted the 256 MiB of history, so it fetched again. Why it was slow is not known |
 

@@ -10,7 +10,6 @@ from time import monotonic, sleep
 
 from actors import Client, follow, watch
 from machine import Node, comes_true
-from quiet import settle
 from record import MIB, SPREAD, TAGS, Call, Json
 from resources import DUE_AT_REST, rest
 from scenarios import Plan, Scenario, Story
@@ -210,16 +209,13 @@ def lone(scenario: Scenario) -> None:
 
 
 def crash_and_rest(scenario: Scenario) -> None:
-    """The load ends with the crash. The manual gives back what was booked as logs are flushed."""
+    """The load ends with the crash, so the space was booked by a process that is gone."""
     busy, rig = Busy(scenario), scenario.rig
     busy.surge(2)
     busy.kill_lone(last=True)
     scenario.drain()
     scenario.ask(rig.target(), {"ops": []})
-    settle(rig)
-    rig.note(f"{booked(busy.nodes[0]) // MIB} MiB are still booked")
-    scenario.compact()
-    busy.end("Space: booked space comes back with a flush after a crash")
+    busy.end("Space: booked space comes back after a crash")
 
 
 def three(scenario: Scenario) -> None:

@@ -83,7 +83,7 @@ RULES = {
     ),
     "Backup: a time in a gap is an error": fails_with("backup"),
     "Space: booked space comes back at rest": NONE_BOOKED,
-    "Space: booked space comes back with a flush after a crash": NONE_BOOKED,
+    "Space: booked space comes back after a crash": NONE_BOOKED,
     "Whole: verify runs to its end": Rule(
         lambda f: not f["complaint"] and f["output"] and f["output"][-1].get("damaged") == 0,
         [{"complaint": "exit 1"}, {"output": []}, {"output": [{"damaged": 1}]}],
