@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `af65eb8`, tagged `baseline`, is the first on which `shardroot demo` and `shardroot bench` both run
+Commit `af65eb8` is the first on which `shardroot demo` and `shardroot bench` both run
 through the server. It has one copy per partition and the plain protocol: every dirty shard is synced
 before the record is written. Later versions are timed against it, with the same flags.
 

@@ -62,6 +62,7 @@ directory that held its whole history, which is more than it allows for an old d
 
 ## Left as it is
 
+- In the nine rebuilds above, p99 was as high as 17.8 ms, of a limit of 20. Three later ones had 5.5 to 9.5.
 - A source that has just lost power is slow. In the first run it had not served 1.3 GB after 29 s, when its pin ran out of
   room and the other peer took over. Its logs must then be gathered from a cold commit log, which we take to be the cause.
 - A follower replays only three to five times as fast as the load, whatever the pace. It writes each small batch as

@@ -93,6 +93,11 @@ and each matched a stall of 180 to 200 ms in commits and reads alike. A trim fre
 grow again, and so brings on the next.
 
 Two builds ran for 12 minutes, on different machines. With 32 threads for cold reads in place of 128, the three nodes trimmed 7, 1 and 6
-times. With that, and the store slow to forget its peak size, they trimmed 3, 0 and 0 times. Neither has run for 30 minutes.
+times. With that, and the store slow to forget its peak size, they trimmed 3, 0 and 0 times.
+
+The second then ran for 30 minutes on two partitions, with [giving way](giving-way.md) too. Commits had a p99 of 21 and 23 ms, and reads of
+30 and 18. In the median second, commits had 10 to 12 ms at first and 12 to 14 at the end. A few stalls of 300 to 1,200 ms remain, which we
+did not trace; they are the length of a trim or of the flusher's round. The first version of that change forgot a spike from its full height,
+so one of 500 MiB would have cost half the cache for 25 minutes. A test that was already there caught it.
 
 Even a second with no stall is at or over the limit of about 12 ms, once reads go to the disk and the leader is two thirds busy.
