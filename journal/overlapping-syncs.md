@@ -77,4 +77,8 @@ so a store of few shards did all its hashing on one. Counting bytes too took tha
 the ratio worse: 65,536 shards went only from 144,000 to 164,000. With 20,000 descriptors most of their appends also open and close
 a file, and each checkpoint has sixteen times the syncs.
 
+On a slower and busier machine, three alternating runs of 6 s did not show these gains so clearly. With 64 shards the peak went from
+267,000–331,000 to 310,000, 418,000 and 94,000. With 65,536 it fell, from 88,000–105,000 to 65,000–88,000. The later build also keeps such a store to less
+memory, which we take to be the cause, and its runs lost more time to the host.
+
 BLAKE3 can hash 16 nodes in one pass, and single hashes are 9% of a commit's CPU. The crate hides that call as unstable, so we left it.
