@@ -1,10 +1,11 @@
 //! `verify`: reads every saved byte of a directory, and names what is damaged.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::json;
+use shardroot_store::Error;
 use shardroot_store::audit::{self, Damage};
 use shardroot_store::env::Env;
 use shardroot_store::observer::{Observer, ObserverOptions, Snapshot, give_way};
@@ -15,6 +16,8 @@ use crate::progress;
 
 /// How many damaged files the closing error names. The results name all of them.
 const NAMED: usize = 5;
+/// How many roots are tried, if the node keeps ending their pins.
+const TRIES: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,16 +38,7 @@ struct Summary {
 pub fn run(args: Args, out: Output) -> Result<()> {
     give_way();
     let mut damage = Vec::new();
-    // If the commit log is damaged, the last checkpoint can still be checked.
-    let snapshot =
-        Observer::open(&args.dir).and_then(|observer| observer.snapshot()).or_else(|error| {
-            damage.push(Damage::try_from(error)?);
-            Snapshot::checkpointed(Env::os(&args.dir), ObserverOptions::default())
-        });
-    let report = snapshot.and_then(|snapshot| {
-        let bar = progress::bytes("verifying", audit::bytes_to_verify(&snapshot)?);
-        audit::verify(&snapshot, move |bytes| bar.inc(bytes))
-    });
+    let report = until_held(|| check(&args.dir, &mut damage));
     let report = report
         .map(Some)
         .or_else(|error| Damage::try_from(error).map(|more| damage.push(more)).map(|()| None))?;
@@ -69,4 +63,40 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let mut names: Vec<String> = damage.iter().take(NAMED).map(name).collect();
     names.extend((damage.len() > NAMED).then(|| format!("and {} more", damage.len() - NAMED)));
     bail!("damaged: {}; repair the store from a peer or restore a backup", names.join(", "))
+}
+
+/// Runs `check` again if the node ends its pin. Any root will do, and the next is past what was in the way.
+fn until_held<T>(mut check: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    for _ in 1..TRIES {
+        match check() {
+            Err(Error::Unavailable(why)) => tracing::warn!("starting again, since {why}"),
+            ended => return ended,
+        }
+    }
+    check()
+}
+
+/// Checks the latest root. If the commit log is damaged, the last checkpoint can still be checked.
+fn check(dir: &Path, damage: &mut Vec<Damage>) -> Result<audit::Report, Error> {
+    let snapshot =
+        Observer::open(dir).and_then(|observer| observer.snapshot()).or_else(|error| {
+            damage.push(Damage::try_from(error)?);
+            Snapshot::checkpointed(Env::os(dir), ObserverOptions::default())
+        })?;
+    let bar = progress::bytes("verifying", audit::bytes_to_verify(&snapshot)?);
+    audit::verify(&snapshot, move |bytes| bar.inc(bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_check_whose_pin_is_ended_starts_again_but_not_for_ever() {
+        for (ended, passes) in [(0, true), (TRIES - 1, true), (TRIES, false)] {
+            let mut pins = (0..ended).map(|_| Error::Unavailable("this snapshot is gone".into()));
+            assert_eq!(until_held(|| pins.next().map_or(Ok(()), Err)).is_ok(), passes);
+            assert_eq!(pins.count(), 0);
+        }
+    }
 }
