@@ -94,3 +94,10 @@ and wrote 2 KB at 16 shards, 13 KB at 4,096 and 41 KB at 65,536, because the man
 - Overlapping jobs, in a way that replays. Only the tests on real threads have them.
 - A disk that writes to the wrong place, or tears a sector.
 - File systems other than ext4 and tmpfs.
+
+## Returned is not synced here
+
+One cluster storm in 100,000 left a follower unable to start: two records were missing below its manifest. Their sync had failed, and
+the next open found them in the page cache. Recovery writes such records again, but looked for them only among the unreturned ones.
+On a lone node returned implies synced. A follower's record says what the *leader* has returned, which the other two copies may have saved
+without it. Recovery now rewrites every record that nothing vouches for, returned or not.

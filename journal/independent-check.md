@@ -120,7 +120,8 @@ That was the last `verify` of `lone-power-plain`, beside the live node. It said 
 ended the pin for its space. Crashes every few seconds had kept the store at its second manifest. The first idle checkpoint came during
 that `verify`, and retired over 40 MiB of commit log and about 35 MB of shard logs, on a disk whose pin cap is 51 MB. Those sizes are
 inferred from the kept image, which verifies with no damage. The manual allows this error, so the check asks for more than is promised.
-The check is unchanged, and the run was not repeated. Either the rig should wait for that checkpoint, or `verify` should start again.
+The check is unchanged, and `verify` now starts again. With that, a run of the same seed failed one other scenario: a paused feed had died of
+SIGHUP, which the product never sends, at about the moment when the shell that started the run ended. It was then run detached.
 
 ## Not covered
 

@@ -27,6 +27,9 @@ pub struct Layout {
     pub catalog: Catalog,
     /// The records read after that one, each with its carried copies.
     pub unreturned: VecDeque<(Record, Bytes)>,
+    /// The records that [`read_to_end`](Self::read_to_end) read and that no later one vouches for.
+    /// On a follower they can include returned ones, which the leader saved without this disk.
+    pub(crate) unvouched: VecDeque<(Record, Bytes)>,
     /// The carried parts between `checkpointed` and `catalog`.
     pub copies: Copies,
     /// Commit-log bytes between `checkpointed` and `catalog`.
@@ -139,6 +142,7 @@ impl Layout {
             checkpointed: catalog.clone(),
             catalog,
             unreturned: VecDeque::new(),
+            unvouched: VecDeque::new(),
             copies: Copies::default(),
             bytes_read: 0,
         }
@@ -170,9 +174,11 @@ impl Layout {
     /// follows the last is a torn tail and not damage.
     pub fn read_to_end(&mut self) -> Result<Remains> {
         while self.read_next()? {
-            self.absorb_through(
-                self.unreturned.back().map_or(0, |(record, _)| record.summary.returned_seq),
-            );
+            let newest = self.unreturned.back().expect("one was just read").clone();
+            let (vouched, returned_seq) = (newest.0.header.vouched, newest.0.summary.returned_seq);
+            self.unvouched.retain(|(record, _)| record.header.index > vouched);
+            self.unvouched.push_back(newest);
+            self.absorb_through(returned_seq);
         }
         self.reader.check_end(&self.last(), self.manifest.vouched)
     }

@@ -117,8 +117,8 @@ fn clear(files: &Files, remains: &Remains) -> Result<()> {
 /// Writes again, and syncs, the records that nothing vouches for. They may be only in the cache,
 /// where a failed sync can leave pages that a second one would skip.
 fn adopt(files: &Files, layout: &Layout) -> Result<()> {
-    let vouched = layout.vouched();
-    let unsure = layout.unreturned.iter().filter(|(record, _)| record.header.index > vouched);
+    let kept = layout.vouched() + 1..=layout.last().index;
+    let unsure = layout.unvouched.iter().filter(|(record, _)| kept.contains(&record.header.index));
     for run in unsure.collect::<Vec<_>>().chunk_by(|a, b| a.0.extent.file == b.0.extent.file) {
         let file = files.open(run[0].0.extent.file, Mode::Write)?;
         for (record, copies) in run {

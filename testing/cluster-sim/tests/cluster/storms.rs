@@ -23,3 +23,9 @@ fn every_promise_holds() {
 fn a_seed_replays_exactly() {
     (0..10).for_each(|seed| assert_eq!(storm(seed), storm(seed), "seed {seed}"));
 }
+
+/// A follower's sync fails over records that its leader has already returned, and it is reopened.
+#[test]
+fn returned_records_that_are_only_cached_are_written_again() {
+    shardroot_cluster_sim::storm(30_827);
+}
