@@ -121,7 +121,9 @@ ended the pin for its space. Crashes every few seconds had kept the store at its
 that `verify`, and retired over 40 MiB of commit log and about 35 MB of shard logs, on a disk whose pin cap is 51 MB. Those sizes are
 inferred from the kept image, which verifies with no damage. The manual allows this error, so the check asks for more than is promised.
 The check is unchanged, and `verify` now starts again. With that, a run of the same seed failed one other scenario: a paused feed had died of
-SIGHUP, which the product never sends, at about the moment when the shell that started the run ended. It was then run detached.
+SIGHUP, which the product never sends, at about the moment when the shell that started the run ended. Run detached, it had no violation in
+1,746,886 saved commits, but still exited with 1: on a machine that was also running other tests, a check of load was never exercised ("three copies, catch-ups from an empty disk").
+It has not run since [the last fix to recovery](fault-tests.md#returned-is-not-synced-here).
 
 ## Not covered
 
