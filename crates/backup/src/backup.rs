@@ -190,6 +190,7 @@ impl Copier<'_> {
         let blobs: Vec<Blob> = image.blobs().collect();
         let stored = blobs.par_iter().map(|blob| self.blob(blob)).collect::<Result<Vec<_>>>()?;
         let mut record = Record {
+            version: shardroot_store::format::VERSION,
             number,
             info: image.info(),
             head: image.head(),

@@ -9,7 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardroot_store::format::{VERSION, seal, unseal};
+use shardroot_store::format::{is_readable, seal, unseal};
 use shardroot_store::image::{Blob, BlobKind, Image};
 use shardroot_store::{Head, Info, Root, Seq, ShardId};
 
@@ -26,6 +26,9 @@ const PAGE_SHARDS: ShardId = 64;
 /// One complete backup.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Record {
+    /// The format of this record and of its image.
+    #[serde(skip)]
+    pub version: u32,
     pub number: u64,
     pub info: Info,
     pub head: Head,
@@ -140,16 +143,16 @@ impl Record {
         let unsealed: Option<(&str, u32, &[u8])> = unseal(&bytes);
         let (_, version, body) =
             unsealed.filter(|&(magic, ..)| magic == MAGIC).ok_or_else(damaged)?;
-        if version != VERSION {
+        if !is_readable(version) {
             let file = name(number).into();
             return Err(shardroot_store::Error::Version { file, found: version }.into());
         }
-        let record = postcard::from_bytes(body).ok();
+        let record = postcard::from_bytes(body).ok().map(|record| Self { version, ..record });
         record.filter(|record: &Self| record.number == number).ok_or_else(damaged)
     }
 
     pub fn encode(&self) -> Bytes {
-        seal(&(MAGIC, VERSION, serialized(self))).into()
+        seal(&(MAGIC, self.version, serialized(self))).into()
     }
 
     /// Its history, unless the backup that it starts from is pruned.
@@ -175,7 +178,7 @@ impl Record {
         let mut read = pack::read(place, &chunks)?.into_iter();
         let pages =
             self.image.iter().map(|page| page.and_then(|_| read.next()).unwrap_or_default());
-        let image = Image::from_pages(&pages.collect::<Vec<_>>());
+        let image = Image::from_pages(self.version, &pages.collect::<Vec<_>>());
         let index: Option<Vec<Vec<Stored>>> =
             read.map(|page| postcard::from_bytes(&page).ok()).collect();
         let contents = image.zip(index).map(|(image, index)| {

@@ -1,8 +1,5 @@
 //! A committed store and backup in format version 1, which every later release must read whole.
-//!
-//! Until version 1 is released, a change of format may write them anew:
-//!
-//!     cargo run -p shardroot-backup --example write_format_1
+//! Release 0.1.0 wrote these bytes, and they never change.
 
 mod commits;
 

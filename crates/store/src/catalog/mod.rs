@@ -14,7 +14,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use clients::{Clients, Forgotten};
+pub use clients::{Client, Clients, Forgotten};
 pub use shard::{LogFile, ShardState};
 pub use timeline::Timeline;
 

@@ -10,10 +10,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Dir, Name, VERSION};
+use super::{Dir, Name, VERSION, Versioned};
 use crate::catalog::{Catalog, Clients, Overview, Pages};
 use crate::disk::{Files, Mode};
 use crate::{Error, Result, Root, limits};
@@ -23,6 +22,9 @@ const MAGIC: &[u8] = b"shardroot";
 /// One generation of a store's checkpointed state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The format of its file and of all its pages.
+    #[serde(skip)]
+    pub version: u32,
     /// Counts up with each manifest. The highest in the directory is the one in force.
     pub generation: u64,
     /// The writer closed the store with this manifest, and every root had been returned.
@@ -34,13 +36,13 @@ pub struct Manifest {
     /// The part of the catalog that is not in pages.
     pub overview: Overview,
     /// Where each page of shards lies; `None` if it is empty.
-    shard_pages: Vec<Option<PageRef>>,
+    pub(super) shard_pages: Vec<Option<PageRef>>,
     /// The same for clients.
-    client_pages: Vec<Option<PageRef>>,
+    pub(super) client_pages: Vec<Option<PageRef>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct PageRef {
+pub(super) struct PageRef {
     generation: u64,
     offset: u64,
     len: u64,
@@ -59,12 +61,14 @@ impl Manifest {
         generation: u64,
         base: Option<(&Manifest, &Catalog)>,
     ) -> (Manifest, Vec<u8>) {
+        assert!(base.is_none_or(|(base, _)| base.version == VERSION), "pages have one format");
         let mut pages = Vec::new();
         let old_shards =
             base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
         let old_clients =
             base.map(|(manifest, catalog)| (&manifest.client_pages[..], catalog.clients.pages()));
         let manifest = Manifest {
+            version: VERSION,
             generation,
             closed: false,
             vouched: catalog.overview.position.index,
@@ -78,6 +82,7 @@ impl Manifest {
 
     /// Makes `pages` durable, and then this manifest. Every file that it names must be durable.
     pub fn publish(&self, files: &Files, pages: &[u8]) -> Result<()> {
+        assert_eq!(self.version, VERSION, "only the current format is written");
         if !pages.is_empty() {
             files.write_whole(Name::Pages(self.generation), pages)?;
             files.sync_dir(Dir::Manifests)?;
@@ -112,11 +117,11 @@ impl Manifest {
             .ok_or_else(damaged)?;
         let (version, body) =
             content.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
-        match u32::from_le_bytes(*version) {
-            VERSION => {}
-            found => return Err(Error::Version { file: name.path(), found }),
+        let version = u32::from_le_bytes(*version);
+        if !super::is_readable(version) {
+            return Err(Error::Version { file: name.path(), found: version });
         }
-        let manifest: Manifest = postcard::from_bytes(body).map_err(|_| damaged())?;
+        let manifest = Manifest { version, ..Self::decode_as(version, body).ok_or_else(damaged)? };
         let sound = manifest.generation == generation
             && (1..=limits::SHARDS).contains(&manifest.overview.info.shards);
         sound.then_some(manifest).ok_or_else(damaged)
@@ -124,6 +129,7 @@ impl Manifest {
 
     /// Reads the catalog's pages. Those that `base` has too are shared with it, and not read.
     pub fn catalog(&self, files: &Files, base: Option<(&Manifest, &Catalog)>) -> Result<Catalog> {
+        let base = base.filter(|(base, _)| base.version == self.version);
         let mut catalog = Catalog::new(self.overview.clone());
         if (self.shard_pages.len(), self.client_pages.len())
             != (catalog.shards.len(), catalog.clients.pages().len())
@@ -134,8 +140,9 @@ impl Manifest {
             base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
         let old_clients =
             base.map(|(manifest, catalog)| (&manifest.client_pages[..], catalog.clients.pages()));
-        catalog.shards = read_pages(files, &self.shard_pages, old_shards)?;
-        catalog.clients = Clients::from_pages(read_pages(files, &self.client_pages, old_clients)?);
+        catalog.shards = read_pages(files, self.version, &self.shard_pages, old_shards)?;
+        catalog.clients =
+            Clients::from_pages(read_pages(files, self.version, &self.client_pages, old_clients)?);
         Ok(catalog)
     }
 
@@ -179,8 +186,9 @@ fn write_pages<T: Serialize>(
     pages.iter().enumerate().map(write).collect()
 }
 
-fn read_pages<T: DeserializeOwned>(
+fn read_pages<T: Versioned>(
     files: &Files,
+    version: u32,
     places: &[Option<PageRef>],
     base: Base<T>,
 ) -> Result<Pages<T>> {
@@ -195,8 +203,7 @@ fn read_pages<T: DeserializeOwned>(
         // Not through the cache of handles, where it would hold the file's space once it is removed.
         let PageRef { offset, len, .. } = *place;
         let bytes = files.open(file, Mode::Read)?.read(offset, len as usize)?;
-        let page =
-            (hash(&bytes) == place.hash).then(|| postcard::from_bytes(&bytes).ok()).flatten();
+        let page = (hash(&bytes) == place.hash).then(|| T::decode_as(version, &bytes)).flatten();
         page.map(|page| Some(Arc::new(page)))
             .ok_or_else(|| file.damaged(format!("the page at byte {offset} has the wrong hash")))
     };

@@ -7,11 +7,33 @@ pub mod manifest;
 mod names;
 pub mod note;
 pub mod record;
+pub(crate) mod v1;
 
 pub use names::{Dir, Extent, Name};
 
 /// The version of the format that this release writes.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
+
+/// Whether this release reads format `version`. It reads every one that was ever released.
+pub fn is_readable(version: u32) -> bool {
+    (1..=VERSION).contains(&version)
+}
+
+/// A stored type, and the shape that it had in each earlier format.
+pub(crate) trait Versioned: serde::de::DeserializeOwned {
+    type V1: serde::de::DeserializeOwned;
+
+    fn upgrade(old: Self::V1) -> Self;
+
+    /// Reads `bytes`, which are in format `version`.
+    fn decode_as(version: u32, bytes: &[u8]) -> Option<Self> {
+        match version {
+            1 => postcard::from_bytes(bytes).ok().map(Self::upgrade),
+            VERSION => postcard::from_bytes(bytes).ok(),
+            _ => None,
+        }
+    }
+}
 
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {

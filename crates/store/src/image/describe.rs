@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::catalog::{Catalog, Clients, Info, Overview, Pages, ShardState};
 use crate::format::batch::Batch;
-use crate::format::{self, Name, VERSION, entry};
+use crate::format::{self, Name, VERSION, Versioned, entry};
 use crate::roots::HashTree;
 use crate::{Error, Head, Result, Root, Seq, ShardId, limits};
 
@@ -119,18 +118,19 @@ impl Image {
         pages
     }
 
-    /// Reads what [`pages`](Self::pages) gave. `None` unless its shard roots make its global root.
-    pub fn from_pages(pages: &[impl AsRef<[u8]>]) -> Option<Self> {
+    /// Reads what [`pages`](Self::pages) gave in format `version`. `None` unless its shard roots
+    /// make its global root.
+    pub fn from_pages(version: u32, pages: &[impl AsRef<[u8]>]) -> Option<Self> {
         let (overview, pages) = pages.split_first()?;
-        let overview: Overview = postcard::from_bytes(overview.as_ref()).ok()?;
+        let overview = Overview::decode_as(version, overview.as_ref())?;
         let shards = Some(overview.info.shards).filter(|n| (1..=limits::SHARDS).contains(n))?;
         let mut catalog = Catalog::new(overview);
         let (shard_pages, client_pages) = pages.split_at_checked(catalog.shards.len())?;
         if client_pages.len() != catalog.clients.pages().len() {
             return None;
         }
-        catalog.shards = decode_pages(shard_pages)?;
-        catalog.clients = Clients::from_pages(decode_pages(client_pages)?);
+        catalog.shards = decode_pages(version, shard_pages)?;
+        catalog.clients = Clients::from_pages(decode_pages(version, client_pages)?);
         let sound = catalog.written().all(|(shard, state)| {
             let has_root = !state.logs.is_empty() || state.flushed_root == state.root;
             has_root && shard < shards && std::ptr::eq(catalog.shard(shard), state)
@@ -147,8 +147,7 @@ impl Image {
     /// Reads and checks what [`encode`](Self::encode) wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let unsealed: Option<(u32, Vec<&[u8]>)> = format::unseal(bytes);
-        let pages = unsealed.filter(|&(version, _)| version == VERSION).map(|(_, pages)| pages);
-        pages.and_then(|pages| Self::from_pages(&pages)).ok_or_else(|| {
+        unsealed.and_then(|(version, pages)| Self::from_pages(version, &pages)).ok_or_else(|| {
             Error::Invalid("the image is damaged, or from a newer release: ask again".into())
         })
     }
@@ -199,10 +198,10 @@ fn encode_pages<T: Serialize>(pages: &Pages<T>) -> impl Iterator<Item = Vec<u8>>
     pages.iter().map(|page| page.as_ref().map(serialized).unwrap_or_default())
 }
 
-fn decode_pages<T: DeserializeOwned>(pages: &[impl AsRef<[u8]>]) -> Option<Pages<T>> {
+fn decode_pages<T: Versioned>(version: u32, pages: &[impl AsRef<[u8]>]) -> Option<Pages<T>> {
     let decode = |bytes: &[u8]| match bytes {
         [] => Some(None),
-        _ => postcard::from_bytes(bytes).ok().map(|page| Some(Arc::new(page))),
+        _ => T::decode_as(version, bytes).map(|page| Some(Arc::new(page))),
     };
     pages.iter().map(|page| decode(page.as_ref())).collect()
 }

@@ -28,7 +28,8 @@ pub(super) struct Destination {
     _lock: Handle,
 }
 
-/// The contents of `staging/install`: the manifest to be.
+/// The contents of `staging/install`: the manifest to be. From format 2 on, the format's
+/// version follows it.
 #[derive(Serialize, Deserialize)]
 struct Decision {
     generation: u64,
@@ -65,7 +66,7 @@ impl Destination {
         let decision =
             Decision { generation, next_table, closed, catalog: Image { catalog }.pages() };
         files.sync_dir(Dir::Staging)?;
-        files.publish(Name::Install, &format::seal(&decision))?;
+        files.publish(Name::Install, &format::seal(&(decision, format::VERSION)))?;
         finish_install(files)
     }
 }
@@ -79,8 +80,11 @@ pub(crate) fn is_installing(files: &Files) -> Result<bool> {
 pub(crate) fn finish_install(files: &Files) -> Result<()> {
     let Some(file) = files.try_open(Name::Install, Mode::Read)? else { return Ok(()) };
     let damaged = || Name::Install.damaged("it is not whole");
-    let decision: Decision = format::unseal(&file.read_all()?).ok_or_else(damaged)?;
-    let catalog = Image::from_pages(&decision.catalog).ok_or_else(damaged)?.catalog;
+    let bytes = file.read_all()?;
+    let (decision, version): (Decision, u32) = format::unseal(&bytes)
+        .or_else(|| Some((format::unseal(&bytes)?, 1)))
+        .ok_or_else(damaged)?;
+    let catalog = Image::from_pages(version, &decision.catalog).ok_or_else(damaged)?.catalog;
     // The decision may be visible, and yet not durable.
     files.sync_dir(Dir::Staging)?;
 

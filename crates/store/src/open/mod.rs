@@ -4,6 +4,7 @@ mod create;
 mod repair;
 mod resume;
 mod start;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -90,6 +91,7 @@ pub(crate) fn open(env: Env, options: Options, events: Option<Events>) -> Result
     // If the disk is full, this gives up the reserve, so that the repairs have room.
     space.is_full();
     let repaired = repair::repair(&env, &files, descriptors.syncs, &mut layout, replicated)?;
+    upgrade::upgrade(&files, &mut layout)?;
     if replicated && !layout.catalog.overview.replicated {
         create::mark_replicated(&files, &mut layout)?;
     }

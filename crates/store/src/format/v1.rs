@@ -1,0 +1,74 @@
+//! Format version 1, which release 0.1.0 wrote, and how it becomes the current one.
+//!
+//! Postcard has no field names, so a type cannot read what an earlier shape of it wrote. Whoever
+//! changes a stored type therefore leaves its released shape here, and converts it.
+//! An alias stands for a type that has not changed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Deserialize;
+
+use super::Versioned;
+use super::manifest::{self, PageRef};
+use crate::ShardId;
+use crate::catalog;
+
+type Overview = catalog::Overview;
+type ShardState = catalog::ShardState;
+type Client = catalog::Client;
+
+#[derive(Deserialize)]
+pub struct Manifest {
+    generation: u64,
+    closed: bool,
+    vouched: u64,
+    next_table: u64,
+    overview: Overview,
+    shard_pages: Vec<Option<PageRef>>,
+    client_pages: Vec<Option<PageRef>>,
+}
+
+impl Versioned for manifest::Manifest {
+    type V1 = Manifest;
+
+    fn upgrade(old: Manifest) -> Self {
+        Self {
+            version: 1,
+            generation: old.generation,
+            closed: old.closed,
+            vouched: old.vouched,
+            next_table: old.next_table,
+            overview: catalog::Overview::upgrade(old.overview),
+            shard_pages: old.shard_pages,
+            client_pages: old.client_pages,
+        }
+    }
+}
+
+impl Versioned for catalog::Overview {
+    type V1 = Overview;
+
+    fn upgrade(old: Overview) -> Self {
+        old
+    }
+}
+
+/// A page of shards.
+impl Versioned for BTreeMap<ShardId, catalog::ShardState> {
+    type V1 = BTreeMap<ShardId, ShardState>;
+
+    fn upgrade(old: Self::V1) -> Self {
+        old
+    }
+}
+
+/// A page of clients.
+impl Versioned for BTreeMap<Bytes, Arc<catalog::Client>> {
+    type V1 = BTreeMap<Bytes, Arc<Client>>;
+
+    fn upgrade(old: Self::V1) -> Self {
+        old
+    }
+}
