@@ -7,13 +7,16 @@ mod clients;
 mod cluster;
 mod history;
 mod images;
+mod medium;
 mod network;
 mod node;
 mod observers;
 mod storm;
+mod trace;
 
 pub use cluster::{Cluster, SHARDS, ms};
 pub use history::History;
 pub use network::Network;
 pub use node::Node;
-pub use storm::storm;
+pub use storm::{storm, traced_storm};
+pub use trace::Trace;

@@ -1,7 +1,7 @@
 //! The quick set of storms. The binary runs any number.
 
 use rayon::prelude::*;
-use shardroot_cluster_sim::storm;
+use shardroot_cluster_sim::{storm, traced_storm};
 
 #[test]
 fn every_promise_holds() {
@@ -21,7 +21,13 @@ fn every_promise_holds() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    (0..10).for_each(|seed| assert_eq!(storm(seed), storm(seed), "seed {seed}"));
+    for seed in 0..10 {
+        let [first, second] = [seed; 2].map(traced_storm);
+        assert!(first.messages.len() > 100 && first.files.len() > 10, "seed {seed} did nothing");
+        assert_eq!((first.counts, first.ended), (second.counts, second.ended), "seed {seed}");
+        assert!(first.messages == second.messages, "seed {seed} sent other messages");
+        assert!(first.files == second.files, "seed {seed} left other bytes on its disks");
+    }
 }
 
 /// A follower's sync fails over records that its leader has already returned, and it is reopened.
