@@ -46,7 +46,7 @@ pub struct Commit {
 }
 
 /// Names a commit across retries. An identity is decided once: after a conflict or a refusal, the
-/// next try needs a higher number.
+/// next try needs a higher number. A different commit under a used identity is invalid.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Identity {
     /// The client's name.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use crate::catalog::Catalog;
 use crate::checkpoint::Garbage;
-use crate::format::Name;
 use crate::format::record::{Place, Position, Record};
+use crate::format::{Digest, Name};
 use crate::tree::TableSet;
 use crate::{Cause, CommitError, Identity, Outcome, Receipt, Root, Seq, ShardId};
 
@@ -35,7 +35,7 @@ pub(crate) struct Ledger {
     pub log_bytes: u64,
     /// How recent commits that saved nothing ended. They are not on disk, so the fence stands in
     /// for them after a restart.
-    verdicts: HashMap<(Bytes, u64), Outcome>,
+    verdicts: HashMap<(Bytes, u64), (Outcome, Digest)>,
     verdict_order: VecDeque<(Bytes, u64)>,
 }
 
@@ -155,13 +155,13 @@ impl Ledger {
         let saved = self.unreturned.iter().rev().flat_map(|record| &record.summary.clients);
         let latest =
             saved.filter(|saved| saved.name == client).find_map(|saved| saved.commits.last());
-        latest.map(|&(number, _)| number).or_else(|| self.catalog.clients.highest(client))
+        latest.map(|commit| commit.number).or_else(|| self.catalog.clients.highest(client))
     }
 
     /// Remembers how a commit that saved nothing ended.
-    pub fn decide(&mut self, id: &Identity, outcome: &Outcome) {
+    pub fn decide(&mut self, id: &Identity, digest: Digest, outcome: &Outcome) {
         let key = (Bytes::copy_from_slice(&id.client), id.number);
-        self.verdicts.insert(key.clone(), outcome.clone());
+        self.verdicts.insert(key.clone(), (outcome.clone(), digest));
         self.verdict_order.push_back(key);
         if self.verdict_order.len() > VERDICTS_KEPT
             && let Some(oldest) = self.verdict_order.pop_front()
@@ -175,14 +175,13 @@ impl Ledger {
         self.verdict_order = VecDeque::new();
     }
 
-    /// How `id` ended. Its client has had that number or a higher one decided, and all that was
-    /// ordered before this question is saved.
-    pub fn outcome_of(&self, id: &Identity) -> Outcome {
-        if let Some(receipt) = self.receipt(id) {
-            return Ok(receipt);
-        }
-        if let Some(verdict) = self.verdicts.get(&(id.client.clone(), id.number)) {
-            return verdict.clone();
+    /// The answer to a commit with `digest` under `id`. Its client has had that number or a higher
+    /// one decided, and all that was ordered before this question is saved.
+    pub fn outcome_of(&self, id: &Identity, digest: Digest) -> Outcome {
+        let saved = self.receipt(id).map(|(receipt, digest)| (Ok(receipt), digest));
+        let decided = saved.or_else(|| self.verdicts.get(&(id.client.clone(), id.number)).cloned());
+        if let Some((outcome, first)) = decided {
+            return if first.admits(digest) { outcome } else { Err(reused(id)) };
         }
         if !self.catalog.clients.would_remember(id, &self.catalog.overview.forgotten) {
             return Err(forgotten(id));
@@ -194,14 +193,22 @@ impl Ledger {
         Err(CommitError::Refused(Cause::Superseded, message))
     }
 
-    fn receipt(&self, id: &Identity) -> Option<Receipt> {
+    fn receipt(&self, id: &Identity) -> Option<(Receipt, Digest)> {
         let in_record = |record: &Record| {
             let saved = record.summary.clients.iter().find(|saved| saved.name == id.client)?;
-            let at = saved.commits.binary_search_by_key(&id.number, |&(number, _)| number).ok()?;
-            Some(record.summary.receipt(saved.commits[at].1))
+            let at = saved.commits.binary_search_by_key(&id.number, |it| it.number).ok()?;
+            Some((record.summary.receipt(saved.commits[at].place), saved.commits[at].digest))
         };
         self.catalog.clients.receipt(id).or_else(|| self.unreturned.iter().find_map(in_record))
     }
+}
+
+fn reused(id: &Identity) -> CommitError {
+    let (client, number) = (id.client.escape_ascii(), id.number);
+    CommitError::Invalid(format!(
+        "client \"{client}\" has used number {number} for a different commit, so this one was not \
+         applied; send it under a higher number"
+    ))
 }
 
 pub(crate) fn forgotten(id: &Identity) -> CommitError {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Pages;
 use crate::format::batch::Summary;
-use crate::format::checksum;
+use crate::format::{Digest, checksum};
 use crate::{Identity, Receipt, Seq};
 
 const PAGES: usize = 256;
@@ -34,14 +34,14 @@ pub struct Clients {
 /// One client's saved commits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Client {
-    transient: bool,
+    pub(crate) transient: bool,
     /// The first and last numbers saved since the store came to know the client.
-    first: u64,
-    highest: u64,
-    last_seq: Seq,
+    pub(crate) first: u64,
+    pub(crate) highest: u64,
+    pub(crate) last_seq: Seq,
     /// Every saved number from here up is in `receipts`.
-    floor: u64,
-    receipts: VecDeque<(u64, Receipt)>,
+    pub(crate) floor: u64,
+    pub(crate) receipts: VecDeque<(u64, Receipt, Digest)>,
 }
 
 /// What is known of the clients that were dropped from the table.
@@ -87,13 +87,12 @@ impl Clients {
         self.get(name).map(|client| client.highest)
     }
 
-    /// The receipt of `id`, if it was saved and is remembered.
-    pub fn receipt(&self, id: &Identity) -> Option<Receipt> {
+    /// The receipt and digest of the commit that was saved under `id`, if it is remembered.
+    pub fn receipt(&self, id: &Identity) -> Option<(Receipt, Digest)> {
         let receipts = &self.get(&id.client)?.receipts;
-        receipts
-            .binary_search_by_key(&id.number, |&(number, _)| number)
-            .ok()
-            .map(|at| receipts[at].1)
+        let at = receipts.binary_search_by_key(&id.number, |&(number, ..)| number).ok()?;
+        let (_, receipt, digest) = receipts[at];
+        Some((receipt, digest))
     }
 
     /// Whether the lack of a receipt proves that `id` was not saved.
@@ -106,11 +105,10 @@ impl Clients {
 
     pub(super) fn apply(&mut self, summary: &Summary, forgotten: &mut Forgotten) {
         for saved in &summary.clients {
-            let (Some(&(first, _)), Some(&(highest, _))) =
-                (saved.commits.first(), saved.commits.last())
-            else {
+            let (Some(first), Some(last)) = (saved.commits.first(), saved.commits.last()) else {
                 continue;
             };
+            let (first, highest) = (first.number, last.number);
             let page = Arc::make_mut(self.pages[page_of(&saved.name)].get_or_insert_default());
             let client = Arc::make_mut(page.entry(saved.name.clone()).or_insert_with(|| {
                 self.counts[usize::from(saved.transient)] += 1;
@@ -131,10 +129,10 @@ impl Clients {
             }
             (client.highest, client.last_seq) = (highest, summary.head.seq);
             client.receipts.extend(
-                saved.commits.iter().map(|&(number, place)| (number, summary.receipt(place))),
+                saved.commits.iter().map(|it| (it.number, summary.receipt(it.place), it.digest)),
             );
             let settled =
-                client.receipts.partition_point(|&(number, _)| number < saved.settled_below);
+                client.receipts.partition_point(|&(number, ..)| number < saved.settled_below);
             let dropped = settled.max(client.receipts.len().saturating_sub(CLIENT_RECEIPTS));
             client.drop_receipts(dropped);
             self.receipts = self.receipts + saved.commits.len() - dropped;
@@ -185,7 +183,7 @@ impl Clients {
 
 impl Client {
     fn drop_receipts(&mut self, count: usize) {
-        if let Some((number, _)) = self.receipts.drain(..count).next_back() {
+        if let Some((number, ..)) = self.receipts.drain(..count).next_back() {
             self.floor = number.saturating_add(1);
         }
         if self.receipts.capacity() > 8 * self.receipts.len().max(1) {
@@ -202,14 +200,14 @@ fn page_of(name: &[u8]) -> usize {
 mod tests {
     use super::*;
     use crate::Head;
-    use crate::format::batch::ClientCommits;
+    use crate::format::batch::{ClientCommits, Identified};
 
     fn save(clients: &mut Clients, forgotten: &mut Forgotten, seq: Seq, id: &Identity) {
         let saved = ClientCommits {
             name: id.client.clone(),
             transient: id.since.is_some(),
             settled_below: id.settled_below,
-            commits: vec![(id.number, 0)],
+            commits: vec![Identified { number: id.number, place: 0, digest: Digest::UNKNOWN }],
         };
         let head = Head { seq, ..Head::default() };
         clients.apply(
@@ -229,7 +227,7 @@ mod tests {
             save(&mut clients, &mut forgotten, seq, &passing(seq));
         }
         assert!(clients.counts[1] <= CLIENTS[1]);
-        assert_eq!(clients.receipt(&named).map(|receipt| receipt.seq), Some(1));
+        assert_eq!(clients.receipt(&named).map(|(receipt, _)| receipt.seq), Some(1));
         for seq in 2..100_000 {
             let id = passing(seq);
             assert!(
@@ -251,6 +249,6 @@ mod tests {
         assert!(clients.receipts <= ALL_RECEIPTS);
         assert_eq!(Clients::from_pages(clients.pages.clone()).receipts, clients.receipts);
         assert!(clients.receipt(&id(5)).is_none() && !clients.would_remember(&id(5), &forgotten));
-        assert_eq!(clients.receipt(&id(900_000)).map(|receipt| receipt.seq), Some(900_000));
+        assert_eq!(clients.receipt(&id(900_000)).map(|(receipt, _)| receipt.seq), Some(900_000));
     }
 }

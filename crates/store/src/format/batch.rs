@@ -1,11 +1,13 @@
 //! A batch: the commits that share one global root. It is the same on every replica, and is what
 //! a leader sends to its followers.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::Digest;
 use super::entry::{self, put_varint, take_varint};
 use crate::{Head, Receipt, Seq, ShardId};
 
@@ -28,7 +30,7 @@ pub struct Summary {
 }
 
 /// One client's commits in a batch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClientCommits {
     /// The client.
     pub name: Bytes,
@@ -36,8 +38,62 @@ pub struct ClientCommits {
     pub transient: bool,
     /// See [`Identity::settled_below`](crate::Identity::settled_below).
     pub settled_below: u64,
-    /// Each commit's number, rising, and its place in the batch, from 0.
-    pub commits: Vec<(u64, u32)>,
+    /// Its commits, with rising numbers.
+    pub commits: Vec<Identified>,
+}
+
+/// One commit of a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identified {
+    /// See [`Identity::number`](crate::Identity::number).
+    pub number: u64,
+    /// Its place in the batch, from 0.
+    pub place: u32,
+    /// What it asked for.
+    pub digest: Digest,
+}
+
+/// What is stored after a client's name: `settled_below`, and its commits. Format 1 had a `bool`
+/// for `transient` where the variant's tag is, so its records and batches read as the first two.
+#[derive(Serialize, Deserialize)]
+enum Listing<'a> {
+    NamedV1(u64, Vec<(u64, u32)>),
+    TransientV1(u64, Vec<(u64, u32)>),
+    Named(u64, Cow<'a, [Identified]>),
+    Transient(u64, Cow<'a, [Identified]>),
+}
+
+impl Serialize for ClientCommits {
+    /// Commits without digests keep the bytes of format 1, since recovery writes a record again in
+    /// its place, under the checksum that it had.
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let listing = if self.commits.iter().all(|commit| commit.digest == Digest::UNKNOWN) {
+            let kind = if self.transient { Listing::TransientV1 } else { Listing::NamedV1 };
+            kind(self.settled_below, self.commits.iter().map(|it| (it.number, it.place)).collect())
+        } else {
+            let kind = if self.transient { Listing::Transient } else { Listing::Named };
+            kind(self.settled_below, Cow::Borrowed(&self.commits))
+        };
+        (&self.name, listing).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ClientCommits {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (name, listing) = <(Bytes, Listing)>::deserialize(deserializer)?;
+        let transient = matches!(listing, Listing::TransientV1(..) | Listing::Transient(..));
+        let (settled_below, commits) = match listing {
+            Listing::NamedV1(settled_below, old) | Listing::TransientV1(settled_below, old) => {
+                let upgrade =
+                    |(number, place)| Identified { number, place, digest: Digest::UNKNOWN };
+                (settled_below, old.into_iter().map(upgrade).collect())
+            }
+            Listing::Named(settled_below, commits) | Listing::Transient(settled_below, commits) => {
+                (settled_below, commits.into_owned())
+            }
+        };
+        Ok(Self { name, transient, settled_below, commits })
+    }
 }
 
 /// A batch's entries for one shard.

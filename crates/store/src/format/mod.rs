@@ -2,6 +2,7 @@
 //! the files' format is stable, and these types are not.
 
 pub mod batch;
+mod digest;
 pub mod entry;
 pub mod manifest;
 mod names;
@@ -9,6 +10,7 @@ pub mod note;
 pub mod record;
 pub(crate) mod v1;
 
+pub use digest::Digest;
 pub use names::{Dir, Extent, Name};
 
 /// The version of the format that this release writes.

@@ -10,14 +10,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Deserialize;
 
-use super::Versioned;
 use super::manifest::{self, PageRef};
-use crate::ShardId;
-use crate::catalog;
+use super::{Digest, Versioned};
+use crate::{Receipt, Seq, ShardId, catalog};
 
 type Overview = catalog::Overview;
 type ShardState = catalog::ShardState;
-type Client = catalog::Client;
+
+#[derive(Deserialize)]
+pub struct Client {
+    transient: bool,
+    first: u64,
+    highest: u64,
+    last_seq: Seq,
+    floor: u64,
+    receipts: Vec<(u64, Receipt)>,
+}
 
 #[derive(Deserialize)]
 pub struct Manifest {
@@ -66,9 +74,14 @@ impl Versioned for BTreeMap<ShardId, catalog::ShardState> {
 
 /// A page of clients.
 impl Versioned for BTreeMap<Bytes, Arc<catalog::Client>> {
-    type V1 = BTreeMap<Bytes, Arc<Client>>;
+    type V1 = BTreeMap<Bytes, Client>;
 
     fn upgrade(old: Self::V1) -> Self {
-        old
+        let upgrade = |Client { transient, first, highest, last_seq, floor, receipts }| {
+            let undigested = |(number, receipt)| (number, receipt, Digest::UNKNOWN);
+            let receipts = receipts.into_iter().map(undigested).collect();
+            Arc::new(catalog::Client { transient, first, highest, last_seq, floor, receipts })
+        };
+        old.into_iter().map(|(name, client)| (name, upgrade(client))).collect()
     }
 }

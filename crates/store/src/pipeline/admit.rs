@@ -9,6 +9,7 @@ use bytes::Bytes;
 use super::encoded::Encoded;
 use super::resolve::keys_read;
 use crate::core::Core;
+use crate::format::Digest;
 use crate::{Cause, Commit, CommitError, Identity, Outcome, limits};
 
 /// The most commits that wait to be ordered.
@@ -29,6 +30,8 @@ pub(crate) struct Lane {
 /// The way back to a commit's caller.
 pub(crate) struct Reply {
     pub id: Option<Identity>,
+    /// Taken only of a commit that has an identity.
+    pub digest: Digest,
     pub lane: Option<Arc<Lane>>,
     pub callback: Box<dyn FnOnce(Outcome) + Send>,
 }
@@ -154,7 +157,8 @@ impl Core {
         callback: Box<dyn FnOnce(Outcome) + Send>,
     ) {
         let valid = commit.validate(self.info.shards);
-        let reply = Reply { id: commit.id.take(), lane, callback };
+        let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(&commit));
+        let reply = Reply { id: commit.id.take(), digest, lane, callback };
         if let Err(error) = valid {
             return reply.send(Err(error));
         }

@@ -7,7 +7,8 @@ use bytes::Bytes;
 
 use super::encoded::Encoded;
 use crate::core::Core;
-use crate::format::batch::{Batch, ClientCommits, Part, Summary};
+use crate::format::Digest;
+use crate::format::batch::{Batch, ClientCommits, Identified, Part, Summary};
 use crate::{Head, Identity, Seq, ShardId};
 
 /// Entries stay in their commits' buffers until the end, when they are copied out by shard.
@@ -65,7 +66,13 @@ impl Draft {
     }
 
     /// Gives the last commit its identity. `slot` is where this batch lists the client, if it does.
-    pub fn identify(&mut self, id: &Identity, name: &Bytes, slot: Option<usize>) -> usize {
+    pub fn identify(
+        &mut self,
+        id: &Identity,
+        digest: Digest,
+        name: &Bytes,
+        slot: Option<usize>,
+    ) -> usize {
         let slot = slot.unwrap_or_else(|| {
             let client = ClientCommits {
                 name: name.clone(),
@@ -79,7 +86,8 @@ impl Draft {
         let client = &mut self.clients[slot];
         client.transient &= id.since.is_some();
         client.settled_below = client.settled_below.max(id.settled_below.min(id.number));
-        client.commits.push((id.number, self.commits.len() as u32 - 1));
+        let place = self.commits.len() as u32 - 1;
+        client.commits.push(Identified { number: id.number, place, digest });
         slot
     }
 

@@ -165,12 +165,13 @@ fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: Verdict) -> 
     let unsaved = match verdict {
         Verdict::Applied(seq) => return Ok(receipt(seq)),
         Verdict::Retry => {
-            return ledger.outcome_of(reply.id.as_ref().expect("only an identity is retried"));
+            let id = reply.id.as_ref().expect("only an identity is retried");
+            return ledger.outcome_of(id, reply.digest);
         }
         Verdict::Failed(error @ CommitError::Unknown(..)) => return Err(error),
         Verdict::Unchanged => Ok(receipt(head.seq)),
         Verdict::Failed(error) => Err(error),
     };
-    reply.id.iter().for_each(|id| ledger.decide(id, &unsaved));
+    reply.id.iter().for_each(|id| ledger.decide(id, reply.digest, &unsaved));
     unsaved
 }

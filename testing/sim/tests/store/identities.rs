@@ -1,7 +1,7 @@
 //! Once: a retried commit applies once, and an identity is decided once.
 
 use shardroot_sim::{CallKind, Fault, Rig, Survival};
-use shardroot_store::{Cause, Commit, CommitError, Expect, Identity, Store, Stream};
+use shardroot_store::{Cause, Commit, CommitError, Expect, Identity, Outcome, Store, Stream};
 
 use crate::{on_commit_log, put_in, roomy_options, strike_once};
 
@@ -19,21 +19,22 @@ fn rig() -> Rig {
     Rig::opened(1, roomy_options(4, 0))
 }
 
+const RESTARTS: [fn(&mut Rig); 4] = [
+    Rig::kill,
+    |rig| rig.power_loss(Survival::Nothing),
+    |rig| rig.close().unwrap(),
+    |rig| {
+        (0..200).for_each(|_| _ = rig.store().commit(put_in(1..4)).unwrap());
+        rig.store().compact(None).unwrap();
+        rig.power_loss(Survival::Random);
+    },
+];
+
 #[test]
 fn a_retry_returns_the_original_receipt_through_every_kind_of_restart() {
     let mut rig = rig();
     let receipts: Vec<_> = (1..=5).map(|number| rig.store().commit(count_up(number))).collect();
-    let restarts: [fn(&mut Rig); 4] = [
-        Rig::kill,
-        |rig| rig.power_loss(Survival::Nothing),
-        |rig| rig.close().unwrap(),
-        |rig| {
-            (0..200).for_each(|_| _ = rig.store().commit(put_in(1..4)).unwrap());
-            rig.store().compact(None).unwrap();
-            rig.power_loss(Survival::Random);
-        },
-    ];
-    for restart in restarts {
+    for restart in RESTARTS {
         restart(&mut rig);
         rig.open().unwrap();
         let again: Vec<_> = (1..=5).map(|number| rig.store().commit(count_up(number))).collect();
@@ -158,5 +159,49 @@ fn no_other_client_passes_a_refusal_that_a_restart_could_forget() {
         let stream = rig.store().stream();
         assert_eq!([1, 2].map(|number| send(&stream, "first", number)), ["refused", "saved"]);
         assert_eq!(send(&rig.store().stream(), "second", 1), "saved");
+    }
+}
+
+fn assert_reused(outcome: Outcome) {
+    let Err(CommitError::Invalid(why)) = &outcome else { panic!("{outcome:?}") };
+    assert!(why.contains("for a different commit"), "{why}");
+}
+
+#[test]
+fn another_commit_under_a_saved_identity_is_invalid_through_every_kind_of_restart() {
+    let mut rig = rig();
+    let receipt = rig.store().commit(count_up(1)).unwrap();
+    assert_reused(rig.store().commit(count_up(1).add(0, "count", 1)));
+    for restart in RESTARTS {
+        restart(&mut rig);
+        rig.open().unwrap();
+        assert_reused(rig.store().commit(count_up(1).add(0, "count", 1)));
+        assert_reused(rig.store().commit(Commit::new().id("client", 1)));
+        assert_eq!(rig.store().commit(count_up(1)), Ok(receipt));
+        assert_eq!(count(rig.store()), "1");
+    }
+}
+
+#[test]
+fn another_commit_that_meets_the_first_in_flight_is_invalid() {
+    for steps in 0..12 {
+        let rig = rig();
+        let (sender, answer) = std::sync::mpsc::channel();
+        rig.store().submit(count_up(1), move |outcome| sender.send(outcome).unwrap());
+        (0..steps).for_each(|_| _ = rig.world.step());
+        assert_reused(rig.store().commit(count_up(1).add(0, "count", 1)));
+        assert_eq!(answer.try_recv().unwrap().unwrap().seq, 1);
+        assert_eq!(count(rig.store()), "1");
+    }
+}
+
+#[test]
+fn another_commit_does_not_get_the_answer_of_one_that_saved_nothing() {
+    for first in [Commit::new().id("client", 1), count_up(1).when(1, "key", Expect::Present)] {
+        let rig = rig();
+        let outcome = rig.store().commit(first.clone());
+        assert_reused(rig.store().commit(count_up(1)));
+        assert_eq!(rig.store().commit(first), outcome);
+        assert_eq!(count(rig.store()), "none");
     }
 }

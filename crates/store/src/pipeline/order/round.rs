@@ -9,6 +9,7 @@ use bytes::Bytes;
 use super::{BATCH, Decided, Sequencer};
 use crate::core::Core;
 use crate::env::Pool;
+use crate::format::Digest;
 use crate::pipeline::admit::{Body, OVERLOADED, Pending, Reply};
 use crate::pipeline::encoded::Encoded;
 use crate::pipeline::finish::Verdict;
@@ -87,7 +88,7 @@ impl<'a> Round<'a> {
                         return None;
                     }
                 };
-                id.into_iter().for_each(|id| self.decide(id, &verdict));
+                id.into_iter().for_each(|id| self.decide(id, pending.reply.digest, &verdict));
                 verdict
             }
         };
@@ -127,7 +128,7 @@ impl<'a> Round<'a> {
         }
     }
 
-    fn decide(&mut self, id: &Identity, verdict: &Verdict) {
+    fn decide(&mut self, id: &Identity, digest: Digest, verdict: &Verdict) {
         let Sequencer { clients, draft, round, index, .. } = &mut *self.sequencer;
         let client = match clients.get_mut(&id.client) {
             Some(client) => client,
@@ -146,7 +147,7 @@ impl<'a> Round<'a> {
         (client.number, client.saved_by) = (id.number, None);
         if let Verdict::Applied(_) = verdict {
             let slot = client.slot.filter(|(listed, _)| listed == round).map(|(_, slot)| slot);
-            client.slot = Some((*round, draft.identify(id, &client.name, slot)));
+            client.slot = Some((*round, draft.identify(id, digest, &client.name, slot)));
             (client.saved_by, client.last_batch) = (Some(*index + 1), *index + 1);
         }
     }
