@@ -11,4 +11,5 @@ mod local_cluster;
 mod observe;
 mod requests;
 mod serve;
+mod upgrade;
 mod usage;

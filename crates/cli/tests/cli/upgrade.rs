@@ -1,0 +1,130 @@
+//! What release 0.1.0 wrote opens whole, with the same roots.
+//!
+//! The archive's bytes come from that release's binary, and never change. A partition of three
+//! took `requests.jsonl`, answered with `results.jsonl`, printed `dump.jsonl`, and was killed.
+//! Copy 2 had been killed 20 commits earlier. `backups` has two backups of copy 0.
+
+use std::fs::{self, File};
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::{Call, Node, Running, Signal, eventually, shardroot};
+
+/// The copies' names, which their directories hold.
+const ADDRS: [&str; 3] = ["127.0.1.77:7411", "127.0.1.77:7412", "127.0.1.77:7413"];
+const LAST: usize = 120;
+
+struct Released(TempDir);
+
+impl Released {
+    fn unpack() -> Self {
+        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/release-0.1.0.tar.gz");
+        let home = TempDir::new().unwrap();
+        let mut tar = Command::new("tar");
+        tar.args(["--no-same-owner", "-xzf", archive]).current_dir(&home);
+        assert!(tar.status().unwrap().success());
+        Self(home)
+    }
+
+    fn path(&self, name: impl ToString) -> std::path::PathBuf {
+        self.0.path().join(name.to_string())
+    }
+
+    fn lines(&self, name: &str) -> Vec<Value> {
+        let text = fs::read_to_string(self.path(name)).unwrap();
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    fn serve(&self) -> [Running; 3] {
+        [0, 1, 2].map(|copy| {
+            let flags = ["--cluster", "test", "--history", "1GiB", "--listen", ADDRS[copy]];
+            shardroot(["serve"]).args(flags).dir(self.path(copy)).spawn()
+        })
+    }
+
+    /// Sends the first `count` requests again, and expects the receipts that they first got.
+    fn assert_retries(&self, apply: Call, count: usize) {
+        let requests = self.lines("requests.jsonl");
+        let input: String = requests[..count].iter().map(|line| format!("{line}\n")).collect();
+        let again = apply.input(input).run().success().lines();
+        let receipt = |line: &Value| ["seq", "root", "root_seq"].map(|name| line[name].clone());
+        let first = self.lines("results.jsonl");
+        assert!(again.iter().map(receipt).eq(first[..count].iter().map(receipt)), "{again:?}");
+    }
+
+    fn assert_dump(&self, dump: Call) {
+        let (found, expected) = (dump.run().success().lines(), self.lines("dump.jsonl"));
+        assert_eq!(found[0]["root"], expected[0]["root"]);
+        let entry = |line: &Value| ["shard", "key", "value"].map(|name| line[name].clone());
+        assert!(found.iter().map(entry).eq(expected.iter().map(entry)));
+    }
+}
+
+fn at_partition(args: &[&str]) -> Call {
+    shardroot(args).args(["--addr", &ADDRS.join(",")])
+}
+
+#[test]
+fn a_partition_goes_on_with_its_data_receipts_history_and_backups() {
+    // The addresses are fixed, so runs of this test on one machine take turns.
+    let turn = File::create(std::env::temp_dir().join("shardroot-upgrade-test.lock")).unwrap();
+    turn.lock().unwrap();
+    let released = Released::unpack();
+    let mut nodes = released.serve();
+    nodes.iter().for_each(|node| drop(node.line()));
+    released.assert_dump(at_partition(&["dump"]));
+    released.assert_retries(at_partition(&["apply"]), LAST);
+
+    let saved = at_partition(&["put", "--shard", "1", "k", "v"]).run().success().last();
+
+    // The log now holds records of both formats.
+    nodes.iter_mut().for_each(|node| _ = node.stop(Signal::KILL));
+    let nodes = released.serve();
+    nodes.iter().for_each(|node| drop(node.line()));
+    released.assert_retries(at_partition(&["apply"]), LAST);
+    // The kill may have come before any disk said that the last root was returned.
+    let again = at_partition(&["apply"]).input(r#"{"ops":[]}"#).run().success().last();
+    assert_eq!(again["root"], saved["root"]);
+    for dir in [0, 1, 2].map(|copy| released.path(copy)) {
+        eventually("a copy shows the last commit", || {
+            let shown = shardroot(["observe"]).dir(&dir).run().lines().pop()?;
+            (shown["root"] == saved["root"] && shown["stale"] == false).then_some(())
+        });
+        shardroot(["verify"]).dir(&dir).run().success();
+    }
+
+    let place = released.path("backups");
+    shardroot(["backup", "--to"]).args([&place]).dir(released.path(0)).run().success();
+    let restore = shardroot(["restore", "--seq", &LAST.to_string(), "--from"]).args([&place]);
+    restore.dir(released.path("restored")).run().success();
+    released.assert_dump(shardroot(["dump"]).dir(released.path("restored")));
+}
+
+#[test]
+fn a_copy_is_read_in_place_before_any_node_has_upgraded_it() {
+    let released = Released::unpack();
+    let results = released.lines("results.jsonl");
+    for dir in [0, 1, 2].map(|copy| released.path(copy)) {
+        let shown = shardroot(["observe"]).dir(&dir).run().last();
+        let seq = shown["seq"].as_u64().unwrap() as usize;
+        assert!(seq >= 90, "{shown}");
+        assert_eq!(shown["root"], results[seq - 1]["root"]);
+        shardroot(["verify"]).dir(&dir).run().success();
+    }
+}
+
+#[test]
+fn the_backups_of_a_copy_restore_with_their_receipts() {
+    let released = Released::unpack();
+    let results = released.lines("results.jsonl");
+    for near in [30, 60, 80, 100] {
+        let (root, seq) = (&results[near - 1]["root"], &results[near - 1]["root_seq"]);
+        let restore = shardroot(["restore", "--seq", &seq.to_string(), "--from"]);
+        let restore = restore.args([released.path("backups")]).dir(released.path(near + 1000));
+        assert_eq!(&restore.run().success().last()["root"], root);
+        let server = Node::start(released.path(near + 1000), &[]);
+        released.assert_retries(server.call(["apply"]), near);
+    }
+}
