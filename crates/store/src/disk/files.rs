@@ -4,15 +4,15 @@
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use quick_cache::UnitWeighter;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 
-use super::{Disk, File, Lock, Mode, Space};
+use super::{Disk, File, Lock, Mode, Space, Watch};
 use crate::format::{Dir, Extent, Name};
-use crate::{Error, Result};
+use crate::{Error, Result, watermark};
 
 type Readers = Cache<Name, Arc<Handle>, UnitWeighter, foldhash::fast::FixedState>;
 
@@ -21,11 +21,16 @@ pub struct Files {
     disk: Arc<dyn Disk>,
     readers: Readers,
     relief: Arc<Relief>,
+    /// The writer's lock owns it, so that it ends when the store is closed.
+    watch: OnceLock<Weak<dyn Watch>>,
+    disturbance: OnceLock<Error>,
 }
 
 /// An open file that knows its name.
 pub struct Handle {
     name: Name,
+    /// Only a writer's lock has one. It comes first, so that it ends before the lock does.
+    watch: Option<Arc<dyn Watch>>,
     file: Box<dyn File>,
     relief: Arc<Relief>,
 }
@@ -63,7 +68,8 @@ impl Files {
             hasher,
             DefaultLifecycle::default(),
         );
-        Self { disk, readers, relief: Arc::default() }
+        let (relief, watch, disturbance) = Default::default();
+        Self { disk, readers, relief, watch, disturbance }
     }
 
     /// From now on, a write to a log that finds no space calls `make_room`, and tries once more.
@@ -85,14 +91,56 @@ impl Files {
     pub fn try_open(&self, name: Name, mode: Mode) -> Result<Option<Handle>> {
         let file =
             self.relief.retry(name, || name.if_present(self.disk.open(&name.path(), mode)))?;
-        Ok(file.map(|file| Handle { name, file, relief: self.relief.clone() }))
+        Ok(file.map(|file| self.handle(name, file)))
+    }
+
+    fn handle(&self, name: Name, file: Box<dyn File>) -> Handle {
+        Handle { name, watch: None, file, relief: self.relief.clone() }
+    }
+
+    /// See [`Disk::claim`].
+    pub fn claim(&self) -> Result<()> {
+        self.disk.claim().map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidInput => Error::Invalid(self.cannot_write(&error.to_string())),
+            _ => Name::Lock.failed(error),
+        })
     }
 
     /// Makes this process the directory's one writer, until the handle is dropped.
     pub fn lock_writer(&self) -> Result<Handle> {
+        self.claim()?;
         let lock = self.open(Name::Lock, Mode::CreatePrivate)?;
-        let is_ours = lock.try_lock(Lock::Exclusive, 0..1)?;
+        // A writer whose `lock` was removed still holds the watermark, as no reader can.
+        let is_ours = lock.try_lock(Lock::Exclusive, 0..1)? && watermark::read(self)?.is_none();
         is_ours.then_some(lock).ok_or_else(|| Error::Locked(self.disk.location().into()))
+    }
+
+    /// Watches the directory for as long as the writer's `lock` is held. See [`Disk::watch`].
+    pub(crate) fn watch(&self, lock: &mut Handle) -> Result<()> {
+        lock.watch = self.disk.watch().map_err(dir_error(Dir::Top))?;
+        if let Some(watch) = &lock.watch {
+            self.watch.get_or_init(|| Arc::downgrade(watch));
+        }
+        Ok(())
+    }
+
+    /// Fails if anything else has removed, moved or replaced the directory or a file in it.
+    pub(crate) fn look_for_disturbance(&self) -> Result<()> {
+        if let Some(watch) = self.watch.get().and_then(Weak::upgrade)
+            && let Some(what) = watch.look()
+        {
+            self.disturbance.get_or_init(|| Error::Unavailable(self.cannot_write(what)));
+        }
+        self.check_undisturbed()
+    }
+
+    /// What the last [look](Self::look_for_disturbance) found. It makes no system call.
+    pub(crate) fn check_undisturbed(&self) -> Result<()> {
+        self.disturbance.get().map_or(Ok(()), |error| Err(error.clone()))
+    }
+
+    fn cannot_write(&self, why: &str) -> String {
+        format!("will not write to {}: {why}", self.disk.location().display())
     }
 
     /// A shared read-only handle, from the cache if it is there.
@@ -107,7 +155,7 @@ impl Files {
             GuardResult::Value(handle) => Some(handle),
             GuardResult::Guard(place) => {
                 let file = self.disk.open_resident(&name.path())?;
-                let handle = Arc::new(Handle { name, file, relief: self.relief.clone() });
+                let handle = Arc::new(self.handle(name, file));
                 place.insert(handle.clone()).ok().map(|()| handle)
             }
             GuardResult::Timeout => None,

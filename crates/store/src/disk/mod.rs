@@ -1,12 +1,16 @@
 //! The one door to the disk. Everything that a store or an observer does to files passes here, so
 //! the same code runs on a real file system and on a simulated one.
 
+mod claim;
+mod file_system;
 mod files;
 mod os;
+mod watch;
 
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 pub use files::{Files, Handle};
 pub use os::OsDisk;
@@ -43,6 +47,27 @@ pub trait Disk: Send + Sync {
     fn sync_dir(&self, path: &Path) -> io::Result<()>;
     /// The file system's size and free space.
     fn space(&self) -> io::Result<Space>;
+    /// Ties this disk, for good, to the directory that is now at its location. Once the location
+    /// leads elsewhere, this and every change fail. A directory that is unfit for a store, or lost
+    /// in that way, gives [`InvalidInput`](io::ErrorKind::InvalidInput).
+    fn claim(&self) -> io::Result<()> {
+        Ok(())
+    }
+    /// Starts to watch the claimed directory for changes that do not come through this disk, until
+    /// the watch is dropped. `None` if nothing else can change it.
+    fn watch(&self) -> io::Result<Option<Arc<dyn Watch>>> {
+        Ok(None)
+    }
+    /// What the promises assume of the file system, and is known not to hold here.
+    fn unmet_assumptions(&self) -> Vec<String> {
+        Vec::new()
+    }
+}
+
+/// A watch on a store's directory. Once it has found a disturbance, the disk refuses every change.
+pub trait Watch: Send + Sync {
+    /// Says what was removed, moved or replaced before this call, if anything was.
+    fn look(&self) -> Option<&str>;
 }
 
 /// An open file. Dropping it releases its locks.
@@ -117,4 +142,8 @@ pub struct Space {
     pub total: u64,
     /// Bytes that an unprivileged process may still use.
     pub free: u64,
+    /// Inodes in all, or 0 if the file system sets no limit.
+    pub inodes: u64,
+    /// Inodes that an unprivileged process may still use.
+    pub free_inodes: u64,
 }

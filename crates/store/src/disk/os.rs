@@ -5,52 +5,110 @@
 use std::io::IoSliceMut;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 use std::time::Duration;
 use std::{fs, io};
 
-use rustix::fs::{Advice, CWD, FallocateFlags, OFlags, ResolveFlags, fallocate, openat2};
+use parking_lot::{Mutex, RwLock};
+use rustix::fs::{
+    Advice, AtFlags, CWD, FallocateFlags, OFlags, ResolveFlags, Stat, fallocate, mkdirat, openat,
+    openat2, renameat, statat, unlinkat,
+};
 use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, pwrite, retry_on_intr};
 
-use super::{Disk, File, Lock, Mode, Space};
+use super::claim::Claim;
+use super::file_system::FileSystem;
+use super::watch::{Disturbance, OsWatch};
+use super::{Disk, File, Lock, Mode, Space, Watch};
+use crate::format::Dir;
 
-/// A directory on a real file system. Each call looks the path up again, so an observer notices
-/// when the directory is swapped.
+/// A directory on a real file system. Until it is [claimed](Disk::claim), each call looks the path
+/// up again, so an observer notices when the directory is swapped.
 pub struct OsDisk {
     dir: PathBuf,
     sync_delay: Duration,
+    claim: OnceLock<Arc<Claim>>,
+    watch: RwLock<Weak<OsWatch>>,
+    /// Held for each sync of the commit log, where the file system cannot overlap them.
+    sync_turn: Arc<Mutex<()>>,
 }
 
 struct OsFile {
     file: fs::File,
     sync_delay: Duration,
     has_locked: AtomicBool,
+    sync_turn: Option<Arc<Mutex<()>>>,
+    disturbance: Option<Arc<Disturbance>>,
 }
 
 impl OsDisk {
     /// The directory `dir`, which need not exist yet.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        Self { dir: dir.into(), sync_delay: Duration::ZERO }
+        let (sync_delay, claim, watch, sync_turn) = Default::default();
+        Self { dir: dir.into(), sync_delay, claim, watch, sync_turn }
     }
 
     /// Makes every sync take this much longer, so that a test rig can stand in for a slower disk.
     pub fn with_sync_delay(self, sync_delay: Duration) -> Self {
         Self { sync_delay, ..self }
     }
-}
 
-/// Opens a file so that reading it does not change its access time, which would be a write. Only
-/// the file's owner may ask for that.
-fn open_untouched(options: &mut fs::OpenOptions, path: &Path, flags: i32) -> io::Result<fs::File> {
-    match options.custom_flags(flags | libc::O_NOATIME).open(path) {
-        Err(error) if error.raw_os_error() == Some(libc::EPERM) => {
-            options.custom_flags(flags).open(path)
+    fn current_watch(&self) -> Option<Arc<OsWatch>> {
+        self.watch.read().upgrade()
+    }
+
+    /// Gives `call` the nearest directory that is held open, and the way from there to `path`.
+    fn at<T>(&self, path: &Path, call: impl FnOnce(BorrowedFd<'_>, &Path) -> T) -> T {
+        let Some(claim) = self.claim.get() else { return call(CWD, &self.dir.join(path)) };
+        let watch = self.current_watch();
+        let nearest = watch.as_ref().and_then(|watch| watch.locate(path));
+        let (dir, rest) = nearest.unwrap_or((claim.dir(), path));
+        call(dir, if rest.as_os_str().is_empty() { Path::new(".") } else { rest })
+    }
+
+    /// Fails if `path` may be another store's by now. One in a watched subdirectory, as all on a
+    /// commit's way are, needs no system call.
+    fn check_may_change(&self, path: &Path) -> io::Result<()> {
+        if let Some(watch) = self.current_watch() {
+            watch.disturbance.check()?;
+            if watch.locate(path).is_some() {
+                return Ok(());
+            }
         }
-        opened => opened,
+        self.claim.get().map_or(Ok(()), |claim| claim.check())
+    }
+
+    /// Removes or renames `paths`.
+    fn change(&self, paths: &[&Path], call: impl FnOnce() -> Result<(), Errno>) -> io::Result<()> {
+        paths.iter().try_for_each(|path| self.check_may_change(path))?;
+        Ok(match self.current_watch() {
+            Some(watch) => watch.own_change(paths, call),
+            None => call(),
+        }?)
+    }
+
+    /// Opens a file so that reading it does not change its access time, which would be a write.
+    /// Only the file's owner may ask for that.
+    fn open_untouched(&self, path: &Path, flags: OFlags, mode: u32) -> io::Result<OwnedFd> {
+        Ok(self.at(path, |dir, path| {
+            let open = |flags| retry_on_intr(|| openat(dir, path, flags, mode.into()));
+            match open(flags | OFlags::CLOEXEC | OFlags::NOATIME) {
+                Err(Errno::PERM) => open(flags | OFlags::CLOEXEC),
+                opened => opened,
+            }
+        })?)
+    }
+
+    fn open_dir(&self, path: &Path) -> io::Result<OwnedFd> {
+        self.open_untouched(path, OFlags::RDONLY | OFlags::DIRECTORY, 0)
+    }
+
+    fn stat(&self, path: &Path) -> io::Result<Stat> {
+        Ok(self.at(path, |dir, path| statat(dir, path, AtFlags::empty()))?)
     }
 }
 
@@ -60,24 +118,46 @@ impl Disk for OsDisk {
     }
 
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>> {
-        let mut options = fs::OpenOptions::new();
-        options
-            .read(true)
-            .write(mode != Mode::Read)
-            .create(matches!(mode, Mode::Create | Mode::CreatePrivate))
-            .mode(if mode == Mode::CreatePrivate { 0o600 } else { 0o644 });
-        let file = open_untouched(&mut options, &self.dir.join(path), 0)?;
-        Ok(Box::new(OsFile::new(file, self.sync_delay)))
+        let (flags, permissions) = match mode {
+            Mode::Read => (OFlags::RDONLY, 0),
+            Mode::Write => (OFlags::RDWR, 0),
+            Mode::Create => (OFlags::RDWR | OFlags::CREATE, 0o644),
+            Mode::CreatePrivate => (OFlags::RDWR | OFlags::CREATE, 0o600),
+        };
+        if mode != Mode::Read {
+            self.check_may_change(path)?;
+        }
+        let file = self.open_untouched(path, flags, permissions)?;
+        let mut file = OsFile::new(file.into(), self.sync_delay);
+        file.disturbance = self.current_watch().map(|watch| watch.disturbance.clone());
+        if mode == Mode::Write
+            && self.claim.get().is_some_and(|claim| !claim.file_system.may_overlap_syncs())
+            && path.starts_with(Dir::Commits.path())
+        {
+            file.sync_turn = Some(self.sync_turn.clone());
+        }
+        Ok(Box::new(file))
     }
 
     fn open_resident(&self, path: &Path) -> Option<Box<dyn File>> {
         let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
         let no_mode = rustix::fs::Mode::empty();
-        let file = openat2(CWD, self.dir.join(path), flags, no_mode, ResolveFlags::CACHED).ok()?;
-        Some(Box::new(OsFile::new(file.into(), self.sync_delay)))
+        let file =
+            self.at(path, |dir, path| openat2(dir, path, flags, no_mode, ResolveFlags::CACHED));
+        Some(Box::new(OsFile::new(file.ok()?.into(), self.sync_delay)))
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
+        if self.claim.get().is_some() {
+            if path.as_os_str().is_empty() {
+                return Ok(());
+            }
+            self.check_may_change(path)?;
+            return match self.at(path, |dir, path| mkdirat(dir, path, 0o777.into())) {
+                Err(Errno::EXIST) => Ok(()),
+                made => Ok(made?),
+            };
+        }
         let dir = std::path::absolute(self.dir.join(path))?;
         let missing = dir.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         fs::create_dir_all(&dir)?;
@@ -90,47 +170,76 @@ impl Disk for OsDisk {
     }
 
     fn list(&self, path: &Path) -> io::Result<Vec<String>> {
-        let dir = open_untouched(
-            fs::OpenOptions::new().read(true),
-            &self.dir.join(path),
-            libc::O_DIRECTORY,
-        )?;
-        let names = rustix::fs::Dir::new(dir)?
+        let names = rustix::fs::Dir::new(self.open_dir(path)?)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
         names.filter(|name| !matches!(name.as_deref(), Ok("." | ".."))).collect()
     }
 
     fn size(&self, path: &Path) -> io::Result<u64> {
-        Ok(fs::metadata(self.dir.join(path))?.len())
+        Ok(self.stat(path)?.st_size as u64)
     }
 
     fn unbook(&self, path: &Path) {
         /// More than a file's last block and the list of its pieces take.
-        const SLACK: u64 = 64 << 10;
-        if let Ok(stat) = fs::metadata(self.dir.join(path))
-            && stat.blocks() * 512 > stat.len() + SLACK
+        const SLACK: i64 = 64 << 10;
+        if let Ok(stat) = self.stat(path)
+            && stat.st_blocks * 512 > stat.st_size + SLACK
         {
             // Only a hint: nothing depends on it.
-            let _ = self.open(path, Mode::Write).and_then(|file| file.set_size(stat.len()));
+            let _ =
+                self.open(path, Mode::Write).and_then(|file| file.set_size(stat.st_size as u64));
         }
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::rename(self.dir.join(from), self.dir.join(to))
+        self.change(&[from, to], || {
+            self.at(from, |from_dir, from| self.at(to, |dir, to| renameat(from_dir, from, dir, to)))
+        })
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(self.dir.join(path))
+        self.change(&[path], || self.at(path, |dir, path| unlinkat(dir, path, AtFlags::empty())))
     }
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
         std::thread::sleep(self.sync_delay);
-        fs::File::open(self.dir.join(path))?.sync_all()
+        fs::File::from(self.open_dir(path)?).sync_all()
     }
 
     fn space(&self) -> io::Result<Space> {
-        let stat = rustix::fs::statvfs(&self.dir)?;
-        Ok(Space { total: stat.f_blocks * stat.f_frsize, free: stat.f_bavail * stat.f_frsize })
+        let stat = match self.claim.get() {
+            Some(claim) => rustix::fs::fstatvfs(claim.dir())?,
+            None => rustix::fs::statvfs(&self.dir)?,
+        };
+        Ok(Space {
+            total: stat.f_blocks * stat.f_frsize,
+            free: stat.f_bavail * stat.f_frsize,
+            inodes: stat.f_files,
+            free_inodes: stat.f_favail,
+        })
+    }
+
+    fn claim(&self) -> io::Result<()> {
+        if let Some(claim) = self.claim.get() {
+            return claim.check();
+        }
+        let claim = Arc::new(Claim::take(&self.dir)?);
+        self.claim.get_or_init(|| claim);
+        Ok(())
+    }
+
+    fn watch(&self) -> io::Result<Option<Arc<dyn Watch>>> {
+        let Some(claim) = self.claim.get() else { return Ok(None) };
+        let watch = Arc::new(OsWatch::start(claim.clone(), &self.dir)?);
+        *self.watch.write() = Arc::downgrade(&watch);
+        Ok(Some(watch))
+    }
+
+    fn unmet_assumptions(&self) -> Vec<String> {
+        let file_system = self.open_dir(Path::new("")).and_then(|dir| FileSystem::of(dir.as_fd()));
+        let mut unmet = file_system.unwrap_or_default().unmet_assumptions();
+        unmet.extend(self.current_watch().and_then(|watch| watch.unmet_assumption()));
+        unmet
     }
 }
 
@@ -152,11 +261,13 @@ impl File for OsFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+        self.check_may_change()?;
         Ok(retry_on_intr(|| pwrite(&self.file, bytes, offset))?)
     }
 
     fn sync(&self) -> io::Result<()> {
         std::thread::sleep(self.sync_delay);
+        let _turn = self.sync_turn.as_ref().map(|turn| turn.lock());
         self.file.sync_data()
     }
 
@@ -176,10 +287,12 @@ impl File for OsFile {
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
+        self.check_may_change()?;
         self.file.set_len(size)
     }
 
     fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        self.check_may_change()?;
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match retry_on_intr(|| fallocate(&self.file, flags, range.start, range.end - range.start)) {
             Err(Errno::OPNOTSUPP) => self.write_zeros(range.start..range.end.min(self.size()?)),
@@ -188,6 +301,7 @@ impl File for OsFile {
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
+        self.check_may_change()?;
         match retry_on_intr(|| fallocate(&self.file, FallocateFlags::empty(), 0, size)) {
             Err(Errno::OPNOTSUPP) => self.write_zeros(self.size()?..size),
             allocated => Ok(allocated?),
@@ -250,7 +364,12 @@ impl Drop for OsFile {
 
 impl OsFile {
     fn new(file: fs::File, sync_delay: Duration) -> Self {
-        Self { file, sync_delay, has_locked: AtomicBool::new(false) }
+        let has_locked = AtomicBool::new(false);
+        Self { file, sync_delay, has_locked, sync_turn: None, disturbance: None }
+    }
+
+    fn check_may_change(&self) -> io::Result<()> {
+        self.disturbance.as_ref().map_or(Ok(()), |disturbance| disturbance.check())
     }
 
     /// Stands in for `fallocate`, which a file system need not have.

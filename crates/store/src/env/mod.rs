@@ -67,7 +67,7 @@ pub trait Scheduler: Send + Sync {
     /// Whether jobs run one at a time, in an order that a simulation chooses. Work that would
     /// otherwise stay on one thread is then cut into more jobs, to give it more orders to try.
     fn is_simulated(&self) -> bool {
-        true
+        false
     }
     /// Lets a long job leave the machine to others for a while. Where jobs take no time, it need not.
     fn rest(&self, _length: Duration) {}

@@ -89,10 +89,6 @@ impl Scheduler for Threads {
         self.cores
     }
 
-    fn is_simulated(&self) -> bool {
-        false
-    }
-
     fn rest(&self, length: Duration) {
         thread::sleep(length);
     }

@@ -122,11 +122,12 @@ fn lock(env: &Env, files: &Arc<Files>, options: &Options, replicated: bool) -> R
         create::new_info(env, options)?;
         files.create_dir(Dir::Top)?;
     }
-    let lock = files.lock_writer()?;
+    let mut lock = files.lock_writer()?;
     image::finish_install(files)?;
     if is_missing()? {
         create::create(env, files, options, replicated)?;
     }
+    files.watch(&mut lock)?;
     Ok(lock)
 }
 

@@ -17,6 +17,7 @@
 //! `state` decides what runs next and does no I/O. The other modules do the work.
 
 mod admit;
+mod directory;
 mod draft;
 mod encoded;
 mod finish;
@@ -169,8 +170,11 @@ impl Core {
 
     /// Tries again a rollback that the disk would not allow.
     pub fn tick_pipeline(self: &Arc<Self>) {
+        let is_disturbed = self.fail_if_disturbed();
         let mut state = self.pipeline.state.lock();
-        state.retry_rollback();
+        if !is_disturbed {
+            state.retry_rollback();
+        }
         self.wake(state);
     }
 }

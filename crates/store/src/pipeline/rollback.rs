@@ -27,7 +27,8 @@ impl Core {
             self.space.give_up_reserve();
         }
         let last = unsaved.last().map_or_else(|| self.ledger.lock().saved(), Record::position);
-        let voided = self.pipeline.writer.lock().void_after(last);
+        let undisturbed = self.files.look_for_disturbance();
+        let voided = undisturbed.and_then(|()| self.pipeline.writer.lock().void_after(last));
         if voided.is_ok() {
             let dropped = self.pipeline.state.lock().take_above(keep);
             self.undo(&dropped, &unsaved, last);

@@ -61,6 +61,7 @@ impl Core {
         let now = self.now();
         self.counters.synced(now - started);
         self.congestion.synced(now - started, now);
+        self.fail_if_disturbed();
 
         let mut state = self.pipeline.state.lock();
         if let Err(error) = result {

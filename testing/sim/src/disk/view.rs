@@ -127,7 +127,7 @@ impl Disk for View {
     fn space(&self) -> io::Result<Space> {
         self.call(CallKind::Space, Path::new(""), |disk| {
             let volume = disk.volume();
-            Ok(Space { total: volume.capacity, free: volume.free() })
+            Ok(Space { total: volume.capacity, free: volume.free(), ..Space::default() })
         })
     }
 }

@@ -277,6 +277,10 @@ impl Scheduler for Process {
         self.0.state.lock().cores
     }
 
+    fn is_simulated(&self) -> bool {
+        true
+    }
+
     fn run_one(&self) -> bool {
         if self.is_alive() {
             assert!(self.machine().world().step(), "a call waits, and no job is left to end it");

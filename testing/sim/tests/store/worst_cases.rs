@@ -102,6 +102,10 @@ impl Scheduler for Overtaken {
         self.inner.cores()
     }
 
+    fn is_simulated(&self) -> bool {
+        self.inner.is_simulated()
+    }
+
     fn run_one(&self) -> bool {
         let ran = self.inner.run_one();
         self.meddle.try_lock().into_iter().for_each(|mut meddle| meddle());

@@ -1,0 +1,146 @@
+//! Notices when anything but the store removes, moves or replaces one of its files.
+//!
+//! A store has too many files to look at, so the kernel reports changes to their directories. It
+//! queues a report before the call that made the change returns. An empty queue after a record's
+//! sync therefore proves that no change was complete before that sync ended.
+
+use std::ffi::CStr;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::fs::{Mode, OFlags, openat};
+use rustix::io::Errno;
+
+use super::Watch;
+use super::claim::{Claim, refusal};
+use crate::format::{Dir, Name};
+
+/// What was first noticed. From then on nothing is written, since another writer may have the files.
+#[derive(Default)]
+pub(super) struct Disturbance(OnceLock<String>);
+
+pub(super) struct OsWatch {
+    claim: Arc<Claim>,
+    /// A subdirectory can be swapped too, so each is reached through its own descriptor.
+    subdirs: Vec<(Dir, OwnedFd)>,
+    /// A user may have only so many queues, and a lack of them must not keep a node from starting.
+    queue: io::Result<Queue>,
+    /// The paths that the store itself is removing or renaming. Held while the queue is read.
+    own_changes: Mutex<Vec<PathBuf>>,
+    pub disturbance: Arc<Disturbance>,
+}
+
+struct Queue {
+    inotify: OwnedFd,
+    dirs: Vec<(i32, Dir)>,
+}
+
+impl Disturbance {
+    pub fn check(&self) -> io::Result<()> {
+        self.0.get().map_or(Ok(()), |what| Err(refusal(what.clone())))
+    }
+
+    fn note(&self, what: String) {
+        self.0.get_or_init(|| what);
+    }
+}
+
+impl OsWatch {
+    pub fn start(claim: Arc<Claim>, location: &Path) -> io::Result<Self> {
+        let mut subdirs = Vec::new();
+        for &dir in &Dir::ALL[1..] {
+            match openat(claim.dir(), dir.path(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+                // Recovery says whether anything in it is missed.
+                Err(Errno::NOENT) => {}
+                opened => subdirs.push((dir, opened?)),
+            }
+        }
+        let queue = Queue::open(location, subdirs.iter().map(|(dir, _)| *dir));
+        let (own_changes, disturbance) = Default::default();
+        Ok(Self { claim, subdirs, queue, own_changes, disturbance })
+    }
+
+    /// The subdirectory that holds `path`, and the rest of the path.
+    pub fn locate<'a>(&self, path: &'a Path) -> Option<(BorrowedFd<'_>, &'a Path)> {
+        let mut subdirs = self.subdirs.iter();
+        subdirs.find_map(|(dir, fd)| Some((fd.as_fd(), path.strip_prefix(dir.path()).ok()?)))
+    }
+
+    /// Runs the store's own removal or renaming of `paths`, and discards the reports of it.
+    pub fn own_change<T>(&self, paths: &[&Path], change: impl FnOnce() -> T) -> T {
+        self.own_changes.lock().extend(paths.iter().map(PathBuf::from));
+        let result = change();
+        let mut own_changes = self.own_changes.lock();
+        self.read_queue(&own_changes);
+        for path in paths {
+            let at = own_changes.iter().position(|own| own == path).expect("it was added above");
+            own_changes.swap_remove(at);
+        }
+        result
+    }
+
+    pub fn unmet_assumption(&self) -> Option<String> {
+        let error = self.queue.as_ref().err()?;
+        Some(format!(
+            "inotify is not available ({error}), so a file that is removed under the store may go \
+             unnoticed: raise fs.inotify.max_user_instances"
+        ))
+    }
+
+    fn read_queue(&self, own_changes: &[PathBuf]) {
+        let Ok(queue) = &self.queue else { return };
+        let mut buffer = [MaybeUninit::uninit(); 1024];
+        let mut reports = inotify::Reader::new(&queue.inotify, &mut buffer);
+        // The one error that this read can give says that the queue is empty.
+        while let Ok(report) = reports.next() {
+            if report.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                self.disturbance.note("more files were removed or moved than can be told".into());
+            } else if let Some(path) = queue.path_of(report.wd(), report.file_name())
+                && !own_changes.contains(&path)
+            {
+                let path = path.display();
+                self.disturbance
+                    .note(format!("{path} was removed, moved or replaced while in use"));
+            }
+        }
+    }
+}
+
+impl Watch for OsWatch {
+    fn look(&self) -> Option<&str> {
+        if let Err(lost) = self.claim.check() {
+            self.disturbance.note(lost.to_string());
+        }
+        self.read_queue(&self.own_changes.lock());
+        self.disturbance.0.get().map(String::as_str)
+    }
+}
+
+impl Queue {
+    fn open(location: &Path, subdirs: impl Iterator<Item = Dir>) -> io::Result<Self> {
+        let inotify = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
+        let watch = |path: &Path, what| inotify::add_watch(&inotify, location.join(path), what);
+        // `cp` overwrites files in place. No store writes to its lock, so that gives a copy away.
+        watch(&Name::Lock.path(), WatchFlags::MODIFY)?;
+        let changes = WatchFlags::DELETE | WatchFlags::MOVE;
+        let dirs = subdirs.chain([Dir::Top]).map(|dir| Ok((watch(dir.path(), changes)?, dir)));
+        Ok(Self { dirs: dirs.collect::<io::Result<_>>()?, inotify })
+    }
+
+    /// What a report is about, unless the store can do without that.
+    fn path_of(&self, watched: i32, entry: Option<&CStr>) -> Option<PathBuf> {
+        let Some(&(_, dir)) = self.dirs.iter().find(|(number, _)| *number == watched) else {
+            return Some(Name::Lock.path());
+        };
+        let Some(entry) = entry else { return Some(dir.path().into()) };
+        let entry = entry.to_str().ok()?;
+        let path = dir.path().join(entry);
+        let is_needed = Name::parse(dir, entry).is_some_and(|name| name != Name::Reserve);
+        (is_needed || Dir::ALL.iter().any(|dir| dir.path() == path)).then_some(path)
+    }
+}

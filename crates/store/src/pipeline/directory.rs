@@ -1,0 +1,28 @@
+//! Stops a store for good once its directory is not the one that it opened.
+//!
+//! A record in a file that has lost its name is synced, and yet no restart will find it. So the
+//! sync stage looks before it counts a record as durable, and the tick looks for an idle store.
+
+use crate::core::Core;
+use crate::{Result, Store};
+
+impl Core {
+    /// Fails the pipeline if the directory was disturbed, and says whether it was. The rollback
+    /// then fails too, so the batches in flight end unknown, and no later commit runs.
+    pub(super) fn fail_if_disturbed(&self) -> bool {
+        let Err(error) = self.files.look_for_disturbance() else { return false };
+        let mut state = self.pipeline.state.lock();
+        if !state.has_log_failed() {
+            state.fail(&error, true);
+        }
+        true
+    }
+}
+
+impl Store {
+    /// Fails if the directory, or a file that the store needs, was removed, moved or replaced since
+    /// the store was opened. Such a store writes nothing more: close it, and open it again.
+    pub fn check_directory(&self) -> Result<()> {
+        self.core.files.check_undisturbed()
+    }
+}

@@ -1,0 +1,163 @@
+//! A store whose directory is changed under it says saved no more, and touches no other store.
+
+#![expect(clippy::disallowed_methods, reason = "the tests do to real files what an operator might")]
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use shardroot_store::env::Env;
+use shardroot_store::{Commit, CommitError, Error, Options, Outcome, Store};
+use tempfile::TempDir;
+
+fn options() -> Options {
+    Options { create: true, shards: Some(4), ..Options::default() }
+}
+
+fn put(store: &Store, shard: u32) -> Outcome {
+    store.commit(Commit::new().put(shard, "key", "value"))
+}
+
+/// An open store in `volume/store`, with a table and a log.
+fn open() -> (TempDir, PathBuf, Store) {
+    let home = tempfile::tempdir().unwrap();
+    let dir = home.path().join("volume/store");
+    let store = Store::open(&dir, options()).unwrap();
+    put(&store, 0).unwrap();
+    store.compact(Some(0)).unwrap();
+    put(&store, 1).unwrap();
+    store.checkpoint().unwrap();
+    (home, dir, store)
+}
+
+fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| contents(&entry.unwrap().path())).collect(),
+        Err(_) => [(path.into(), fs::read(path).unwrap())].into(),
+    }
+}
+
+/// `part` of the store, or for `folder/*` the last numbered file in that folder.
+fn find(dir: &Path, part: &str) -> PathBuf {
+    let Some(folder) = part.strip_suffix("/*") else { return dir.join(part) };
+    let files = fs::read_dir(dir.join(folder)).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|file| file.extension().is_some()).max().unwrap()
+}
+
+fn assert_stopped(store: &Store, what: &str) {
+    for shard in [1, 2] {
+        let outcome = put(store, shard);
+        assert!(outcome.is_err(), "{what}: {outcome:?}");
+    }
+    let empty = store.commit(Commit::new());
+    assert!(matches!(empty, Err(CommitError::Refused(..))), "{what}: {empty:?}");
+    let why = store.check_directory().unwrap_err().to_string();
+    assert!(why.contains("removed, moved or replaced"), "{what}: {why}");
+}
+
+#[test]
+fn nothing_is_saved_after_any_part_is_removed_moved_or_replaced() {
+    let folders = ["commits", "logs", "tables", "manifests"];
+    let files = ["lock", "watermark", "commits/*", "logs/*", "tables/*", "manifests/*"];
+    for part in folders.into_iter().chain(files) {
+        for harm in ["removed", "moved", "replaced"] {
+            let (home, dir, store) = open();
+            let (path, aside) = (find(&dir, part), home.path().join("aside"));
+            match (harm, path.is_dir()) {
+                ("removed", true) => fs::remove_dir_all(&path),
+                ("removed", false) => fs::remove_file(&path),
+                ("moved", _) => fs::rename(&path, aside),
+                (_, true) => fs::rename(&path, aside).and_then(|()| fs::create_dir(&path)),
+                (_, false) => fs::copy(&path, &aside).and_then(|_| fs::rename(aside, &path)),
+            }
+            .unwrap();
+            assert_stopped(&store, &format!("{part} {harm}"));
+        }
+    }
+}
+
+#[test]
+fn a_store_that_takes_its_place_is_left_alone() {
+    for way in ["moved", "parent moved", "emptied", "overwritten"] {
+        let (home, dir, store) = open();
+        let (_other_home, other_dir, other) = open();
+        other.close().unwrap();
+        match way {
+            "moved" => fs::rename(&dir, home.path().join("aside")).unwrap(),
+            "parent moved" => fs::rename(dir.parent().unwrap(), home.path().join("aside")).unwrap(),
+            "emptied" => contents(&dir).keys().try_for_each(fs::remove_file).unwrap(),
+            _ => {}
+        }
+        for (file, bytes) in contents(&other_dir) {
+            let copy = dir.join(file.strip_prefix(&other_dir).unwrap());
+            fs::create_dir_all(copy.parent().unwrap()).unwrap();
+            fs::write(copy, bytes).unwrap();
+        }
+        while store.check_directory().is_ok() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let before = contents(&dir);
+        assert_stopped(&store, way);
+        drop(store);
+        assert!(contents(&dir) == before, "{way}");
+    }
+}
+
+#[test]
+fn a_writer_that_opens_again_does_not_take_the_store_in_its_place() {
+    let home = tempfile::tempdir().unwrap();
+    let dir = home.path().join("store");
+    let env = Env::os(&dir);
+    for _ in 0..2 {
+        Store::open_in(env.clone(), options()).unwrap().close().unwrap();
+    }
+    fs::rename(&dir, home.path().join("aside")).unwrap();
+    Store::open(&dir, options()).unwrap().close().unwrap();
+    assert!(matches!(Store::open_in(env, options()), Err(Error::Invalid(_))));
+}
+
+#[test]
+fn removing_the_lock_admits_no_second_writer() {
+    let (_home, dir, store) = open();
+    fs::remove_file(dir.join("lock")).unwrap();
+    assert!(matches!(Store::open(&dir, options()), Err(Error::Locked(_))));
+    let head = store.head();
+    drop(store);
+    assert_eq!(Store::open(&dir, options()).unwrap().head(), head);
+}
+
+#[test]
+fn files_that_the_store_does_not_need_may_come_and_go() {
+    let (_home, dir, store) = open();
+    for name in ["node.log", "logs/notes.txt"] {
+        fs::write(dir.join(name), "text").unwrap();
+        fs::rename(dir.join(name), dir.join("old")).unwrap();
+    }
+    fs::remove_file(dir.join("reserve")).unwrap();
+    put(&store, 2).unwrap();
+    store.close().unwrap();
+}
+
+#[test]
+fn root_does_not_write_in_the_directory_of_another_user() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("SKIPPED: it needs root");
+    }
+    let give_away = |path: &Path| std::os::unix::fs::chown(path, Some(65534), None).unwrap();
+    let (_home, dir, store) = open();
+    drop(store);
+    give_away(&dir);
+    // The store is still root's own, as in a container that is given a user's folder.
+    Store::open(&dir, options()).unwrap().close().unwrap();
+
+    give_away(&dir.join("lock"));
+    let empty = tempfile::tempdir().unwrap();
+    give_away(empty.path());
+    for dir in [&dir, empty.path()] {
+        let before = contents(dir);
+        let refused = Store::open(dir, options()).err().unwrap().to_string();
+        assert!(refused.contains("belongs to user 65534"), "{refused}");
+        assert!(contents(dir) == before);
+    }
+}
