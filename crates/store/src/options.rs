@@ -20,8 +20,10 @@ pub struct Options {
     /// [`resident_bytes`](crate::env::resident_bytes). The store then gives up as much of `memory`
     /// as it takes, up to half, to keep the whole process within `memory` and 128 MiB.
     pub resident: Option<fn() -> u64>,
-    /// Bytes of history to keep. By default, an hour of it or 2% of the disk, whichever is less.
+    /// The most bytes of history to keep. By default, 2% of the disk.
     pub history: Option<u64>,
+    /// How long to keep history, within that size. By default an hour, unless a size is given.
+    pub history_age: Option<Duration>,
     /// A batch's part of a shard up to this size is copied into the commit record, and the shard's
     /// log is synced later. A larger part is synced in the shard's log before the record.
     pub carry_limit: u64,
@@ -55,6 +57,10 @@ impl Options {
         self.history.unwrap_or(disk_bytes / 50)
     }
 
+    pub(crate) fn history_age(&self) -> Option<Duration> {
+        self.history_age.or(self.history.is_none().then_some(Duration::from_secs(3600)))
+    }
+
     /// Lowers the commit log's sizes so that it leaves a small disk to the data. History expires a
     /// segment at a time, so those are also kept to a quarter of it.
     pub(crate) fn fitted(mut self, disk_bytes: u64) -> Self {
@@ -77,6 +83,7 @@ impl Default for Options {
             memory: 1 << 30,
             resident: None,
             history: None,
+            history_age: None,
             carry_limit: 1 << 20,
             carry_cap: 8 << 20,
             checkpoint_bytes: 512 << 20,

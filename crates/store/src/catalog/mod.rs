@@ -4,8 +4,11 @@
 //! A catalog is made of copy-on-write pages. A clone is a snapshot, and the pages that two
 //! snapshots do not share are exactly those that changed, so nothing needs to visit every shard.
 
+mod ages;
 mod clients;
+mod points;
 mod shard;
+mod stopwatch;
 mod timeline;
 
 use std::collections::BTreeMap;
@@ -14,10 +17,14 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use ages::Ages;
 pub use clients::{Client, Clients, Forgotten};
+pub(crate) use points::Points;
 pub use shard::{LogFile, ShardState};
+pub use stopwatch::Stopwatch;
 pub use timeline::Timeline;
 
+use crate::env::Clock;
 use crate::format::record::{Position, Record};
 use crate::roots::HashTree;
 use crate::{Seq, ShardId};
@@ -72,6 +79,8 @@ pub struct Overview {
     pub forgotten: Forgotten,
     /// Maps dates to `seq`s.
     pub timeline: Timeline,
+    /// Maps ages to `seq`s. It belongs to this copy, and does not come from the records.
+    pub ages: Ages,
 }
 
 impl Catalog {
@@ -131,6 +140,12 @@ impl Catalog {
     /// A `seq` whose commits were all made by `wall_micros`. See [`Timeline`] for how close it is.
     pub fn seq_at(&self, wall_micros: u64) -> Seq {
         self.overview.timeline.seq_at(wall_micros, self.position())
+    }
+
+    /// Brings [`Overview::ages`] up to now. That alone is no reason for a checkpoint.
+    pub(crate) fn age(&mut self, clock: &dyn Clock) -> &Ages {
+        self.overview.ages.advance(clock, self.overview.position.head.seq);
+        &self.overview.ages
     }
 
     /// Takes in the record that follows [`position`](Self::position).

@@ -1,50 +1,56 @@
-//! Maps a date to a `seq`, for as long as the store lives, in a few thousand points.
-
-use std::sync::Arc;
+//! Maps a date to a `seq`, from the wall times in the commit records.
 
 use serde::{Deserialize, Serialize};
 
+use super::points::{Points, SECOND};
 use crate::Seq;
 use crate::format::record::Position;
 
-const SECOND: u64 = 1_000_000;
-const MOST_POINTS: usize = 4096;
-/// Thinning opens no gap wider than this fraction of its age.
-const SPACING: u64 = 64;
-
-/// Points of (wall time, last `seq` by then). An answer errs only toward an earlier `seq`, so
-/// expiry by date never takes too much: by about a second, or 2% of the date's age if that is more.
+/// When the store reached each `seq`. An answer errs toward an earlier `seq`: by about a second,
+/// or 2% of the date's age if that is more.
+///
+/// When dates go back, either the new ones are wrong or the ones that they overtook were. The
+/// later dates stand until the clock has stayed behind them for longer than they lasted themselves.
+/// So a clock that is wrong for a while, either way, leaves the dates around that stretch alone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Timeline(Arc<Vec<(u64, Seq)>>);
+pub struct Timeline {
+    pub(crate) points: Points,
+    /// While batches are dated before the last point: the date of the first of them.
+    pub(crate) behind_since: Option<u64>,
+}
 
 impl Timeline {
     /// Notes that the batch after `last` was made at `now`.
     pub(super) fn advance(&mut self, last: &Position, now: u64) {
-        let latest = self.0.last().map_or(0, |&(time, _)| time);
-        if last.head.seq == 0 || (latest..latest.saturating_add(SECOND)).contains(&now) {
+        if last.head.seq == 0 {
             return;
         }
-        let points = Arc::make_mut(&mut self.0);
-        // The clock was set back. The commits of the points dropped here count as made now.
-        points.truncate(points.partition_point(|&(time, _)| time <= now.min(last.time)));
-        points.push((last.time.min(now), last.head.seq));
-        if points.len() > MOST_POINTS {
-            let mut kept = vec![points[0]];
-            for pair in points[1..].windows(2) {
-                let (before, after) = (kept[kept.len() - 1].0, pair[1].0);
-                kept.extend((after - before > (now - after) / SPACING).then_some(pair[0]));
+        if self.behind_since.is_none() {
+            let latest = self.points.last().0;
+            if now < last.time || now >= latest.saturating_add(SECOND) {
+                self.points.push(last.time.max(latest), last.head.seq);
             }
-            kept.extend(points.last());
-            *points = kept;
+            if now >= last.time {
+                return;
+            }
+        }
+        let since = self.behind_since.map_or(now, |since| since.min(now));
+        let overtaken = self.points.all().get(self.points.count_by(since));
+        if overtaken.is_some_and(|first| now - since <= self.points.last().0 - first.0) {
+            self.behind_since = Some(since);
+        } else {
+            // The commits whose dates were in doubt count as made now.
+            self.points.truncate(self.points.count_by(now));
+            self.points.push(now, last.head.seq);
+            self.behind_since = None;
         }
     }
 
     pub(super) fn seq_at(&self, wall_micros: u64, last: &Position) -> Seq {
-        if wall_micros >= last.time {
-            return last.head.seq;
+        match wall_micros >= last.time.max(self.points.last().0) {
+            true => last.head.seq,
+            false => self.points.seq_by(wall_micros),
         }
-        let before = &self.0[..self.0.partition_point(|&(time, _)| time <= wall_micros)];
-        before.last().map_or(0, |&(_, seq)| seq)
     }
 }
 
@@ -52,27 +58,56 @@ impl Timeline {
 mod tests {
     use super::*;
     use crate::Head;
+    use crate::catalog::points::MOST_POINTS;
+
+    const START: u64 = 1_800_000_000 * SECOND;
+    const STEP: u64 = 5 * SECOND;
+    const YEAR: i64 = 365 * 86_400 * SECOND as i64;
+
+    /// A commit at each step, on a clock that is off by `error`.
+    fn timeline(commits: Seq, error: impl Fn(Seq) -> i64) -> (Timeline, Position) {
+        let (mut timeline, mut last) = (Timeline::default(), Position::default());
+        for seq in 1..=commits {
+            let time = (START + seq * STEP).saturating_add_signed(error(seq));
+            timeline.advance(&last, time);
+            last = Position { head: Head { seq, ..Head::default() }, time, ..last };
+        }
+        (timeline, last)
+    }
 
     #[test]
     fn a_month_of_commits_maps_closely_and_never_too_far() {
-        let start = 1_800_000_000 * SECOND;
-        let step = 5 * SECOND;
-        let (mut timeline, mut last) = (Timeline::default(), Position::default());
-        for seq in 1..=500_000 {
-            timeline.advance(&last, start + seq * step);
-            last = Position {
-                head: Head { seq, ..Head::default() },
-                time: start + seq * step,
-                ..last
-            };
-        }
-        assert!(timeline.0.len() <= MOST_POINTS);
+        let (timeline, last) = timeline(500_000, |_| 0);
+        assert!(timeline.points.all().len() <= MOST_POINTS);
         for exact in (0..=500_000).step_by(997) {
-            let found = timeline.seq_at(start + exact * step, &last);
+            let found = timeline.seq_at(START + exact * STEP, &last);
             assert!(
                 found <= exact && exact - found <= 1 + (500_000 - exact) / 50,
                 "{found} for {exact}"
             );
         }
+    }
+
+    #[test]
+    fn a_stretch_of_wrong_dates_leaves_those_around_it_alone() {
+        for (error, length) in [(-YEAR, 1), (YEAR, 1), (-YEAR, 50), (YEAR, 50), (-60_000_000, 50)] {
+            let wrong = 100..100 + length;
+            let (timeline, last) =
+                timeline(400, |seq| if wrong.contains(&seq) { error } else { 0 });
+            for exact in 0..=400 {
+                let found = timeline.seq_at(START + exact * STEP, &last);
+                let is_near = (99..102 + 2 * length).contains(&exact);
+                assert!(found == exact || is_near, "{found} for {exact}, off by {error}");
+                // A small error cannot be seen once the dates have passed the last right one.
+                assert!(found <= exact || error.abs() < YEAR, "{found} for {exact}");
+            }
+        }
+    }
+
+    #[test]
+    fn dates_that_are_still_behind_are_not_believed() {
+        let (timeline, last) = timeline(120, |seq| if seq >= 100 { -YEAR } else { 0 });
+        assert_eq!(timeline.seq_at(START + 50 * STEP, &last), 50);
+        assert_eq!(timeline.seq_at(START, &last), 0);
     }
 }

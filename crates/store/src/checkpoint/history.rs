@@ -15,8 +15,6 @@ use crate::format::record::Place;
 use crate::log::Reader;
 use crate::{Error, Result, Seq};
 
-const HOUR_MICROS: u64 = 3_600_000_000;
-
 /// What history would be if it began with some segment.
 #[derive(Clone, Copy)]
 pub(super) struct Start {
@@ -24,14 +22,22 @@ pub(super) struct Start {
     index: u64,
     /// That record's last commit.
     pub seq: Seq,
-    /// Every record before that one was made by this time.
-    time: u64,
+    /// The last commit before that record.
+    base_seq: Seq,
 }
 
 /// How much history may be kept before the manifest in force.
 struct Allowance {
     bytes: u64,
-    since: u64,
+    /// The commits up to this one are too old, unless it is 0.
+    old_seq: Seq,
+}
+
+impl Allowance {
+    /// Whether the records that end with commit `seq` are too old.
+    fn is_past(&self, seq: Seq) -> bool {
+        self.old_seq > 0 && seq <= self.old_seq
+    }
 }
 
 impl Core {
@@ -57,7 +63,8 @@ impl Core {
             let next = self.start_of(reclaimer, manifest, name.segment_number() + 1)?;
             let fits = kept_bytes + reclaimer.history_logs(first_index()) <= allowed.bytes;
             // An expiry that failed half way is finished, since its shard logs are about to go.
-            let is_wanted = |next: Start| next.time >= allowed.since && next.index > first_index();
+            let is_wanted =
+                |next: Start| !allowed.is_past(next.base_seq) && next.index > first_index();
             if fits && next.is_none_or(is_wanted) {
                 break;
             }
@@ -76,7 +83,7 @@ impl Core {
 
         // Only commits fill a segment, so without them the last one would never expire.
         let logs = reclaimer.history_logs(first_index());
-        let is_over = kept_bytes + logs > allowed.bytes || current.time < allowed.since;
+        let is_over = kept_bytes + logs > allowed.bytes || allowed.is_past(current.head.seq);
         if kept.is_empty() && logs > 0 && is_over && self.is_idle() && !self.is_closing() {
             self.end_segment()?;
         }
@@ -87,10 +94,9 @@ impl Core {
     /// ones fill, and each can be reused, where a checkpoint's worth at once could not.
     fn allowance(&self, cap: u64, checkpoint: Place) -> Allowance {
         let filled = size_of_all(&self.segments.within(checkpoint.segment..self.segments.in_use()));
-        let hour_ago = self.env.clock.wall_micros().saturating_sub(HOUR_MICROS);
         Allowance {
             bytes: cap.saturating_sub(filled.saturating_sub(checkpoint.offset)),
-            since: if self.options.history.is_some() { 0 } else { hour_ago },
+            old_seq: self.options.history_age().map_or(0, |age| self.seq_older_than(age)),
         }
     }
 
@@ -125,7 +131,7 @@ impl Core {
             return Ok(Some(Start {
                 index: current.index + 1,
                 seq: current.head.seq + 1,
-                time: current.time,
+                base_seq: current.head.seq,
             }));
         }
         if let Some(&start) = reclaimer.starts.get(&segment) {
@@ -138,7 +144,7 @@ impl Core {
         let start = first.map(|(record, _)| Start {
             index: record.header.index,
             seq: record.header.seq,
-            time: record.summary.time,
+            base_seq: record.summary.base_seq(),
         });
         reclaimer.starts.extend(start.map(|start| (segment, start)));
         Ok(start)

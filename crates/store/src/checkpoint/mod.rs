@@ -127,8 +127,9 @@ impl Core {
         self.hold_commits(Duration::from_millis(2).mul_f64((backlog - 3.0).clamp(0.0, 25.0)));
     }
 
-    /// Starts a checkpoint, a reclaim or the care of dirty logs, if one is due.
+    /// Ages the commits, and starts a checkpoint, a reclaim or the care of dirty logs if one is due.
     pub fn tick_checkpoints(self: &Arc<Self>) {
+        self.ledger.lock().catalog.age(&*self.env.clock);
         let mut schedule = self.checkpointer.schedule.lock();
         if self.is_closing() {
             return;

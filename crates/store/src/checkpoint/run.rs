@@ -49,6 +49,7 @@ impl Run {
     pub fn start(core: Arc<Core>, closed: bool, requests: Vec<Done>, spread: Duration) {
         let base = core.checkpointer.published();
         let mut ledger = core.ledger.lock();
+        ledger.catalog.age(&*core.env.clock);
         let catalog = ledger.catalog.clone();
         let (vouched, version, log_bytes) =
             (ledger.saved().index, ledger.version, ledger.log_bytes);

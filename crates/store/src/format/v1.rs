@@ -11,10 +11,10 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use super::manifest::{self, PageRef};
+use super::record::Position;
 use super::{Digest, Versioned};
 use crate::{Receipt, Seq, ShardId, catalog};
 
-type Overview = catalog::Overview;
 type ShardState = catalog::ShardState;
 
 #[derive(Deserialize)]
@@ -55,11 +55,32 @@ impl Versioned for manifest::Manifest {
     }
 }
 
+#[derive(Deserialize)]
+pub struct Overview {
+    info: catalog::Info,
+    replicated: bool,
+    salt: u64,
+    position: Position,
+    note: Option<(u64, Bytes)>,
+    terms: Vec<(u64, u64)>,
+    forgotten: catalog::Forgotten,
+    timeline: catalog::Points,
+}
+
 impl Versioned for catalog::Overview {
     type V1 = Overview;
 
     fn upgrade(old: Overview) -> Self {
-        old
+        let Overview { info, replicated, salt, position, note, terms, forgotten, timeline } = old;
+        // Dates are all that is known of these commits. If they all counted as new, a store that
+        // relies on expiry would fill its disk.
+        let mut dates = timeline.clone();
+        if position.head.seq > dates.last().1 {
+            dates.push(position.time.max(dates.last().0), position.head.seq);
+        }
+        let ages = catalog::Ages::dated(dates);
+        let timeline = catalog::Timeline { points: timeline, behind_since: None };
+        Self { info, replicated, salt, position, note, terms, forgotten, timeline, ages }
     }
 }
 

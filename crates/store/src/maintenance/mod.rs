@@ -5,6 +5,7 @@
 //! nothing visits every shard, and a store with nothing queued runs no job. `jobs` does the work,
 //! a bounded piece at a time. Work that fails has changed nothing, and is tried again later.
 
+mod age;
 mod compact;
 mod flushes;
 mod jobs;

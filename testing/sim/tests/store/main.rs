@@ -1,6 +1,7 @@
 //! The store's promises, checked on the simulated disk. `docs/guarantees.md` maps them to tests.
 
 mod bad_input;
+mod clocks;
 mod crashes;
 mod damage;
 mod decoders;

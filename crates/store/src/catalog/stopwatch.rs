@@ -1,0 +1,57 @@
+//! Counts time that has surely passed, whatever the wall clock says.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::env::Clock;
+
+/// How far the two clocks may disagree about a pause that is counted.
+const TOLERANCE_MICROS: u64 = 1_000_000;
+
+/// Elapsed time that can be saved, and taken up again by another process. It may run behind real
+/// time, and never ahead of it, so it is what decides whether something is old enough to delete.
+///
+/// Within a process it follows the monotonic clock. The pause between a saved reading and the next
+/// counts only if the monotonic and the wall clock agree on its length, as they do while one
+/// machine stays up. After a reboot, a long pause cannot be told from a clock that is ahead.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Stopwatch {
+    /// Microseconds counted, from an arbitrary start.
+    elapsed: u64,
+    /// What the clocks said at the last reading.
+    monotonic: u64,
+    wall: u64,
+    /// This process took that reading.
+    #[serde(skip)]
+    is_running: bool,
+}
+
+impl Stopwatch {
+    /// A reading for something of which only a date is known. The pause after it is not counted.
+    pub fn dated(wall_micros: u64) -> Self {
+        Self { elapsed: wall_micros, ..Self::default() }
+    }
+
+    /// The reading now.
+    #[must_use]
+    pub fn resume(self, clock: &dyn Clock) -> Self {
+        let (monotonic, wall) = (clock.monotonic().as_micros() as u64, clock.wall_micros());
+        let ticked = monotonic.saturating_sub(self.monotonic);
+        let passed = match wall.checked_sub(self.wall) {
+            _ if self.is_running => ticked,
+            Some(dated) if dated.abs_diff(ticked) <= TOLERANCE_MICROS => dated.min(ticked),
+            _ => 0,
+        };
+        Self { elapsed: self.elapsed.saturating_add(passed), monotonic, wall, is_running: true }
+    }
+
+    /// The time counted since `earlier`, a reading that this one was resumed from.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.elapsed.saturating_sub(earlier.elapsed))
+    }
+
+    pub(super) fn micros(self) -> u64 {
+        self.elapsed
+    }
+}

@@ -1,0 +1,122 @@
+//! A wrong wall clock may delay a deletion, and never hastens one.
+
+use std::time::Duration;
+
+use shardroot_sim::{Machine, Survival, World};
+use shardroot_store::observer::Observer;
+use shardroot_store::{Commit, Options, Seq, Store};
+
+use super::roomy_options;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const YEAR: i64 = 365 * 86_400 * 1_000_000;
+
+struct Node {
+    world: World,
+    machine: Machine,
+    store: Store,
+    options: Options,
+}
+
+impl Node {
+    fn new(options: Options) -> Self {
+        let world = World::new(1);
+        let machine = world.machine();
+        let store = Store::open_in(machine.process().env(), options.clone()).unwrap();
+        Self { world, machine, store, options }
+    }
+
+    /// Commits, and lets a minute pass, `count` times.
+    fn commit_each_minute(&self, count: u32) {
+        for _ in 0..count {
+            self.store.commit(Commit::new().append(0, "m/", vec![0; 20_000])).unwrap();
+            self.world.run_for(MINUTE);
+        }
+    }
+
+    fn reopen(&mut self) {
+        self.store = Store::open_in(self.machine.process().env(), self.options.clone()).unwrap();
+    }
+
+    /// The last commit that is over so many minutes and a half old.
+    fn older_than(&self, minutes: u32) -> Seq {
+        let age = MINUTE * minutes + MINUTE / 2;
+        self.store.seq_older_than(age)
+    }
+
+    fn history_start(&self) -> Seq {
+        Observer::open_in(self.machine.process().env(), Default::default())
+            .unwrap()
+            .history_start()
+            .unwrap()
+    }
+}
+
+#[test]
+fn no_setting_of_the_clock_changes_an_age() {
+    // The clock's error during three stretches of commits, and then when the question is asked.
+    for mask in 0..81 {
+        let errors = [1, 3, 9, 27].map(|place| (mask / place % 3 - 1) * YEAR);
+        let node = Node::new(roomy_options(1, 0));
+        for (stretch, error) in errors.into_iter().enumerate() {
+            node.machine.jump_wall_clock(error);
+            match stretch {
+                3 => assert_eq!([6, 3, 0].map(|age| node.older_than(age)), [0, 3, 6], "{errors:?}"),
+                _ => node.commit_each_minute(2),
+            }
+            node.machine.jump_wall_clock(-error);
+        }
+    }
+}
+
+#[test]
+fn one_commit_with_a_wrong_date_leaves_the_other_dates_alone() {
+    for error in [-YEAR, YEAR] {
+        let node = Node::new(roomy_options(1, 0));
+        let start = node.machine.wall_micros();
+        node.commit_each_minute(4);
+        node.machine.jump_wall_clock(error);
+        node.commit_each_minute(1);
+        node.machine.jump_wall_clock(-error);
+        node.commit_each_minute(4);
+        let at = |seconds: i64| node.store.seq_at(start.saturating_add_signed(seconds * 1_000_000));
+        assert_eq!([-30 * 86_400, 90, 450].map(at), [0, 2, 8], "off by {error}");
+    }
+}
+
+#[test]
+fn a_pause_counts_only_if_the_machine_stayed_up() {
+    let mut node = Node::new(roomy_options(1, 0));
+    node.commit_each_minute(2);
+    node.store.close().unwrap();
+    node.world.run_for(10 * MINUTE);
+    node.reopen();
+    assert_eq!([12, 11, 10].map(|age| node.older_than(age)), [0, 1, 2]);
+
+    // It comes back with the wrong year, and its monotonic clock passes the saved reading.
+    node.store.commit(Commit::new().put(0, "last", "")).unwrap();
+    node.store.close().unwrap();
+    node.machine.power_loss(Survival::Nothing);
+    node.machine.jump_wall_clock(YEAR);
+    node.world.run_for(60 * MINUTE);
+    node.reopen();
+    assert_eq!([12, 11, 0].map(|age| node.older_than(age)), [0, 1, 2]);
+    node.world.run_for(MINUTE);
+    assert_eq!([12, 0].map(|age| node.older_than(age)), [1, 3]);
+}
+
+#[test]
+fn history_lasts_its_hour_whatever_the_clock_says() {
+    for (at_commit, later) in [(0, YEAR), (-YEAR, 0), (YEAR, 0)] {
+        let options =
+            Options { history: None, segment_bytes: 16 << 10, ..roomy_options(1, 1 << 20) };
+        let node = Node::new(options);
+        node.machine.jump_wall_clock(at_commit);
+        node.commit_each_minute(5);
+        node.machine.jump_wall_clock(later - at_commit);
+        node.commit_each_minute(5);
+        assert_eq!(node.history_start(), 0);
+        node.world.run_for(55 * MINUTE - MINUTE / 2);
+        assert!((3..=5).contains(&node.history_start()), "{}", node.history_start());
+    }
+}
