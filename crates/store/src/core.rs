@@ -11,6 +11,7 @@ use crate::catalog::Info;
 use crate::checkpoint::Checkpointer;
 use crate::close::Closer;
 use crate::congestion::Congestion;
+use crate::delivery::Deliveries;
 use crate::disk::{Files, Handle};
 use crate::env::{Env, Pool};
 use crate::ledger::Ledger;
@@ -54,6 +55,7 @@ pub(crate) struct Core {
     pub visible: AtomicCell<Head>,
     /// The ledger's last returned `seq`, for those that must not wait for its lock.
     pub returned: AtomicU64,
+    pub deliveries: Deliveries,
     pub ledger: Mutex<Ledger>,
     pub pipeline: Pipeline,
     pub checkpointer: Checkpointer,
@@ -180,8 +182,9 @@ impl Core {
     /// Tells observers that all that was returned before `as_of` is released, unless a root that
     /// this run inherited may have been returned without its knowing.
     pub fn publish_time(&self, as_of: Duration) {
-        if let Some(watermark) = &*self.watermark.lock()
-            && self.knows_returned()
+        let Some(watermark) = &*self.watermark.lock() else { return };
+        let as_of = self.release_delivered(Some(watermark)).map_or(as_of, |began| began.min(as_of));
+        if self.knows_returned()
             && let Err(error) = watermark.publish_time(as_of)
         {
             tracing::warn!(%error, "observers will go stale");

@@ -31,6 +31,7 @@ mod close;
 mod commit;
 mod congestion;
 mod core;
+mod delivery;
 pub mod disk;
 pub mod env;
 mod error;
@@ -58,6 +59,7 @@ pub use bytes::Bytes;
 
 pub use catalog::Info;
 pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appended_key, limits};
+pub use delivery::{Delivery, Sending};
 pub use error::{Cause, CommitError, Error, Result};
 pub use maintenance::{Compacted, ShardStats, StorageStats};
 pub use open::Recovery;

@@ -73,7 +73,8 @@ impl Store {
         self.core.env.wait(self.send(commit, None)).unwrap_or_else(abandoned)
     }
 
-    /// Queues the commit now. The future gives its outcome, and needs no particular runtime.
+    /// Queues the commit now. The future gives its outcome, and needs no particular runtime. One
+    /// that is dropped before it completes returns no root, so observers wait for a later commit.
     pub fn commit_async(&self, commit: Commit) -> impl Future<Output = Outcome> + use<> {
         outcome(self.send(commit, None))
     }
@@ -82,20 +83,32 @@ impl Store {
     /// observers see it only afterward. `done` runs on the store's threads, so it must be quick.
     /// Calls that wait for a store fail there, and a panic ends only that callback.
     pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        self.submit_on(commit, None, done);
+        self.submit_on(commit, None, true, done);
+    }
+
+    /// As [`submit`](Self::submit), on behalf of a caller in another process. `done` does not return
+    /// the root: report through [`delivery`](Self::delivery) when the caller has been sent it.
+    pub fn forward(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
+        self.submit_on(commit, None, false, done);
     }
 
     fn submit_on(
         &self,
         commit: Commit,
         lane: Option<Arc<Lane>>,
+        returns: bool,
         done: impl FnOnce(Outcome) + Send + 'static,
     ) {
+        let done = move |outcome| {
+            done(outcome);
+            returns
+        };
         // A simulation checks answers in its callbacks, and must see those checks fail.
         if self.core.env.scheduler.is_simulated() {
             return self.core.admit(commit, lane, Box::new(done));
         }
-        let guarded = |outcome| drop(catch_unwind(AssertUnwindSafe(|| done(outcome))));
+        let guarded =
+            move |outcome| catch_unwind(AssertUnwindSafe(|| done(outcome))).unwrap_or(returns);
         self.core.admit(commit, lane, Box::new(guarded));
     }
 
@@ -106,7 +119,7 @@ impl Store {
 
     fn send(&self, commit: Commit, lane: Option<Arc<Lane>>) -> oneshot::Receiver<Outcome> {
         let (sender, receiver) = oneshot::channel();
-        self.core.admit(commit, lane, Box::new(|outcome| drop(sender.send(outcome))));
+        self.core.admit(commit, lane, Box::new(|outcome| sender.send(outcome).is_ok()));
         receiver
     }
 
@@ -260,7 +273,12 @@ impl Store {
 impl Stream {
     /// As [`Store::submit`]. The callbacks of commits that do not run may come out of order.
     pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        self.store.submit_on(commit, Some(self.lane.clone()), done);
+        self.store.submit_on(commit, Some(self.lane.clone()), true, done);
+    }
+
+    /// As [`Store::forward`].
+    pub fn forward(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
+        self.store.submit_on(commit, Some(self.lane.clone()), false, done);
     }
 
     /// As [`Store::commit_async`].

@@ -4,6 +4,7 @@ mod access;
 mod caller;
 mod intake;
 pub(crate) mod outflow;
+mod outgoing;
 mod room;
 mod streams;
 
@@ -29,12 +30,14 @@ use tonic::{Status, body::Body, service::Routes};
 use tower::Service as _;
 
 pub use access::Access;
+pub(crate) use outgoing::{Carried, Label};
 pub(crate) use streams::{Requests, frame};
 
 use crate::service::Service;
 use caller::Caller;
 use intake::Meter;
 use outflow::Outflow;
+use outgoing::Outgoing;
 use room::Rooms;
 
 /// The most connections to keep, if half of the process's descriptors is more.
@@ -126,8 +129,13 @@ impl Front {
         caller: Caller,
     ) -> hyper::Result<()> {
         let (front, settings) = (self.clone(), caller.settings(self.service.memory));
-        let dispatch = service_fn(move |request| front.dispatch(request, &caller));
-        let mut connection = settings.serve_connection(TokioIo::new(&mut stream), dispatch);
+        let outgoing = Outgoing::default();
+        let tracked = TokioIo::new(outgoing.track(&mut stream));
+        let dispatch = service_fn(move |request| {
+            let outgoing = outgoing.clone();
+            front.dispatch(request, &caller).map_ok(|response| outgoing.follow(response))
+        });
+        let mut connection = settings.serve_connection(tracked, dispatch);
         if let Some(end) = self.service.stopping.run_until_cancelled(&mut connection).await {
             return end;
         }
@@ -154,7 +162,10 @@ impl Front {
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
                 let replies = self.service.commit_stream(streams::requests(meter(request)));
-                streams::respond(replies.map_ok(|batch| frame(&batch)))
+                let label = replies.label.clone();
+                let mut response = streams::respond(replies.map_ok(|batch| frame(&batch)));
+                response.extensions_mut().insert(label);
+                response
             }
             "/shardroot.v1.Store/ReadStream" => {
                 streams::respond(self.service.read_stream(streams::requests(meter(request))))

@@ -1,7 +1,7 @@
 //! Commits, one at a time and on streams.
 //!
-//! The store releases a root to observers as soon as a commit's callback returns, so the callback
-//! itself puts the reply where the connection takes it from.
+//! Each is forwarded to the store, so its root is not returned by the callback. The reply has a
+//! [`Label`], and the connection returns the root once it has written that reply.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,12 +12,12 @@ use shardroot_wire::{Malformed, commit_status, pb, trailers};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::timeout;
 use tonic::metadata::MetadataValue;
-use tonic::{Code, Status};
+use tonic::{Code, Response, Status};
 
 use super::outbox::{Outbox, Replies};
 use super::queue::Queue;
 use super::{Service, stopped};
-use crate::net::Requests;
+use crate::net::{Carried, Label, Requests};
 
 /// How long a lone commit waits for room before it is turned away.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -39,12 +39,17 @@ impl Service {
     pub(super) async fn commit(
         self: &Arc<Self>,
         request: pb::CommitRequest,
-    ) -> Result<Receipt, Status> {
+    ) -> Result<Response<pb::Receipt>, Status> {
         let commit = request.commit.ok_or(Malformed("a request needs a commit"));
         let commit = commit.and_then(|commit| commit.attempt(request.fence));
         let commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
+        let label = Label::default();
         let outcome = match self.for_commits(&request.header.unwrap_or_default()).await {
-            Ok(store) => self.submit(&store, commit).await,
+            Ok(store) => {
+                self.submit(&store, commit).await.inspect(|&Receipt { root_seq, .. }| {
+                    label.set(Some(Carried { delivery: store.delivery(), root_seq }));
+                })
+            }
             Err(status) if status.code() == Code::Unavailable => {
                 Err(not_run(&commit, Cause::NotLeader, status.message()))
             }
@@ -56,7 +61,10 @@ impl Service {
             }
         };
         self.metrics.count_commit(&outcome);
-        outcome.map_err(|error| self.redirect(commit_status(&error)))
+        let receipt = outcome.map_err(|error| self.redirect(commit_status(&error)))?;
+        let mut response = Response::new(receipt.into());
+        response.extensions_mut().insert(label);
+        Ok(response)
     }
 
     async fn submit(self: &Arc<Self>, store: &Store, commit: Commit) -> Outcome {
@@ -64,7 +72,7 @@ impl Service {
             return Err(not_run(&commit, Cause::Overloaded, "the node's queue is full: slow down"));
         };
         let (reply, outcome) = oneshot::channel();
-        store.submit(commit, move |outcome| {
+        store.forward(commit, move |outcome| {
             reply.send(outcome).ok();
             drop(taken);
         });
@@ -101,6 +109,7 @@ impl Service {
             if store.fence() != *first_fence {
                 return Err(Status::unavailable("the leader has changed: resend"));
             }
+            outbox.delivery.get_or_init(|| store.delivery());
             let fence = fence.or(Some(*first_fence));
             let commits: Vec<Result<Commit, Malformed>> =
                 commits.into_iter().map(|commit| commit.attempt(fence)).collect();
@@ -112,7 +121,7 @@ impl Service {
                 let batch = batch.clone();
                 let reply = move |outcome| batch.0.push(position, outcome);
                 match commit {
-                    Ok(commit) => stream.submit(commit, reply),
+                    Ok(commit) => stream.forward(commit, reply),
                     Err(malformed) => reply(Err(invalid(malformed))),
                 }
             }

@@ -1,13 +1,13 @@
 //! Long reads: dumps, proofs and the change feed. They go through an observer of the node's own
-//! directory, which pins what it reads and so never holds up commits.
+//! directory, which pins what it reads and so never holds up commits. Like other reads they show
+//! all that is saved, and return no root.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use shardroot_store::observer::{Feed, Observer, ObserverOptions, Snapshot};
-use shardroot_store::{Commit, Scan, Seq, ShardId, Store};
-use shardroot_wire::pb::{self, Role};
-use shardroot_wire::repeated;
+use shardroot_store::{Scan, Seq, ShardId, Store};
+use shardroot_wire::{pb, repeated};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
@@ -55,8 +55,8 @@ impl History {
             return Ok(view);
         }
         let options = ObserverOptions { memory: MEMORY };
-        let env = store.env().clone();
-        let observer = blocking(|| Observer::open_in(env, options)).await?;
+        let store = store.clone();
+        let observer = blocking(move || Observer::of_saved(&store, options)).await?;
         let view = Arc::new(View { observer, fence });
         *shared = Arc::downgrade(&view);
         Ok(view)
@@ -111,10 +111,6 @@ impl Service {
     async fn view(&self, header: &pb::Header) -> Result<(Arc<View>, Seq), Status> {
         let store = self.for_reads(header).await?;
         let seq = store.head().seq;
-        // A root that survived a crash is hidden from observers until a commit returns it.
-        if self.standing().role == Role::Leader {
-            store.commit_async(Commit::new()).await.ok();
-        }
         let view = self.history.view(&store).await?;
         // The epoch may have ended while the observer was opened.
         self.serving(header)?;

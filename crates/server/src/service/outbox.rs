@@ -3,18 +3,19 @@
 //! The connection takes all that are waiting as one message, and is woken only by the first.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 
 use futures_util::Stream;
 use parking_lot::Mutex;
-use shardroot_store::{Outcome, Receipt};
+use shardroot_store::{Delivery, Outcome, Receipt};
 use shardroot_wire::{is_undecided, pb, root_bytes};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::Service;
+use crate::net::{Carried, Label};
 
 /// A stream takes no more commits while this many replies wait for its caller to read them.
 const UNREAD_LIMIT: usize = 16_384;
@@ -23,6 +24,8 @@ pub(super) struct Outbox {
     state: Mutex<State>,
     halt: CancellationToken,
     read: Notify,
+    /// That of the store that the stream is bound to. It is set before the first commit is taken.
+    pub delivery: OnceLock<Delivery>,
 }
 
 #[derive(Default)]
@@ -40,13 +43,14 @@ struct State {
 pub(crate) struct Replies {
     outbox: Arc<Outbox>,
     service: Arc<Service>,
+    pub label: Label,
 }
 
 impl Outbox {
     pub fn new(service: Arc<Service>) -> (Arc<Self>, Replies) {
-        let (state, halt, read) = Default::default();
-        let outbox = Arc::new(Self { state, halt, read });
-        (outbox.clone(), Replies { outbox, service })
+        let (state, halt, read, delivery, label) = Default::default();
+        let outbox = Arc::new(Self { state, halt, read, delivery });
+        (outbox.clone(), Replies { outbox, service, label })
     }
 
     /// Counts `commits` as taken, and gives the first one's position.
@@ -107,7 +111,11 @@ impl Stream for Replies {
         let outcomes = std::mem::take(&mut state.waiting);
         drop(state);
         self.outbox.read.notify_one();
-        Poll::Ready(Some(Ok(self.pack(outcomes))))
+        let batch = self.pack(outcomes);
+        let latest = batch.saved.iter().map(|group| group.root_seq).max();
+        let carried = latest.zip(self.outbox.delivery.get().cloned());
+        self.label.set(carried.map(|(root_seq, delivery)| Carried { delivery, root_seq }));
+        Poll::Ready(Some(Ok(batch)))
     }
 }
 

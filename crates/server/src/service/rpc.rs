@@ -20,7 +20,7 @@ impl store_server::Store for Rpc {
     type WatchStream = ReceiverStream<Result<pb::ChangeBatch>>;
 
     async fn commit(&self, request: Request<pb::CommitRequest>) -> Result<Response<pb::Receipt>> {
-        Ok(Response::new(self.0.commit(request.into_inner()).await?.into()))
+        self.0.commit(request.into_inner()).await
     }
 
     async fn commit_stream(

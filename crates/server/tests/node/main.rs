@@ -8,5 +8,6 @@ mod load;
 mod monitor;
 mod proxy;
 mod retries;
+mod returned;
 mod support;
 mod tls;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_channel::oneshot;
@@ -9,7 +10,13 @@ use futures_channel::oneshot;
 use super::planner::Planner;
 use crate::catalog::ShardState;
 use crate::core::Core;
-use crate::{Commit, Error, Result, Seq, ShardId, Store};
+use crate::env::Pool;
+use crate::{Error, Result, Seq, ShardId, Store};
+
+/// How long replies that are on their way get to reach their callers, and the word of that to reach
+/// a follower.
+const RETURN_WAIT: Duration = Duration::from_secs(2);
+const RETURN_POLL: Duration = Duration::from_millis(2);
 
 /// What [`Store::compact`] did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -50,16 +57,17 @@ impl Store {
     /// shard, or of all, and waits for that. Commits and reads go on meanwhile.
     ///
     /// The store gives space back by itself. This is for when a value must be gone by a known time.
+    ///
+    /// Observers must be able to read the last root that was returned. So this fails if no caller
+    /// has had a later one than the last change, as after a crash. Any commit, even an empty one,
+    /// returns it.
     pub fn compact(&self, shard: Option<ShardId>) -> Result<Compacted> {
         crate::store::may_wait()?;
         let core = &self.core;
         if let Some(shard) = shard {
             crate::commit::check_key(shard, 0, core.info.shards).map_err(Error::Invalid)?;
         }
-        if core.events.is_none() {
-            // Only returned commits are flushed, and a crash can leave the last ones unreturned.
-            self.commit(Commit::new()).map_err(|error| Error::Unavailable(error.to_string()))?;
-        }
+        core.wait_until_returned(self.head().seq)?;
         let before = core.sizes(shard);
         let (done, finished) = oneshot::channel();
         core.start_compaction(before.iter().map(|&(shard, seq, _)| (shard, seq)), done)?;
@@ -84,6 +92,24 @@ impl Store {
 }
 
 impl Core {
+    fn wait_until_returned(&self, seq: Seq) -> Result<()> {
+        let deadline = self.now() + RETURN_WAIT;
+        while self.returned.load(Ordering::SeqCst) < seq {
+            if self.is_closing() {
+                return Err(Error::closed());
+            } else if self.now() >= deadline {
+                return Err(Error::Unavailable(format!(
+                    "no commit is known to have returned seq {seq}, so observers still need what \
+                     it replaced: make a commit, even an empty one, and compact again"
+                )));
+            }
+            let (wake, woken) = oneshot::channel();
+            self.env.spawn_after(RETURN_POLL, Pool::Wait, move || _ = wake.send(()));
+            self.env.wait(woken).ok_or_else(Error::closed)?;
+        }
+        Ok(())
+    }
+
     /// Each written shard that `only` allows, with the `seq` of its last change and its size.
     fn sizes(&self, only: Option<ShardId>) -> Vec<(ShardId, Seq, u64)> {
         let catalog = {

@@ -28,7 +28,7 @@ mod turns;
 mod view;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -46,9 +46,10 @@ use self::pin::{Pin, moved_on};
 use self::source::Context;
 use self::view::View;
 use crate::catalog::Info;
+use crate::core::Core;
 use crate::disk::Files;
 use crate::env::Env;
-use crate::{Answer, Error, Page, Read, Result, Scan, Seq, ShardId, Versioned};
+use crate::{Answer, Error, Page, Read, Result, Scan, Seq, ShardId, Store, Versioned};
 
 /// A good pause between polls. It adds up to this much lag, and costs well under 1% of a core.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -91,14 +92,25 @@ impl Observer {
 
     /// Opens the store on `env`'s disk.
     pub fn open_in(env: Env, options: ObserverOptions) -> Result<Self> {
+        Self::following(env, options, Weak::new())
+    }
+
+    /// Long reads for the process that has `store` open. Like the store's own reads, and unlike any
+    /// other observer, it shows all that is saved, whether or not a commit has returned it.
+    pub fn of_saved(store: &Store, options: ObserverOptions) -> Result<Self> {
+        Self::following(store.env().clone(), options, Arc::downgrade(&store.core))
+    }
+
+    fn following(env: Env, options: ObserverOptions, own: Weak<Core>) -> Result<Self> {
         let context = Context::new(env, &options);
         // The usual failure is a lack of permission, and a bare "watermark" would not say where.
-        let (follower, info) = Follower::open(context.clone()).map_err(|error| match error {
-            Error::Io { file, source } => {
-                Error::Io { file: context.env.disk.location().join(file), source }
-            }
-            error => error,
-        })?;
+        let (follower, info) =
+            Follower::open(context.clone(), own).map_err(|error| match error {
+                Error::Io { file, source } => {
+                    Error::Io { file: context.env.disk.location().join(file), source }
+                }
+                error => error,
+            })?;
         Ok(Self(Arc::new(Shared {
             context,
             info,

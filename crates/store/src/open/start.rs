@@ -59,6 +59,7 @@ impl Opening {
             next_table: AtomicU64::new(manifest.next_table),
             visible: ledger.saved().head.into(),
             returned: AtomicU64::new(ledger.returned()),
+            deliveries: Default::default(),
             ledger: Mutex::new(ledger),
             pipeline,
             checkpointer: Checkpointer::new(manifest, checkpointed, reclaimer, started),

@@ -27,13 +27,16 @@ pub(crate) struct Lane {
     several_refused: AtomicBool,
 }
 
+/// Passes on an outcome, and says whether the commit's caller now has it.
+type Callback = Box<dyn FnOnce(Outcome) -> bool + Send>;
+
 /// The way back to a commit's caller.
 pub(crate) struct Reply {
     pub id: Option<Identity>,
     /// Taken only of a commit that has an identity.
     pub digest: Digest,
     pub lane: Option<Arc<Lane>>,
-    pub callback: Box<dyn FnOnce(Outcome) + Send>,
+    pub callback: Callback,
 }
 
 /// A commit that waits to be ordered. Its identity has moved to `reply`.
@@ -65,13 +68,20 @@ pub(super) struct Queue {
 }
 
 impl Reply {
+    /// Answers with an outcome that has no root.
     pub fn send(self, outcome: Outcome) {
+        debug_assert!(outcome.is_err(), "a receipt may return its root");
+        self.deliver(outcome);
+    }
+
+    /// Answers, and says whether the caller now has the outcome.
+    pub(super) fn deliver(self, outcome: Outcome) -> bool {
         if let (Some(lane), Err(CommitError::Unknown(cause, _))) = (&self.lane, &outcome)
             && *cause != Cause::Forgotten
         {
             lane.broken.store(true, Ordering::SeqCst);
         }
-        super::finish::as_callback(|| (self.callback)(outcome));
+        super::finish::as_callback(|| (self.callback)(outcome))
     }
 
     /// Answers an attempt that did not run. With an identity, an earlier attempt may have.
@@ -154,7 +164,7 @@ impl Core {
         self: &Arc<Self>,
         mut commit: Commit,
         lane: Option<Arc<Lane>>,
-        callback: Box<dyn FnOnce(Outcome) + Send>,
+        callback: Callback,
     ) {
         let valid = commit.validate(self.info.shards);
         let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(&commit));

@@ -1,5 +1,5 @@
 //! The finish stage: a saved batch becomes readable, then is returned, and only then is released
-//! to observers.
+//! to observers. A forwarded commit's root is returned later, by its [`Delivery`](crate::Delivery).
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -47,10 +47,11 @@ pub(crate) fn in_callback() -> bool {
     IN_CALLBACK.get()
 }
 
-pub(super) fn as_callback(callback: impl FnOnce()) {
+pub(super) fn as_callback<T>(callback: impl FnOnce() -> T) -> T {
     let outer = IN_CALLBACK.replace(true);
-    callback();
+    let result = callback();
     IN_CALLBACK.set(outer);
+    result
 }
 
 /// Answers commits whose batch may or may not come to be saved.
@@ -137,19 +138,19 @@ impl Core {
         let outcomes: Vec<(Outcome, Reply)> = replies.verdicts.into_iter().map(outcome).collect();
         drop(ledger);
 
-        let returned = outcomes
-            .iter()
-            .filter_map(|(outcome, _)| outcome.as_ref().ok())
-            .map(|receipt| receipt.root_seq);
-        let returned = returned.max();
+        let mut returned = None;
         for (outcome, reply) in outcomes {
             self.counters.answered(&outcome);
-            reply.send(outcome);
+            let root_seq = outcome.as_ref().ok().map(|receipt| receipt.root_seq);
+            if reply.deliver(outcome) {
+                returned = returned.max(root_seq);
+            }
         }
         returned.into_iter().for_each(|seq| self.release(seq, watermark));
     }
 
-    fn release(&self, seq: Seq, watermark: Option<&Watermark>) {
+    /// Lets observers show the root at `seq`, which was returned.
+    pub(crate) fn release(&self, seq: Seq, watermark: Option<&Watermark>) {
         let returned = self.ledger.lock().release(seq);
         if self.returned.load(Ordering::SeqCst) < returned {
             match watermark.map_or(Ok(()), |watermark| watermark.raise(returned)) {

@@ -230,9 +230,7 @@ impl ReplicaLog {
         let state = self.0.pipeline.state.lock();
         let leading = state.role != Role::Following && !state.is_catching_up();
         drop(state);
-        // Held while callers are answered, so no root is returned and not yet counted.
-        let _watermark = self.0.watermark.lock();
-        (leading && self.0.knows_returned()).then(|| self.returned())
+        self.0.last_returned().filter(|_| leading)
     }
 
     /// Says that a leader returned the root at `seq`. Observers get it once it is saved here.

@@ -152,6 +152,7 @@ fn answers_and_roots_match_the_model_through_flushes_merges_and_power_cuts() {
                 _ => {}
             }
         }
+        node.commit(Commit::new());
         node.store.compact(None).unwrap();
         node.check();
         node.world.run_for(SETTLE);

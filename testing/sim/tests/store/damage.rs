@@ -4,7 +4,7 @@
 use rayon::prelude::*;
 use shardroot_sim::{CARRY_LIMITS, CallKind, Model, Rig, Rng, SimDisk, Survival, tiny_options};
 use shardroot_store::format::{Dir, Name};
-use shardroot_store::{Error, Options, Scan, Store};
+use shardroot_store::{Commit, Error, Options, Scan, Store};
 
 use crate::{Context, on_commit_log, put_in, roomy_options};
 
@@ -92,6 +92,8 @@ fn judge(rig: &Rig, model: &Model, name: Name, harm: Harm) -> bool {
 fn read_everything(store: &Store, model: &Model, name: Name, harm: Harm) -> bool {
     assert_eq!(store.head(), model.head());
     let mut noticed = false;
+    // Only what has been returned can be compacted.
+    store.commit(Commit::new()).unwrap();
     // Compaction must not launder damage into a table with good checksums.
     for _ in 0..2 {
         for scan in (0..model.shards()).map(Scan::all) {
