@@ -1,6 +1,7 @@
 //! What a caller asks to have saved, and what it gets back.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,10 @@ pub mod limits {
 }
 
 /// Digits that [`Op::Append`] adds to its prefix: enough for any `seq`.
-const SEQ_DIGITS: usize = 20;
+pub(crate) const NUMBER_DIGITS: usize = 20;
+
+/// What the last [`NUMBER_DIGITS`] of a key spell. It can be more than a `seq` holds.
+pub(crate) type Number = u128;
 
 /// Conditions and operations on any shards of one store, applied all or not at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -76,7 +80,9 @@ pub enum Op {
     /// Adds `by` to a counter: a signed 64-bit number in decimal text, 0 when absent. Any other
     /// value, or an overflow, is a conflict.
     Add { shard: ShardId, key: Bytes, by: i64 },
-    /// Puts `value` under [`appended_key`] of `prefix` and the commit's `seq`.
+    /// Puts `value` under `prefix` and a number of 20 digits, after every key of that form. The
+    /// number is the commit's `seq`, as in [`appended_key`], unless such a key already has that
+    /// number or a higher one. Then it is one more than the highest.
     Append { shard: ShardId, prefix: Bytes, value: Bytes },
 }
 
@@ -118,9 +124,34 @@ pub struct Receipt {
 /// How a commit ended.
 pub type Outcome = Result<Receipt, CommitError>;
 
-/// The key that [`Op::Append`] writes: `prefix`, then `seq` as 20 decimal digits.
+/// The key that [`Op::Append`] writes, unless a key under its prefix was put with a higher number:
+/// `prefix`, then `seq` as 20 decimal digits.
 pub fn appended_key(prefix: &[u8], seq: Seq) -> Vec<u8> {
-    [prefix, format!("{seq:0SEQ_DIGITS$}").as_bytes()].concat()
+    numbered_key(prefix, seq.into())
+}
+
+pub(crate) fn numbered_key(prefix: &[u8], number: Number) -> Vec<u8> {
+    let mut key = Vec::with_capacity(prefix.len() + NUMBER_DIGITS);
+    key.extend_from_slice(prefix);
+    write!(key, "{number:0NUMBER_DIGITS$}").expect("a Vec takes any length");
+    key
+}
+
+/// The prefix and the number of a key that has the form of an appended one.
+pub(crate) fn split_number(key: &[u8]) -> Option<(&[u8], Number)> {
+    let (prefix, digits) = key.split_last_chunk::<NUMBER_DIGITS>()?;
+    let value = |half: &[u8]| half.iter().fold(0, |sum, digit| 10 * sum + u64::from(digit - b'0'));
+    // Without an early exit, the compiler checks all the digits at once.
+    digits.iter().fold(true, |all, byte| all & byte.is_ascii_digit()).then(|| {
+        let (high, low) = digits.split_at(NUMBER_DIGITS / 2);
+        (prefix, Number::from(value(high)) * 10_000_000_000 + Number::from(value(low)))
+    })
+}
+
+/// The number of `key` if that is above `version`, and otherwise 0. It stops at `Seq::MAX`.
+pub(crate) fn number_ahead(key: &[u8], version: Seq) -> Seq {
+    let ahead = split_number(key).filter(|&(_, number)| number > version.into());
+    ahead.map_or(0, |(_, number)| number.try_into().unwrap_or(Seq::MAX))
 }
 
 impl Identity {
@@ -155,7 +186,7 @@ impl Op {
             Op::DeleteRange { start, end, .. } => {
                 [start.len(), end.as_ref().map_or(0, Bytes::len), 0]
             }
-            Op::Append { prefix, value, .. } => [prefix.len() + SEQ_DIGITS, 0, value.len()],
+            Op::Append { prefix, value, .. } => [prefix.len() + NUMBER_DIGITS, 0, value.len()],
         }
     }
 }

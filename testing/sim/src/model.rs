@@ -28,7 +28,7 @@ pub enum Verdict {
     Changed(Seq),
     /// It is saved, and changed nothing.
     Unchanged,
-    /// A condition failed, or an `add` could not be done.
+    /// A condition failed, or an `add` or an `append` could not be done.
     Conflict,
 }
 
@@ -82,8 +82,12 @@ impl Model {
         }
         let mut next = Self { seq: self.seq + 1, ..self.clone() };
         let mut logs = BTreeMap::<ShardId, Vec<u8>>::new();
+        let mut put = Vec::new();
         for op in &commit.ops {
-            let Some(plain) = next.resolve(op) else { return Verdict::Conflict };
+            let Some(plain) = next.resolve(op, &put, self) else { return Verdict::Conflict };
+            if let Op::Put { shard, key, .. } = &plain {
+                put.push((*shard, key.clone()));
+            }
             let may_skip = commit.skip_unchanged && !matches!(op, Op::Append { .. });
             if !(may_skip && next.is_idle(&plain)) {
                 next.perform(&plain, logs.entry(op.shard()).or_default());
@@ -111,8 +115,9 @@ impl Model {
         }
     }
 
-    /// Turns `add` and `append` into puts. `None` for an `add` that cannot be done.
-    fn resolve(&self, op: &Op) -> Option<Op> {
+    /// Turns `add` and `append` into puts. `None` for one that cannot be done. An `append` goes after
+    /// the keys that were there `before` its commit, and those that the commit has `put` so far.
+    fn resolve(&self, op: &Op, put: &[(ShardId, Bytes)], before: &Model) -> Option<Op> {
         Some(match op.clone() {
             Op::Add { shard, key, by } => {
                 let count: i64 = match self.get(shard, &key) {
@@ -122,7 +127,16 @@ impl Model {
                 Op::Put { shard, key, value: count.checked_add(by)?.to_string().into() }
             }
             Op::Append { shard, prefix, value } => {
-                let key = [&prefix[..], format!("{:020}", self.seq).as_bytes()].concat();
+                let under = before.keys.range((shard, prefix.clone())..).map(|(place, _)| place);
+                let under = under.take_while(|(at, key)| *at == shard && key.starts_with(&prefix));
+                let numbers = under.chain(put).filter_map(|(at, key)| {
+                    let digits = key.strip_prefix(&prefix[..])?;
+                    let has_form = digits.len() == 20 && digits.iter().all(u8::is_ascii_digit);
+                    str::from_utf8(digits).ok().filter(|_| has_form && *at == shard)?.parse().ok()
+                });
+                let number = numbers.fold(self.seq.into(), |most: u128, it: u128| most.max(it + 1));
+                let digits = Some(format!("{number:020}")).filter(|digits| digits.len() == 20)?;
+                let key = [&prefix[..], digits.as_bytes()].concat();
                 Op::Put { shard, key: key.into(), value }
             }
             plain => plain,

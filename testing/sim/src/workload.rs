@@ -59,7 +59,7 @@ impl Workload {
 
     fn op(&mut self, position: usize, near: Seq) -> Op {
         let shard = self.shard();
-        match self.rng.u8(..40) {
+        match self.rng.u8(..42) {
             0..20 => Op::Put { shard, key: self.key(), value: self.value() },
             20..23 => Op::Put { shard, key: self.key(), value: "same".into() },
             23 => Op::Put { shard, key: self.key(), value: Bytes::new() },
@@ -74,6 +74,8 @@ impl Workload {
                 Op::Add { shard, key, by: self.rng.i64(-5..20) }
             }
             35 => Op::Add { shard, key: self.key(), by: 1 },
+            40 => Op::Put { shard, key: self.numbered_key(near), value: self.value() },
+            41 => Op::Delete { shard, key: self.numbered_key(near) },
             _ => {
                 Op::Append { shard, prefix: format!("log/{position}/").into(), value: self.value() }
             }
@@ -91,6 +93,19 @@ impl Workload {
             1 => Bytes::from_static(b"key/\xff\x00"),
             number => format!("key/{number}").into(),
         }
+    }
+
+    /// A key where appends go, mostly of their form, with a number that may still be ahead.
+    fn numbered_key(&mut self, near: Seq) -> Bytes {
+        let (position, number) = (self.rng.u8(..3), near + self.rng.u64(..60));
+        let digits = format!("{number:020}");
+        match self.rng.u8(..8) {
+            0 => format!("log/{position}/{digits}0"),
+            1 => format!("log/{position}/{}", &digits[..19]),
+            2 => format!("log/{position}/{}x", &digits[..19]),
+            _ => format!("log/{position}/{digits}"),
+        }
+        .into()
     }
 
     fn range(&mut self) -> (Bytes, Option<Bytes>) {

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use crate::commit::number_ahead;
 use crate::format::batch::put_op_order;
 use crate::format::entry::{self, LoggedOp};
 use crate::{Op, Seq, ShardId};
@@ -20,6 +21,8 @@ pub(super) struct Encoded {
     bytes: Vec<u8>,
     entries_at: u32,
     pub only_deletes: bool,
+    /// The highest number that any key of its puts ends in, or 0.
+    pub highest_number: Seq,
 }
 
 impl Encoded {
@@ -47,7 +50,9 @@ impl Encoded {
         }
         let only_deletes =
             ops.iter().all(|op| matches!(op, Op::Delete { .. } | Op::DeleteRange { .. }));
-        Self { bytes, entries_at, only_deletes }
+        let number = |op: &Op| if let Op::Put { key, .. } = op { number_ahead(key, 0) } else { 0 };
+        let highest_number = ops.iter().map(number).max().unwrap_or(0);
+        Self { bytes, entries_at, only_deletes, highest_number }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -59,10 +64,10 @@ impl Encoded {
         &self.bytes[..self.entries_at as usize]
     }
 
-    /// Whether it has an entry for `shard`.
-    pub fn changes(&self, shard: ShardId) -> bool {
+    /// The shards that it has entries for.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         let first = self.label(self.entries_at as usize);
-        std::iter::successors(first, |(_, entry)| self.label(entry.end)).any(|it| it.0 == shard)
+        std::iter::successors(first, |(_, entry)| self.label(entry.end)).map(|(shard, _)| shard)
     }
 
     /// The shard that the label at `at` names, and where its entry lies.

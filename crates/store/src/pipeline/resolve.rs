@@ -1,15 +1,15 @@
-//! The part of a commit that reads: its conditions, its `add`s and `skip_unchanged`.
+//! The part of a commit that reads: its conditions, its `add`s and `append`s, and `skip_unchanged`.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use crate::commit::{NUMBER_DIGITS, Number, numbered_key, split_number};
 use crate::table::Moment;
 use crate::tree::Deletes;
 use crate::{
-    Cause, Commit, CommitError, Condition, Error, Expect, Op, Seq, ShardId, Versioned,
-    appended_key, limits,
+    Cause, Commit, CommitError, Condition, Error, Expect, Op, Seq, ShardId, Versioned, limits,
 };
 
 /// Why a commit could not be resolved.
@@ -39,6 +39,14 @@ pub(super) fn keys_read(commit: &Commit) -> impl Iterator<Item = (ShardId, &Byte
     commit.conditions.iter().map(|condition| (condition.shard, &condition.key)).chain(by_ops)
 }
 
+/// The shard and prefix of each of its appends.
+pub(super) fn appends(commit: &Commit) -> impl Iterator<Item = (ShardId, &Bytes)> {
+    commit.ops.iter().filter_map(|op| match op {
+        Op::Append { shard, prefix, .. } => Some((*shard, prefix)),
+        _ => None,
+    })
+}
+
 /// Wraps a way to read stored keys, so that it fails once one commit has read too much.
 pub(super) fn metered(
     stored: impl Fn(ShardId, &[u8]) -> Result<Option<Versioned>, Stop>,
@@ -57,11 +65,13 @@ pub(super) fn metered(
 }
 
 /// Checks the conditions, and gives the operations to log if the commit becomes `seq`. `stored`
-/// reads a key as all earlier commits leave it.
+/// reads a key as all earlier commits leave it. `last_number` gives the highest number that they
+/// leave under a prefix, if that is `seq` or more.
 pub(super) fn resolve(
     commit: &Commit,
     seq: Seq,
     stored: impl Fn(ShardId, &[u8]) -> Result<Option<Versioned>, Stop>,
+    last_number: impl Fn(ShardId, &[u8]) -> Result<Option<Number>, Stop>,
 ) -> Result<Vec<Op>, Stop> {
     let stored = metered(stored);
     for (at, condition) in commit.conditions.iter().enumerate() {
@@ -69,7 +79,15 @@ pub(super) fn resolve(
     }
     let mut own =
         OwnWrites { seq, ops: Vec::with_capacity(commit.ops.len()), ..OwnWrites::default() };
+    // The numbers of `seq` or more that this commit has put so far, by shard and prefix.
+    let mut own_numbers = BTreeMap::new();
     for op in &commit.ops {
+        if let Op::Put { shard, key, .. } | Op::Add { shard, key, .. } = op
+            && let Some((prefix, number)) = split_number(key).filter(|it| it.1 >= seq.into())
+        {
+            let last = own_numbers.entry((*shard, prefix)).or_insert(number);
+            *last = number.max(*last);
+        }
         let mut current = |shard: ShardId, key: &Bytes| own.current(shard, key, &stored);
         let op = match op {
             Op::Put { shard, key, value }
@@ -90,11 +108,12 @@ pub(super) fn resolve(
                 }
                 Op::Put { shard: *shard, key: key.clone(), value }
             }
-            Op::Append { shard, prefix, value } => Op::Put {
-                shard: *shard,
-                key: appended_key(prefix, seq).into(),
-                value: value.clone(),
-            },
+            Op::Append { shard, prefix, value } => {
+                let own_last = own_numbers.get(&(*shard, &prefix[..])).copied();
+                let key =
+                    next_key(*shard, prefix, seq, last_number(*shard, prefix)?.max(own_last))?;
+                Op::Put { shard: *shard, key, value: value.clone() }
+            }
             other => other.clone(),
         };
         own.ops.push(op);
@@ -126,6 +145,16 @@ fn check(at: usize, condition: &Condition, found: Option<Versioned>) -> Result<(
         &condition.key,
         format!("{state}, and condition {at} wants {wanted}"),
     ))
+}
+
+/// The key for an append of commit `seq`, which must go after the number `last`.
+fn next_key(shard: ShardId, prefix: &[u8], seq: Seq, last: Option<Number>) -> Result<Bytes, Stop> {
+    let number = last.map_or(seq.into(), |last| last + 1);
+    if number == Number::pow(10, NUMBER_DIGITS as u32) {
+        let why = "has the highest number there is, so append cannot go after it".into();
+        return Err(conflict(shard, &numbered_key(prefix, number - 1), why));
+    }
+    Ok(numbered_key(prefix, number).into())
 }
 
 fn add(shard: ShardId, key: &[u8], counter: Option<&[u8]>, by: i64) -> Result<Bytes, Stop> {

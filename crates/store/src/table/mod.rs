@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use block::shared_prefix;
 pub(crate) use cache::Cache;
 pub(crate) use cursor::Cursor;
+pub(crate) use frame::Location;
 pub(crate) use parts::{Record, key_hash};
 pub(crate) use ranges::{Moment, Ranges};
 pub(crate) use reader::{Access, Reader, Step, Stop};
@@ -54,6 +55,9 @@ pub struct TableMeta {
     pub(crate) clipped: bool,
     /// A range delete of every version below this leaves nothing of it.
     pub(crate) horizon: Seq,
+    /// No key with a value has a number above both this and its own version, so an append with a
+    /// higher `seq` need not look here. It is `Seq::MAX` if that is not known.
+    pub(crate) ahead: Seq,
     /// Keys, with or without a value.
     pub(crate) records: u64,
     /// Keys that are marked as deleted.
@@ -64,7 +68,7 @@ pub struct TableMeta {
     pub(crate) largest: u32,
     /// Mixed into every checksum, so that another table's block does not pass.
     pub(crate) salt: u32,
-    pub(crate) top: frame::Location,
+    pub(crate) top: Location,
     #[serde(skip)]
     pub(crate) pins: pins::Pins,
 }

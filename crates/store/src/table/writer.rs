@@ -8,6 +8,7 @@ use super::frame::{self, Location};
 use super::parts::{Partition, encode_filter};
 use super::pins::Pins;
 use super::{Edge, Moment, Ranges, Record, Span, TableMeta, key_hash};
+use crate::commit::number_ahead;
 use crate::disk::{Files, Handle, Mode, STEP_BYTES};
 use crate::format::{Name, VERSION};
 use crate::{Result, Root, ShardId};
@@ -65,6 +66,7 @@ impl<'a> Writer<'a> {
             span: Span::ALL,
             clipped: false,
             horizon: 0,
+            ahead: 0,
             records: 0,
             tombstones: 0,
             has_ranges: false,
@@ -125,6 +127,9 @@ impl<'a> Writer<'a> {
         self.meta.records += 1;
         self.meta.tombstones += u64::from(record.value.is_none());
         self.meta.horizon = self.meta.horizon.max(record.seq + 1);
+        if record.value.is_some() {
+            self.meta.ahead = self.meta.ahead.max(number_ahead(key, record.seq));
+        }
         self.meta.largest = self.meta.largest.max(size as u32);
         Ok(())
     }

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 
 use crate::Seq;
+use crate::commit::number_ahead;
 use crate::format::entry::{self, Entry, HEADER, LoggedOp};
 use crate::table::{Moment, Record};
 
@@ -22,9 +23,25 @@ pub(super) struct Log {
     /// The last chunk, which has room for more.
     open: Vec<u8>,
     last_seq: Seq,
+    ahead: Ahead,
     /// Bytes that the sealed chunks take.
     sealed_bytes: usize,
     sealed: Vec<Bytes>,
+}
+
+/// The puts whose keys were [ahead](super::ahead) of their `seq`.
+#[derive(Clone, Copy, Default)]
+struct Ahead {
+    /// None of them has a higher number.
+    number: Seq,
+    /// None of them is later.
+    seq: Seq,
+}
+
+impl Ahead {
+    fn add(&mut self, other: Ahead) {
+        *self = Ahead { number: self.number.max(other.number), seq: self.seq.max(other.seq) };
+    }
 }
 
 /// Where an operation is. Later ones compare higher.
@@ -53,6 +70,11 @@ impl Log {
         self.last_seq
     }
 
+    /// No key that was [ahead](super::ahead) when it was put has a higher number.
+    pub fn ahead(&self) -> Seq {
+        self.ahead.number
+    }
+
     pub fn memory(&self) -> usize {
         self.sealed_bytes + self.open.capacity() + self.sealed.capacity() * size_of::<Bytes>()
     }
@@ -65,6 +87,13 @@ impl Log {
             }
             self.open.extend_from_slice(bytes);
             self.last_seq = entry.seq;
+            for op in entry.decoded() {
+                if let LoggedOp::Put { key, .. } = op
+                    && let number @ 1.. = number_ahead(key, entry.seq)
+                {
+                    self.ahead.add(Ahead { number, seq: entry.seq });
+                }
+            }
             if self.open.len() >= *CHUNK_BYTES.end() {
                 self.seal();
             }
@@ -107,7 +136,8 @@ impl Log {
             }
         }
         let last = log.sealed.last().and_then(|chunk| entry::entries(chunk).last());
-        Log { last_seq: last.map_or(0, |entry| entry.seq), ..log }
+        let ahead = if self.ahead.seq < *seqs.start() { Ahead::default() } else { self.ahead };
+        Log { last_seq: last.map_or(0, |entry| entry.seq), ahead, ..log }
     }
 
     fn push(&mut self, chunk: Bytes) {
@@ -123,6 +153,7 @@ impl Log {
         self.sealed.splice(..0, earlier.sealed);
         self.sealed_bytes += earlier.sealed_bytes;
         self.last_seq = self.last_seq.max(earlier.last_seq);
+        self.ahead.add(earlier.ahead);
     }
 
     fn chunk(&self, at: u32) -> &[u8] {

@@ -3,6 +3,7 @@
 //! Only the log has more than one version of a key, so a tree can be read as of any `seq` from its
 //! last flush on. Nothing here schedules anything: `maintenance` decides when to flush and merge.
 
+mod ahead;
 mod copies;
 mod cover;
 mod deletes;

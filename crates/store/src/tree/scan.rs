@@ -50,6 +50,11 @@ impl View<'_> {
         Ok(walk.page)
     }
 
+    /// Walks all the runs and learns nothing, so `at` need not be saved.
+    pub fn page(&self, scan: &Scan, at: Seq) -> Step<Page> {
+        Ok(self.walk(scan, at, self.tables.runs())?.page)
+    }
+
     fn walk(&self, scan: &Scan, at: Seq, runs: &[Run]) -> Step<Walk> {
         let end = scan.end.clone().map_or(Edge::End, Edge::Before);
         let span = Span { start: Edge::Before(scan.start.clone()), end };

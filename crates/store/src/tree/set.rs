@@ -13,9 +13,9 @@ use crate::table::{Edge, Span, TableMeta};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSet {
     /// Newest first. Of any key, an earlier run holds a later version.
-    runs: Arc<[Run]>,
+    pub(crate) runs: Arc<[Run]>,
     /// Deletes up to this `seq` may have been forgotten, once nothing older was left to hide.
-    settled: Seq,
+    pub(crate) settled: Seq,
 }
 
 /// Tables in key order, with disjoint spans. A run's range deletes never hide its own keys.

@@ -40,10 +40,13 @@ pub(super) struct Sequencer {
     unsealed: VecDeque<Weak<Batch>>,
     /// Counts the drafts.
     round: u64,
-    /// What `clients` is true for.
+    /// What `clients` and `level` are true for.
     role: Option<Role>,
     clients: HashMap<Bytes, Decided, foldhash::fast::RandomState>,
     prune_at: usize,
+    /// For each shard, whether it is known to have no key with a number above `seq`. Its appends
+    /// then take their commit's `seq`, without a look at its tree.
+    level: Vec<bool>,
     parked: Parked,
 }
 
@@ -78,6 +81,7 @@ impl Sequencer {
             role: None,
             clients: HashMap::default(),
             prune_at: CLIENTS_KEPT,
+            level: vec![false; shards as usize],
             parked: Parked::default(),
         }
     }
@@ -86,6 +90,7 @@ impl Sequencer {
     pub fn rewind(&mut self, last: Position) {
         (self.index, self.seq, self.time) = (last.index, last.head.seq, last.time);
         self.unsealed.clear();
+        self.level.fill(false);
         for client in self.clients.values_mut() {
             client.saved_by.take_if(|index| *index > last.index);
         }
@@ -198,6 +203,7 @@ impl Core {
         } else {
             if sequencer.role.replace(role) != Some(role) {
                 sequencer.clients.clear();
+                sequencer.level.fill(false);
             } else if sequencer.prune(state.saved_index) {
                 state.fence = state.fence.wrapping_add(1);
             }

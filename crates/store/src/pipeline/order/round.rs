@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 
 use super::{BATCH, Decided, Sequencer};
+use crate::commit::Number;
 use crate::core::Core;
 use crate::env::Pool;
 use crate::format::Digest;
 use crate::pipeline::admit::{Body, OVERLOADED, Pending, Reply};
 use crate::pipeline::encoded::Encoded;
 use crate::pipeline::finish::Verdict;
-use crate::pipeline::resolve::{Stop, keys_read, metered, resolve};
+use crate::pipeline::resolve::{Stop, appends, keys_read, metered, resolve};
 use crate::replica::Event;
 use crate::tree::{Lookup, Reach};
 use crate::{Cause, CommitError, Identity, Result, Seq, ShardId, Versioned, ledger};
@@ -48,7 +49,7 @@ impl<'a> Round<'a> {
                 false => self.judge(pending, Reach::Memory),
             };
             if let Some(pending) = waiting {
-                let is_warm = self.core.warm(&pending.body);
+                let is_warm = self.warm(&pending.body);
                 self.sequencer.parked.park(pending, is_warm);
             }
         }
@@ -157,10 +158,22 @@ impl<'a> Round<'a> {
         let refuse =
             |cause, message: &str| Err(Stop::Failed(CommitError::Refused(cause, message.into())));
         let (core, sequencer) = (self.core, &mut *self.sequencer);
+        let seq = sequencer.draft.seq() + 1;
         if let Body::Unresolved(commit) = body {
-            let seq = sequencer.draft.seq() + 1;
             keys_read(commit).for_each(|(shard, _)| sequencer.show(core, shard));
-            let ops = resolve(commit, seq, |shard, key| core.latest(shard, key, reach))?;
+            for (shard, _) in appends(commit) {
+                if !sequencer.level[shard as usize] {
+                    sequencer.show(core, shard);
+                    let ahead = core.tree(shard).may_reach(&core.forest, seq, reach);
+                    sequencer.level[shard as usize] = !core.found(ahead)?;
+                }
+            }
+            let last_number = |shard, prefix: &[u8]| match sequencer.level[shard as usize] {
+                true => Ok(None),
+                false => core.last_number(shard, prefix, seq, reach),
+            };
+            let ops =
+                resolve(commit, seq, |shard, key| core.latest(shard, key, reach), last_number)?;
             *body = Body::Encoded(Encoded::new(&ops));
         }
         let Body::Encoded(encoded) = std::mem::replace(body, Body::Overflowed) else {
@@ -176,7 +189,9 @@ impl<'a> Round<'a> {
                 "the disk is full; delete data or free space, and commits resume",
             );
         }
-        if let Some(shard) = self.overfull.iter().find(|&&shard| encoded.changes(shard)) {
+        if let Some(shard) =
+            self.overfull.iter().find(|&&shard| encoded.shards().any(|it| it == shard))
+        {
             let way_out = "repair it from a peer, or restore a backup";
             let message =
                 format!("shard {shard}'s log is damaged and cannot be flushed; {way_out}");
@@ -185,41 +200,62 @@ impl<'a> Round<'a> {
         if reply.follows_refusal() {
             return Err(Stop::Early);
         }
+        if encoded.highest_number > seq {
+            encoded.shards().for_each(|shard| sequencer.level[shard as usize] = false);
+        }
         Ok(Verdict::Applied(sequencer.draft.add(encoded)))
+    }
+
+    /// Reads what a commit needs into memory on another thread, and gives a flag that says when.
+    fn warm(&self, body: &Body) -> Arc<AtomicBool> {
+        let Body::Unresolved(commit) = body else { return Arc::new(true.into()) };
+        let own = |(shard, key): (ShardId, &Bytes)| (shard, key.clone());
+        let keys: Vec<_> = keys_read(commit).map(own).collect();
+        let unsure = appends(commit).filter(|&(shard, _)| !self.sequencer.level[shard as usize]);
+        let prefixes: Vec<_> = unsure.map(own).collect();
+        if keys.is_empty() && prefixes.is_empty() {
+            return Arc::new(true.into());
+        }
+        let is_warm = Arc::new(AtomicBool::new(false));
+        let (core, done, seq) =
+            (self.core.clone(), is_warm.clone(), self.sequencer.draft.seq() + 1);
+        self.core.env.spawn(Pool::Wait, move || {
+            // The order stage meets any error again, and answers with it.
+            let read = metered(|shard, key| core.latest(shard, key, Reach::Disk));
+            let _ = keys.iter().try_for_each(|(shard, key)| read(*shard, key).map(drop));
+            let _ = prefixes.iter().try_for_each(|(shard, prefix)| {
+                core.last_number(*shard, prefix, seq, Reach::Disk).map(drop)
+            });
+            done.store(true, Ordering::SeqCst);
+            let mut state = core.pipeline.state.lock();
+            state.warmed = true;
+            core.wake(state);
+        });
+        is_warm
     }
 }
 
 impl Core {
     /// A key as every ordered commit leaves it.
     fn latest(&self, shard: ShardId, key: &[u8], reach: Reach) -> Result<Option<Versioned>, Stop> {
-        let found = self.tree(shard).get(&self.forest, key, Seq::MAX, reach);
-        match found.inspect_err(|error| self.report(error))? {
+        self.found(self.tree(shard).get(&self.forest, key, Seq::MAX, reach))
+    }
+
+    /// The highest number that every ordered commit leaves under `prefix`, if it is `seq` or more.
+    fn last_number(
+        &self,
+        shard: ShardId,
+        prefix: &[u8],
+        seq: Seq,
+        reach: Reach,
+    ) -> Result<Option<Number>, Stop> {
+        self.found(self.tree(shard).last_number(&self.forest, prefix, seq, reach))
+    }
+
+    fn found<T>(&self, lookup: Result<Lookup<T>>) -> Result<T, Stop> {
+        match lookup.inspect_err(|error| self.report(error))? {
             Lookup::Found(found) => Ok(found),
             Lookup::NeedsDisk | Lookup::Gone => Err(Stop::Cold),
         }
-    }
-
-    /// Reads a commit's keys into memory on another thread, and gives a flag that says when.
-    fn warm(self: &Arc<Self>, body: &Body) -> Arc<AtomicBool> {
-        let commit = if let Body::Unresolved(commit) = body { Some(commit) } else { None };
-        let keys: Vec<_> = commit
-            .into_iter()
-            .flat_map(keys_read)
-            .map(|(shard, key)| (shard, key.clone()))
-            .collect();
-        let done = Arc::new(AtomicBool::new(keys.is_empty()));
-        if !keys.is_empty() {
-            let (core, done) = (self.clone(), done.clone());
-            self.env.spawn(Pool::Wait, move || {
-                // The order stage meets any error again, and answers with it.
-                let read = metered(|shard, key| core.latest(shard, key, Reach::Disk));
-                let _ = keys.iter().try_for_each(|(shard, key)| read(*shard, key).map(drop));
-                done.store(true, Ordering::SeqCst);
-                let mut state = core.pipeline.state.lock();
-                state.warmed = true;
-                core.wake(state);
-            });
-        }
-        done
     }
 }

@@ -1,0 +1,140 @@
+//! An append goes after every key of its own form under its prefix.
+
+use shardroot_sim::{CallKind, Fault, Rig, Survival};
+use shardroot_store::{Commit, CommitError, Scan, Store};
+
+use crate::{on_commit_log, put_in, roomy_options, strike_once};
+
+fn key(number: u128) -> String {
+    format!("m/{number:020}")
+}
+
+fn rig() -> Rig {
+    Rig::opened(1, roomy_options(4, 0))
+}
+
+/// Saves `commit` with an append under `m/` at its end, and gives the key that the append wrote.
+fn append_after(store: &Store, commit: Commit) -> String {
+    let seq = store.commit(commit.append(0, "m/", "appended")).unwrap().seq;
+    let entries = store.scan(&Scan::all(0)).unwrap().entries;
+    let own = entries.iter().find(|item| item.version == seq && item.value == "appended");
+    String::from_utf8(own.unwrap().key.to_vec()).unwrap()
+}
+
+fn append(store: &Store) -> String {
+    append_after(store, Commit::new())
+}
+
+fn import(number: u128) -> Commit {
+    Commit::new().put(0, key(number), "imported")
+}
+
+#[test]
+fn appends_follow_imported_keys_wherever_those_lie() {
+    let moves: [fn(&mut Rig); 5] = [
+        |_| {},
+        |rig| _ = rig.store().compact(None).unwrap(),
+        |rig| {
+            rig.power_loss(Survival::Nothing);
+            rig.open().unwrap();
+        },
+        |rig| {
+            rig.close().unwrap();
+            rig.open().unwrap();
+        },
+        |rig| {
+            rig.store().compact(None).unwrap();
+            rig.close().unwrap();
+            rig.open().unwrap();
+        },
+    ];
+    for number in [3, 500, u128::from(u64::MAX) + 7] {
+        for move_on in moves {
+            let mut rig = rig();
+            assert_eq!(append(rig.store()), key(1));
+            rig.store().commit(import(number)).unwrap();
+            for next in number + 1..number + 4 {
+                move_on(&mut rig);
+                assert_eq!(append(rig.store()), key(next));
+            }
+            assert_eq!(rig.store().get(0, key(number).as_bytes()).unwrap().unwrap().version, 2);
+        }
+    }
+}
+
+#[test]
+fn an_append_follows_a_put_that_is_still_in_flight_or_in_its_own_commit() {
+    for steps in 0..12 {
+        let rig = rig();
+        append(rig.store());
+        rig.store().submit(import(50), drop);
+        (0..steps).for_each(|_| _ = rig.world.step());
+        assert_eq!(append(rig.store()), key(51));
+    }
+    assert_eq!(append_after(rig().store(), import(1)), key(2));
+    assert_eq!(append_after(rig().store(), Commit::new().add(0, key(9), 1)), key(10));
+}
+
+#[test]
+fn keys_of_other_forms_and_prefixes_do_not_move_an_append() {
+    let others = ["m/9", "m/9/x", "m/5:", "m/0000000000000000009", "m/000000000000000000900", "m/name"];
+    let others = others.into_iter().map(String::from).chain([format!("m/7/{:020}", 90)]);
+    let others = others.fold(Commit::new(), |commit, key| commit.put(0, key, ""));
+    let rig = rig();
+    rig.store().commit(others.put(1, key(90), "")).unwrap();
+    assert_eq!(append(rig.store()), key(2));
+    // It is the start of a longer key.
+    rig.store().commit(import(90)).unwrap();
+    assert_eq!(append(rig.store()), key(91));
+}
+
+#[test]
+fn appends_take_their_seq_again_once_it_is_the_higher_or_the_keys_are_gone() {
+    let rig = rig();
+    rig.store().commit(import(4)).unwrap();
+    assert_eq!(append(rig.store()), key(5));
+    (3..=6).for_each(|_| _ = rig.store().commit(put_in([1])).unwrap());
+    assert_eq!(append(rig.store()), key(7));
+    rig.store().commit(import(900)).unwrap();
+    rig.store().commit(Commit::new().delete(0, key(900))).unwrap();
+    assert_eq!(append(rig.store()), key(10));
+}
+
+#[test]
+fn a_rollback_puts_a_key_ahead_again() {
+    let rig = rig();
+    rig.store().commit(import(3)).unwrap();
+    let _ = strike_once(&rig.process, Fault::Fail, |call| on_commit_log(call, CallKind::Write));
+    (2..=4).for_each(|_| rig.store().submit(put_in([1]), drop));
+    let refused = rig.store().commit(Commit::new().append(0, "m/", "refused"));
+    assert_eq!(refused.unwrap_err().kind(), "refused");
+    rig.settle();
+    assert_eq!(rig.store().head().seq, 1);
+    assert_eq!(append(rig.store()), key(4));
+}
+
+#[test]
+fn after_the_highest_number_an_append_is_a_conflict() {
+    let rig = rig();
+    let last = 10u128.pow(20) - 1;
+    rig.store().commit(import(last - 1)).unwrap();
+    assert_eq!(append(rig.store()), key(last));
+    let outcome = rig.store().commit(Commit::new().append(0, "m/", "lost"));
+    let Err(CommitError::Conflict(why)) = outcome else { panic!("{outcome:?}") };
+    assert!(why.contains(&key(last)), "{why}");
+}
+
+#[test]
+fn an_append_reads_no_table_unless_one_has_a_key_that_is_ahead() {
+    for (commit, reads) in [(import(1), false), (import(500), true)] {
+        let mut rig = rig();
+        rig.store().commit(commit).unwrap();
+        (0..20).for_each(|_| _ = append(rig.store()));
+        rig.store().compact(None).unwrap();
+        rig.close().unwrap();
+        rig.open().unwrap();
+        let append = || rig.store().commit(Commit::new().append(0, "m/", "")).unwrap();
+        let (_, calls) = rig.process.trace(append);
+        assert_eq!(calls.iter().any(|call| call.kind == CallKind::Read), reads);
+    }
+}
