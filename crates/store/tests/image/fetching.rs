@@ -228,6 +228,7 @@ fn a_new_epoch_is_a_clean_lone_store_that_keeps_its_receipts() {
     assert!(old.id == new.id && old.epoch != new.epoch);
     let store = Store::open_in(ours.process.env(), Options::default()).unwrap();
     let put = || Commit::new().put(0, "k", "v");
-    assert_eq!(store.commit(put().id("writer", 7)).unwrap().root, history.at(7).head().root);
+    assert_eq!(store.commit(history.commits[6].clone()).unwrap().root, history.at(7).head().root);
+    assert_eq!(store.commit(put().id("writer", 7)).unwrap_err().kind(), "invalid");
     assert_eq!(store.commit(put().id("writer", 11)).unwrap().seq, 11);
 }

@@ -12,6 +12,8 @@ pub const SHARDS: u32 = 6;
 
 /// The commits of one partition, one to a batch.
 pub struct History {
+    /// The commits as they were sent, in order of `seq`.
+    pub commits: Vec<Commit>,
     /// By `seq`.
     pub models: Vec<Model>,
     batches: Vec<Batch>,
@@ -51,19 +53,21 @@ impl History {
         let options = Options { shards: Some(SHARDS), ..Options::creating() };
         let store = Store::open_in(process.env(), options).unwrap();
         let origin = Source::new(observe(&process).snapshot().unwrap());
-        let mut models = vec![Model::new(SHARDS)];
+        let (mut models, mut sent) = (vec![Model::new(SHARDS)], Vec::new());
         while store.head().seq < commits {
             let (commit, mut model) = (next(store.head().seq), models.last().unwrap().clone());
             if let Verdict::Changed(seq) = model.apply(&commit) {
-                let receipt = store.commit(commit.clone().id("writer", seq)).unwrap();
+                let commit = commit.id("writer", seq);
+                let receipt = store.commit(commit.clone()).unwrap();
                 assert_eq!(receipt.root, model.head().root, "{commit:?}");
                 models.push(model);
+                sent.push(commit);
             }
         }
         store.close().unwrap();
         let mut feed = observe(&process).feed(Cursor::after(0), &[]).unwrap();
         let batches = std::iter::from_fn(|| feed.next_batch().unwrap()).map(|(_, batch)| batch);
-        Self { models, batches: batches.collect(), origin }
+        Self { commits: sent, models, batches: batches.collect(), origin }
     }
 
     pub fn at(&self, seq: Seq) -> &Model {
