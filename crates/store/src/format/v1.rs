@@ -4,18 +4,19 @@
 //! changes a stored type therefore leaves its released shape here, and converts it.
 //! An alias stands for a type that has not changed.
 
+mod shards;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Deserialize;
 
+use self::shards::ShardState;
 use super::manifest::{self, PageRef};
 use super::record::Position;
 use super::{Digest, Versioned};
 use crate::{Receipt, Seq, ShardId, catalog};
-
-type ShardState = catalog::ShardState;
 
 #[derive(Deserialize)]
 pub struct Client {
@@ -89,7 +90,7 @@ impl Versioned for BTreeMap<ShardId, catalog::ShardState> {
     type V1 = BTreeMap<ShardId, ShardState>;
 
     fn upgrade(old: Self::V1) -> Self {
-        old
+        old.into_iter().map(|(shard, state)| (shard, state.upgrade())).collect()
     }
 }
 

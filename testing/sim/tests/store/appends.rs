@@ -16,7 +16,7 @@ fn rig() -> Rig {
 /// Saves `commit` with an append under `m/` at its end, and gives the key that the append wrote.
 fn append_after(store: &Store, commit: Commit) -> String {
     let seq = store.commit(commit.append(0, "m/", "appended")).unwrap().seq;
-    let entries = store.scan(&Scan::all(0)).unwrap().entries;
+    let entries = store.scan(Scan::all(0)).unwrap().entries;
     let own = entries.iter().find(|item| item.version == seq && item.value == "appended");
     String::from_utf8(own.unwrap().key.to_vec()).unwrap()
 }
@@ -77,7 +77,8 @@ fn an_append_follows_a_put_that_is_still_in_flight_or_in_its_own_commit() {
 
 #[test]
 fn keys_of_other_forms_and_prefixes_do_not_move_an_append() {
-    let others = ["m/9", "m/9/x", "m/5:", "m/0000000000000000009", "m/000000000000000000900", "m/name"];
+    let others =
+        ["m/9", "m/9/x", "m/5:", "m/0000000000000000009", "m/000000000000000000900", "m/name"];
     let others = others.into_iter().map(String::from).chain([format!("m/7/{:020}", 90)]);
     let others = others.fold(Commit::new(), |commit, key| commit.put(0, key, ""));
     let rig = rig();

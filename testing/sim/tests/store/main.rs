@@ -1,5 +1,6 @@
 //! The store's promises, checked on the simulated disk. `docs/guarantees.md` maps them to tests.
 
+mod appends;
 mod bad_input;
 mod clocks;
 mod crashes;
