@@ -6,6 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
 use shardroot_client::{NodeStatus, pb};
+use shardroot_store::disk::{Disk, OsDisk};
 use shardroot_store::observer::Observer;
 use shardroot_store::{Head, Seq};
 
@@ -27,6 +28,8 @@ struct Directory {
     shards: u32,
     epoch: u64,
     free_bytes: u64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unmet_assumptions: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -67,6 +70,7 @@ fn of_directory(dir: &Path, out: Output) -> Result<()> {
         shards: info.shards,
         epoch: info.epoch,
         free_bytes: space.f_bavail * space.f_frsize,
+        unmet_assumptions: OsDisk::new(dir).unmet_assumptions(),
     })
 }
 
@@ -101,6 +105,7 @@ impl Node {
         let mut lines = vec![format!("\n\n{addr}  {role}  {detail}").trim_end().to_owned()];
         if let (Some(lag), Some(stats)) = (self.lag, &self.stats) {
             lines.extend(describe_stats(lag, stats));
+            lines.extend(stats.unmet_assumptions.iter().map(|what| format!("unsafe   {what}")));
         }
         lines.join("\n  ")
     }

@@ -1,7 +1,7 @@
 use serde_json::json;
 use tempfile::tempdir;
 
-use crate::support::{Node, Signal, shardroot};
+use crate::support::{Node, Signal, eventually, shardroot};
 
 #[test]
 fn a_node_stops_cleanly_and_comes_back_at_its_root() {
@@ -17,6 +17,16 @@ fn a_node_stops_cleanly_and_comes_back_at_its_root() {
     let node = Node::from(serve());
     assert_eq!([&node.ready["seq"], &node.ready["root"]], [&json!(1), &saved["root"]]);
     serve().run().fails_with("another writer");
+}
+
+#[test]
+fn an_idle_node_whose_directory_is_moved_goes_down_and_says_why() {
+    let home = tempdir().unwrap();
+    let node = Node::start(home.path().join("store"), &[]);
+    std::fs::rename(home.path().join("store"), home.path().join("aside")).unwrap();
+    let get = || node.call(["get", "--shard=1", "k", "--timeout=1s"]).run();
+    eventually("reads are refused", || get().stderr.contains("moved or replaced").then_some(()));
+    node.call(["put", "--shard=1", "k", "v", "--timeout=1s"]).run().fails_with("moved or replaced");
 }
 
 #[test]

@@ -36,6 +36,25 @@ fn a_file_system_that_cannot_punch_holes_recovers_too() {
     kill_writers(&mount.path());
 }
 
+#[test]
+fn status_names_what_the_file_system_does_not_give() {
+    for (mount, unmet) in [
+        (Mount::ext4(), None),
+        (Mount::ext4_with("^has_journal"), Some("no journal")),
+        (Mount::tmpfs("64m"), Some("in memory")),
+    ] {
+        let Some(mount) = mount else { return };
+        let node = Node::start(mount.path(), &[]);
+        let of_node = node.call(["status"]).run().success().last()["nodes"][0].take();
+        let of_directory = shardroot(["status"]).dir(mount.path()).run().success().last();
+        for status in [of_node, of_directory] {
+            let said = status["unmet_assumptions"][0].as_str();
+            assert_eq!(said.is_some(), unmet.is_some(), "{status}");
+            assert!(said.unwrap_or_default().contains(unmet.unwrap_or_default()), "{status}");
+        }
+    }
+}
+
 fn kill_writers(dir: &Path) {
     let mut load = Load::new(1);
     for life in 0..6 {

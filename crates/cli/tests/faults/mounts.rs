@@ -37,9 +37,14 @@ fn run(command: &mut Command) -> Result<(), String> {
 impl Mount {
     /// ext4 on a loop device, or `None` if the test must be skipped.
     pub fn ext4() -> Option<Self> {
+        Self::ext4_with("has_journal")
+    }
+
+    /// The same, made with `features`.
+    pub fn ext4_with(features: &str) -> Option<Self> {
         Self::new(|mount| {
             File::create(mount.image()).unwrap().set_len(1 << 30).unwrap();
-            run(Command::new("mkfs.ext4").arg("-q").arg(mount.image()))?;
+            run(Command::new("mkfs.ext4").args(["-q", "-O", features]).arg(mount.image()))?;
             mount.mount_image()
         })
     }

@@ -9,11 +9,13 @@ use super::Service;
 use crate::Standing;
 
 impl Service {
-    /// The replica's standing, which is down once the node is stopping.
+    /// The replica's standing, which is down once the node is stopping or has lost its directory.
     pub fn standing(&self) -> Standing {
         let mut standing = self.replica.standing();
         if self.stopping.is_cancelled() {
             (standing.role, standing.detail) = (Role::Down, Some("it is stopping".into()));
+        } else if let Some(Err(error)) = self.replica.store().map(|it| it.check_directory()) {
+            (standing.role, standing.detail) = (Role::Down, Some(error.to_string().into()));
         }
         standing
     }

@@ -49,7 +49,7 @@ impl Claim {
             // A failing disk says nothing about the path, and the descriptor is safe to go on with.
             Err(_) => true,
         };
-        let lost = "it or its `lock` file was removed, moved or replaced while in use";
+        let lost = "it or its `lock` file was removed, moved or replaced while in use; start again";
         if is_ours { Ok(()) } else { Err(refusal(lost.into())) }
     }
 }

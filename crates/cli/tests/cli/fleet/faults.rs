@@ -147,6 +147,23 @@ fn an_old_disk_does_not_outvote_a_commit_that_it_lost() {
 }
 
 #[test]
+fn a_replica_heals_a_removed_folder_and_leaves_a_directory_that_is_not_its_own() {
+    let mut rig = Rig::three(&[]);
+    let [leader, follower, _] = rig.roles();
+    rig.put(leader, 0, "first").run().success();
+    fs::rename(rig.path(leader).join("commits"), rig.path("commits")).unwrap();
+    rig.put(follower, 0, "second").run().success();
+    eventually("its log is back", || rig.path(leader).join("commits").exists().then_some(()));
+    rig.healthy();
+
+    fs::rename(rig.path(follower), rig.path("aside")).unwrap();
+    fs::create_dir(rig.path(follower)).unwrap();
+    assert!(!rig.take(follower).wait().success());
+    assert_eq!(fs::read_dir(rig.path(follower)).unwrap().count(), 0);
+    assert_eq!(rig.get(leader, 0), "second");
+}
+
+#[test]
 fn no_commit_fails_during_a_rolling_restart() {
     let mut rig = Rig::three(&[]);
     let mut traffic = rig.traffic();
