@@ -73,7 +73,9 @@ def audit(client: Client, state: Path | None) -> None:
         seq, roots = load(state)
         source = f"if {state} is this partition's, its history"
 
-    changes = (change for batch in client.watch(seq) for change in batch.changes)
+    # The roots below show whether `seq` is of this history.
+    feed = client.watch(f"{seq}@{info.origin}")
+    changes = (change for batch in feed for change in batch.changes)
     while seq < info.head.seq:
         change, seq = next(changes), seq + 1
         if change.seq != seq:

@@ -144,9 +144,9 @@ class Lanternpost:
         client, shard = self.partitions[source], self.shard(f"outbox/{target}/")
         while True:
             try:
-                seq = client.info().head.seq
+                cursor = client.info().cursor
                 self.relay(source, target)
-                for batch in client.watch(seq, [shard]):
+                for batch in client.watch(cursor, [shard]):
                     if batch.changes:
                         self.relay(source, target)
             except shardroot.Error as error:

@@ -1,13 +1,14 @@
 //! Makes a backup: copies what the place lacks, then writes the record.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rayon::prelude::*;
 use shardroot_store::image::{Blob, BlobKind, Piece, Source};
-use shardroot_store::observer::Snapshot;
+use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{Head, Root, ShardId};
 
+use crate::line::{self, Owner};
 use crate::pack::{self, Chunk, Class, Needs, PackId, Packer, Stock};
 use crate::record::{self, Contents, History, Numbers, Record, Stored};
 use crate::work::Meter;
@@ -25,6 +26,9 @@ pub struct Scope {
     pub full: bool,
     /// Leaves out the commits since the last backup, so only the backup's own root can be restored.
     pub skip_history: bool,
+    /// Goes on though the place's backups are of another copy of the store, or of another history.
+    /// From then on a restore gives this one, and the other is refused.
+    pub take_over: bool,
 }
 
 /// A backup that is complete and durable.
@@ -55,24 +59,39 @@ struct Copier<'a> {
 }
 
 /// Backs up the root of `snapshot`. If it is interrupted, the next one reuses what it copied.
+///
+/// If the commits since the last backup are wanted and gone, the backup is made all the same, and
+/// the result is [`Error::Gap`].
 pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> Result<Made> {
+    let (owner, current_at) = (Owner::of(&snapshot)?, current_at(&snapshot)?);
     let snapshot = snapshot.in_background()?;
     let source = Source::new(snapshot.clone());
     let (image, numbers) = (source.image(), Numbers::list(place)?);
     let number = numbers.newest() + 1;
-    let parent = newest_readable(place, &numbers)?;
-    parent.as_ref().map_or(Ok(()), |parent| check_follows(place, parent, &source))?;
+    let last = newest_readable(place, &numbers)?;
     let stock = Stock::list(place)?;
     // A prune may take any backup but the newest, at any time.
-    let parent = match parent.filter(|parent| parent.number == numbers.newest()) {
+    let parent = match last.as_ref().filter(|last| last.number == numbers.newest()) {
         Some(record) => unless_damaged(record.contents(place, &stock))?.map(|it| (record, it)),
         None => None,
     };
-    // An earlier epoch has tables to share, but its history leads elsewhere.
-    let base = parent.as_ref().filter(|(record, _)| record.info == image.info());
-    if let Some((same, _)) = base.filter(|(record, _)| record.head == image.head() && !scope.full)
+    let line = match &last {
+        Some(last) => {
+            let image = parent.as_ref().map(|(_, contents)| &contents.image);
+            line::continued(place, (last, image), (&snapshot, &owner), scope.take_over)?
+        }
+        None => None,
+    };
+    // Another line has tables to share, but its history leads elsewhere.
+    let base = parent.as_ref().map(|&(record, _)| record).filter(|_| line.is_some());
+    let is_repeat = |base: &&Record| {
+        let same_owner = base.owner == Some(owner) || !scope.take_over;
+        base.head == image.head() && base.label() == owner.label && same_owner && !scope.full
+    };
+    if let Some(same) = base.filter(is_repeat)
         && unless_damaged(stock.meets(&same.needs))?.is_some()
     {
+        place.sync_records()?;
         return Ok(Made::of(same, &numbers, 0));
     }
 
@@ -87,15 +106,44 @@ pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> R
         let lacking = image.blobs().filter(|blob| copier.holds(blob).is_none());
         meter.expect(lacking.map(|blob| blob.len).sum());
         // History first, since the node drops it as it ages.
-        let base = base.map(|(record, contents)| (record.number, &contents.image));
-        let history = match scope.skip_history {
-            true => None,
-            false => history::copy(&snapshot, base, &packer, meter)?,
+        let base = base.map(|record| (record.number, record.head.seq));
+        let history = (!scope.skip_history).then(|| history::copy(&snapshot, base, &packer, meter));
+        let history = history.transpose()?;
+        let (stored, store_bytes) = copier.blobs()?;
+        let mut record = Record {
+            version: shardroot_store::format::VERSION,
+            number,
+            info: image.info(),
+            head: image.head(),
+            time: record::micros(SystemTime::now()),
+            current_at,
+            line: line.unwrap_or(number),
+            owner: Some(owner),
+            store_bytes,
+            image: record::store_image(&packer, image)?,
+            index: record::store_index(&packer, &stored)?,
+            needs: Needs::default(),
+            history: history.clone().and_then(Result::ok),
         };
-        let record = copier.image(number, history)?;
+        let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
+        record.needs = record.description().chain(blob_chunks).collect();
         let copied = packer.finish()? + publish(place, &record)?;
-        Ok(Made::of(&record, &numbers, copied))
+        let made = Made::of(&record, &numbers, copied);
+        let after = last.as_ref().filter(|_| line.is_some()).map(|last| last.head.seq);
+        match (after.filter(|&after| after < made.head.seq), history) {
+            (Some(after), Some(Err(why))) => Err(Error::Gap { made: made.into(), after, why }),
+            _ => Ok(made),
+        }
     })
+}
+
+/// A time until which the store had no later root than that of `snapshot`, or 0 if none is known.
+fn current_at(snapshot: &Snapshot) -> Result<u64> {
+    let now = SystemTime::now();
+    let status = Observer::open_in(snapshot.env().clone(), Default::default())?.poll()?;
+    let is_current = status.stale.is_none() && status.head == snapshot.head();
+    // An observer may lag by a second.
+    Ok(if is_current { record::micros(now - Duration::from_secs(1)) } else { 0 })
 }
 
 impl Made {
@@ -117,24 +165,6 @@ fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
         return Ok(None);
     }
     result.map(Some)
-}
-
-/// A restore takes the newest backup, so that must never be a step back or another store.
-fn check_follows(place: &Place, parent: &Record, source: &Source) -> Result<()> {
-    let (info, seq) = (source.image().info(), source.image().head().seq);
-    if parent.info.id != info.id {
-        return Err(Error::Invalid(format!(
-            "{place} holds the backups of another store: give each store a place of its own"
-        )));
-    }
-    if parent.info == info && parent.head.seq > seq {
-        return Err(Error::Invalid(format!(
-            "{place} has a backup at seq {}, and this directory is only at {seq}: \
-             back up a current replica, or use another place",
-            parent.head.seq
-        )));
-    }
-    Ok(())
 }
 
 /// Gives the record's length.
@@ -184,26 +214,11 @@ impl Held {
 }
 
 impl Copier<'_> {
-    /// Stores the blobs and their description, and gives the record that names them.
-    fn image(&self, number: u64, history: Option<History>) -> Result<Record> {
-        let image = self.source.image();
-        let blobs: Vec<Blob> = image.blobs().collect();
-        let stored = blobs.par_iter().map(|blob| self.blob(blob)).collect::<Result<Vec<_>>>()?;
-        let mut record = Record {
-            version: shardroot_store::format::VERSION,
-            number,
-            info: image.info(),
-            head: image.head(),
-            time: record::micros(SystemTime::now()),
-            store_bytes: blobs.iter().map(|blob| blob.len).sum(),
-            image: record::store_image(self.packer, image)?,
-            index: record::store_index(self.packer, &stored)?,
-            needs: Needs::default(),
-            history,
-        };
-        let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
-        record.needs = record.description().chain(blob_chunks).collect();
-        Ok(record)
+    /// Stores every blob. Gives where they lie, and their size.
+    fn blobs(&self) -> Result<(Vec<Stored>, u64)> {
+        let blobs: Vec<Blob> = self.source.image().blobs().collect();
+        let stored = blobs.par_iter().map(|blob| self.blob(blob)).collect::<Result<_>>()?;
+        Ok((stored, blobs.iter().map(|blob| blob.len).sum()))
     }
 
     fn holds(&self, blob: &Blob) -> Option<&Stored> {

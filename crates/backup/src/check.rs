@@ -28,6 +28,8 @@ pub enum State {
         head: Head,
         /// The store's epoch.
         epoch: u64,
+        /// The partition that it is of, if it names one.
+        partition: Option<u32>,
         /// Every root from here to `head` can be restored.
         from_seq: Seq,
         /// When it was made, in microseconds since 1970.
@@ -84,7 +86,14 @@ fn list_once(place: &Place, numbers: &Numbers) -> Result<Vec<Listed>> {
         stock.meets(&history.into_iter().flat_map(History::chunks).collect())?;
         let Record { head, time, store_bytes, info, .. } = record;
         let from_seq = record.first_seq(&numbers.kept);
-        Ok(State::Complete { head, epoch: info.epoch, from_seq, time, store_bytes })
+        Ok(State::Complete {
+            head,
+            epoch: info.epoch,
+            partition: record.label().map(|it| it.partition),
+            from_seq,
+            time,
+            store_bytes,
+        })
     };
     let mut listed = Vec::new();
     for &number in &numbers.kept {

@@ -23,6 +23,21 @@ pub enum Error {
     /// The folder or bucket failed. Try again once it works: finished work is kept.
     #[error("{0}; run the command again once that is mended")]
     Place(String),
+    /// The backup is complete, but the commits since the one before it could not be copied.
+    #[error(
+        "backup {} is complete, but no root between seq {after} and {} can be restored: {why}. \
+         If only the backups' own roots are wanted, add --skip-history",
+        made.number,
+        made.head.seq
+    )]
+    Gap {
+        /// The backup.
+        made: Box<crate::Made>,
+        /// The `seq` of the one before it.
+        after: u64,
+        /// Why its history is lacking.
+        why: String,
+    },
     /// The store that was being read or built failed.
     #[error(transparent)]
     Store(#[from] shardroot_store::Error),

@@ -22,38 +22,35 @@ use crate::{Error, Place, Result};
 /// Batches are gathered into runs of about this size.
 const RUN_BYTES: usize = 8 << 20;
 
-/// Copies every batch since `base`, a backup's number and image, or else since the store's start.
-/// `None` if the store cannot give them all, which must not keep its state from being backed up.
+/// Copies every batch since `base`, a backup's number and `seq`, or else since the store's start.
+/// The inner error says why the store cannot give them all, which must not keep its state from
+/// being backed up.
 pub fn copy(
     snapshot: &Snapshot,
-    base: Option<(u64, &Image)>,
+    base: Option<(u64, Seq)>,
     packer: &Packer,
     meter: &Meter,
-) -> Result<Option<History>> {
-    let empty = Image::empty(snapshot.info());
-    let (base, start) = base.map_or((None, &empty), |(number, image)| (Some(number), image));
-    let base_seq = start.head().seq;
-    let copied = leads_on(snapshot, start).and_then(|leads_on| {
-        leads_on.then(|| copy_runs(snapshot, base_seq, packer, meter)).transpose()
-    });
-    let why = match copied {
-        Ok(Some(runs)) => return Ok(Some(History { base, base_seq, runs })),
-        Ok(None) => "the store has taken another course than the last backup's".into(),
-        Err(Error::Store(store::Error::TooOld { .. })) if base.is_none() => return Ok(None),
-        Err(Error::Store(store::Error::TooOld { oldest })) => format!(
+) -> Result<Result<History, String>> {
+    let (base, base_seq) = base.map_or((None, 0), |(number, seq)| (Some(number), seq));
+    match copy_runs(snapshot, base_seq, packer, meter) {
+        Ok(runs) => Ok(Ok(History { base, base_seq, runs })),
+        Err(Error::Store(store::Error::TooOld { oldest })) => Ok(Err(format!(
             "history starts after seq {oldest}; back up more often, or keep more (--history)"
-        ),
-        Err(Error::Store(error @ store::Error::Damaged { .. })) => error.to_string(),
-        Err(error) => return Err(error),
-    };
-    tracing::warn!("no root between seq {base_seq} and this backup can be restored: {why}");
-    Ok(None)
+        ))),
+        Err(Error::Store(error @ store::Error::Damaged { .. })) => Ok(Err(error.to_string())),
+        Err(error) => Err(error),
+    }
 }
 
-/// Whether the store's history passes through `start`. One that was rolled back may not.
-fn leads_on(snapshot: &Snapshot, start: &Image) -> Result<bool> {
-    let first = snapshot.feed(Cursor::after(start.head().seq), &[])?.next_batch()?;
-    Ok(first.map_or(snapshot.head() == start.head(), |(_, batch)| start.is_followed_by(&batch)))
+/// Whether the store's history shows that it did not pass through `earlier`, an image of a lower
+/// `seq`. One that was copied or rolled back may have taken another course.
+pub fn leaves(snapshot: &Snapshot, earlier: &Image) -> Result<bool> {
+    let from = Cursor::at(snapshot.info(), earlier.head().seq);
+    match snapshot.feed(from, &[]).and_then(|mut feed| feed.next_batch()) {
+        Ok(next) => Ok(next.is_some_and(|(_, batch)| !earlier.is_followed_by(&batch))),
+        Err(store::Error::TooOld { .. } | store::Error::Damaged { .. }) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
 
 fn copy_runs(
@@ -62,7 +59,7 @@ fn copy_runs(
     packer: &Packer,
     meter: &Meter,
 ) -> Result<Vec<(Seq, Chunk)>> {
-    let mut feed = snapshot.feed(Cursor::after(after), &[])?;
+    let mut feed = snapshot.feed(Cursor::at(snapshot.info(), after), &[])?;
     let mut next_run = || -> Result<Option<(Seq, Vec<u8>)>> {
         let mut run = Vec::new();
         while run.len() < RUN_BYTES

@@ -30,12 +30,15 @@ mod check;
 mod error;
 mod folder;
 mod history;
+mod line;
+mod moment;
 mod pack;
 mod place;
 mod prune;
 mod record;
 mod restore;
 mod site;
+mod v1;
 mod work;
 
 pub use backup::{Made, Scope, backup};

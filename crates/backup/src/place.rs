@@ -146,6 +146,12 @@ impl Place {
         self.folder.iter().try_for_each(|it| it.sync(pack::DIR)).map_err(failure(&self.name))
     }
 
+    /// Makes every record durable. One that is listed may be only in the cache, if the command that
+    /// wrote it was killed before its sync.
+    pub(crate) fn sync_records(&self) -> Result<()> {
+        self.folder.iter().try_for_each(|it| it.sync(record::DIR)).map_err(failure(&self.name))
+    }
+
     /// As [`put`](Self::put), but false if the name holds other bytes already.
     pub(crate) fn put_new(&self, object: &str, bytes: Bytes) -> Result<bool> {
         let (path, payload) = (object.into(), bytes.clone().into());

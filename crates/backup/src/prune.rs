@@ -60,6 +60,8 @@ pub fn prune(place: &Place, keep: Keep, dry_run: bool) -> Result<Pruned> {
         .unzip();
 
     if !dry_run {
+        // The backups that are kept must be durable before any other is given up.
+        place.sync_records()?;
         // Records first, and durably, so that no crash leaves one without its packs.
         removed.iter().try_for_each(|&number| place.put(&record::name(number), PRUNED.into()))?;
         place.remove(packs)?;

@@ -9,12 +9,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardroot_store::format::{is_readable, seal, unseal};
+use shardroot_store::format::{Label, is_readable, seal, unseal};
 use shardroot_store::image::{Blob, BlobKind, Image};
 use shardroot_store::{Head, Info, Root, Seq, ShardId};
 
+use crate::line::Owner;
 use crate::pack::{self, Chunk, Class, Needs, Packer, Stock};
-use crate::{Error, Place, Result};
+use crate::{Error, Place, Result, v1};
 
 pub const DIR: &str = "backups";
 const MAGIC: &str = "shardroot backup";
@@ -34,6 +35,12 @@ pub struct Record {
     pub head: Head,
     /// When it was made, in microseconds since 1970.
     pub time: u64,
+    /// The store had no later root until this time. 0 if that is not known.
+    pub current_at: u64,
+    /// The number of the first backup in its line of history. It is 0 in format 1.
+    pub line: u64,
+    /// Format 1 names none.
+    pub owner: Option<Owner>,
     /// The size of the store's tables and logs.
     pub store_bytes: u64,
     /// The image's pages. `None` is an empty one.
@@ -147,12 +154,25 @@ impl Record {
             let file = name(number).into();
             return Err(shardroot_store::Error::Version { file, found: version }.into());
         }
-        let record = postcard::from_bytes(body).ok().map(|record| Self { version, ..record });
+        let record = match version {
+            1 => postcard::from_bytes::<v1::Record>(body).ok().map(Self::from),
+            _ => postcard::from_bytes(body).ok().map(|record| Self { version, ..record }),
+        };
         record.filter(|record: &Self| record.number == number).ok_or_else(damaged)
     }
 
     pub fn encode(&self) -> Bytes {
         seal(&(MAGIC, self.version, serialized(self))).into()
+    }
+
+    /// Whether it is in the line of `other`, so that a `seq` means the same commit in both.
+    pub fn continues(&self, other: &Record) -> bool {
+        (self.info, self.line) == (other.info, other.line)
+    }
+
+    /// The partition that it is of, if that is known.
+    pub fn label(&self) -> Option<Label> {
+        self.owner.and_then(|owner| owner.label)
     }
 
     /// Its history, unless the backup that it starts from is pruned.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::SystemTime;
 
 use rayon::prelude::*;
 use shardroot_store::env::Env;
@@ -18,64 +17,10 @@ use crate::{Error, Place, Result, Work};
 /// Which root to restore. By default, the newest backup's.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Target {
-    /// Looks only at this backup. Without it, only those of the newest backup's epoch count.
+    /// Looks only at this backup. Without it, only those in the newest backup's line count.
     pub backup: Option<u64>,
     /// The root at this `seq`, from the newest backup that covers it.
     pub seq: Option<Seq>,
-}
-
-impl Target {
-    /// A root that the store had reached at `time`. It is never too late, and too early by about a
-    /// second or 2% of the time to the next backup. Fails if no backup has the commits of that time.
-    pub fn at(place: &Place, time: SystemTime) -> Result<Self> {
-        let (numbers, time) = (Numbers::list(place)?, record::micros(time));
-        numbers.expect_some(place)?;
-        let stock = Stock::list(place)?;
-        let mut closest = Record::read(place, numbers.newest())?;
-        let (newest, mut before, mut later) = (closest.info, None, Vec::new());
-        for &number in numbers.kept.iter().rev().skip(1) {
-            let earlier = Record::read(place, number)?;
-            if earlier.time < time {
-                before = Some(earlier);
-                break;
-            }
-            later.push(std::mem::replace(&mut closest, earlier));
-        }
-        // That is the first backup to end after `time`, but its root may be hours older than its end.
-        let seq = loop {
-            let seq = closest.contents(place, &stock)?.image.seq_at(time);
-            match later.pop_if(|next| seq == closest.head.seq && next.info == closest.info) {
-                Some(next) => before = Some(std::mem::replace(&mut closest, next)),
-                None => break seq,
-            }
-        };
-        if closest.info != newest {
-            tracing::warn!(
-                "that time is in backup {}, of an earlier epoch: the store has since been \
-                 restored or recovered, and may have dropped these commits",
-                closest.number
-            );
-        }
-        if closest.time < time {
-            tracing::warn!("the newest backup ended before that time, and may lack later commits");
-        } else if seq == 0 {
-            tracing::warn!("that time is before the first commit, so the store is empty");
-        }
-        let (backup, seq) = match before {
-            // Its root was reached by then, however coarse the later backup's dates are.
-            Some(it) if it.info == closest.info && it.head.seq >= seq => (it.number, it.head.seq),
-            _ if seq >= closest.first_seq(&numbers.kept) => (closest.number, seq),
-            _ => {
-                let before = before.map(|it| format!("--backup {} from before it, or ", it.number));
-                return Err(Error::Invalid(format!(
-                    "no backup has the commits of that time: restore {}--backup {} from after it",
-                    before.unwrap_or_default(),
-                    closest.number
-                )));
-            }
-        };
-        Ok(Self { backup: Some(backup), seq: Some(seq) })
-    }
 }
 
 /// A store that was restored, and is closed.
@@ -87,6 +32,8 @@ pub struct Restored {
     pub info: Info,
     /// The backup that covered the root.
     pub backup: u64,
+    /// The partition that the backup was of, if it names one.
+    pub partition: Option<u32>,
     /// A later backup that is running or was interrupted, and so could not be used.
     pub incomplete: Option<u64>,
 }
@@ -132,27 +79,33 @@ pub fn restore(place: &Place, target: Target, dir: &Path, work: &Work) -> Result
         let detail = format!("it leads to root {} and not to {}", found.root, head.root);
         return Err(Error::damaged(record::name(covering.number), detail));
     }
-    site.finish()?;
+    site.finish(covering.label())?;
     let incomplete = stock.0.keys().map(|pack| pack.backup).find(|&it| it > numbers.newest());
-    Ok(Restored { head, info, backup: covering.number, incomplete })
+    Ok(Restored {
+        head,
+        info,
+        backup: covering.number,
+        partition: covering.label().map(|it| it.partition),
+        incomplete,
+    })
 }
 
 impl Route {
     /// A record that cannot be read is an error: to pass over it could give another epoch's root.
     fn find(place: &Place, numbers: &Numbers, stock: &Stock, target: Target) -> Result<Route> {
         let candidates = numbers.kept.iter().rev();
-        let (mut covered, mut epoch) = (Vec::new(), None);
+        let (mut covered, mut newest) = (Vec::new(), None);
         for &number in candidates.filter(|&&number| target.backup.is_none_or(|it| it == number)) {
             let covering = Record::read(place, number)?;
             let (end, seq) = (covering.head, target.seq.unwrap_or(covering.head.seq));
             let history = covering.usable_history(&numbers.kept).cloned();
             let start = covering.first_seq(&numbers.kept);
-            let is_current = *epoch.get_or_insert(covering.info.epoch) == covering.info.epoch;
+            let is_current = covering.continues(newest.get_or_insert_with(|| covering.clone()));
             match ((start..=end.seq).contains(&seq), is_current) {
                 (true, true) => return Self::through(place, stock, covering, history, seq),
                 (true, false) => {
                     return Err(Error::Invalid(format!(
-                        "only an earlier epoch has a backup of seq {seq}, and the store may since \
+                        "only an earlier epoch or owner has a backup of seq {seq}, and the store may since \
                          have given that seq to another commit: to restore it anyway, add \
                          --backup {number}"
                     )));

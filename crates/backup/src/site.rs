@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use shardroot_store::disk::{Files, Handle};
 use shardroot_store::env::Env;
-use shardroot_store::format::{Dir, Name};
+use shardroot_store::format::{Dir, Label, Name};
 use shardroot_store::image::WORKSHOP;
 
 use crate::{Error, Result};
@@ -69,11 +69,12 @@ impl Site {
     }
 
     /// Makes the closed store that was built the directory's own.
-    pub fn finish(self) -> Result<()> {
+    pub fn finish(self, label: Option<Label>) -> Result<()> {
+        label.iter().try_for_each(|label| label.write(&Files::new(self.env().disk, 1)))?;
         for part in parts().chain([Dir::Manifests.path().into()]) {
             let from = self.workshop.join(&part);
-            // A nearly full disk has no reserve.
-            if part != Name::Reserve.path() || from.exists() {
+            // A nearly full disk has no reserve, and a store of no cluster has no label.
+            if ![Name::Reserve, Name::Label].map(Name::path).contains(&part) || from.exists() {
                 fs::rename(&from, self.dir.join(part)).map_err(failed(&from))?;
             }
             self.files.sync_dir(Dir::Top)?;
@@ -86,7 +87,7 @@ impl Site {
 /// What is moved up before the manifests.
 fn parts() -> impl Iterator<Item = PathBuf> {
     let dirs = [Dir::Commits, Dir::Logs, Dir::Tables].map(|dir| dir.path().into());
-    dirs.into_iter().chain([Name::Reserve, Name::Watermark].map(Name::path))
+    dirs.into_iter().chain([Name::Reserve, Name::Label, Name::Watermark].map(Name::path))
 }
 
 fn remove(path: &Path) -> Result<()> {

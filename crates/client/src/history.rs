@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use tonic::Streaming;
 
 use crate::route::{Node, Route};
-use crate::{Change, Client, Cursor, Error, Proof, Result, ShardId};
+use crate::{Change, Client, Cursor, Error, Proof, Result, Seq, ShardId};
 
 /// A feed that misses two heartbeats looks for another node.
 const SILENCE: Duration = Duration::from_millis(500);
@@ -25,6 +25,13 @@ impl Client {
     /// Follows the commits after `from` that change any of `shards`, or all if none is given.
     pub fn watch(&self, from: Cursor, shards: Vec<ShardId>) -> Watch {
         Watch { route: self.route().clone(), cursor: from, shards, open: None }
+    }
+
+    /// The cursor after `seq`, which must come from an answer to this client. Unlike a bare `seq`
+    /// it names the epoch, so it is the thing to keep. `None` until the client has had an answer.
+    pub fn cursor(&self, seq: Seq) -> Option<Cursor> {
+        let pb::Header { store_id, epoch, .. } = self.route().header()?;
+        parse_cursor(&format!("{seq}@{store_id}.{epoch:x}")).ok()
     }
 
     /// Fetches and checks the proof that a shard's root is part of the latest global root.

@@ -78,7 +78,8 @@ class Partition:
         def attempt(route: Route, timeout: float) -> Operation[Info]:
             request = read_pb2.ReadRequest(header=self._router.header())
             head = (yield Call(route.addr, "Read", request, read_pb2.ReadResponse, timeout)).head
-            return Info(Head(head.seq, head.root), route.info.shards, route.addr)
+            origin = f"{route.info.store_id}.{route.info.epoch:x}"
+            return Info(Head(head.seq, head.root), route.info.shards, route.addr, origin)
 
         return self._router.ask(attempt)
 

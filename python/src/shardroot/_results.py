@@ -20,6 +20,13 @@ class Info:
     head: Head
     shards: int
     leader: str
+    #: Names the store and its epoch. A feed's cursor is `f"{seq}@{origin}"`.
+    origin: str
+
+    @property
+    def cursor(self) -> str:
+        """Where a feed of the commits after `head` starts."""
+        return f"{self.head.seq}@{self.origin}"
 
 
 @dataclass(frozen=True)

@@ -91,7 +91,9 @@ fn the_next_backup_mends_what_is_missing_and_a_full_one_what_is_wrong() {
     }
     fs::write(subject.path("place/backups/0000000004.backup"), "pruned\n").unwrap();
     subject.try_restore(&place, None).unwrap_err();
-    subject.try_backup(&place, Scope { full: true, skip_history: false }).unwrap();
+    subject
+        .try_backup(&place, Scope { full: true, skip_history: false, take_over: false })
+        .unwrap();
     fs::write(packs.join("0000000002-00000000000000ab.pack#1"), "a killed put").unwrap();
     prune(&place, keep(1), false).unwrap();
     assert!(files_in(&packs).iter().all(|pack| pack.to_str().unwrap().contains("0000000005-")));
@@ -103,7 +105,8 @@ fn the_next_backup_mends_what_is_missing_and_a_full_one_what_is_wrong() {
 fn damage_in_the_store_does_not_enter_a_backup() {
     let subject = scene(3);
     subject.store.close().unwrap();
-    let (place, full) = (subject.folder(), Scope { full: true, skip_history: true });
+    let (place, full) =
+        (subject.folder(), Scope { full: true, skip_history: true, take_over: false });
     let blobs = shardroot_store::image::Source::new(subject.snapshot());
     for blob in blobs.image().blobs() {
         let file = subject.path("store").join(blob.file.path());
@@ -148,7 +151,8 @@ fn a_full_backup_resumes_with_the_packs_that_are_still_sound() {
     let mut subject = Subject::new(6, 2);
     (0..2).for_each(|at| subject.commit(Commit::new().put(at, "k", noise(at.into(), 3 << 20))));
     subject.store.compact(None).unwrap();
-    let (place, full) = (subject.folder(), Scope { full: true, skip_history: true });
+    let (place, full) =
+        (subject.folder(), Scope { full: true, skip_history: true, take_over: false });
     subject.try_backup(&place, full).unwrap();
     // As if it had been killed just before its record.
     fs::remove_file(subject.path("place/backups/0000000001.backup")).unwrap();

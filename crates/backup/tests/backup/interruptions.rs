@@ -86,8 +86,10 @@ fn a_backup_and_a_restore_resume_without_copying_again() {
         subject.commit(Commit::new().put(shard, "k", noise(shard.into(), 3 << 20)))
     });
     subject.store.compact(None).unwrap();
-    let (scope, one_job) =
-        (Scope { skip_history: true, full: false }, Work { jobs: 1, ..Work::default() });
+    let (scope, one_job) = (
+        Scope { skip_history: true, full: false, take_over: false },
+        Work { jobs: 1, ..Work::default() },
+    );
     backup(subject.snapshot(), &hooked(&objects, |it| it < 6), scope, &one_job).unwrap_err();
     let copied = subject.try_backup(&plain(&objects), scope).unwrap().bytes_copied;
     assert!((6 << 20..7 << 20).contains(&copied), "two of six tables, not {copied} bytes");
@@ -184,7 +186,7 @@ fn a_backup_that_others_and_a_prune_overtake_does_not_publish() {
         subject.snapshot()
     });
     let meddle = move |place: &Place| {
-        let full = Scope { full: true, skip_history: false };
+        let full = Scope { full: true, skip_history: false, take_over: false };
         later.iter().for_each(|it| _ = backup(it.clone(), place, full, &Work::default()).unwrap());
         prune(place, keep(1), false).unwrap();
     };

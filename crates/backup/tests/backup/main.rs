@@ -3,5 +3,6 @@
 mod damage;
 mod faulty;
 mod interruptions;
+mod lines;
 mod restoring;
 mod support;

@@ -9,12 +9,7 @@ use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Options, Scan, Store};
 
 use crate::faulty::hooked;
-use crate::support::{Subject, assert_holds, keep, noise};
-
-#[track_caller]
-fn assert_invalid<T: std::fmt::Debug>(result: Result<T, Error>, words: &str) {
-    assert!(matches!(&result, Err(Error::Invalid(why)) if why.contains(words)), "{result:?}");
-}
+use crate::support::{Subject, assert_holds, assert_invalid, keep, noise};
 
 #[test]
 fn every_root_in_the_backups_history_is_restored() {
@@ -48,11 +43,18 @@ fn a_gap_in_history_and_a_seq_inside_a_batch_are_refused_with_the_way_out() {
     let options = Options { history: Some(0), segment_bytes: 8192, ..Options::creating() };
     let mut subject = Subject::with(2, Options { shards: Some(3), ..options });
     let place = subject.folder();
-    for _ in 0..2 {
+    let mut back_up = || {
         subject.work(10);
         subject.store.checkpoint().unwrap();
-        assert_eq!(subject.backup(&place).from_seq, subject.model.seq());
-    }
+        subject.try_backup(&place, Scope::default())
+    };
+    assert_eq!(back_up().unwrap().from_seq, 10);
+    let gap = back_up();
+    assert!(
+        matches!(&gap, Err(Error::Gap { made, after: 10, .. }) if made.from_seq == 20),
+        "{gap:?}"
+    );
+    assert_eq!(subject.try_restore(&place, None).unwrap(), 20);
     assert_invalid(subject.try_restore(&place, Some(15)), "choose from 10 to 10, 20 to 20");
 
     let subject = Subject::new(2, 3);
@@ -152,8 +154,8 @@ fn a_restored_store_is_a_new_epoch_that_remembers_retries_and_can_be_backed_up()
     let fork = Commit::new().put(1, "another", "course");
     copy.commit(fork.clone()).unwrap();
     copy.close().unwrap();
-    backup(Observer::open(&dir).unwrap().snapshot().unwrap(), &place, Scope::default(), &work)
-        .unwrap();
+    let take_over = Scope { take_over: true, ..Scope::default() };
+    backup(Observer::open(&dir).unwrap().snapshot().unwrap(), &place, take_over, &work).unwrap();
     let mut forked = subject.roots[&4].clone();
     forked.apply(&fork);
     for (backup, model) in [(None, &forked), (Some(1), &subject.roots[&5])] {
@@ -207,9 +209,11 @@ fn a_time_gives_a_root_from_just_before_it() {
             subject.backup(&place);
         }
     }
+    assert_invalid(Target::at(&place, times.remove(0)), "before the store's first commit");
+    assert_invalid(Target::at(&place, SystemTime::now()), "make a new backup first");
     let targets = times.into_iter().map(|time| Target::at(&place, time).unwrap());
     let found: Vec<_> = targets.map(|it| (it.backup.unwrap(), it.seq.unwrap())).collect();
-    assert_eq!(found, [(1, 0), (1, 3), (2, 6), (2, 9)]);
+    assert_eq!(found, [(1, 3), (2, 6), (2, 9)]);
 }
 
 #[test]
@@ -221,9 +225,11 @@ fn history_is_not_claimed_across_a_store_that_took_another_course() {
     first.work(3);
     first.backup(&place);
     second.work(6);
-    assert_eq!(second.backup(&place).from_seq, 6);
-    assert_invalid(second.try_restore(&place, Some(5)), "choose from 0 to 3, 6 to 6");
-    second.try_restore(&place, None).unwrap();
+    assert_invalid(second.try_backup(&place, Scope::default()), "other commits up to seq 3");
+    let take_over = Scope { take_over: true, ..Scope::default() };
+    assert_eq!(second.try_backup(&place, take_over).unwrap().from_seq, 0);
+    // These come from the second store's own start, and not from the first one's backup.
+    [2, 5, 6].into_iter().for_each(|seq| _ = second.try_restore(&place, Some(seq)).unwrap());
 }
 
 #[test]
@@ -244,7 +250,9 @@ fn a_time_while_a_backup_ran_is_in_the_next_one_and_a_time_in_a_gap_is_refused()
     subject.backup(&place);
     let in_a_gap = work_until_a_time(&mut subject);
     subject.work(3);
-    subject.try_backup(&place, Scope { full: false, skip_history: true }).unwrap();
+    subject
+        .try_backup(&place, Scope { full: false, skip_history: true, take_over: false })
+        .unwrap();
 
     let target = Target::at(&place, while_it_ran).unwrap();
     assert_eq!((target.backup, target.seq), (Some(2), Some(6)));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use shardroot_backup::{Keep, Made, Place, Result, Scope, Target, Work, backup, restore};
+use shardroot_backup::{Error, Keep, Made, Place, Result, Scope, Target, Work, backup, restore};
 use shardroot_sim::{Model, Rng, Verdict, Workload};
 use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{Commit, Options, Scan, Seq, Store};
@@ -36,6 +36,11 @@ pub fn assert_holds(dir: &Path, model: &Model) {
     for all in model.written_shards().map(Scan::all) {
         assert!(snapshot.scan(all.clone()).unwrap() == model.scan(&all), "{all:?}");
     }
+}
+
+#[track_caller]
+pub fn assert_invalid<T: std::fmt::Debug>(result: Result<T>, words: &str) {
+    assert!(matches!(&result, Err(Error::Invalid(why)) if why.contains(words)), "{result:?}");
 }
 
 impl Subject {

@@ -6,10 +6,16 @@ use shardroot_wire::pb::{ClusterId, ClusterMap, Description, Placement};
 
 use super::create;
 use super::fleet::{Fleet, Patience};
+use super::seeding::{self, Overrides};
 use super::topology::Topology;
 
 /// Creates the cluster, or whatever part of it an earlier run did not.
-pub async fn init(fleet: &Fleet, topology: &Topology, patience: Patience) -> Result<ClusterMap> {
+pub async fn init(
+    fleet: &Fleet,
+    topology: &Topology,
+    overrides: Overrides,
+    patience: Patience,
+) -> Result<ClusterMap> {
     let machines = topology.partitions.concat();
     let nodes = create::meet(fleet, &topology.cluster, &machines, patience.timeout.0).await?;
     let mut map = existing(fleet, &nodes).await?.unwrap_or_else(|| plan(topology));
@@ -36,8 +42,10 @@ pub async fn init(fleet: &Fleet, topology: &Topology, patience: Patience) -> Res
             "{} holds a store: list it in a [[partition]] to say which number that has",
             founder.addr
         );
-        founders.push((number, founder.addr.clone()));
+        founders.push((number, founder));
     }
+    seeding::check_cluster(&founders, overrides)?;
+    let founders: Vec<_> = founders.iter().map(|(number, it)| (*number, it.addr.clone())).collect();
     create::create(fleet, &mut map, &founders, topology.shards, patience).await?;
     Ok(map)
 }

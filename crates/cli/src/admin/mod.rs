@@ -5,5 +5,6 @@ pub mod create;
 pub mod fleet;
 pub mod health;
 pub mod init;
+pub mod seeding;
 mod silence;
 pub mod topology;

@@ -40,6 +40,9 @@ pub struct Args {
     /// Leave out the commits since the last backup, so only this root can be restored
     #[arg(long)]
     skip_history: bool,
+    /// Make this directory the one that the place follows, in place of another copy of the store
+    #[arg(long)]
+    take_over: bool,
     #[command(flatten)]
     pace: Pace,
 }
@@ -140,16 +143,23 @@ fn make(args: &Args, out: Output) -> Result<()> {
             dir.display()
         );
     }
-    let scope = Scope { full: args.full, skip_history: args.skip_history };
+    let scope =
+        Scope { full: args.full, skip_history: args.skip_history, take_over: args.take_over };
     let place = Place::create(to)?;
-    let made = shardroot_backup::backup(snapshot, &place, scope, &args.pace.work("backup"))?;
+    let result = shardroot_backup::backup(snapshot, &place, scope, &args.pace.work("backup"));
+    let made = match &result {
+        Err(shardroot_backup::Error::Gap { made, .. }) => **made,
+        Ok(made) => *made,
+        Err(_) => return Ok(result.map(drop)?),
+    };
     let head = HeadLine::from(status);
     let rest = json!({
         "bytes_copied": made.bytes_copied,
         "backup": made.number,
         "from_seq": made.from_seq,
     });
-    out.line(&Joined { head, rest })
+    out.line(&Joined { head, rest })?;
+    Ok(result.map(drop)?)
 }
 
 #[derive(serde::Serialize)]
@@ -167,7 +177,7 @@ fn list(place: &Place, out: Output) -> Result<()> {
     }
     for Listed { number, state } in listed {
         match state {
-            State::Complete { head, epoch, from_seq, time, store_bytes } => {
+            State::Complete { head, epoch, partition, from_seq, time, store_bytes } => {
                 let time = UNIX_EPOCH + Duration::from_micros(time);
                 let time = humantime::format_rfc3339_seconds(time).to_string();
                 let line = json!({
@@ -177,6 +187,7 @@ fn list(place: &Place, out: Output) -> Result<()> {
                     "root": head.root.to_string(),
                     "from_seq": from_seq,
                     "epoch": epoch,
+                "partition": partition,
                     "time": time,
                     "store_bytes": store_bytes,
                 });

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use shardroot_store::observer::{Observer, give_way};
+use shardroot_store::observer::{Cursor, Observer, give_way};
 use shardroot_store::{Item, ShardId};
 
 use crate::args::{Place, Remote, Target};
@@ -20,8 +20,19 @@ pub struct Args {
     /// Dump a directory even if its node may have saved more since
     #[arg(long)]
     allow_stale: bool,
+    /// Give in the first line the `cursor` from which `watch` goes on
+    #[arg(long)]
+    cursor: bool,
     #[command(flatten)]
     target: Target,
+}
+
+#[derive(Serialize)]
+struct FirstLine {
+    #[serde(flatten)]
+    head: HeadLine,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cursor: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -35,19 +46,20 @@ struct Entry<'a> {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     match args.target.place() {
-        Place::Dir(dir) => dump_dir(dir, args.allow_stale, out),
-        Place::Remote(remote) => runtime::block_on(dump_cluster(remote, out)),
+        Place::Dir(dir) => dump_dir(dir, &args, out),
+        Place::Remote(remote) => runtime::block_on(dump_cluster(remote, &args, out)),
     }
 }
 
-fn dump_dir(dir: &Path, allow_stale: bool, out: Output) -> Result<()> {
+fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
     give_way();
     let snapshot = Observer::open(dir)?.snapshot()?;
-    if let Some(stale) = snapshot.status().stale.filter(|_| !allow_stale) {
+    if let Some(stale) = snapshot.status().stale.filter(|_| !args.allow_stale) {
         let seq = snapshot.head().seq;
         bail!("the directory is stale: {stale}. To dump it at seq {seq}, add --allow-stale");
     }
-    out.line(&HeadLine::from(snapshot.status()))?;
+    let cursor = args.cursor.then(|| Cursor::at(snapshot.info(), snapshot.head().seq).to_string());
+    out.line(&FirstLine { head: snapshot.status().into(), cursor })?;
     let shards = snapshot.written_shards();
     let bar = progress::beside_results(progress::items("shards", shards.len() as u64));
     let scans =
@@ -58,9 +70,11 @@ fn dump_dir(dir: &Path, allow_stale: bool, out: Output) -> Result<()> {
     })
 }
 
-async fn dump_cluster(remote: &Remote, out: Output) -> Result<()> {
-    let mut dump = remote.connect().await?.dump().await?;
-    out.line(&HeadLine::new(dump.head))?;
+async fn dump_cluster(remote: &Remote, args: &Args, out: Output) -> Result<()> {
+    let client = remote.connect().await?;
+    let mut dump = client.dump().await?;
+    let cursor = client.cursor(dump.head.seq).filter(|_| args.cursor).map(|it| it.to_string());
+    out.line(&FirstLine { head: HeadLine::new(dump.head), cursor })?;
     let _spinner = progress::beside_results(progress::spinner("dump"));
     let mut lines = out.lines();
     while let Some((shard, item)) = dump.next().await? {

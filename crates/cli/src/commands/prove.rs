@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, value_name = "N", required_unless_present = "check")]
     shard: Option<ShardId>,
     /// Check a proof that this command printed, with no store; `-` is standard input
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", requires = "root")]
     check: Option<PathBuf>,
     /// With --check: the global root that you trust, such as a commit's. Anyone can make up a proof
     /// for a root of their own
@@ -83,10 +83,8 @@ fn check(args: &Args, proof: &Proof, out: Output) -> Result<()> {
         proof.holds(),
         "the proof is false: shard {shard}'s root and path do not lead to {root}"
     );
-    match args.root {
-        Some(trusted) => ensure!(root == trusted, "the proof is for root {root}, not {trusted}"),
-        None => tracing::warn!("anyone can make a proof for a root of their own: give --root"),
-    }
+    let trusted = args.root.expect("clap requires it with --check");
+    ensure!(root == trusted, "the proof is for root {root}, not {trusted}");
     if let Some(wanted) = args.shard {
         ensure!(shard == wanted, "the proof is for shard {shard}, not {wanted}");
     }

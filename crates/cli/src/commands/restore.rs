@@ -56,5 +56,6 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         "shards": restored.info.shards,
         "epoch": restored.info.epoch,
         "backup": restored.backup,
+        "partition": restored.partition,
     }))
 }

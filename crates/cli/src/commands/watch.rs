@@ -20,7 +20,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("start").required(true)))]
 pub struct Args {
-    /// Start after this seq, or after a line's `cursor`. A cursor also notices a restore
+    /// Start after a line's `cursor`, or after a seq if the store was never restored
     #[arg(long, value_name = "SEQ", group = "start")]
     from: Option<Cursor>,
     /// Start after this time, such as 2027-01-04T09:30:00Z
@@ -76,7 +76,7 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
     let observer = Observer::open(dir)?;
     let from = match args.from {
         Some(from) => from,
-        None => Cursor::after(observer.seq_at(args.since_micros())?),
+        None => Cursor::at(observer.info(), observer.seq_at(args.since_micros())?),
     };
     let mut feed = observer.feed(from, &args.shard)?;
     let until = args.last_seq(feed.status().head.seq);
@@ -107,7 +107,10 @@ async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result
     let client = remote.connect().await?;
     let mut cursor = match args.from {
         Some(from) => from,
-        None => Cursor::after(client.seq_at(args.since_micros()).await?),
+        None => {
+            let seq = client.seq_at(args.since_micros()).await?;
+            client.cursor(seq).expect("the client has had an answer")
+        }
     };
     let head = client.read(Vec::new()).await?.head.seq;
     cursor.check_reached(head)?;

@@ -67,7 +67,8 @@ impl LocalCluster {
         });
         let create = async {
             if !created {
-                init(&fleet, &self.layout.topology(), Patience::default()).await?;
+                init(&fleet, &self.layout.topology(), Default::default(), Patience::default())
+                    .await?;
                 self.layout.created = true;
                 self.layout.save(&self.dir)?;
             }

@@ -55,7 +55,8 @@ fn use_every_command(temp: &Path, place: &str, run: impl Fn(&[&str]) -> Call) {
     assert!(!temp.join("gone").exists());
     let checked = run(&["backup", "check", "--from", place]).run().success().last();
     assert_eq!(checked["whole"], json!([2]));
-    restore("latest", &["--at=2999-01-01 00:00:00"]).success();
+    restore("latest", &["--at=2999-01-01 00:00:00"]).fails_with("make a new backup first");
+    restore("latest", &[]).success();
     assert_eq!(dump(&temp.join("latest")), dumps[1]);
 }
 

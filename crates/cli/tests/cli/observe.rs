@@ -185,11 +185,12 @@ fn a_proof_from_a_directory_or_a_node_is_checked_offline() {
         let mut proof = prove.args(["--shard=5"]).run().success().last();
         assert_eq!(check(&proof, &["--root", root, "--shard=5"]).success().last()["valid"], true);
         check(&proof, &["--root", &"0".repeat(64)]).fails_with("is for root");
-        check(&proof, &["--shard=4"]).fails_with("is for shard 5");
+        check(&proof, &[]).fails_with("--root");
+        check(&proof, &["--root", root, "--shard=4"]).fails_with("is for shard 5");
         proof["shard"] = json!(4);
-        check(&proof, &[]).fails_with("the proof is false");
+        check(&proof, &["--root", root]).fails_with("the proof is false");
     }
-    check(&json!({ "seq": 1 }), &[]).fails_with("is not one proof");
+    check(&json!({ "seq": 1 }), &["--root", root]).fails_with("is not one proof");
     shardroot(["prove", "--shard=8"]).dir(&dir).run().fails_with("shard 8");
 }
 

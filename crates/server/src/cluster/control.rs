@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_replication::{self as replication, MemberStatus, Refusal};
+use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
-use shardroot_store::observer::Observer;
+use shardroot_store::format::Label;
+use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{Commit, Head, Info, Options, Store, image};
 use shardroot_wire::pb::cluster_server::Cluster;
 use shardroot_wire::pb::{self, ClusterMap, Description, Done, Seat};
@@ -167,7 +169,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         role: standing.role.into(),
         term: standing.term,
         detail: standing.detail.as_deref().unwrap_or_default().into(),
-        head: store.map(|store| store.head()).or(found).map(Into::into),
+        head: store.map(|store| store.head()).or(found.map(|(head, _)| head)).map(Into::into),
         last_index,
         members: members.into_iter().map(host_status).collect(),
         damage: shared.damage.lock().values().cloned().collect(),
@@ -176,12 +178,20 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         release: env!("CARGO_PKG_VERSION").into(),
         map: None,
         changing,
+        seed: found.map(|(_, seed)| seed),
     }
 }
 
-/// The root of a store in a blank node's directory, such as a restored backup.
-fn found_store(env: Env) -> Option<Head> {
-    Some(Observer::open_in(env, Default::default()).ok()?.poll().ok()?.head)
+/// A store in a blank node's directory, such as a restored backup, and its root.
+fn found_store(env: Env) -> Option<(Head, pb::Seed)> {
+    let label = Label::read(&Files::new(env.disk.clone(), 0)).ok().flatten();
+    let durable = Snapshot::durable(env.clone(), Default::default()).ok()?;
+    let seed = pb::Seed {
+        store: Some(seat::store_id(durable.info())),
+        partition: label.map(|label| label.partition),
+        seq: durable.head().seq,
+    };
+    Some((Observer::open_in(env, Default::default()).ok()?.poll().ok()?.head, seed))
 }
 
 fn host_status(

@@ -126,6 +126,7 @@ impl Member {
             env,
             options: Options { create: false, ..options },
         };
+        shared.seat.get().inspect(|seat| seat::label(&shared.env, seat));
         let starting = shared.seat.initialized().then(|| "it is starting".to_owned());
         shared.show_closed(starting.unwrap_or_else(|| shared.blank_detail()));
         Ok(Self(Arc::new(shared)))

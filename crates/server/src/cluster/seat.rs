@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use shardroot_store::disk::Files;
-use shardroot_store::format::{Dir, Name};
+use shardroot_store::env::Env;
+use shardroot_store::format::{Dir, Label, Name};
 use shardroot_store::{Error, Info, Result};
 use shardroot_wire::pb::{ClusterId, Hello, Seat, StoreId};
 use shardroot_wire::{Malformed, check_version, status_of};
@@ -43,6 +44,19 @@ pub(super) fn load(dir: &Path, settings: &Settings) -> Result<Option<Seat>> {
             settings.cluster
         ))),
         seat => Ok(seat),
+    }
+}
+
+/// Labels the directory with the partition of `seat`, unless it says so already. The store must be
+/// closed. A node serves without a label too, as it must on a full disk.
+pub(super) fn label(env: &Env, seat: &Seat) {
+    let files = Files::new(env.disk.clone(), 1);
+    let cluster = seat.cluster.as_ref().map_or(0, |cluster| cluster.nonce);
+    let label = Label { cluster, partition: seat.partition, generation: seat.generation };
+    if Label::read(&files).ok().flatten() != Some(label)
+        && let Err(error) = files.lock_writer().and_then(|_lock| label.write(&files))
+    {
+        tracing::warn!("backups will not name their partition until the next start: {error}");
     }
 }
 
@@ -174,6 +188,7 @@ impl Shared {
                 check(&held, &seat)?;
             }
             files::write(&path(shared.dir()), &seat)?;
+            label(&shared.env, &seat);
             tracing::info!("this is now {}", describe(&seat));
             let _ = shared.seat.set(seat);
             Ok(())

@@ -4,6 +4,7 @@
 pub mod batch;
 mod digest;
 pub mod entry;
+mod label;
 pub mod manifest;
 mod names;
 pub mod note;
@@ -11,6 +12,7 @@ pub mod record;
 pub(crate) mod v1;
 
 pub use digest::Digest;
+pub use label::Label;
 pub use names::{Dir, Extent, Name};
 
 /// The version of the format that this release writes.

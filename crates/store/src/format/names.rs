@@ -33,6 +33,8 @@ pub enum Name {
     Reserve,
     /// A replica's own state, which the store does not read.
     Replica,
+    /// The partition that the data belongs to. See [`Label`](super::Label).
+    Label,
     /// A file being written, before it is renamed into place.
     Draft(Dir),
     /// A file of the commit log.
@@ -100,7 +102,7 @@ impl Name {
     /// The directory that holds it.
     pub fn dir(self) -> Dir {
         match self {
-            Name::Lock | Name::Watermark | Name::Reserve | Name::Replica => Dir::Top,
+            Name::Lock | Name::Watermark | Name::Reserve | Name::Replica | Name::Label => Dir::Top,
             Name::Draft(dir) => dir,
             Name::Segment { .. } => Dir::Commits,
             Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
@@ -139,6 +141,7 @@ impl Name {
             Name::Watermark => "watermark".into(),
             Name::Reserve => "reserve".into(),
             Name::Replica => "replica".into(),
+            Name::Label => "label".into(),
             Name::Draft(_) => "draft".into(),
             Name::Segment { number, size } => format!("{number:010}-{size}.commits"),
             Name::Manifest(generation) => format!("{generation:010}.manifest"),
@@ -156,7 +159,7 @@ impl Name {
         let name = match text.split_once('.') {
             None => [Name::Lock, Name::Watermark, Name::Reserve, Name::Replica, Name::Draft(dir)]
                 .into_iter()
-                .chain([Name::Install])
+                .chain([Name::Label, Name::Install])
                 .find(|name| name.file_name() == text)?,
             Some((stem, "manifest")) => Name::Manifest(stem.parse().ok()?),
             Some((stem, "pages")) => Name::Pages(stem.parse().ok()?),

@@ -6,12 +6,15 @@ use std::str::FromStr;
 use crate::catalog::Info;
 use crate::{Error, Result, Seq};
 
+/// The epoch of a store that was never restored or forced to recover.
+const FIRST_EPOCH: u64 = 1;
+
 /// Where a feed resumes. As text it is `SEQ`, or `SEQ@STORE.EPOCH`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cursor {
     /// The last commit that was seen.
     pub seq: Seq,
-    /// Whose `seq` that is. With none, any store takes it for its own.
+    /// Whose `seq` that is. With none, only a store that is in its first epoch takes it.
     pub origin: Option<Origin>,
 }
 
@@ -31,7 +34,13 @@ impl From<Info> for Origin {
 }
 
 impl Cursor {
-    /// Starts after `seq`, in whichever store is asked.
+    /// Starts after `seq` of the store and epoch that `origin` names.
+    pub fn at(origin: impl Into<Origin>, seq: Seq) -> Self {
+        Self { seq, origin: Some(origin.into()) }
+    }
+
+    /// Starts after a bare `seq`. A store that was ever restored or forced to recover refuses any
+    /// but 0, since it cannot tell which of its histories is meant.
     pub fn after(seq: Seq) -> Self {
         Self { seq, origin: None }
     }
@@ -56,7 +65,16 @@ impl Cursor {
                 "belongs to another epoch: a restore or a forced recovery has since given its seq a \
                  new meaning"
             }
-            _ => return Ok(Self { origin: Some(info.into()), ..self }),
+            None if self.seq > 0 && info.epoch != FIRST_EPOCH => {
+                return Err(Error::Invalid(format!(
+                    "seq {} names no epoch, and a restore or a forced recovery may have given it \
+                     to another commit: start again from a dump, or give the cursor {} if it is \
+                     a seq of this epoch",
+                    self.seq,
+                    Self::at(info, self.seq)
+                )));
+            }
+            _ => return Ok(Self::at(info, self.seq)),
         };
         Err(Error::Invalid(format!("the cursor {self} {problem}; start again from a dump")))
     }

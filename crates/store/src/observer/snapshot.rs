@@ -288,7 +288,8 @@ impl Snapshot {
         self.source().files()
     }
 
-    pub(crate) fn env(&self) -> &Env {
+    /// Its directory and clock.
+    pub fn env(&self) -> &Env {
         &self.source().context.env
     }
 

@@ -4,10 +4,11 @@ use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use shardroot_server::cluster::map;
 use shardroot_store::limits;
-use shardroot_wire::pb::{ClusterMap, Placement};
+use shardroot_wire::pb::{ClusterMap, Description, Placement};
 
 use crate::admin::create;
-use crate::admin::fleet::{self, ASKING, Fleet, Patience, Seeds};
+use crate::admin::fleet::{self, ASKING, Fleet, Patience, Report, Seeds};
+use crate::admin::seeding::{self, Overrides};
 use crate::admin::topology::{Machine, check_partition, parse_address};
 use crate::output::Output;
 
@@ -24,6 +25,8 @@ pub struct Args {
     /// whatever they saved that the new nodes lack is gone
     #[arg(long, value_name = "P")]
     recreate: Option<u32>,
+    #[command(flatten)]
+    overrides: Overrides,
     #[command(flatten)]
     patience: Patience,
     #[command(flatten)]
@@ -60,7 +63,7 @@ async fn add(args: &Args) -> Result<Placement> {
         (Some(placement), number) if number.is_none_or(|it| it == placement.partition) => {
             placement.clone()
         }
-        (_, Some(number)) => succeed(&fleet, &map, number, &args.nodes).await?,
+        (_, Some(number)) => succeed(&fleet, &map, number, args, &nodes).await?,
         (_, None) => extend(&map, &args.nodes)?,
     };
     if plan.version > 0 {
@@ -73,7 +76,9 @@ async fn add(args: &Args) -> Result<Placement> {
         return Ok(plan);
     }
     check_unplaced(&map, &plan)?;
-    let founder = create::founder(&plan, &nodes)?.addr.clone();
+    let founder = create::founder(&plan, &nodes)?;
+    seeding::check_number(plan.partition, founder, args.overrides)?;
+    let founder = founder.addr.clone();
     map::merge(&mut map, [plan.clone()]);
     if args.recreate.is_none() {
         claim(&fleet, &map, &plan).await?;
@@ -101,17 +106,45 @@ async fn succeed(
     fleet: &Fleet,
     map: &ClusterMap,
     number: u32,
-    machines: &[Machine],
+    args: &Args,
+    nodes: &[Description],
 ) -> Result<Placement> {
     let Some(lost) = map::placement(map, number) else {
         bail!("the cluster has no partition {number}: leave --recreate out to add one");
     };
-    if let Some((leader, _)) = fleet::leader(&fleet.survey(lost, ASKING).await) {
+    let reports = fleet.survey(lost, ASKING).await;
+    if let Some((leader, _)) = fleet::leader(&reports) {
         bail!("partition {number} is not lost: {} leads it. Stop its nodes first", leader.addr);
+    }
+    // A partition that was only planned has nothing to lose.
+    if lost.version > 0 && !args.overrides.accept_data_loss {
+        check_nothing_is_given_up(number, nodes, &reports)?;
     }
     // By the clock, so that a command with an old map does not repeat an earlier one's generation.
     let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    Ok(create::plan(number, now.max(lost.generation + 1), machines))
+    Ok(create::plan(number, now.max(lost.generation + 1), &args.nodes))
+}
+
+/// Refuses `new` nodes that hold nothing, or less than one of the `old` nodes is seen to hold.
+fn check_nothing_is_given_up(number: u32, new: &[Description], old: &[Report]) -> Result<()> {
+    let seq_of = |node: &Description| node.head.as_ref().map_or(0, |head| head.seq);
+    let seed = new.iter().flat_map(|node| node.seed).map(|seed| seed.seq).max().unwrap_or(0);
+    ensure!(
+        seed > 0,
+        "none of these nodes holds any commit, so partition {number} would start empty, and its \
+         old nodes could never serve again. Start those, or restore a backup on one of these, or \
+         add --accept-data-loss"
+    );
+    let mut answers = old.iter().filter_map(|report| report.answer.as_ref().ok());
+    if let Some(ahead) = answers.find(|node| node.seat.is_some() && seq_of(node) > seed) {
+        bail!(
+            "{} still has partition {number} at seq {}, and these nodes only at {seed}: use \
+             `cluster force-recover`, or add --accept-data-loss",
+            ahead.addr,
+            seq_of(ahead)
+        );
+    }
+    Ok(())
 }
 
 fn check_unplaced(map: &ClusterMap, plan: &Placement) -> Result<()> {

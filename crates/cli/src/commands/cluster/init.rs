@@ -7,6 +7,7 @@ use anyhow::Result;
 use crate::admin::create;
 use crate::admin::fleet::{Fleet, Patience};
 use crate::admin::init::{init, plan};
+use crate::admin::seeding::Overrides;
 use crate::admin::topology::Topology;
 use crate::args::TlsArgs;
 use crate::output::Output;
@@ -37,6 +38,8 @@ pub struct Args {
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
+    overrides: Overrides,
+    #[command(flatten)]
     patience: Patience,
     #[command(flatten)]
     tls: TlsArgs,
@@ -47,7 +50,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let map = if args.dry_run {
         plan(&topology)
     } else {
-        crate::runtime::block_on(init(&Fleet::new(&args.tls)?, &topology, args.patience))?
+        crate::runtime::block_on(init(
+            &Fleet::new(&args.tls)?,
+            &topology,
+            args.overrides,
+            args.patience,
+        ))?
     };
     for placement in &map.placements {
         out.line_as(&create::placement_json(placement), || create::placement_text(placement))?;

@@ -157,8 +157,10 @@ fn a_restored_backup_seeds_a_new_partition() {
     rig.start_all(3..6);
 
     let nodes = [3, 4, 5].map(|machine| format!("z{machine}={}", rig.addr(machine)));
+    rig.call(&["cluster", "add-partition"]).args(&nodes).run().fails_with("data of partition 0");
     for _ in 0..2 {
-        let added = rig.call(&["cluster", "add-partition"]).args(&nodes).run().success();
+        let added =
+            rig.call(&["cluster", "add-partition", "--renumber"]).args(&nodes).run().success();
         assert_eq!(added.last()["partition"], 1);
     }
     rig.destroy(4);
@@ -191,7 +193,8 @@ fn a_lost_partition_gets_new_nodes_and_its_old_ones_never_serve_again() {
     rig.call(&recreate).run().fails_with("is not lost");
     // After a clean stop, it would say that it can serve as soon as its store is open.
     assert!(rig.take(1).stop(Signal::TERM).success());
-    rig.call(&recreate).run().success();
+    rig.call(&recreate).run().fails_with("would start empty");
+    rig.call(&recreate).args(["--accept-data-loss"]).run().success();
     rig.put(0, 1, "new").run().success();
     // Several times, since gossip alone sometimes brings the news before the store is open.
     for copy in (0..5).map(|number| rig.path(format!("copy-{number}"))) {
@@ -222,6 +225,55 @@ fn a_partition_recreated_from_an_old_copy_is_a_new_epoch() {
     (0..3).for_each(|_| drop(rig.put(0, 1, "new").run().success()));
     let watch = ["watch", "--no-follow", "--partition=1", "--from", &cursor];
     rig.call(&watch).run().fails_with("another epoch");
+
+    let watch = |from: &str| rig.call(&["watch", "--no-follow", "--partition=1", "--from", from]);
+    watch("2").run().fails_with("names no epoch");
+    shardroot(["watch", "--from=2"]).dir(rig.path(2)).run().fails_with("names no epoch");
+    let dump = rig.call(&["dump", "--cursor", "--partition=1"]).run().success().lines();
+    rig.put(0, 1, "after the dump").run().success();
+    assert_eq!(watch(dump[0]["cursor"].as_str().unwrap()).run().success().last()["seq"], 5);
+    let since = ["watch", "--no-follow", "--partition=1", "--since=2999-01-01T00:00:00Z"];
+    rig.call(&since).run().success();
+}
+
+#[test]
+fn a_restored_cluster_gets_each_partition_its_own_data_or_is_not_created() {
+    let mut rig = Rig::blank(2, &["--shards=8"]);
+    rig.init(2, 1).run().success();
+    let place = |rig: &Rig, partition| rig.path(format!("backups-{partition}"));
+    for (partition, value) in [(0, "zero"), (1, "one")] {
+        rig.put(1, partition, value).run().success();
+        assert!(rig.take(partition as usize).stop(Signal::TERM).success());
+        let backup = shardroot(["backup", "--to"]).args([place(&rig, partition)]);
+        backup.dir(rig.path(partition)).run().success();
+    }
+    let restore = |rig: &mut Rig, backups: &[u32]| {
+        (0..2).for_each(|machine| drop(fs::remove_dir_all(rig.path(machine))));
+        for (machine, &partition) in backups.iter().enumerate() {
+            let restore = shardroot(["restore", "--from"]).args([place(rig, partition)]);
+            assert_eq!(
+                restore.dir(rig.path(machine)).run().success().last()["partition"],
+                partition
+            );
+        }
+    };
+    for (backups, labelled, why) in [
+        (&[1, 0][..], true, "holds the data of partition 1"),
+        (&[0, 0], false, "copies of one store"),
+        (&[0], true, "partition 1 would start empty"),
+    ] {
+        restore(&mut rig, backups);
+        if !labelled {
+            (0..2).for_each(|machine| fs::remove_file(rig.path(machine).join("label")).unwrap());
+        }
+        rig.start_all(0..2);
+        rig.init(2, 1).run().fails_with(why);
+        (0..2).for_each(|machine| rig.kill(machine));
+    }
+    restore(&mut rig, &[0, 1]);
+    rig.start_all(0..2);
+    rig.init(2, 1).run().success();
+    assert_eq!((rig.get(0, 0), rig.get(0, 1)), (json!("zero"), json!("one")));
 }
 
 #[test]
@@ -233,7 +285,7 @@ fn an_old_node_cannot_claim_an_emptied_machine_of_the_new_partition() {
     [4, 5].into_iter().for_each(|machine| rig.destroy(machine));
     rig.start_all(4..6);
     let new = [4, 5, 6].map(|machine| format!("z{machine}={}", rig.addr(machine)));
-    let recreate = ["cluster", "add-partition", "--recreate", "1"];
+    let recreate = ["cluster", "add-partition", "--recreate", "1", "--accept-data-loss"];
     rig.call_at(0, &recreate).args(&new).run().success();
     rig.put(0, 1, "new").run().success();
 

@@ -1,0 +1,117 @@
+//! A place follows one owner and one line of history.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+
+use shardroot_backup::{Made, Place, Result, Scope, Target, Work, backup, restore};
+use shardroot_store::disk::Files;
+use shardroot_store::env::Env;
+use shardroot_store::format::Label;
+use shardroot_store::observer::Observer;
+use shardroot_store::{Commit, Options, Store};
+
+use crate::support::{Subject, assert_invalid};
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+fn put(dir: &Path, key: &'static str) {
+    let store = Store::open(dir, Options::default()).unwrap();
+    store.commit(Commit::new().put(0, key, "v")).unwrap();
+    store.close().unwrap();
+}
+
+fn back_up(dir: &Path, place: &Place, take_over: bool) -> Result<Made> {
+    let scope = Scope { take_over, ..Scope::default() };
+    backup(Observer::open(dir).unwrap().snapshot().unwrap(), place, scope, &Work::default())
+}
+
+/// A closed store with one backup, at seq 3.
+fn scene() -> (Subject, Place) {
+    let mut subject = Subject::new(1, 2);
+    let place = subject.folder();
+    subject.work(3);
+    subject.backup(&place);
+    subject.store.close().unwrap();
+    (subject, place)
+}
+
+fn seat(dir: &Path, partition: u32, generation: u64) {
+    let files = Files::new(Env::os(dir).disk, 1);
+    Label { cluster: 7, partition, generation }.write(&files).unwrap();
+    std::fs::write(dir.join("member"), "").unwrap();
+}
+
+#[test]
+fn a_copy_or_a_restore_that_continues_the_last_backup_does_not_take_the_place() {
+    let (subject, place) = scene();
+    let [real, copied, restored, moved] =
+        ["store", "copied", "restored", "moved"].map(|name| subject.path(name));
+    copy(&real, &copied);
+    restore(&place, Target::default(), &restored, &Work::default()).unwrap();
+    for other in [&copied, &restored] {
+        put(other, "test");
+        assert_invalid(back_up(other, &place, false), "another copy of this store");
+    }
+    put(&real, "real");
+    std::fs::rename(&real, &moved).unwrap();
+    assert_eq!(back_up(&moved, &place, false).unwrap().from_seq, 3);
+
+    assert_eq!(back_up(&restored, &place, true).unwrap().number, 3);
+    put(&restored, "more");
+    assert_eq!(back_up(&restored, &place, false).unwrap().from_seq, 4);
+    assert_invalid(back_up(&moved, &place, false), "another copy of this store");
+}
+
+#[test]
+fn a_directory_that_was_rolled_back_and_went_on_is_refused() {
+    let (subject, place) = scene();
+    let [real, old] = ["store", "old"].map(|name| subject.path(name));
+    copy(&real, &old);
+    put(&real, "lost");
+    back_up(&real, &place, false).unwrap();
+    for part in ["commits", "manifests", "logs", "tables"] {
+        std::fs::remove_dir_all(real.join(part)).unwrap();
+    }
+    copy(&old, &real);
+    // At the last backup's seq, and then past it.
+    for key in ["one", "two"] {
+        put(&real, key);
+        assert_invalid(back_up(&real, &place, false), "other commits up to seq 4");
+    }
+}
+
+#[test]
+fn a_partition_owns_its_place_through_any_node_and_into_later_generations() {
+    let (subject, place) = scene();
+    let [first, peer, next] = ["store", "peer", "next"].map(|name| subject.path(name));
+    seat(&first, 5, 0);
+    back_up(&first, &place, false).unwrap();
+    copy(&first, &peer);
+    put(&peer, "k");
+    back_up(&peer, &place, false).unwrap();
+
+    let restored = restore(&place, Target::default(), &next, &Work::default()).unwrap();
+    assert_eq!(restored.partition, Some(5));
+    assert_invalid(back_up(&next, &place, false), "another copy of this store");
+    seat(&next, 6, 1);
+    assert_invalid(back_up(&next, &place, false), "another partition");
+    seat(&next, 5, 1);
+    back_up(&next, &place, false).unwrap();
+    assert_invalid(back_up(&peer, &place, false), "from after this partition was recovered");
+}
+
+#[test]
+fn a_time_after_the_last_backup_of_a_line_is_refused() {
+    let (subject, place) = scene();
+    let [real, next] = ["store", "next"].map(|name| subject.path(name));
+    put(&real, "never backed up");
+    let time = SystemTime::now();
+    assert_invalid(Target::at(&place, time), "make a new backup first");
+    std::thread::sleep(Duration::from_millis(1100));
+    restore(&place, Target::default(), &next, &Work::default()).unwrap();
+    back_up(&next, &place, true).unwrap();
+    assert_invalid(Target::at(&place, time), "--backup 1 from before it, or --backup 2");
+}

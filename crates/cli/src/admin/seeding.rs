@@ -1,0 +1,60 @@
+//! Checks that each partition starts from its own data, before any is created.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use shardroot_wire::pb::Description;
+
+/// Mistakes that an operator may declare to be none.
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct Overrides {
+    /// Let a store seed another partition than the one that it came from, or several
+    #[arg(long)]
+    pub renumber: bool,
+    /// Let a partition that is being restored or recreated start empty, or from an older root than
+    /// one of its old nodes has
+    #[arg(long)]
+    pub accept_data_loss: bool,
+}
+
+/// Refuses a `founder` that holds the data of another partition than `number`.
+pub fn check_number(number: u32, founder: &Description, overrides: Overrides) -> Result<()> {
+    let origin = founder.seed.and_then(|seed| seed.partition);
+    match origin.filter(|&origin| origin != number && !overrides.renumber) {
+        Some(origin) => bail!(
+            "{} holds the data of partition {origin}, but would seed partition {number}: restore \
+             the right backup there, or add --renumber if that is meant",
+            founder.addr
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Checks the `founders` of a new cluster's partitions, each with its number.
+pub fn check_cluster(founders: &[(u32, &Description)], overrides: Overrides) -> Result<()> {
+    let mut stores = BTreeMap::new();
+    for &(number, founder) in founders {
+        check_number(number, founder, overrides)?;
+        let seated = founder.seat.as_ref().and_then(|seat| seat.store);
+        if let Some(store) = seated.or(founder.seed.and_then(|seed| seed.store))
+            && let Some(other) = stores.insert((store.id_high, store.id_low), number)
+        {
+            ensure!(
+                overrides.renumber,
+                "partitions {other} and {number} would start from copies of one store: restore \
+                 each one's own backup, or add --renumber if that is meant"
+            );
+        }
+    }
+    let is_restored = |node: &Description| node.seed.is_some_and(|seed| seed.partition.is_some());
+    let restored = founders.iter().find(|(_, node)| is_restored(node));
+    let blank = founders.iter().find(|(_, node)| node.seat.is_none() && node.seed.is_none());
+    if let Some(((restored, _), (blank, _))) = restored.zip(blank) {
+        ensure!(
+            overrides.accept_data_loss,
+            "partition {restored} is restored, but partition {blank} would start empty: restore \
+             its backup on one of its nodes, or add --accept-data-loss"
+        );
+    }
+    Ok(())
+}

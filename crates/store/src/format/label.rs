@@ -1,0 +1,33 @@
+//! Which partition a directory's data belongs to.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Name, seal, unseal};
+use crate::Result;
+use crate::disk::{Files, Mode};
+
+/// The partition that last served a store. A cluster's node writes it into its directory, and it
+/// goes along with copies, backups and restores, so that none of them seeds the wrong partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// The number that was drawn when the cluster was created.
+    pub cluster: u64,
+    /// The partition's number.
+    pub partition: u32,
+    /// It rises each time that the partition is recreated.
+    pub generation: u64,
+}
+
+impl Label {
+    /// The directory's label, if it has one.
+    pub fn read(files: &Files) -> Result<Option<Self>> {
+        let Some(file) = files.try_open(Name::Label, Mode::Read)? else { return Ok(None) };
+        let label = unseal(&file.read_all()?);
+        label.map(Some).ok_or_else(|| Name::Label.damaged("it is not whole"))
+    }
+
+    /// Gives the directory this label, durably. The caller holds the writer's lock.
+    pub fn write(&self, files: &Files) -> Result<()> {
+        files.publish(Name::Label, &seal(self))
+    }
+}
