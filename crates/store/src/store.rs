@@ -236,10 +236,10 @@ impl Store {
         self.core.pipeline.state.lock().fence
     }
 
-    /// A `seq` whose commits were all made by `wall_micros`, in microseconds since 1970. It may be
-    /// early by a second, or by 2% of the date's age, and is never late.
+    /// A `seq` whose commits were all made by `wall_micros`, in microseconds since 1970. Their
+    /// dates must say so, and so must their ages: see [`seq_older_than`](Self::seq_older_than).
     pub fn seq_at(&self, wall_micros: u64) -> Seq {
-        self.core.ledger.lock().catalog.seq_at(wall_micros)
+        self.core.seq_at(wall_micros)
     }
 
     /// Checkpoints all that has been returned, and waits for it. The store does this by itself.

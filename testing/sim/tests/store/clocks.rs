@@ -38,10 +38,14 @@ impl Node {
         self.store = Store::open_in(self.machine.process().env(), self.options.clone()).unwrap();
     }
 
-    /// The last commit that is over so many minutes and a half old.
+    /// The last commit that is over so many minutes and a half old. A program that works out a
+    /// date from this machine's clock must not be given a later one.
     fn older_than(&self, minutes: u32) -> Seq {
         let age = MINUTE * minutes + MINUTE / 2;
-        self.store.seq_older_than(age)
+        let by_date = self.store.seq_at(self.machine.wall_micros() - age.as_micros() as u64);
+        let by_age = self.store.seq_older_than(age);
+        assert!(by_date <= by_age, "{by_date} by date, and {by_age} by age");
+        by_age
     }
 
     fn history_start(&self) -> Seq {
