@@ -93,6 +93,7 @@ struct RawId {
     client: Option<String>,
     client_base64: Option<String>,
     n: u64,
+    since: Option<Seq>,
 }
 
 #[derive(Deserialize)]
@@ -277,7 +278,8 @@ impl RawCondition {
 
 impl RawId {
     fn identity(self) -> Result<Identity> {
-        Ok(Identity::new(Spelled::new("client", self.client, self.client_base64)?.take()?, self.n))
+        let client = Spelled::new("client", self.client, self.client_base64)?.take()?;
+        Ok(Identity { since: self.since, ..Identity::new(client, self.n) })
     }
 }
 

@@ -1,7 +1,8 @@
 //! What each client has saved, so that a retry applies once and gets its original receipt.
 //!
 //! The table is bounded, and forgetting is always safe: a retry that it can no longer judge is
-//! answered *unknown*, never run again and never called refused.
+//! answered *unknown*, never run again and never called refused. A new client must not be taken for
+//! a dropped one. One that sends `since` proves that itself; the others leave [`Traces`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Pages;
+use super::traces::{Trace, Traces};
 use crate::format::batch::Summary;
 use crate::format::{Digest, checksum};
 use crate::{Identity, Receipt, Seq};
@@ -29,6 +31,7 @@ pub struct Clients {
     receipts: usize,
     /// Indexed by `transient`.
     counts: [usize; 2],
+    pub(crate) traces: Traces,
 }
 
 /// One client's saved commits.
@@ -44,18 +47,17 @@ pub struct Client {
     pub(crate) receipts: VecDeque<(u64, Receipt, Digest)>,
 }
 
-/// What is known of the clients that were dropped from the table.
+/// What is known of the clients that were dropped from the table and left no trace.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Forgotten {
     /// None of them saved anything after this.
     last_seq: Seq,
-    /// One of them did not send `since`.
+    /// One of them did not send `since`. That happened only in format 1, which kept no traces.
     named: bool,
 }
 
 impl Forgotten {
-    /// Whether `id` might have been saved by a client that was then dropped.
-    pub fn covers(&self, id: &Identity) -> bool {
+    fn covers(&self, id: &Identity) -> bool {
         id.since.map_or(self.named, |since| since < self.last_seq)
     }
 }
@@ -67,14 +69,14 @@ impl Default for Clients {
 }
 
 impl Clients {
-    /// The table that `pages` hold.
+    /// The table that `pages` hold, with no traces.
     pub fn from_pages(pages: Pages<BTreeMap<Bytes, Arc<Client>>>) -> Self {
         let (mut receipts, mut counts) = (0, [0; 2]);
         for client in pages.iter().flatten().flat_map(|page| page.values()) {
             receipts += client.receipts.len();
             counts[usize::from(client.transient)] += 1;
         }
-        Self { pages, receipts, counts }
+        Self { pages, receipts, counts, traces: Traces::default() }
     }
 
     /// The table's pages.
@@ -99,7 +101,7 @@ impl Clients {
     pub fn would_remember(&self, id: &Identity, forgotten: &Forgotten) -> bool {
         match self.get(&id.client) {
             Some(client) if id.number >= client.first => id.number >= client.floor,
-            _ => !forgotten.covers(id),
+            _ => !forgotten.covers(id) && !self.traces.covers(&id.client, id.number),
         }
     }
 
@@ -153,6 +155,7 @@ impl Clients {
             .collect();
         by_age.sort_unstable();
         let crowded = [0, 1].map(|kind| self.counts[kind] > CLIENTS[kind]);
+        let mut traces = Vec::new();
         for (last_seq, name, transient) in by_age {
             let kind = usize::from(transient);
             let forget = crowded[kind] && self.counts[kind] > CLIENTS[kind] / 8 * 7;
@@ -161,19 +164,21 @@ impl Clients {
                 continue;
             }
             let page = Arc::make_mut(self.pages[page_of(&name)].get_or_insert_default());
-            if forget {
-                self.receipts -= page.remove(&name).map_or(0, |client| client.receipts.len());
+            if forget && let Some(client) = page.remove(&name) {
+                self.receipts -= client.receipts.len();
                 self.counts[kind] -= 1;
-                *forgotten = Forgotten {
-                    last_seq: forgotten.last_seq.max(last_seq),
-                    named: forgotten.named || !transient,
-                };
+                if transient {
+                    forgotten.last_seq = forgotten.last_seq.max(last_seq);
+                } else {
+                    traces.push(Trace::new(&name, client.highest));
+                }
             } else if let Some(client) = page.get_mut(&name) {
                 let dropped = excess.min(client.receipts.len());
                 Arc::make_mut(client).drop_receipts(dropped);
                 self.receipts -= dropped;
             }
         }
+        self.traces.add(traces);
     }
 
     fn get(&self, name: &[u8]) -> Option<&Client> {
@@ -237,6 +242,25 @@ mod tests {
         }
         assert!(clients.would_remember(&passing(100_000), &forgotten));
         assert!(clients.would_remember(&Identity::new("api-8", 1), &forgotten));
+    }
+
+    #[test]
+    fn dropped_names_shut_out_neither_new_names_nor_their_own_later_numbers() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let id = |name: Seq, number| Identity::new(format!("user-{name}"), number);
+        for seq in 1..200_000 {
+            assert!(clients.would_remember(&id(seq, 5), &forgotten), "{seq}");
+            save(&mut clients, &mut forgotten, seq, &id(seq, 5));
+        }
+        assert!(clients.counts[0] <= CLIENTS[0] && clients.highest(b"user-1").is_none());
+        for seq in 1..200_000 {
+            let id = id(seq, 5);
+            assert!(clients.receipt(&id).is_some() || !clients.would_remember(&id, &forgotten));
+        }
+        assert!(!clients.would_remember(&Identity { since: Some(0), ..id(1, 5) }, &forgotten));
+        assert!(clients.would_remember(&id(1, 6), &forgotten));
+        save(&mut clients, &mut forgotten, 200_000, &id(1, 6));
+        assert!(!clients.would_remember(&id(1, 5), &forgotten));
     }
 
     #[test]

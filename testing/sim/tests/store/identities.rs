@@ -205,3 +205,36 @@ fn another_commit_does_not_get_the_answer_of_one_that_saved_nothing() {
         assert_eq!(count(rig.store()), "none");
     }
 }
+
+#[test]
+fn new_names_commit_once_however_many_came_before() {
+    const NAMES: u64 = 140_000;
+    let first = |name: u64| count_up(1).id(format!("user-{name}"), 1);
+    let mut rig = rig();
+    for name in 0..NAMES {
+        rig.store().submit(first(name), |outcome| _ = outcome.unwrap());
+        if name % 4000 == 0 {
+            rig.store().commit(Commit::new()).unwrap();
+        }
+    }
+    rig.store().commit(Commit::new()).unwrap();
+    let mut saved = NAMES;
+    for (round, restart) in (0..).zip(RESTARTS) {
+        restart(&mut rig);
+        rig.open().unwrap();
+        let again = rig.store().commit(first(1000 + round));
+        assert!(matches!(again, Err(CommitError::Unknown(Cause::Forgotten, _))), "{again:?}");
+        rig.store().commit(first(NAMES + round)).unwrap();
+        rig.store().commit(first(round).id(format!("user-{round}"), 2)).unwrap();
+        saved += 2;
+        assert_eq!(count(rig.store()), saved.to_string());
+    }
+
+    let source = Source::new(observe(&rig.process).snapshot().unwrap());
+    let copy = rig.world.machine().process().env();
+    image::copy(&source, &copy, &[]).unwrap();
+    image::start_epoch(&copy).unwrap();
+    let copy = Store::open_in(copy, roomy_options(4, 0)).unwrap();
+    assert_eq!(copy.commit(first(1000)).unwrap_err().kind(), "unknown");
+    copy.commit(first(2 * NAMES)).unwrap();
+}

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 
 use super::{BATCH, Decided, Sequencer};
+use crate::catalog::Catalog;
 use crate::commit::Number;
 use crate::core::Core;
 use crate::env::Pool;
@@ -120,12 +121,11 @@ impl<'a> Round<'a> {
         let ledger = self.core.ledger.lock();
         match ledger.highest(&id.client) {
             Some(highest) => (id.number <= highest).then_some(Verdict::Retry),
-            None => ledger
-                .catalog
-                .overview
-                .forgotten
-                .covers(id)
-                .then(|| Verdict::Failed(ledger::forgotten(id))),
+            None => {
+                let Catalog { clients, overview, .. } = &ledger.catalog;
+                let is_new = clients.would_remember(id, &overview.forgotten);
+                (!is_new).then(|| Verdict::Failed(ledger::forgotten(id)))
+            }
         }
     }
 
