@@ -31,6 +31,11 @@ A review found a second price, in the kernel's source. On ext4 with no journal, 
 another, which then returns before the block is written. We did not reproduce it. Such a file system does not keep a rename atomic either,
 so the manual now names the journal among its assumptions.
 
+Naming it protected nobody. Now the lanes take turns at `fdatasync` on ext4 that is not known to have a journal, and on an overlay,
+which may hide one. A lane that waited usually finds its pages written by the one before. The turn is taken inside `OsDisk`, after the
+sleep of `--fsync-delay`, so added delays still overlap, as a slow disk with a journal would let them. Figures taken that way say nothing
+about a slow disk without one.
+
 RocksDB cannot do the same: `SyncWAL` waits for a sync in progress.
 
 ## Figures

@@ -1,41 +1,46 @@
 //! The two files that a cluster adds to a store's directory: a hash, then one protobuf message.
+//!
+//! They go through the store's disk, so they stay with the directory that it has claimed.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use prost::Message;
-use shardroot_store::disk::{Disk, Mode, OsDisk};
+use shardroot_store::disk::{Disk, Mode};
 
-/// Reads the message in `path`, or gives `None` if there is no such file.
-pub fn read<M: Message + Default>(path: &Path) -> io::Result<Option<M>> {
-    let bytes = match read_untouched(path) {
+/// Reads the message in `path`, or gives `None` if there is no such file. Damage, which no retry
+/// can mend, is [`InvalidData`](io::ErrorKind::InvalidData).
+pub fn read<M: Message + Default>(disk: &dyn Disk, path: &Path) -> io::Result<Option<M>> {
+    let file = match disk.open(path, Mode::Read) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        bytes => bytes?,
+        file => file?,
     };
+    let (mut bytes, mut chunk) = (Vec::new(), [0; 16 << 10]);
+    while let count @ 1.. = file.read_at(&mut chunk, bytes.len() as u64)? {
+        bytes.extend(&chunk[..count]);
+    }
     match bytes.split_first_chunk::<32>() {
         Some((hash, body)) if blake3::hash(body) == *hash => Ok(Some(M::decode(body)?)),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is damaged")),
     }
 }
 
-/// Reads as the store does, with no change of the access time: an idle node writes nothing.
-fn read_untouched(path: &Path) -> io::Result<Vec<u8>> {
-    let file = OsDisk::new(".").open(path, Mode::Read)?;
-    let (mut bytes, mut chunk) = (Vec::new(), [0; 16 << 10]);
-    while let count @ 1.. = file.read_at(&mut chunk, bytes.len() as u64)? {
-        bytes.extend(&chunk[..count]);
-    }
-    Ok(bytes)
-}
-
 /// Makes `path` hold `message` durably, in one step. The directory must exist.
-pub fn write(path: &Path, message: &impl Message) -> io::Result<()> {
+pub fn write(disk: &dyn Disk, path: &Path, message: &impl Message) -> io::Result<()> {
+    disk.claim()?;
     let body = message.encode_to_vec();
+    let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
     let draft = path.with_extension("draft");
-    let mut file = File::create(&draft)?;
-    file.write_all(&[blake3::hash(&body).as_bytes(), &body[..]].concat())?;
-    file.sync_data()?;
-    fs::rename(draft, path)?;
-    File::open(path.with_file_name("."))?.sync_all()
+    let file = disk.open(&draft, Mode::Create)?;
+    let mut written = 0;
+    while written < bytes.len() {
+        match file.write_at(&bytes[written..], written as u64)? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            count => written += count,
+        }
+    }
+    file.set_size(bytes.len() as u64)?;
+    file.sync()?;
+    disk.rename(&draft, path)?;
+    disk.sync_dir(Path::new(""))
 }

@@ -1,19 +1,21 @@
 //! The map of partitions. Every node has a copy, and no copy is special.
 //!
 //! Each placement has one writer, its partition's leader, so copies merge placement by placement
-//! and agree whatever order they meet in. A node keeps its copy on disk and only a digest in
-//! memory, so its memory does not depend on the size of the fleet.
+//! and agree whatever order they meet in. A node reads its copy once, and writes it when it changes.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use prost::Message;
+use shardroot_store::disk::Disk;
 use shardroot_wire::pb::{self, ClusterMap, Placement};
 use tokio::sync::watch;
 
 use super::files;
+
+const FILE: &str = "map";
 
 /// Adds to `map` each of `others` that is later than what it has.
 pub fn merge(map: &mut ClusterMap, others: impl IntoIterator<Item = Placement>) {
@@ -63,42 +65,47 @@ pub(super) fn for_clients(map: ClusterMap) -> pb::PartitionMap {
 
 /// A node's copy of the map.
 pub(super) struct MapFile {
-    path: PathBuf,
+    disk: Arc<dyn Disk>,
     writing: Mutex<()>,
-    /// The digest of what the file holds.
+    /// What the file holds. It is never locked while the disk works.
+    held: Mutex<ClusterMap>,
+    /// The digest of that.
     pub digest: watch::Sender<u64>,
 }
 
 impl MapFile {
-    pub fn open(dir: &Path) -> Self {
-        let digest = watch::Sender::default();
-        let file = Self { path: dir.join("map"), writing: Mutex::default(), digest };
-        file.load();
-        file
+    /// A damaged copy counts as empty, and gossip fills it again. One that cannot be read may be
+    /// whole, and may say that this node must not serve, so that is an error.
+    pub fn open(disk: Arc<dyn Disk>) -> shardroot_store::Result<Self> {
+        let file = disk.location().join(FILE);
+        let map = match files::read(&*disk, Path::new(FILE)) {
+            Ok(map) => map.unwrap_or_default(),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!("{} is damaged, so fetching it again", file.display());
+                ClusterMap::default()
+            }
+            Err(error) => return Err(shardroot_store::Error::Io { file, source: error.into() }),
+        };
+        let digest = watch::Sender::new(digest(&map));
+        Ok(Self { disk, writing: Mutex::default(), held: Mutex::new(map), digest })
     }
 
-    /// The copy. One that cannot be read counts as empty, and gossip then fills it again.
+    /// The copy. It does not wait for the disk.
     pub fn load(&self) -> ClusterMap {
-        let read = files::read(&self.path).inspect_err(|error| {
-            tracing::warn!("cannot read {}, so fetching it again: {error}", self.path.display());
-        });
-        let map = read.ok().flatten().unwrap_or_default();
-        let now = digest(&map);
-        self.digest.send_if_modified(|digest| std::mem::replace(digest, now) != now);
-        map
+        self.held.lock().clone()
     }
 
     /// Merges `other` into the copy, and gives the result. It writes only if there is news.
     pub fn absorb(&self, other: ClusterMap) -> io::Result<ClusterMap> {
         let _writing = self.writing.lock();
         let mut map = self.load();
-        let before = map.encode_to_vec();
         if map.cluster != other.cluster {
             map = ClusterMap { cluster: other.cluster, placements: Vec::new() };
         }
         merge(&mut map, other.placements);
-        if map.encode_to_vec() != before {
-            files::write(&self.path, &map)?;
+        if map != *self.held.lock() {
+            files::write(&*self.disk, Path::new(FILE), &map)?;
+            self.held.lock().clone_from(&map);
             self.digest.send_replace(digest(&map));
         }
         Ok(map)
@@ -107,6 +114,10 @@ impl MapFile {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
+    use shardroot_store::disk::OsDisk;
+
     use super::*;
 
     fn placed(partition: u32, generation: u64, version: u64, id: u64) -> Placement {
@@ -141,14 +152,18 @@ mod tests {
         assert_eq!(digest(&merged([first])), digest(&merged([second])));
     }
 
+    fn open(dir: &Path) -> shardroot_store::Result<MapFile> {
+        MapFile::open(Arc::new(OsDisk::new(dir)))
+    }
+
     #[test]
     fn loading_a_large_copy_leaves_its_access_time_alone() {
         let dir = tempfile::tempdir().unwrap();
-        let (file, path) = (MapFile::open(dir.path()), dir.path().join("map"));
+        let (file, path) = (open(dir.path()).unwrap(), dir.path().join(FILE));
         let map = file.absorb(merged((0..2000).map(|at| placed(at, 0, 1, 7)))).unwrap();
-        let long_ago = std::fs::FileTimes::new().set_accessed(std::time::UNIX_EPOCH);
-        std::fs::File::open(&path).unwrap().set_times(long_ago).unwrap();
-        assert_eq!(file.load(), map);
+        let long_ago = fs::FileTimes::new().set_accessed(std::time::UNIX_EPOCH);
+        fs::File::open(&path).unwrap().set_times(long_ago).unwrap();
+        assert_eq!(open(dir.path()).unwrap().load(), map);
         assert_eq!(path.metadata().unwrap().accessed().unwrap(), std::time::UNIX_EPOCH);
     }
 
@@ -156,12 +171,36 @@ mod tests {
     fn a_damaged_copy_is_filled_again() {
         let dir = tempfile::tempdir().unwrap();
         let map = merged([placed(0, 0, 1, 7)]);
-        let file = MapFile::open(dir.path());
-        file.absorb(map.clone()).unwrap();
-        std::fs::write(dir.path().join("map"), [0; 40]).unwrap();
+        fs::write(dir.path().join(FILE), [0; 40]).unwrap();
+        let file = open(dir.path()).unwrap();
         assert_eq!(file.load(), ClusterMap::default());
         assert_ne!(*file.digest.borrow(), digest(&map));
         file.absorb(map.clone()).unwrap();
-        assert_eq!(MapFile::open(dir.path()).load(), map);
+        assert_eq!(open(dir.path()).unwrap().load(), map);
+    }
+
+    #[test]
+    fn a_copy_that_cannot_be_read_is_not_taken_for_empty() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, path) = (open(dir.path()).unwrap(), dir.path().join(FILE));
+        file.absorb(merged([placed(0, 1, 1, 7)])).unwrap();
+        // A link to itself cannot be opened, even by root.
+        fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(FILE, &path)).unwrap();
+        assert!(open(dir.path()).is_err());
+        file.absorb(merged([placed(1, 0, 1, 8)])).unwrap();
+        let kept = open(dir.path()).unwrap().load();
+        assert_eq!(kept.placements, [placed(0, 1, 1, 7), placed(1, 0, 1, 8)]);
+    }
+
+    #[test]
+    fn news_is_not_written_into_a_directory_that_took_the_place_of_its_own() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = home.path().join("store");
+        fs::create_dir(&dir).unwrap();
+        let file = open(&dir).unwrap();
+        file.absorb(merged([placed(0, 0, 1, 7)])).unwrap();
+        fs::rename(&dir, home.path().join("aside")).and_then(|()| fs::create_dir(&dir)).unwrap();
+        file.absorb(merged([placed(1, 0, 1, 8)])).unwrap_err();
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
     }
 }

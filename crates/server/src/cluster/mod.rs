@@ -112,11 +112,10 @@ struct View {
 impl Member {
     /// Reads which node `env`'s directory belongs to, and refuses it if that is another.
     pub fn open(env: Env, options: Options, settings: Settings) -> Result<Self> {
-        let dir = env.disk.location();
         let shared = Shared {
-            seat: SetOnce::new_with(seat::load(dir, &settings)?),
+            seat: SetOnce::new_with(seat::load(&*env.disk, &settings)?),
             seating: Mutex::default(),
-            map: MapFile::open(dir),
+            map: MapFile::open(env.disk.clone())?,
             view: watch::Sender::default(),
             damage: parking_lot::Mutex::default(),
             pins: source::Pins::default(),

@@ -4,10 +4,10 @@
 //! dials it. That is all a node needs to rejoin with an emptied directory, and taking a seat from a
 //! peer never creates anything.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
-use shardroot_store::disk::Files;
+use shardroot_store::disk::{Disk, Files, OsDisk};
 use shardroot_store::env::Env;
 use shardroot_store::format::{Dir, Label, Name};
 use shardroot_store::{Error, Info, Result};
@@ -17,21 +17,20 @@ use tonic::Status;
 
 use super::{Settings, Shared, blocking, files, gossip};
 
-fn path(dir: &Path) -> PathBuf {
-    dir.join("member")
-}
+const FILE: &str = "member";
 
 /// The name of the cluster that `dir` belongs to, if it belongs to one.
 pub fn cluster_of(dir: &Path) -> Option<String> {
-    Some(files::read::<Seat>(&path(dir)).ok()??.cluster?.name)
+    Some(files::read::<Seat>(&OsDisk::new(dir), Path::new(FILE)).ok()??.cluster?.name)
 }
 
-/// Reads `dir`'s seat, and checks that it is the seat of the node that `settings` describe.
-pub(super) fn load(dir: &Path, settings: &Settings) -> Result<Option<Seat>> {
-    let seat: Option<Seat> = files::read(&path(dir)).map_err(|error| {
+/// Reads the directory's seat, and checks that it is the seat of the node that `settings` describe.
+pub(super) fn load(disk: &dyn Disk, settings: &Settings) -> Result<Option<Seat>> {
+    let dir = disk.location();
+    let seat: Option<Seat> = files::read(disk, Path::new(FILE)).map_err(|error| {
         Error::Invalid(format!(
             "cannot read {}: {error}; remove that file, and the node's peers will say who it is",
-            path(dir).display()
+            dir.join(FILE).display()
         ))
     })?;
     match seat {
@@ -184,10 +183,10 @@ impl Shared {
         let shared = self.clone();
         // All in one job, so that a caller that hangs up cannot part the file from the memory.
         blocking(move || {
-            if let Some(held) = load(shared.dir(), &shared.settings).map_err(status_of)? {
+            if let Some(held) = load(&*shared.env.disk, &shared.settings).map_err(status_of)? {
                 check(&held, &seat)?;
             }
-            files::write(&path(shared.dir()), &seat)?;
+            files::write(&*shared.env.disk, Path::new(FILE), &seat)?;
             label(&shared.env, &seat);
             tracing::info!("this is now {}", describe(&seat));
             let _ = shared.seat.set(seat);
