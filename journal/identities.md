@@ -26,6 +26,18 @@ it twice; answering *unknown* to every stranger shuts new clients out. So an att
 is new. Clients that send `since` have their own limit, so that passing processes never push out a
 long-lived name such as `api-7`, which cannot send one when a file is replayed.
 
+That left the names without `since`. In the first release, once one of them had been dropped, every new one was answered
+*unknown* for good: a program that names a client for each user stopped after 131,072 users. Nothing in such a request tells a
+first attempt from a retry, so exactly-once needs some record of every name.
+
+| What stays of a dropped name | Trouble |
+|---|---|
+| A Bloom filter of fixed size | Fills up, and then shuts new names out again, only later |
+| A key in a hidden shard | A disk read for each new name, and a change to the roots |
+| A 64-bit hash and its highest number | Chosen. 16 bytes of memory for each name ever dropped, which is the one part of a store that grows without a bound |
+
+The project's own clients send `since`, and leave no trace. A hundred million other names would take 1.6 GB (arithmetic).
+
 ## Deciding once
 
 Conflicts and refusals are not on disk, so they are kept in memory, and a *fence* that changes with each

@@ -10,6 +10,7 @@ mod points;
 mod shard;
 mod stopwatch;
 mod timeline;
+mod traces;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -23,6 +24,7 @@ pub(crate) use points::Points;
 pub use shard::{LogFile, ShardState};
 pub use stopwatch::Stopwatch;
 pub use timeline::Timeline;
+pub(crate) use traces::Trace;
 
 use crate::env::Clock;
 use crate::format::record::{Position, Record};

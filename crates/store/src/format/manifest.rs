@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Dir, Name, VERSION, Versioned};
-use crate::catalog::{Catalog, Clients, Overview, Pages};
+use crate::catalog::{Catalog, Clients, Overview, Pages, Trace};
 use crate::disk::{Files, Mode};
 use crate::{Error, Result, Root, limits};
 
@@ -39,6 +39,8 @@ pub struct Manifest {
     pub(super) shard_pages: Vec<Option<PageRef>>,
     /// The same for clients.
     pub(super) client_pages: Vec<Option<PageRef>>,
+    /// The same for the traces of dropped clients, whose number of pages grows.
+    pub(super) trace_pages: Vec<Option<PageRef>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -67,6 +69,7 @@ impl Manifest {
             base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
         let old_clients =
             base.map(|(manifest, catalog)| (&manifest.client_pages[..], catalog.clients.pages()));
+        let old_traces = base.map(Self::traces);
         let manifest = Manifest {
             version: VERSION,
             generation,
@@ -76,6 +79,12 @@ impl Manifest {
             overview: catalog.overview.clone(),
             shard_pages: write_pages(&catalog.shards, old_shards, generation, &mut pages),
             client_pages: write_pages(catalog.clients.pages(), old_clients, generation, &mut pages),
+            trace_pages: write_pages(
+                &catalog.clients.traces.pages,
+                old_traces,
+                generation,
+                &mut pages,
+            ),
         };
         (manifest, pages)
     }
@@ -143,7 +152,15 @@ impl Manifest {
         catalog.shards = read_pages(files, self.version, &self.shard_pages, old_shards)?;
         catalog.clients =
             Clients::from_pages(read_pages(files, self.version, &self.client_pages, old_clients)?);
+        catalog.clients.traces.pages =
+            read_pages(files, self.version, &self.trace_pages, base.map(Self::traces))?;
         Ok(catalog)
+    }
+
+    fn traces<'a>(
+        (manifest, catalog): (&'a Manifest, &'a Catalog),
+    ) -> (&'a [Option<PageRef>], &'a Pages<Vec<Trace>>) {
+        (&manifest.trace_pages, &catalog.clients.traces.pages)
     }
 
     /// The generations whose `.pages` files it needs.
@@ -151,6 +168,7 @@ impl Manifest {
         self.shard_pages
             .iter()
             .chain(&self.client_pages)
+            .chain(&self.trace_pages)
             .flatten()
             .map(|page| page.generation)
             .collect()
@@ -169,7 +187,8 @@ fn write_pages<T: Serialize>(
     let write = |(number, page): (usize, &Option<Arc<T>>)| {
         let page = page.as_ref()?;
         if let Some((places, old)) = base
-            && old[number].as_ref().is_some_and(|old| Arc::ptr_eq(old, page))
+            && let Some(Some(old)) = old.get(number)
+            && Arc::ptr_eq(old, page)
         {
             return places[number];
         }

@@ -52,6 +52,7 @@ impl Versioned for manifest::Manifest {
             overview: catalog::Overview::upgrade(old.overview),
             shard_pages: old.shard_pages,
             client_pages: old.client_pages,
+            trace_pages: Vec::new(),
         }
     }
 }
@@ -105,5 +106,14 @@ impl Versioned for BTreeMap<Bytes, Arc<catalog::Client>> {
             Arc::new(catalog::Client { transient, first, highest, last_seq, floor, receipts })
         };
         old.into_iter().map(|(name, client)| (name, upgrade(client))).collect()
+    }
+}
+
+/// A page of traces. Version 1 had none.
+impl Versioned for Vec<catalog::Trace> {
+    type V1 = ();
+
+    fn upgrade((): ()) -> Self {
+        Vec::new()
     }
 }

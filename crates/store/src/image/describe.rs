@@ -115,6 +115,7 @@ impl Image {
         let mut pages = vec![serialized(&self.catalog.overview)];
         pages.extend(encode_pages(&self.catalog.shards));
         pages.extend(encode_pages(self.catalog.clients.pages()));
+        pages.extend(encode_pages(&self.catalog.clients.traces.pages));
         pages
     }
 
@@ -125,12 +126,11 @@ impl Image {
         let overview = Overview::decode_as(version, overview.as_ref())?;
         let shards = Some(overview.info.shards).filter(|n| (1..=limits::SHARDS).contains(n))?;
         let mut catalog = Catalog::new(overview);
-        let (shard_pages, client_pages) = pages.split_at_checked(catalog.shards.len())?;
-        if client_pages.len() != catalog.clients.pages().len() {
-            return None;
-        }
+        let (shard_pages, pages) = pages.split_at_checked(catalog.shards.len())?;
+        let (client_pages, trace_pages) = pages.split_at_checked(catalog.clients.pages().len())?;
         catalog.shards = decode_pages(version, shard_pages)?;
         catalog.clients = Clients::from_pages(decode_pages(version, client_pages)?);
+        catalog.clients.traces.pages = decode_pages(version, trace_pages)?;
         let sound = catalog.written().all(|(shard, state)| {
             let has_root = !state.logs.is_empty() || state.flushed_root == state.root;
             has_root && shard < shards && std::ptr::eq(catalog.shard(shard), state)

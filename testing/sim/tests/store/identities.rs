@@ -1,6 +1,8 @@
 //! Once: a retried commit applies once, and an identity is decided once.
 
 use shardroot_sim::{CallKind, Fault, Rig, Survival};
+use shardroot_store::image::{self, Source};
+use shardroot_store::observer::{Observer, ObserverOptions};
 use shardroot_store::{Cause, Commit, CommitError, Expect, Identity, Outcome, Store, Stream};
 
 use crate::{on_commit_log, put_in, roomy_options, strike_once};
@@ -230,7 +232,8 @@ fn new_names_commit_once_however_many_came_before() {
         assert_eq!(count(rig.store()), saved.to_string());
     }
 
-    let source = Source::new(observe(&rig.process).snapshot().unwrap());
+    let observer = Observer::open_in(rig.process.env(), ObserverOptions::default()).unwrap();
+    let source = Source::new(observer.snapshot().unwrap());
     let copy = rig.world.machine().process().env();
     image::copy(&source, &copy, &[]).unwrap();
     image::start_epoch(&copy).unwrap();
