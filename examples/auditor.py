@@ -95,7 +95,7 @@ def audit(client: Client, state: Path | None) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description="Checks a node's root against its change feed.")
     parser.add_argument("--addr", required=True, help="any nodes, as HOST:PORT[,...]")
-    parser.add_argument("--partition", type=int, default=0)
+    parser.add_argument("--partition", type=int)
     parser.add_argument("--state", type=Path, help="keeps the shard roots from one run to the next")
     parser.add_argument("--tls", nargs=3, metavar=("CA", "CERT", "KEY"), help="PEM files")
     args = parser.parse_args()

@@ -1,11 +1,13 @@
 """Each kind of request, on one node."""
 
+import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from conftest import SHARDROOT, Node, run
+from conftest import SHARDROOT, Cluster, Node, run
 from shardroot import (
     Commit,
     Conflict,
@@ -24,6 +26,7 @@ from shardroot import (
     Versioned,
     appended_key,
 )
+from shardroot._transport import RELOAD_SECONDS
 
 
 def keys(page):
@@ -163,6 +166,40 @@ def test_with_no_node_nothing_is_left_in_doubt(node, connect):
         client.get(0, "k")
     with pytest.raises(Refused, match=node.addr):
         client.commit(Commit().put(0, "k", "v"))
+
+
+def test_partition_0_is_the_default_only_through_its_own_nodes(processes, tmp_path, connect):
+    cluster = Cluster(processes, tmp_path, partitions=2)
+    addrs = list(cluster.nodes)
+    # The map says where the nodes that do not answer belong.
+    cluster.signal(addrs[0], signal.SIGKILL)
+    cluster.signal(addrs[5], signal.SIGKILL)
+    stray = connect([addrs[5], addrs[3]])
+    assert stray.partitions() == [0, 1]
+    assert stray.partition(0).get(0, "k") is None
+    with pytest.raises(Invalid, match="serves partition 1"):
+        stray.commit(Commit().put(0, "k", "stray"))
+    assert connect([addrs[0], addrs[3]]).commit(Commit().put(0, "k", "v")).seq == 1
+    assert [stray.partition(it).info().head.seq for it in (0, 1)] == [1, 0]
+
+
+def test_a_change_of_certificates_is_followed(processes, tmp_path, connect):
+    used, new = tmp_path / "used", tmp_path / "new"
+    for dir in (used, new):
+        run(SHARDROOT, "certs", "--dir", dir)
+    flags = [f"--tls-ca={used}/ca.pem", f"--tls-cert={used}/peer.pem", f"--tls-key={used}/peer.key"]
+    node = Node(processes, tmp_path / "store", *flags)
+    client = connect(node.addr, tls=Tls(used / "ca.pem", used / "write.pem", used / "write.key"))
+    client.commit(Commit().put(0, "k", "old"))
+
+    shutil.copy(new / "write.key", used)
+    time.sleep(RELOAD_SECONDS)
+    client.commit(Commit().put(0, "k", "while the key does not match"))
+
+    node.stop()
+    shutil.copytree(new, used, dirs_exist_ok=True)
+    node.start()
+    assert client.commit(Commit().put(0, "k", "new")).seq == 3
 
 
 def test_mutual_tls_and_roles(processes, tmp_path, connect):

@@ -19,7 +19,7 @@ use crate::runtime;
     .args(["create", "shards", "memory", "history", "carry_limit", "pin_cap", "fsync_delay"])))]
 pub struct WriterArgs {
     #[command(flatten)]
-    target: Target,
+    pub target: Target,
     #[command(flatten)]
     create: Create,
     #[command(flatten)]

@@ -28,8 +28,11 @@ const PAGE_BYTES: usize = 1 << 20;
 #[derive(Clone)]
 pub struct Client {
     session: Arc<Session>,
-    sessions: Arc<Mutex<HashMap<u32, Arc<Session>>>>,
+    sessions: Sessions,
 }
+
+/// By the partition that was named, if any.
+type Sessions = Arc<Mutex<HashMap<Option<u32>, Arc<Session>>>>;
 
 struct Session {
     route: Arc<Route>,
@@ -65,13 +68,12 @@ impl Client {
 
     /// A client of another partition, with the same connections and map.
     pub fn partition(&self, partition: u32) -> Self {
-        Self::open(self.route().fleet.clone(), self.sessions.clone(), partition)
+        Self::open(self.route().fleet.clone(), self.sessions.clone(), Some(partition))
     }
 
     /// A client of the same partition, with its own connections and its own order of commits.
     pub fn fork(&self) -> Self {
-        let Route { fleet, partition, .. } = &**self.route();
-        Self::open(fleet.fork(), Arc::default(), *partition)
+        Self::open(self.route().fleet.fork(), Arc::default(), self.route().meant())
     }
 
     /// Saves `commit`. It is queued by this call, whether or not the future is awaited, and applies
@@ -164,11 +166,7 @@ impl Client {
         self.session.commits.get_or_init(|| Lane::start(self.route(), Want::LEADER, Commits::new()))
     }
 
-    fn open(
-        fleet: Arc<Fleet>,
-        sessions: Arc<Mutex<HashMap<u32, Arc<Session>>>>,
-        partition: u32,
-    ) -> Self {
+    fn open(fleet: Arc<Fleet>, sessions: Sessions, partition: Option<u32>) -> Self {
         let new = || {
             let (commits, queries, spread) = Default::default();
             Arc::new(Session { route: Route::new(fleet, partition), commits, queries, spread })

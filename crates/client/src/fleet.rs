@@ -22,6 +22,7 @@ pub(crate) fn rpc(channel: Channel) -> Rpc {
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Fleet {
+    /// The caller's addresses.
     pub seeds: Vec<String>,
     pub config: Config,
     pub runtime: Handle,
@@ -74,7 +75,8 @@ impl Fleet {
 
     /// The same cluster, with connections of its own.
     pub fn fork(&self) -> Arc<Self> {
-        let fork = Self::new(self.entrances(), self.config.clone(), self.runtime.clone());
+        let fork = Self::new(self.seeds.clone(), self.config.clone(), self.runtime.clone());
+        fork.note_members(&self.recent.lock());
         *fork.generations.lock() = self.generations.lock().clone();
         fork
     }

@@ -86,7 +86,9 @@ impl Client {
     pub async fn map(&self) -> Result<pb::PartitionMap> {
         let fleet = &self.route().fleet;
         let fetch = |node: Node| async move { fleet.fetch_map(&node.addr).await };
-        Ok(self.route().retry(Want::Member, fetch).await?.as_ref().clone())
+        // The map is the whole cluster's, so it needs no partition to be named.
+        let named = self.route().meant().map_or_else(|| self.partition(0), |_| self.clone());
+        Ok(named.route().retry(Want::Member, fetch).await?.as_ref().clone())
     }
 
     /// The `seq` that the store had reached at a time, in microseconds since 1970.

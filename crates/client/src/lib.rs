@@ -24,6 +24,7 @@ mod reads;
 mod route;
 mod search;
 mod spread;
+mod unnamed;
 mod window;
 
 use std::time::Duration;
@@ -44,8 +45,9 @@ pub use inspect::{Dump, NodeStatus, PartitionStatus};
 /// A client's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The partition to use. [`Client::partition`] reaches the others.
-    pub partition: u32,
+    /// The partition to use. [`Client::partition`] reaches the others. With none it is 0, and
+    /// requests are invalid unless one of the given addresses belongs to that partition.
+    pub partition: Option<u32>,
     /// The client's certificate, for nodes that use TLS.
     pub tls: Option<Tls>,
     /// How long a request may take, over all of its retries.
@@ -59,7 +61,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            partition: 0,
+            partition: None,
             tls: None,
             timeout: Duration::from_secs(30),
             follower_reads: false,

@@ -12,6 +12,7 @@ use tonic::transport::Channel;
 
 use crate::fleet::{self, Fleet, Rpc};
 use crate::search::{Search, Want, serves};
+use crate::unnamed::Unnamed;
 use crate::{Error, Result, Seq};
 
 /// After this long without an answer, the client looks for a node to move to.
@@ -37,6 +38,8 @@ impl Node {
 pub(crate) struct Route {
     pub fleet: Arc<Fleet>,
     pub partition: u32,
+    /// Set if the caller named no partition.
+    pub unnamed: Option<Unnamed>,
     /// Addresses worth asking, the likeliest leader first.
     known: Mutex<Vec<String>>,
     /// The id and epoch of the store that first answered. Any other is an error.
@@ -48,11 +51,17 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    pub fn new(fleet: Arc<Fleet>, partition: u32) -> Arc<Self> {
+    pub fn new(fleet: Arc<Fleet>, named: Option<u32>) -> Arc<Self> {
+        let (partition, unnamed) = (named.unwrap_or(0), named.is_none().then(Unnamed::default));
         let (known, origin, seen, trouble) = Default::default();
-        let route = Arc::new(Self { fleet, partition, known, origin, seen, trouble });
+        let route = Arc::new(Self { fleet, partition, unnamed, known, origin, seen, trouble });
         route.fleet.runtime.spawn(follow_members(Arc::downgrade(&route)));
         route
+    }
+
+    /// The partition, once it is sure to be the one that the caller means.
+    pub fn meant(&self) -> Option<u32> {
+        self.unnamed.as_ref().is_none_or(Unnamed::is_confirmed).then_some(self.partition)
     }
 
     pub fn seen(&self) -> Seq {
@@ -114,6 +123,10 @@ impl Route {
         let mut asked = HashSet::new();
         for addr in self.candidates().iter().filter(|&addr| asked.insert(addr)) {
             let Some(info) = self.fleet.locate(addr).await.ok().filter(serves) else { continue };
+            if let Some(unnamed) = &self.unnamed {
+                // While the given nodes are still there to ask. A request gets any error.
+                unnamed.check(&self.fleet, addr, &info).await.ok();
+            }
             let is_ours = self.origin.get().is_none_or(|(id, _)| *id == info.store_id);
             if !(is_ours && self.includes(&info)) {
                 // Any live partition leads back to this one.

@@ -23,7 +23,7 @@ const PREFER_FOR: Duration = Duration::from_millis(50);
 const POLL: [Duration; 3] =
     [Duration::from_millis(2), Duration::from_millis(16), Duration::from_millis(500)];
 /// How often another partition's node is asked for its map again.
-const MAP_POLL: Duration = Duration::from_secs(1);
+pub(crate) const MAP_POLL: Duration = Duration::from_secs(1);
 /// How long no node may serve before the search turns to every address that it has heard of.
 const LOST_AFTER: Duration = Duration::from_secs(1);
 
@@ -193,6 +193,9 @@ pub(crate) fn serves(info: &pb::NodeInfo) -> bool {
 async fn visit(route: &Route, addr: &str, lost: bool) -> Result<Found> {
     let (fleet, partition) = (&route.fleet, route.partition);
     let info = fleet.locate(addr).await?;
+    if let Some(unnamed) = &route.unnamed {
+        unnamed.check(fleet, addr, &info).await?;
+    }
     if route.includes(&info) {
         // A node that was replaced knows only the members of its day, but it still keeps the map.
         if lost && !serves(&info) && fleet.map_is_older_than(MAP_POLL) {

@@ -39,7 +39,7 @@ class AsyncClient:
         self,
         addrs: str | Sequence[str],
         *,
-        partition: int = 0,
+        partition: int | None = None,
         timeout: float = 30,
         tls: Tls | None = None,
     ) -> None:

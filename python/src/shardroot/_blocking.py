@@ -34,14 +34,15 @@ class Client:
     """A client of one partition, which threads may share.
 
     `addrs` are any of the cluster's nodes, as HOST:PORT, in a list or joined by commas. `timeout`
-    is the seconds that one request may take, with all its retries.
+    is the seconds that one request may take, with all its retries. With no `partition` it is 0,
+    and requests are `Invalid` unless one of `addrs` belongs to that partition.
     """
 
     def __init__(
         self,
         addrs: str | Sequence[str],
         *,
-        partition: int = 0,
+        partition: int | None = None,
         timeout: float = 30,
         tls: Tls | None = None,
     ) -> None:

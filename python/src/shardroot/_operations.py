@@ -24,7 +24,7 @@ LATEST_TIME = 1e11
 class Partition:
     """The operations on one partition."""
 
-    def __init__(self, addrs: str | Sequence[str], partition: int, timeout: float) -> None:
+    def __init__(self, addrs: str | Sequence[str], partition: int | None, timeout: float) -> None:
         self._router = Cluster(addrs, timeout).router(partition)
         self._identities = Identities()
 
@@ -84,7 +84,9 @@ class Partition:
         return self._router.ask(attempt)
 
     def partitions(self) -> Operation[list[int]]:
-        found = yield from self._call("Map", node_pb2.MapRequest, node_pb2.PartitionMap)
+        # The map is the whole cluster's, so it needs no partition to be named.
+        named = self if self._router.is_meant else self.sibling(0)
+        found = yield from named._call("Map", node_pb2.MapRequest, node_pb2.PartitionMap)
         self._router.cluster.learn_map(found)
         return [partition.id for partition in found.partitions] or [0]
 

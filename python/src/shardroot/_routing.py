@@ -43,11 +43,11 @@ class Cluster:
         self.timeout = timeout
         # Every address that any node has named, the latest last.
         self.heard_of: dict[str, None] = {}
-        self._routers: dict[int, Router] = {}
+        self._routers: dict[int | None, Router] = {}
         self._generations: dict[int, int] = {}
         self._lock = threading.Lock()
 
-    def router(self, partition: int) -> "Router":
+    def router(self, partition: int | None) -> "Router":
         return self._routers.setdefault(partition, Router(self, partition))
 
     def known_addrs(self) -> list[str]:
@@ -76,14 +76,16 @@ class Cluster:
 class Router:
     """What a client knows of one partition. Safe to share between threads."""
 
-    def __init__(self, cluster: Cluster, partition: int) -> None:
+    def __init__(self, cluster: Cluster, partition: int | None) -> None:
         self.cluster = cluster
-        self.partition = partition
+        self.partition = partition or 0
+        # Whether this is sure to be the partition that the caller means.
+        self.is_meant = partition is not None
         self.members: list[str] = []
         self._route: Route | None = None
         self._failed_at: dict[str, float] = {}
         self._lock = threading.Lock()
-        self._header = common_pb2.Header(version=PROTOCOL_VERSION, partition=partition)
+        self._header = common_pb2.Header(version=PROTOCOL_VERSION, partition=self.partition)
 
     def header(self) -> common_pb2.Header:
         """Makes a node refuse if it has another store, or has lost what this client saw."""
@@ -130,6 +132,8 @@ class Router:
 
         Nodes that failed lately come last, so a paused or deposed leader is soon passed over.
         """
+        if not self.is_meant and not (yield from self._confirm_default(patience)):
+            return None
         waiting = self.members + self.cluster.known_addrs()
         asked: set[str] = set()
         lost = True
@@ -156,6 +160,48 @@ class Router:
                 self._note_failure(addr, failure, patience)
         return None
 
+    def _confirm_default(self, patience: Patience) -> Operation[bool]:
+        """Looks for a node of partition 0 among the seeds, and raises if none can be one.
+
+        Whoever names no partition and gives only another's addresses almost surely means that one.
+        """
+        seeds, elsewhere = set(self.cluster.seeds), set()
+        for addr in sorted(self.cluster.seeds, key=lambda addr: self._failed_at.get(addr, 0)):
+            try:
+                request = node_pb2.LocateRequest()
+                info = yield Call(addr, "Locate", request, node_pb2.NodeInfo, patience.timeout())
+                if info.partition == 0:
+                    # A blank node says 0 too, and may yet join any partition.
+                    self.is_meant |= bool(info.members) or info.HasField("head")
+                    patience.problem = f"{addr}: {info.detail}"
+                else:
+                    # The map places the seeds that do not answer.
+                    found = yield from self._fetch_map(addr, patience)
+                    placed = {
+                        member.addr: it.id for it in found.partitions for member in it.members
+                    }
+                    self.is_meant |= any(placed.get(seed) == 0 for seed in seeds)
+                    elsewhere |= {addr, *placed}
+                    patience.problem = (
+                        f"{addr} serves partition {info.partition}, and no partition was named: "
+                        "pass `partition`"
+                    )
+            except Failure as failure:
+                self._note_failure(addr, failure, patience)
+            if self.is_meant:
+                return True
+            if seeds <= elsewhere:
+                raise Invalid(patience.problem)
+        return False
+
+    def _fetch_map(self, addr: str, patience: Patience) -> Operation[node_pb2.PartitionMap]:
+        request = node_pb2.MapRequest()
+        found: node_pb2.PartitionMap = yield Call(
+            addr, "Map", request, node_pb2.PartitionMap, patience.timeout()
+        )
+        self.cluster.learn_map(found)
+        return found
+
     def _unasked(self, waiting: list[str], asked: set[str], lost: bool) -> list[str]:
         """Those that are left to ask. While no node serves, that is any that was ever named."""
         left = [addr for addr in waiting if addr not in asked]
@@ -179,9 +225,7 @@ class Router:
     def _members_in_map(
         self, addr: str, info: node_pb2.NodeInfo, patience: Patience
     ) -> Operation[list[str]]:
-        request = node_pb2.MapRequest()
-        found = yield Call(addr, "Map", request, node_pb2.PartitionMap, patience.timeout())
-        self.cluster.learn_map(found)
+        found = yield from self._fetch_map(addr, patience)
         for partition in found.partitions:
             if partition.id == self.partition:
                 return [member.addr for member in partition.members]

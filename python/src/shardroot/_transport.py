@@ -4,7 +4,11 @@ The logic does no I/O. Each operation is a generator that yields steps and is se
 or thrown a `Failure`. One driver performs the steps by blocking, and the other with asyncio.
 """
 
-from collections.abc import Callable, Generator
+import ssl
+import threading
+import time
+from collections.abc import Generator
+from contextlib import suppress
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
@@ -15,6 +19,9 @@ from google.protobuf.message import Message
 
 T = TypeVar("T")
 Channel = TypeVar("Channel")
+
+# How often the certificate files are read again.
+RELOAD_SECONDS = 1.0
 
 OPTIONS = [
     ("grpc.max_receive_message_length", -1),
@@ -32,7 +39,10 @@ OPTIONS = [
 
 @dataclass(frozen=True)
 class Tls:
-    """PEM files for mutual TLS: the cluster's CA, and this client's certificate and key."""
+    """PEM files for mutual TLS: the cluster's CA, and this client's certificate and key.
+
+    The client follows a change of the files.
+    """
 
     ca: str | PathLike[str]
     cert: str | PathLike[str]
@@ -99,24 +109,50 @@ class Channels(Generic[Channel]):
     """One connection to each node, made on first use by `module`: `grpc` or `grpc.aio`."""
 
     def __init__(self, module: Any, tls: Tls | None) -> None:
+        self._module, self._tls = module, tls
+        self._pems = _read_pems(tls) if tls else None
+        self._read_at = time.monotonic()
         self._open: dict[str, Channel] = {}
+        # Made with earlier certificates. Calls that are under way on them run to their end.
+        self._outdated: list[Channel] = []
+        self._lock = threading.Lock()
         self.closed = False
         # The thread or task that follows the members. It starts with the first request.
         self.follower: Any = None
-        self._dial: Callable[[str], Channel]
-        if tls is None:
-            self._dial = lambda addr: module.insecure_channel(addr, OPTIONS)
-        else:
-            pems = (Path(path).read_bytes() for path in (tls.ca, tls.key, tls.cert))
-            credentials = grpc.ssl_channel_credentials(*pems)
-            self._dial = lambda addr: module.secure_channel(addr, credentials, OPTIONS)
 
     def to(self, addr: str) -> Channel:
-        if self.closed:
-            raise ValueError("the client is closed")
-        return self._open.get(addr) or self._open.setdefault(addr, self._dial(addr))
+        with self._lock:
+            if self.closed:
+                raise ValueError("the client is closed")
+            if self._tls and time.monotonic() >= self._read_at + RELOAD_SECONDS:
+                self._reload(self._tls)
+            if addr not in self._open:
+                self._open[addr] = self._dial(addr)
+            return self._open[addr]
 
     def retire(self) -> list[Channel]:
         """Gives the channels for closing, and makes no more."""
-        self.closed = True
-        return list(self._open.values())
+        with self._lock:
+            self.closed = True
+            return [*self._outdated, *self._open.values()]
+
+    def _dial(self, addr: str) -> Any:
+        if self._pems is None:
+            return self._module.insecure_channel(addr, OPTIONS)
+        return self._module.secure_channel(addr, grpc.ssl_channel_credentials(*self._pems), OPTIONS)
+
+    def _reload(self, tls: Tls) -> None:
+        """A channel keeps the certificates that it was made with, so new ones need new channels."""
+        self._read_at = time.monotonic()
+        # While the files are half replaced they are missing or do not match, and the old ones stay.
+        with suppress(OSError):
+            if (pems := _read_pems(tls)) != self._pems:
+                context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+                context.load_verify_locations(tls.ca)
+                context.load_cert_chain(tls.cert, tls.key, password="")
+                self._outdated += self._open.values()
+                self._pems, self._open = pems, {}
+
+
+def _read_pems(tls: Tls) -> list[bytes]:
+    return [Path(path).read_bytes() for path in (tls.ca, tls.key, tls.cert)]

@@ -32,7 +32,7 @@ pub struct Remote {
     /// Any nodes of a running cluster
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub addr: Vec<String>,
-    /// The partition to work on [default: 0]
+    /// The partition to work on [default: 0, if one of the addresses is its node]
     #[arg(long, value_name = "P")]
     pub partition: Option<u32>,
     /// How long to keep retrying a request, through failovers [default: 30s, and 3s for the first answer]
@@ -69,6 +69,11 @@ pub enum Place<'a> {
 }
 
 impl Target {
+    /// The partition that a command works on. A directory has none.
+    pub fn partition(&self) -> Option<u32> {
+        self.dir.is_none().then(|| self.remote.partition.unwrap_or(0))
+    }
+
     /// The directory or the cluster.
     pub fn place(&self) -> Place<'_> {
         self.dir.as_deref().map_or(Place::Remote(&self.remote), Place::Dir)
@@ -80,7 +85,7 @@ impl Remote {
     pub async fn connect(&self) -> Result<Client> {
         let usual = Config::default();
         let config = Config {
-            partition: self.partition.unwrap_or(0),
+            partition: self.partition,
             tls: self.tls.load()?,
             timeout: self.timeout.map_or(usual.timeout, |span| span.0),
             follower_reads: self.follower_reads,

@@ -63,6 +63,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             }
         })
     })?;
+    let out = out.in_partition(args.writer.target.partition());
     lines.iter().try_for_each(|line| out.line_as(line, || line.describe()))
 }
 

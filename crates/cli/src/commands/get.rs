@@ -92,5 +92,5 @@ fn print(target: &Target, read: Read, out: Output) -> Result<()> {
             (HeadLine::new(reads.head), reads.answers)
         }
     };
-    out.line(&Line { head, answer: AnswerLine(&answers[0]) })
+    out.in_partition(target.partition()).line(&Line { head, answer: AnswerLine(&answers[0]) })
 }

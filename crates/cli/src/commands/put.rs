@@ -65,6 +65,7 @@ impl Change {
         if let Some(version) = self.if_version {
             commit = commit.when(self.shard, self.key(), Expect::Version(version));
         }
+        let out = out.in_partition(self.writer.target.partition());
         self.writer.with(|writer| match runtime::block_on(writer.commit(commit)) {
             Ok(receipt) => out.line(&ResultLine::Saved(receipt)),
             Err(error) => {

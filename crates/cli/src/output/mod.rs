@@ -14,6 +14,14 @@ pub use parallel::PartLines;
 #[derive(Clone, Copy)]
 pub struct Output {
     json: bool,
+    partition: Option<u32>,
+}
+
+#[derive(Serialize)]
+struct InPartition<'a, T> {
+    #[serde(flatten)]
+    result: &'a T,
+    partition: u32,
 }
 
 /// Prints many lines with few system calls. Flush it before waiting for anything, and at the end.
@@ -29,7 +37,12 @@ pub struct ReaderGone;
 
 impl Output {
     pub(crate) fn new(json: bool) -> Self {
-        Self { json: json || !io::stdout().is_terminal() }
+        Self { json: json || !io::stdout().is_terminal(), partition: None }
+    }
+
+    /// Makes [`line`](Self::line) and [`line_as`](Self::line_as) name the partition, if there is one.
+    pub fn in_partition(self, partition: Option<u32>) -> Self {
+        Self { partition, ..self }
     }
 
     /// Whether results are JSON Lines.
@@ -39,15 +52,18 @@ impl Output {
 
     /// Prints one result and flushes it. People see its fields as `name: value`.
     pub fn line(self, result: &impl Serialize) -> Result<()> {
-        let mut lines = self.lines();
-        lines.push(result)?;
-        lines.flush()
+        self.line_as(result, || fields(result))
     }
 
     /// Prints one result and flushes it. People see `text` instead.
     pub fn line_as(self, result: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
         let mut lines = self.lines();
-        lines.push_as(result, text)?;
+        match self.partition {
+            Some(partition) => lines.push_as(&InPartition { result, partition }, || {
+                format!("partition: {partition}  {}", text())
+            })?,
+            None => lines.push_as(result, text)?,
+        }
         lines.flush()
     }
 
@@ -67,7 +83,7 @@ impl Output {
 impl<W: Write> Lines<W> {
     /// Adds a result. People see its fields as `name: value`.
     pub fn push(&mut self, result: &impl Serialize) -> Result<()> {
-        self.push_as(result, || text(&serde_json::to_value(result).unwrap_or_default()))
+        self.push_as(result, || fields(result))
     }
 
     /// Adds a result. People see `text` instead.
@@ -95,6 +111,10 @@ fn write_error(error: io::Error) -> anyhow::Error {
         io::ErrorKind::BrokenPipe => ReaderGone.into(),
         _ => anyhow::Error::from(error).context("cannot write to standard output"),
     }
+}
+
+fn fields(result: &impl Serialize) -> String {
+    text(&serde_json::to_value(result).unwrap_or_default())
 }
 
 /// Fields on one line, and below it each object of a list on a line of its own.

@@ -18,7 +18,11 @@ fn a_cluster_keeps_its_partitions_apart_and_reuses_its_data() {
     let mut cluster = Cluster::start(&dir, 2, 3, &["--shards=8"]);
     let partitions: Vec<_> = cluster.nodes.iter().map(|node| &node["partition"]).collect();
     assert_eq!(partitions, [0, 0, 0, 1, 1, 1]);
-    cluster.call(["put", "--partition=1", "--shard=7", "k", "v"]).run().success();
+    let saved = cluster.call(["put", "--partition=1", "--shard=7", "k", "v"]).run().success();
+    assert_eq!(saved.last()["partition"], 1);
+    let stray =
+        ["put", "--addr", cluster.nodes[3]["addr"].as_str().unwrap(), "--shard=7", "k", "x"];
+    shardroot(stray).run().fails_with("--partition");
     cluster.call(["status", "--partition=2"]).run().fails_with("partition 2");
     let up = |flag: &str| shardroot(["cluster", "up", flag]).dir(&dir).run();
     up("--partitions=2").fails_with("a cluster is running");

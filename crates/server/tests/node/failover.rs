@@ -14,7 +14,9 @@ use shardroot_wire::trailers;
 use tempfile::TempDir;
 
 use crate::proxy::{Flow, Proxy};
-use crate::support::{assert_numbered, eventually, loopback, numbered, open_store, request, serve};
+use crate::support::{
+    assert_numbered, assert_says, eventually, loopback, numbered, open_store, request, serve,
+};
 
 #[derive(Clone)]
 struct Puppet {
@@ -160,6 +162,29 @@ async fn any_node_leads_to_any_partition() {
     client.partition(1).commit(numbered(0)).await.unwrap();
     assert_eq!((first.store.head().seq, second.store.head().seq), (0, 1));
     assert_eq!(client.map().await.unwrap(), *map.lock());
+}
+
+#[tokio::test]
+async fn partition_0_is_the_default_only_through_one_of_its_own_nodes() {
+    let map = Arc::default();
+    let (first, second) = (Trio::start(0, &map).await, Trio::start(1, &map).await);
+    let given = |proxies: &[&Proxy]| {
+        Client::new(proxies.iter().map(|proxy| &proxy.addr), Config::default()).unwrap()
+    };
+    // The map says where the nodes that do not answer belong.
+    first.proxy(2).kill();
+    second.proxy(2).kill();
+    let stray = given(&[second.proxy(2), second.proxy(0)]);
+    assert_eq!(stray.map().await.unwrap(), *map.lock());
+    stray.partition(0).commit(numbered(0)).await.unwrap();
+    for client in [stray.fork(), stray] {
+        assert_says(client.commit(numbered(9)).await, "no partition was named");
+        assert_says(client.get(0, "k").await, "serves partition 1");
+        assert_says(client.status().await.err(), "serves partition 1");
+    }
+    given(&[second.proxy(0), first.proxy(2)]).commit(numbered(1)).await.unwrap();
+    assert_numbered(&first.store, 2);
+    assert_eq!(second.store.head().seq, 0);
 }
 
 #[tokio::test]
