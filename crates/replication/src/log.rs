@@ -1,7 +1,8 @@
 //! The store's commit log, as the Raft library sees it.
 //!
 //! Nothing here waits for the disk. The unsaved and the latest entries are in memory, sharing bytes
-//! with the store. Older ones are read by a job, and lent to Raft for the one call that sends them.
+//! with the store, and older ones are read by a job. Either kind is lent to Raft for the one call
+//! that sends it.
 
 use std::collections::VecDeque;
 
@@ -31,7 +32,7 @@ pub(crate) struct Log {
     /// Where the store's history started at the last [`trim`](Self::trim). It moves in the
     /// background, and Raft must see it stand still.
     history_start: u64,
-    /// Old entries on loan.
+    /// The only entries that Raft may send.
     pub lent: Vec<Entry>,
 }
 
@@ -79,6 +80,11 @@ impl Log {
     /// Whether the entry at `index` must be read from the store.
     pub fn is_old(&self, index: u64) -> bool {
         index <= self.base.index
+    }
+
+    /// The entry at `index`, which is not old, and as many more as fit in `max_bytes`.
+    pub fn recent(&self, index: u64, max_bytes: u64) -> Vec<Entry> {
+        take_up_to(self.recent.range((index - self.base.index - 1) as usize..), max_bytes)
     }
 
     /// Takes in `entries`, in place of any from the first one's index on. The store is told apart.
@@ -129,10 +135,7 @@ impl Storage for Log {
         _: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
-        if !self.is_old(low) {
-            let offset = |index: u64| (index - self.base.index - 1) as usize;
-            Ok(take_up_to(self.recent.range(offset(low)..offset(high)), max_bytes))
-        } else if self.lent.first().is_some_and(|entry| entry.index == low) {
+        if self.lent.first().is_some_and(|entry| entry.index == low) {
             Ok(take_up_to(self.lent.iter().take((high - low) as usize), max_bytes))
         } else {
             Err(StorageError::LogTemporarilyUnavailable.into())

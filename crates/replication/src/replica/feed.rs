@@ -3,12 +3,15 @@
 //! A leader keeps nothing for the sake of a slow follower. One that falls out of the entries in
 //! memory is fed from the store's history, by jobs, faster than the log grows by a rate that the
 //! gear sets. It then catches up under any load that it can take.
+//!
+//! A follower holds what it was sent until its disk has it, so its window is counted in bytes. Raft
+//! counts only messages, and so gets no entry to send but those that are lent to it here.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use raft::eraftpb::{Message as RaftMessage, MessageType};
+use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
 use raft::{Progress, ProgressState};
 use shardroot_store::env::Pool;
 use shardroot_store::{Error, LogEntry, Result};
@@ -25,8 +28,8 @@ pub(super) const MESSAGE_BYTES: u64 = 1 << 20;
 /// The most messages that a follower has not acknowledged.
 pub(super) const MESSAGES_IN_FLIGHT: usize = 64;
 
-/// The most bytes of history that a follower has not acknowledged.
-const HISTORY_IN_FLIGHT: usize = 8 << 20;
+/// No message is sent to a follower that has yet to acknowledge this many bytes of entries.
+const BYTES_IN_FLIGHT: usize = 8 << 20;
 
 /// Roughly what a commit adds to its entry.
 const USUAL_COMMIT_BYTES: u64 = 512;
@@ -40,8 +43,16 @@ pub(super) struct Feed {
     /// No history is read before then, after a read has failed.
     rest_until: Duration,
     allowance: Allowance,
-    /// The last index and the size of each message of history that is in flight.
-    history: VecDeque<(u64, usize)>,
+    /// The last index and the size of each message that is in flight.
+    in_flight: VecDeque<(u64, usize)>,
+}
+
+impl Feed {
+    /// Whether another message may go. Raft's `next` falls back when it gives messages up for lost.
+    fn has_room(&mut self, matched: u64, next: u64) -> bool {
+        self.in_flight.retain(|&(last, _)| matched < last && last < next);
+        self.in_flight.iter().map(|&(_, bytes)| bytes).sum::<usize>() < BYTES_IN_FLIGHT
+    }
 }
 
 /// The bytes of history that a follower may be sent. Time earns them, and so does the log's growth.
@@ -189,9 +200,22 @@ impl Replica {
     }
 
     /// The next entry for `id`, if there is one and it may be sent now.
-    fn next_to_send(&self, id: NodeId) -> Option<u64> {
+    fn next_to_send(&mut self, id: NodeId) -> Option<u64> {
         let progress = self.raft.prs().get(id).filter(|progress| !progress.is_paused())?;
-        Some(progress.next_idx).filter(|&next| next <= self.raft.raft_log.last_index())
+        let (matched, next) = (progress.matched, progress.next_idx);
+        let is_there = next <= self.raft.raft_log.last_index();
+        (is_there && self.tracked(id)?.feed.has_room(matched, next)).then_some(next)
+    }
+
+    /// Sends `id` its next `entries`, as one message.
+    fn send_entries(&mut self, id: NodeId, entries: Vec<Entry>) {
+        let last = entries.last().map_or(0, |entry| entry.index);
+        if let Some(tracked) = self.tracked(id) {
+            tracked.feed.in_flight.push_back((last, entries.iter().map(log::weight).sum()));
+        }
+        self.raft.mut_store().lent = entries;
+        self.raft.send_append(id);
+        self.raft.mut_store().lent.clear();
     }
 
     pub(super) fn feed_followers(&mut self) {
@@ -202,7 +226,7 @@ impl Replica {
                     self.read_history(id, next);
                     break;
                 }
-                self.raft.send_append(id);
+                self.send_entries(id, self.raft.store().recent(next, MESSAGE_BYTES));
             }
         }
     }
@@ -211,13 +235,10 @@ impl Replica {
         if next <= self.membership.seed_index || self.position(next - 1).is_none() {
             return self.set_verdict(follower, Verdict::Behind);
         }
-        let (now, matched) = (self.now, self.matched(follower));
-        let (grown, heartbeat) = (self.raft.store().grown, self.heartbeat());
+        let (now, grown, heartbeat) = (self.now, self.raft.store().grown, self.heartbeat());
         let rate = self.config.replay_rate / u64::from(TOP_GEAR) * u64::from(self.gear());
         let Some(feed) = self.tracked(follower).map(|tracked| &mut tracked.feed) else { return };
-        feed.history.retain(|&(last, _)| matched < last && last < next);
-        let in_flight: usize = feed.history.iter().map(|&(_, bytes)| bytes).sum();
-        let is_busy = feed.reading || now < feed.rest_until || in_flight >= HISTORY_IN_FLIGHT;
+        let is_busy = feed.reading || now < feed.rest_until;
         if is_busy || !feed.allowance.is_left(now, grown, rate, heartbeat) {
             return;
         }
@@ -249,13 +270,8 @@ impl Replica {
             _ if !wanted => {}
             Ok(entries) => {
                 let entries: Vec<_> = entries.into_iter().map(log::to_raft).collect();
-                let last = entries.last().map_or(0, |entry| entry.index);
-                let bytes: usize = entries.iter().map(log::weight).sum();
-                feed.history.push_back((last, bytes));
-                feed.allowance.bytes -= bytes as f64;
-                self.raft.mut_store().lent = entries;
-                self.raft.send_append(id);
-                self.raft.mut_store().lent.clear();
+                feed.allowance.bytes -= entries.iter().map(log::weight).sum::<usize>() as f64;
+                self.send_entries(id, entries);
             }
             Err(Error::TooOld { .. } | Error::Damaged { .. }) => {
                 self.set_verdict(id, Verdict::Behind)

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::{Input, Request};
+use shardroot_store::Commit;
 
 use crate::{await_commit, id, loaded};
 
@@ -100,6 +101,28 @@ fn nothing_piles_up_for_a_paused_follower() {
     assert_eq!(cluster.network.batch_bytes[&follower], sent);
     cluster.resume(follower);
     cluster.finish();
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_is_sent_a_bounded_number_of_bytes() {
+    const MIB: u64 = 1 << 20;
+    let mut cluster = Cluster::new(9);
+    cluster.options.memory = 256 * MIB;
+    cluster.create();
+    let leader = cluster.await_health();
+    let slow = (leader + 1) % 3;
+    let head = |it: &Cluster, node: usize| it.nodes[node].store().unwrap().head();
+    // Its jobs stop, and it goes on taking messages.
+    cluster.nodes[slow].process.pause();
+    for seq in 1..=14 {
+        let commit = Commit::new().put(0, "key", vec![seq as u8; MIB as usize]);
+        cluster.nodes[leader].store().unwrap().submit(commit, drop);
+        cluster.wait_for("a commit", |it| head(it, leader).seq == seq);
+    }
+    cluster.run_for(ms(1000));
+    assert_eq!(cluster.network.batch_bytes[&slow] / MIB, 8);
+    cluster.nodes[slow].process.resume();
+    cluster.wait_for("the rest", |it| head(it, slow) == head(it, leader));
 }
 
 #[test]
