@@ -77,6 +77,15 @@ fn a_partition_goes_on_with_its_data_receipts_history_and_backups() {
     released.assert_dump(at_partition(&["dump"]));
     released.assert_retries(at_partition(&["apply"]), LAST);
 
+    // Its tables do not say that a key is ahead of the store's `seq`.
+    let append = r#"{"ops":[{"op":"append","shard":3,"prefix":"c/copied/m/","value":"later"}]}"#;
+    at_partition(&["apply"]).input(append).run().success();
+    let scan = at_partition(&["scan", "--shard", "3", "--prefix", "c/copied/m/"]);
+    let page = scan.run().success().last();
+    let keys = page["entries"].as_array().unwrap().iter().map(|entry| &entry["key"]);
+    let expected = ["c/copied/m/00000000000000900000", "c/copied/m/00000000000000900001"];
+    assert!(keys.eq(expected.iter()), "{page}");
+
     let saved = at_partition(&["put", "--shard", "1", "k", "v"]).run().success().last();
 
     // The log now holds records of both formats.
