@@ -1,23 +1,22 @@
 //! Makes a backup: copies what the place lacks, then writes the record.
 
-use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant};
 
-use rayon::prelude::*;
-use shardroot_store::image::{Blob, BlobKind, Piece, Source};
+use shardroot_store::image::{Image, Source};
 use shardroot_store::observer::{Observer, Snapshot};
-use shardroot_store::{Head, Root, ShardId};
+use shardroot_store::{self as store, Head};
 
+use crate::copier::Copier;
+use crate::held::{Held, Unfinished};
 use crate::line::{self, Owner};
-use crate::pack::{self, Chunk, Class, Needs, PackId, Packer, Stock};
-use crate::record::{self, Contents, History, Numbers, Record, Stored};
-use crate::work::Meter;
+use crate::pack::{Needs, Packer, Stock};
+use crate::record::{self, History, Numbers, Record};
 use crate::{Error, Place, Result, Work, history};
 
-/// The largest chunk of a table or a log.
-const CHUNK_BYTES: u64 = 16 << 20;
-/// Reads from the store are this small, so that a rate limit is smooth.
-const READ_BYTES: u64 = 1 << 20;
+/// A backup gives up after this many pins in a row that left it no nearer its end.
+const PATIENCE: u32 = 3;
+/// How long a backup that has lost its pin waits for a node that is restarting or cut off.
+const STALE_WAIT: Duration = Duration::from_secs(60);
 
 /// What a backup copies.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,26 +43,62 @@ pub struct Made {
     pub from_seq: u64,
 }
 
-/// What a backup may use without copying it.
+/// What one pin's work hands on to the next.
 #[derive(Default)]
-struct Held {
-    blobs: BTreeMap<(ShardId, Root), Stored>,
-    chunks: Vec<Chunk>,
+struct Progress {
+    unfinished: Unfinished,
+    /// The commits copied so far, and the image that they lead to. The node may have dropped them.
+    history: Option<(History, Image)>,
+    /// Bytes of the store that the last pin began without.
+    lacking: u64,
 }
 
-struct Copier<'a> {
-    source: &'a Source,
-    packer: &'a Packer<'a>,
-    meter: &'a Meter<'a>,
-    held: &'a BTreeMap<(ShardId, Root), Stored>,
-}
-
-/// Backs up the root of `snapshot`. If it is interrupted, the next one reuses what it copied.
+/// Backs up the root of `snapshot`. If the node ends that pin first, it goes on with a later root.
+/// If it is interrupted, the next one reuses what it copied.
 ///
 /// If the commits since the last backup are wanted and gone, the backup is made all the same, and
 /// the result is [`Error::Gap`].
-pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> Result<Made> {
-    let (owner, current_at) = (Owner::of(&snapshot)?, current_at(&snapshot)?);
+pub fn backup(mut snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> Result<Made> {
+    let (mut progress, mut least_lacking, mut in_vain) = (Progress::default(), u64::MAX, 0);
+    let may_be_stale = snapshot.status().stale.is_some();
+    loop {
+        let lost = match under_pin(&snapshot, place, scope, work, &mut progress) {
+            Err(lost @ Error::Store(store::Error::Unavailable(_))) => lost,
+            result => return result,
+        };
+        in_vain = if progress.lacking < least_lacking { 0 } else { in_vain + 1 };
+        least_lacking = least_lacking.min(progress.lacking);
+        if in_vain == PATIENCE {
+            return Err(lost);
+        }
+        snapshot = successor(&snapshot, may_be_stale)?.ok_or(lost)?;
+        tracing::info!(
+            seq = snapshot.head().seq,
+            "the node ended the pin: going on at a later root"
+        );
+    }
+}
+
+/// A new snapshot of the store that `lost` was of, unless another has taken its directory.
+fn successor(lost: &Snapshot, may_be_stale: bool) -> Result<Option<Snapshot>> {
+    let observer = Observer::open_in(lost.env().clone(), Default::default())?;
+    let deadline = Instant::now() + STALE_WAIT;
+    while !may_be_stale && observer.poll()?.stale.is_some() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let next = observer.snapshot()?;
+    let continues = next.info() == lost.info() && next.head().seq >= lost.head().seq;
+    Ok((continues && (may_be_stale || next.status().stale.is_none())).then_some(next))
+}
+
+fn under_pin(
+    snapshot: &Snapshot,
+    place: &Place,
+    scope: Scope,
+    work: &Work,
+    progress: &mut Progress,
+) -> Result<Made> {
+    let (owner, current_at) = (Owner::of(snapshot)?, current_at(snapshot)?);
     let snapshot = snapshot.in_background()?;
     let source = Source::new(snapshot.clone());
     let (image, numbers) = (source.image(), Numbers::list(place)?);
@@ -100,22 +135,36 @@ pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> R
         if !scope.full {
             parent.iter().for_each(|(record, contents)| held.add_backup(&stock, record, contents));
         }
-        held.add_unfinished(place, &stock, number, scope)?;
-        let packer = Packer::new(place, &snapshot, number, held.chunks);
-        let copier = Copier { source: &source, packer: &packer, meter, held: &held.blobs };
-        let lacking = image.blobs().filter(|blob| copier.holds(blob).is_none());
-        meter.expect(lacking.map(|blob| blob.len).sum());
-        // History first, since the node drops it as it ages.
+        held.add_lists(progress.unfinished.read(place, &stock, number, scope.full)?);
+        let packer = Packer::new(place, &snapshot, number, held.chunks.values().copied());
+        let copier = Copier { source: &source, packer: &packer, meter, held: &held };
+        progress.lacking = copier.lacking();
+        meter.expect(progress.lacking);
         let base = base.map(|record| (record.number, record.head.seq));
-        let history = (!scope.skip_history).then(|| history::copy(&snapshot, base, &packer, meter));
-        let history = history.transpose()?;
-        let (stored, store_bytes) = copier.blobs()?;
+        let mut copy = || {
+            // History first, since the node drops it as it ages.
+            let earlier = progress.history.as_ref();
+            let history = (!scope.skip_history)
+                .then(|| history::copy(&snapshot, base, earlier, &packer, meter))
+                .transpose()?;
+            if let Some(Ok(history)) = &history {
+                progress.history = Some((history.clone(), image.clone()));
+            }
+            Ok((history, copier.blobs()?))
+        };
+        let (history, (stored, store_bytes)) = match copy() {
+            // What was read is kept for the next pin.
+            Err(lost @ Error::Store(store::Error::Unavailable(_))) => {
+                return packer.finish().and(Err(lost));
+            }
+            copied => copied?,
+        };
         let mut record = Record {
-            version: shardroot_store::format::VERSION,
+            version: store::format::VERSION,
             number,
             info: image.info(),
             head: image.head(),
-            time: record::micros(SystemTime::now()),
+            time: snapshot.env().clock.wall_micros(),
             current_at,
             line: line.unwrap_or(number),
             owner: Some(owner),
@@ -139,11 +188,11 @@ pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> R
 
 /// A time until which the store had no later root than that of `snapshot`, or 0 if none is known.
 fn current_at(snapshot: &Snapshot) -> Result<u64> {
-    let now = SystemTime::now();
+    let now = snapshot.env().clock.wall_micros();
     let status = Observer::open_in(snapshot.env().clone(), Default::default())?.poll()?;
     let is_current = status.stale.is_none() && status.head == snapshot.head();
     // An observer may lag by a second.
-    Ok(if is_current { record::micros(now - Duration::from_secs(1)) } else { 0 })
+    Ok(if is_current { now.saturating_sub(1_000_000) } else { 0 })
 }
 
 impl Made {
@@ -159,7 +208,7 @@ fn newest_readable(place: &Place, numbers: &Numbers) -> Result<Option<Record>> {
 }
 
 /// Damage in the place only means that less can be reused.
-fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     if let Err(Error::Damaged { object, detail }) = &result {
         tracing::warn!("{object} is damaged ({detail}), so this backup does not rely on it");
         return Ok(None);
@@ -180,107 +229,4 @@ fn publish(place: &Place, record: &Record) -> Result<u64> {
         }
     }
     Err(Error::Invalid(format!("another backup to {place} finished first: run this one again")))
-}
-
-impl Held {
-    /// Adds what is left of a complete backup.
-    fn add_backup(&mut self, stock: &Stock, record: &Record, contents: &Contents) {
-        let chunks = record.description().chain(contents.chunks());
-        self.chunks.extend(chunks.filter(|chunk| stock.holds(chunk)));
-        self.blobs = contents.blobs.clone();
-        self.blobs.retain(|_, blob| blob.chunks.iter().all(|chunk| stock.holds(chunk)));
-    }
-
-    /// Adds what earlier tries at backup `number` copied. A full backup checks it first.
-    fn add_unfinished(
-        &mut self,
-        place: &Place,
-        stock: &Stock,
-        number: u64,
-        scope: Scope,
-    ) -> Result<()> {
-        let chunks_of = |(pack, &len): (&PackId, &u64)| {
-            let chunks = pack.read_list(place, len)?;
-            if scope.full {
-                pack::read(place, &chunks)?;
-            }
-            Ok(chunks)
-        };
-        let packs = stock.0.par_iter().filter(|(pack, _)| pack.backup == number);
-        let lists = packs.map(|pack| unless_damaged(chunks_of(pack)));
-        self.chunks.extend(lists.collect::<Result<Vec<_>>>()?.into_iter().flatten().flatten());
-        Ok(())
-    }
-}
-
-impl Copier<'_> {
-    /// Stores every blob. Gives where they lie, and their size.
-    fn blobs(&self) -> Result<(Vec<Stored>, u64)> {
-        let blobs: Vec<Blob> = self.source.image().blobs().collect();
-        let stored = blobs.par_iter().map(|blob| self.blob(blob)).collect::<Result<_>>()?;
-        Ok((stored, blobs.iter().map(|blob| blob.len).sum()))
-    }
-
-    fn holds(&self, blob: &Blob) -> Option<&Stored> {
-        self.held.get(&(blob.shard, blob.id))
-    }
-
-    /// Each blob is checked as it is read, so damage in the store never enters a backup.
-    fn blob(&self, blob: &Blob) -> Result<Stored> {
-        let chunks = match (self.holds(blob), blob.kind) {
-            (Some(stored), _) => stored.chunks.clone(),
-            (None, BlobKind::Table) => self.table(blob)?,
-            (None, BlobKind::Log) => self.log(blob)?,
-        };
-        Ok(Stored::new(blob, chunks))
-    }
-
-    fn table(&self, blob: &Blob) -> Result<Vec<Chunk>> {
-        // Even chunks, so that a large table has no small tail in a shared pack.
-        let step = blob.len.div_ceil(blob.len.div_ceil(CHUNK_BYTES).max(1)).max(1);
-        let (mut chunks, mut hasher) = (Vec::new(), blake3::Hasher::new());
-        for offset in (0..blob.len).step_by(step as usize) {
-            let bytes = self.read(blob, offset, step.min(blob.len - offset))?;
-            if step < blob.len {
-                hasher.update(&bytes);
-            }
-            chunks.push(self.packer.add(Class::Table, &bytes)?);
-        }
-        let hash = if let [only] = chunks[..] { only.hash } else { Root(hasher.finalize().into()) };
-        if hash != blob.id {
-            return Err(blob.file.damaged("it has the wrong hash").into());
-        }
-        Ok(chunks)
-    }
-
-    /// A log grows, so the last backup often has its start.
-    fn log(&self, blob: &Blob) -> Result<Vec<Chunk>> {
-        let bytes = self.source.read_log(blob.shard)?;
-        self.meter.count(blob.len);
-        let of_shard = self.held.range((blob.shard, Root([0; 32]))..=(blob.shard, Root([255; 32])));
-        let earlier = of_shard.filter(|(_, held)| held.is_log).flat_map(|(_, held)| &held.chunks);
-        let (mut chunks, mut rest) = (Vec::new(), &bytes[..]);
-        for chunk in earlier {
-            match rest.split_at_checked(chunk.len as usize) {
-                Some((start, after)) if pack::hash(start) == chunk.hash => rest = after,
-                _ => break,
-            }
-            chunks.push(*chunk);
-        }
-        for new in rest.chunks(CHUNK_BYTES as usize) {
-            chunks.push(self.packer.add(Class::Recent, new)?);
-        }
-        Ok(chunks)
-    }
-
-    fn read(&self, blob: &Blob, start: u64, len: u64) -> Result<Vec<u8>> {
-        let mut bytes = Vec::with_capacity(len as usize);
-        for offset in (start..start + len).step_by(READ_BYTES as usize) {
-            let len = READ_BYTES.min(start + len - offset);
-            let piece = Piece { shard: blob.shard, blob: blob.id, offset, len };
-            self.source.read_piece(&piece, &mut bytes)?;
-            self.meter.count(len);
-        }
-        Ok(bytes)
-    }
 }

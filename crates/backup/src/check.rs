@@ -180,7 +180,7 @@ fn check_pack(
     };
     // Damage that no backup needs is still a sign of a failing medium.
     let (listed, bad_list) = match pack.list_in(len, slice) {
-        Ok(listed) => (listed, None),
+        Ok(list) => (list.chunks, None),
         Err(error) => (Vec::new(), Some(Damage::of(error, []))),
     };
     let chunks = uses.keys().chain(listed.iter().filter(|chunk| !uses.contains_key(chunk)));

@@ -24,16 +24,23 @@ const RUN_BYTES: usize = 8 << 20;
 
 /// Copies every batch since `base`, a backup's number and `seq`, or else since the store's start.
 /// The inner error says why the store cannot give them all, which must not keep its state from
-/// being backed up.
+/// being backed up. It goes on from `earlier`, a copy that leads to an image, if that still fits.
 pub fn copy(
     snapshot: &Snapshot,
     base: Option<(u64, Seq)>,
+    earlier: Option<&(History, Image)>,
     packer: &Packer,
     meter: &Meter,
 ) -> Result<Result<History, String>> {
     let (base, base_seq) = base.map_or((None, 0), |(number, seq)| (Some(number), seq));
-    match copy_runs(snapshot, base_seq, packer, meter) {
-        Ok(runs) => Ok(Ok(History { base, base_seq, runs })),
+    let (copied, after) = match earlier {
+        Some((history, end)) if history.base == base && !leaves(snapshot, end)? => {
+            (&history.runs[..], end.head().seq)
+        }
+        _ => (&[][..], base_seq),
+    };
+    match copy_runs(snapshot, after, packer, meter) {
+        Ok(runs) => Ok(Ok(History { base, base_seq, runs: [copied, &runs].concat() })),
         Err(Error::Store(store::Error::TooOld { oldest })) => Ok(Err(format!(
             "history starts after seq {oldest}; back up more often, or keep more (--history)"
         ))),
@@ -42,9 +49,12 @@ pub fn copy(
     }
 }
 
-/// Whether the store's history shows that it did not pass through `earlier`, an image of a lower
+/// Whether the store's history shows that it did not pass through `earlier`, an image of no higher
 /// `seq`. One that was copied or rolled back may have taken another course.
 pub fn leaves(snapshot: &Snapshot, earlier: &Image) -> Result<bool> {
+    if snapshot.head().seq == earlier.head().seq {
+        return Ok(snapshot.head() != earlier.head());
+    }
     let from = Cursor::at(snapshot.info(), earlier.head().seq);
     match snapshot.feed(from, &[]).and_then(|mut feed| feed.next_batch()) {
         Ok(next) => Ok(next.is_some_and(|(_, batch)| !earlier.is_followed_by(&batch))),

@@ -27,8 +27,10 @@
 
 mod backup;
 mod check;
+mod copier;
 mod error;
 mod folder;
+mod held;
 mod history;
 mod line;
 mod moment;

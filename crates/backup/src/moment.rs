@@ -16,7 +16,7 @@ impl Target {
         let seq_at =
             |record: &Record| Ok::<_, Error>(record.contents(place, &stock)?.image.seq_at(time));
         let mut records = from_before(place, &numbers, time)?;
-        let newest = records[0].info;
+        let (newest, now) = (records[0].info, record::micros(SystemTime::now()));
         // A backup's root may be hours older than its record, so its image decides.
         let (mut before, mut after) = (None, None);
         while let Some(record) = records.pop() {
@@ -25,7 +25,11 @@ impl Target {
                 after = Some((record, seq));
                 break;
             }
-            if time <= record.current_at && before.as_ref().is_none_or(|it| record.continues(it)) {
+            // A date that is later than now, or than a later backup's, came from a clock that was ahead.
+            let later = records.iter().map(|later| later.time).chain([now]);
+            let was_current =
+                later.min().is_some_and(|it| (time..=it).contains(&record.current_at));
+            if was_current && before.as_ref().is_none_or(|it| record.continues(it)) {
                 return Ok(Self::of(&record, seq, newest));
             }
             if before.as_ref().is_some_and(|it| !record.continues(it) && time < record.time) {

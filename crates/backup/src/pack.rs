@@ -1,7 +1,7 @@
 //! Packs: the objects that hold every byte of a backup but its record.
 //!
 //! ```text
-//! pack = chunks  seal(list of its chunks)  length of that:u32
+//! pack = chunks  seal(List)  length of that:u32
 //! ```
 //!
 //! A large chunk has a pack to itself, so its space comes back as soon as no backup needs it. Small
@@ -47,6 +47,15 @@ pub struct Chunk {
     stored: u64,
 }
 
+/// What a pack says of itself. It lets an interrupted backup go on without reading the store again.
+#[derive(Default, Serialize, Deserialize)]
+pub struct List {
+    pub chunks: Vec<Chunk>,
+    /// The tables of several chunks that end here: each one's hash, and those of its chunks.
+    /// Format 1 has no such field.
+    pub tables: Vec<(Root, Vec<Root>)>,
+}
+
 /// The packs that something needs, each with the length that it must have at least.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Needs(pub BTreeMap<PackId, u64>);
@@ -77,7 +86,7 @@ pub struct Packer<'a> {
 struct Draft {
     id: PackId,
     bytes: Vec<u8>,
-    chunks: Vec<Chunk>,
+    list: List,
 }
 
 pub fn hash(bytes: &[u8]) -> Root {
@@ -94,22 +103,20 @@ impl PackId {
     }
 
     /// Reads the pack's own list of its chunks, given its length.
-    pub fn read_list(self, place: &Place, len: u64) -> Result<Vec<Chunk>> {
+    pub fn read_list(self, place: &Place, len: u64) -> Result<List> {
         self.list_in(len, |range| Ok(place.get_ranges(&self.to_string(), &[range])?.remove(0)))
     }
 
     /// The list at the end of a pack of `len` bytes, whose ranges `read` gives.
-    pub fn list_in(
-        self,
-        len: u64,
-        read: impl Fn(Range<u64>) -> Result<Bytes>,
-    ) -> Result<Vec<Chunk>> {
+    pub fn list_in(self, len: u64, read: impl Fn(Range<u64>) -> Result<Bytes>) -> Result<List> {
         let damaged = || Error::damaged(self, "its list of chunks is not whole");
         let end = len.checked_sub(4).ok_or_else(damaged)?;
         let list_len = u32::from_le_bytes(*read(end..len)?.first_chunk().ok_or_else(damaged)?);
         let start = end.checked_sub(list_len.into()).filter(|&start| start < end);
-        let list: Option<Vec<Chunk>> = unseal(&read(start.ok_or_else(damaged)?..end)?);
-        list.filter(|list| list.iter().all(|chunk| chunk.pack == self)).ok_or_else(damaged)
+        let sealed = read(start.ok_or_else(damaged)?..end)?;
+        let list =
+            unseal(&sealed).or_else(|| Some(List { chunks: unseal(&sealed)?, tables: vec![] }));
+        list.filter(|list| list.chunks.iter().all(|chunk| chunk.pack == self)).ok_or_else(damaged)
     }
 }
 
@@ -207,7 +214,26 @@ impl<'a> Packer<'a> {
 
     /// Stores `bytes` unless they are there already. They are durable after [`finish`](Self::finish).
     pub fn add(&self, class: Class, bytes: &[u8]) -> Result<Chunk> {
-        let hash = hash(bytes);
+        self.store(class, hash(bytes), bytes, None)
+    }
+
+    /// As [`add`](Self::add), for the last chunk of a table that was seen to have the hash `table`.
+    pub fn end_table(&self, table: Root, earlier: &[Chunk], bytes: &[u8]) -> Result<Chunk> {
+        if earlier.is_empty() {
+            return self.store(Class::Table, table, bytes, None);
+        }
+        let last = hash(bytes);
+        let hashes = earlier.iter().map(|chunk| chunk.hash).chain([last]).collect();
+        self.store(Class::Table, last, bytes, Some((table, hashes)))
+    }
+
+    fn store(
+        &self,
+        class: Class,
+        hash: Root,
+        bytes: &[u8],
+        ends: Option<(Root, Vec<Root>)>,
+    ) -> Result<Chunk> {
         if let Some(&chunk) = self.known.get(&hash) {
             return Ok(chunk);
         }
@@ -215,7 +241,10 @@ impl<'a> Packer<'a> {
         let squeezed =
             (class != Class::Table).then(|| zstd::bulk::compress(bytes, 1).ok()).flatten();
         let stored = squeezed.as_deref().filter(|less| less.len() < bytes.len()).unwrap_or(bytes);
-        let add_to = |draft: &mut Draft| draft.add(hash, bytes.len(), stored);
+        let add_to = |draft: &mut Draft| {
+            draft.list.tables.extend(ends);
+            draft.add(hash, bytes.len(), stored)
+        };
         if stored.len() >= ALONE_BYTES {
             let mut draft = Draft::new(self.backup);
             let chunk = add_to(&mut draft);
@@ -236,8 +265,8 @@ impl<'a> Packer<'a> {
         Ok(self.written.load(Ordering::Relaxed))
     }
 
-    fn write(&self, Draft { id, mut bytes, chunks }: Draft) -> Result<()> {
-        let list = seal(&chunks);
+    fn write(&self, Draft { id, mut bytes, list }: Draft) -> Result<()> {
+        let list = seal(&list);
         bytes.extend_from_slice(&list);
         bytes.extend_from_slice(&(list.len() as u32).to_le_bytes());
         self.written.fetch_add(bytes.len() as u64, Ordering::Relaxed);
@@ -248,7 +277,7 @@ impl<'a> Packer<'a> {
 impl Draft {
     fn new(backup: u64) -> Self {
         let random = getrandom::u64().expect("Linux always has random bytes");
-        Self { id: PackId { backup, random }, bytes: Vec::new(), chunks: Vec::new() }
+        Self { id: PackId { backup, random }, bytes: Vec::new(), list: List::default() }
     }
 
     fn add(&mut self, hash: Root, len: usize, stored: &[u8]) -> Chunk {
@@ -257,7 +286,7 @@ impl Draft {
         // Room for the list too, so that a large pack is not copied again.
         self.bytes.reserve(stored.len() + 256);
         self.bytes.extend_from_slice(stored);
-        self.chunks.push(chunk);
+        self.list.chunks.push(chunk);
         chunk
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::pack::{self, PackId, Stock};
 use crate::record::{self, Numbers, PRUNED, Record};
-use crate::{Place, Result};
+use crate::{Error, Place, Result};
 
 /// A pruned backup's number stays taken until this many later backups are complete.
 const NUMBERS_HELD: u64 = 100;
@@ -16,7 +16,8 @@ const NUMBERS_HELD: u64 = 100;
 pub struct Keep {
     /// This many of the newest.
     pub last: NonZeroU64,
-    /// Those made this recently, and the one before them, from which their history starts.
+    /// Those made this recently, and the one before them, from which their history starts. A backup
+    /// is older than this only if its date says so, and so does the age of its root in the newest one.
     pub within: Option<Duration>,
 }
 
@@ -38,7 +39,7 @@ pub fn prune(place: &Place, keep: Keep, dry_run: bool) -> Result<Pruned> {
     numbers.expect_some(place)?;
     let newest = numbers.newest();
     let stock = Stock::list(place)?;
-    let records = records_to_keep(place, &numbers, keep)?;
+    let records = records_to_keep(place, &numbers, &stock, keep)?;
     let kept: BTreeSet<u64> = records.iter().map(|record| record.number).collect();
     let removed: Vec<u64> = numbers.kept.difference(&kept).copied().collect();
     if !removed.is_empty() {
@@ -77,14 +78,26 @@ pub fn prune(place: &Place, keep: Keep, dry_run: bool) -> Result<Pruned> {
 }
 
 /// Newest first. One that cannot be read is an error, since its packs are then unknown.
-fn records_to_keep(place: &Place, numbers: &Numbers, keep: Keep) -> Result<Vec<Record>> {
+fn records_to_keep(
+    place: &Place,
+    numbers: &Numbers,
+    stock: &Stock,
+    keep: Keep,
+) -> Result<Vec<Record>> {
+    let newest = Record::read(place, numbers.newest())?;
+    // Dates come from clocks that may be wrong, so the store must also have seen that much time pass.
+    let with_old_seq =
+        |age| Ok::<_, Error>((age, newest.contents(place, stock)?.image.seq_older_than(age)));
+    let within = keep.within.map(with_old_seq).transpose()?;
     let is_recent = |record: &Record| {
         let made = UNIX_EPOCH + Duration::from_micros(record.time);
         let age = SystemTime::now().duration_since(made).unwrap_or_default();
-        keep.within.is_some_and(|within| age < within)
+        within.is_some_and(|(within, old_seq)| {
+            age < within || record.head.seq > old_seq || !record.continues(&newest)
+        })
     };
-    let mut records: Vec<Record> = Vec::new();
-    for &number in numbers.kept.iter().rev() {
+    let mut records = vec![newest.clone()];
+    for &number in numbers.kept.iter().rev().skip(1) {
         if records.len() as u64 >= keep.last.get() && !records.last().is_some_and(is_recent) {
             break;
         }

@@ -1,8 +1,10 @@
 //! Backups of real stores, restored and compared with a model.
 
+mod clocks;
 mod damage;
 mod faulty;
 mod interruptions;
 mod lines;
 mod restoring;
+mod slow;
 mod support;

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use shardroot_backup::{Damage, Keep, Listed, Place, Scope, State, Work};
 use shardroot_store::Error;
 use shardroot_store::env::Env;
-use shardroot_store::observer::{Observer, ObserverOptions, Snapshot};
+use shardroot_store::observer::{Observer, ObserverOptions, Snapshot, Status};
 
 use crate::args::{Size, Span};
 use crate::json::HeadLine;
@@ -152,7 +152,7 @@ fn make(args: &Args, out: Output) -> Result<()> {
         Ok(made) => *made,
         Err(_) => return Ok(result.map(drop)?),
     };
-    let head = HeadLine::from(status);
+    let head = HeadLine::from(Status { head: made.head, ..status });
     let rest = json!({
         "bytes_copied": made.bytes_copied,
         "backup": made.number,
@@ -187,7 +187,7 @@ fn list(place: &Place, out: Output) -> Result<()> {
                     "root": head.root.to_string(),
                     "from_seq": from_seq,
                     "epoch": epoch,
-                "partition": partition,
+                    "partition": partition,
                     "time": time,
                     "store_bytes": store_bytes,
                 });

@@ -1,6 +1,7 @@
 //! What an image says: a catalog, and the blobs that hold its shards.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -83,6 +84,12 @@ impl Image {
     /// A root that the store had reached by a time. See [`Timeline`](crate::catalog::Timeline).
     pub fn seq_at(&self, wall_micros: u64) -> Seq {
         self.catalog.seq_at(wall_micros)
+    }
+
+    /// A `seq` whose commits were all at least `age` old when the image was taken, whatever any
+    /// wall clock said. See [`Ages`](crate::catalog::Ages).
+    pub fn seq_older_than(&self, age: Duration) -> Seq {
+        self.catalog.overview.ages.seq_older_than(age)
     }
 
     /// Whether `batch` was made on top of this root.

@@ -1,0 +1,84 @@
+//! What a backup finds in its place already: the last backup, and its own earlier tries.
+
+use std::collections::{BTreeMap, HashMap};
+
+use rayon::prelude::*;
+use shardroot_store::image::{Blob, BlobKind};
+use shardroot_store::{Root, ShardId};
+
+use crate::backup::unless_damaged;
+use crate::pack::{self, Chunk, List, PackId, Stock};
+use crate::record::{Contents, Record, Stored};
+use crate::{Place, Result};
+
+/// What a backup may use without copying it.
+#[derive(Default)]
+pub struct Held {
+    /// The last backup's.
+    pub blobs: BTreeMap<(ShardId, Root), Stored>,
+    /// By hash.
+    pub chunks: HashMap<Root, Chunk>,
+    /// The hashes of the chunks that make a table, by the table's hash.
+    tables: HashMap<Root, Vec<Root>>,
+}
+
+/// The lists of the packs that earlier tries wrote, so that each is read once. A damaged pack has none.
+#[derive(Default)]
+pub struct Unfinished(BTreeMap<PackId, Option<List>>);
+
+impl Held {
+    /// Adds what is left of a complete backup.
+    pub fn add_backup(&mut self, stock: &Stock, record: &Record, contents: &Contents) {
+        let chunks = record.description().chain(contents.chunks());
+        self.chunks.extend(chunks.filter(|it| stock.holds(it)).map(|it| (it.hash, *it)));
+        self.blobs = contents.blobs.clone();
+        self.blobs.retain(|_, blob| blob.chunks.iter().all(|chunk| stock.holds(chunk)));
+    }
+
+    pub fn add_lists<'a>(&mut self, lists: impl Iterator<Item = &'a List>) {
+        for list in lists {
+            self.chunks.extend(list.chunks.iter().map(|it| (it.hash, *it)));
+            self.tables.extend(list.tables.iter().cloned());
+        }
+    }
+
+    /// The chunks of `blob`, if all are here. Then it need not be read.
+    pub fn chunks_of(&self, blob: &Blob) -> Option<Vec<Chunk>> {
+        match self.blobs.get(&(blob.shard, blob.id)) {
+            Some(stored) => Some(stored.chunks.clone()),
+            None if blob.kind == BlobKind::Log => None,
+            None => {
+                // A table of one chunk has that chunk's hash.
+                let hashes =
+                    self.tables.get(&blob.id).map_or(std::slice::from_ref(&blob.id), |it| it);
+                hashes.iter().map(|hash| self.chunks.get(hash).copied()).collect()
+            }
+        }
+    }
+}
+
+impl Unfinished {
+    /// The lists of the packs of backup `number`. With `check`, a pack's chunks are read too.
+    pub fn read(
+        &mut self,
+        place: &Place,
+        stock: &Stock,
+        number: u64,
+        check: bool,
+    ) -> Result<impl Iterator<Item = &List>> {
+        let is_wanted = |pack: &PackId| pack.backup == number && stock.0.contains_key(pack);
+        self.0.retain(|pack, _| is_wanted(pack));
+        let list_of = |pack: PackId, len| {
+            let list = pack.read_list(place, len)?;
+            if check {
+                pack::read(place, &list.chunks)?;
+            }
+            Ok(list)
+        };
+        let new =
+            stock.0.par_iter().filter(|(pack, _)| is_wanted(pack) && !self.0.contains_key(pack));
+        let lists = new.map(|(&pack, &len)| Ok((pack, unless_damaged(list_of(pack, len))?)));
+        self.0.extend(lists.collect::<Result<Vec<_>>>()?);
+        Ok(self.0.values().flatten())
+    }
+}

@@ -1,0 +1,94 @@
+//! A clock that was wrong for a while costs no backup, and no commit of a restore.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use shardroot_backup::{Keep, Place, Scope, Target, Work, backup, prune};
+use shardroot_store::env::{Clock, Env};
+use shardroot_store::observer::Observer;
+use shardroot_store::{Commit, Options, Store};
+
+use crate::support::{Subject, assert_invalid, keep};
+
+const DAY: u64 = 86_400_000_000;
+
+/// The machine's clock with another date, and with time that a test has let pass.
+struct Shifted {
+    real: Arc<dyn Clock>,
+    days_off: i64,
+    passed: Arc<AtomicU64>,
+}
+
+impl Clock for Shifted {
+    fn monotonic(&self) -> Duration {
+        self.real.monotonic() + Duration::from_micros(self.passed.load(Ordering::SeqCst))
+    }
+
+    fn wall_micros(&self) -> u64 {
+        let now = self.real.wall_micros() + self.passed.load(Ordering::SeqCst);
+        now.strict_add_signed(self.days_off * DAY as i64)
+    }
+}
+
+fn shifted(env: Env, days_off: i64, passed: &Arc<AtomicU64>) -> Env {
+    let clock = Shifted { real: env.clock.clone(), days_off, passed: passed.clone() };
+    Env { clock: Arc::new(clock), ..env }
+}
+
+fn back_up(env: Env, place: &Place) {
+    let snapshot = Observer::open_in(env, Default::default()).unwrap().snapshot().unwrap();
+    backup(snapshot, place, Scope::default(), &Work::default()).unwrap();
+}
+
+/// Commits, and backs that up on a clock that is off.
+fn back_up_off_by(subject: &mut Subject, place: &Place, days: i64) {
+    subject.work(3);
+    subject.snapshot();
+    back_up(shifted(Env::os(subject.path("store")), days, &Arc::default()), place);
+}
+
+fn within(days: u64) -> Keep {
+    Keep { within: Some(Duration::from_micros(days * DAY)), ..keep(1) }
+}
+
+#[test]
+fn backups_that_only_look_old_are_kept() {
+    // The last is also what a prune sees when its own clock is ahead.
+    for errors in [[0, 0, -365, 0], [0, 0, 0, -365], [-365; 4]] {
+        let mut subject = Subject::new(1, 2);
+        let place = subject.folder();
+        errors.into_iter().for_each(|days| back_up_off_by(&mut subject, &place, days));
+        assert_eq!(prune(&place, within(7), false).unwrap().kept, [1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn backups_that_are_old_go() {
+    let (temp, passed) = (tempfile::tempdir().unwrap(), Arc::default());
+    let place = Place::create(temp.path().join("place").to_str().unwrap()).unwrap();
+    let env = shifted(Env::os(temp.path().join("store")), -8, &passed);
+    // One a day for eight days, the last of them yesterday.
+    for _ in 0..8 {
+        let store = Store::open_in(env.clone(), Options::creating()).unwrap();
+        store.commit(Commit::new().put(0, "k", "v")).unwrap();
+        store.close().unwrap();
+        back_up(env.clone(), &place);
+        passed.fetch_add(DAY, Ordering::SeqCst);
+    }
+    let keep = Keep { within: Some(Duration::from_micros(5 * DAY / 2)), ..keep(1) };
+    assert_eq!(prune(&place, keep, false).unwrap().kept, [5, 6, 7, 8]);
+}
+
+#[test]
+fn a_backup_that_is_dated_ahead_does_not_answer_for_later_times() {
+    let mut subject = Subject::new(2, 2);
+    let place = subject.folder();
+    back_up_off_by(&mut subject, &place, 365);
+    subject.work(3);
+    let time = SystemTime::now();
+    assert_invalid(Target::at(&place, time), "make a new backup first");
+    std::thread::sleep(Duration::from_millis(1100));
+    back_up_off_by(&mut subject, &place, 0);
+    assert_eq!(Target::at(&place, time).unwrap().seq, Some(6));
+}
