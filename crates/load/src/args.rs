@@ -33,10 +33,10 @@ pub struct LoadArgs {
     /// Commits to save before the run [default: 0, or 500000 for reads alone]
     #[arg(long, value_name = "N")]
     pub preload: Option<u64>,
-    /// Reads for each commit [default: 0.01; customer 5; queue 0.2]
+    /// Reads for each commit [default: 0.01; queue 0.2; customer and history 5; other mixes 2]
     #[arg(long, value_name = "X", value_parser = not_negative)]
     pub reads: Option<f64>,
-    /// The share of reads that are scans [default: 0.1; queue 0.9]
+    /// The share of reads that are scans [default: 0.1; queue 0.9; history 0.13; crowd and fanout 0.25]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub scans: Option<f64>,
     /// Entries in a scan [default: 20, or 50 for reads alone]
@@ -45,12 +45,15 @@ pub struct LoadArgs {
     /// Write only the first N shards
     #[arg(long, value_name = "N")]
     pub use_shards: Option<NonZeroU32>,
-    /// Conversations, each with at most one commit in flight [default: 65536; queue and reads 4096]
+    /// Conversations, each with at most one commit in flight [default: 65536; queue and reads 4096; history and edits 8192]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
     pub conversations: Option<u32>,
     /// Generator threads [default: one for each 100,000 requests a second]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub threads: Option<u16>,
+    /// Clients that share the requests, each with its own connections [default: one a thread]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4096))]
+    pub connections: Option<u16>,
     /// Decides times, shards, sizes and values; keys are new in every run [default: random]
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
@@ -69,6 +72,7 @@ impl LoadArgs {
         let mut generator = Generator::new(&Plan {
             shards: self.use_shards.map_or(shards, |wanted| shards.min(wanted.get())),
             lanes,
+            connections: self.connections.map_or(lanes, usize::from),
             conversations: self.conversations.map_or(usual.conversations, |count| count as usize),
             namespace: rand::random(),
             ..usual
@@ -106,11 +110,13 @@ impl LoadArgs {
 
     fn lanes(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let highest = self.rate * self.workload.traits().rhythm.peak();
         let needed = match self.peak {
             true => cores / 4,
-            false => (self.mix().requests_per_s(self.rate) / LANE_RATE).ceil() as usize,
+            false => (self.mix().requests_per_s(highest) / LANE_RATE).ceil() as usize,
         };
-        self.threads.map_or(needed.clamp(1, cores.div_ceil(2)), usize::from)
+        let lanes = self.threads.map_or(needed.clamp(1, cores.div_ceil(2)), usize::from);
+        lanes.min(self.connections.map_or(lanes, usize::from))
     }
 
     /// Parses a number above zero.

@@ -1,5 +1,6 @@
 //! The times at which requests are due.
 
+use std::f64::consts::TAU;
 use std::time::Duration;
 
 use rand::prelude::*;
@@ -8,37 +9,72 @@ use rand_distr::Exp1;
 /// A burst fills the first twentieth of every second, at eight times the mean rate.
 const BURST_LENGTH: f64 = 0.05;
 const BURST_SHARE: f64 = 8.0 * BURST_LENGTH;
+/// The seconds in which a swinging rate goes from its lowest to twice that, and back.
+const SWING_PERIOD: f64 = 10.0;
+
+/// How the rate moves about its mean.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Rhythm {
+    #[default]
+    Steady,
+    Swing,
+    Bursts,
+}
+
+impl Rhythm {
+    /// The highest rate, as a multiple of the mean.
+    pub fn peak(self) -> f64 {
+        match self {
+            Self::Steady => 1.0,
+            Self::Swing => 1.5,
+            Self::Bursts => BURST_SHARE / BURST_LENGTH,
+        }
+    }
+}
 
 /// A Poisson process.
 pub(crate) struct Arrivals {
     rng: SmallRng,
     rate: f64,
-    bursts: bool,
+    rhythm: Rhythm,
     /// The next arrival, in seconds, were the rate steady.
     steady: f64,
+    due: Duration,
 }
 
 impl Arrivals {
-    pub fn new(seed: u64, rate: f64, bursts: bool) -> Self {
-        let mut arrivals = Self { rng: SmallRng::seed_from_u64(seed), rate, bursts, steady: 0.0 };
+    pub fn new(seed: u64, rate: f64, rhythm: Rhythm) -> Self {
+        let rng = SmallRng::seed_from_u64(seed);
+        let mut arrivals = Self { rng, rate, rhythm, steady: 0.0, due: Duration::ZERO };
         arrivals.advance();
         arrivals
     }
 
     /// When the next request is due.
     pub fn due(&self) -> Duration {
-        let seconds = if self.bursts { squeeze(self.steady) } else { self.steady };
-        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
+        self.due
     }
 
     pub fn advance(&mut self) {
         self.steady += self.rng.sample::<f64, _>(Exp1) / self.rate;
+        let seconds = match self.rhythm {
+            Rhythm::Steady => self.steady,
+            Rhythm::Swing => swing(self.steady),
+            Rhythm::Bursts => squeeze(self.steady),
+        };
+        self.due = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
     }
 
-    /// How many requests are due before `end`, which is no later than any burst's start.
+    /// About how many requests are due before `end`, given that the next one is.
     pub fn left_before(&self, end: Duration) -> u64 {
-        ((end.as_secs_f64() - self.steady) * self.rate).ceil() as u64
+        ((end.as_secs_f64() - self.steady) * self.rate).ceil().max(1.0) as u64
     }
+}
+
+/// Stretches the gaps between arrivals by a factor that goes from 4/3 to 2/3 and back.
+fn swing(steady: f64) -> f64 {
+    let turn = TAU / SWING_PERIOD;
+    steady + (steady * turn).sin() / turn / 3.0
 }
 
 /// Moves a share of each second's arrivals into its burst, and spreads out the others.
@@ -56,7 +92,7 @@ mod tests {
 
     #[test]
     fn bursts_keep_the_mean_and_run_at_eight_times_it() {
-        let mut arrivals = Arrivals::new(1, 10_000.0, true);
+        let mut arrivals = Arrivals::new(1, 10_000.0, Rhythm::Bursts);
         let (mut all, mut in_bursts) = (0, 0);
         while arrivals.due().as_secs() < 20 {
             all += 1;
@@ -66,5 +102,18 @@ mod tests {
         assert!((198_000..202_000).contains(&all), "{all}");
         // Twenty bursts last one second in all.
         assert!((79_000..81_000).contains(&in_bursts), "{in_bursts}");
+    }
+
+    #[test]
+    fn a_swing_keeps_the_mean_and_is_twofold() {
+        let mut arrivals = Arrivals::new(1, 40_000.0, Rhythm::Swing);
+        let mut quarters = [0; 40];
+        while let Some(count) = quarters.get_mut(arrivals.due().as_millis() as usize / 250) {
+            *count += 1;
+            arrivals.advance();
+        }
+        quarters.sort_unstable();
+        assert!((396_000..404_000).contains(&quarters.iter().sum::<u32>()), "{quarters:?}");
+        assert!(quarters[0].abs_diff(7500) < 300 && quarters[39].abs_diff(15_000) < 600);
     }
 }

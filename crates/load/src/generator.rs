@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 
-use crate::arrivals::Arrivals;
+use crate::arrivals::{Arrivals, Rhythm};
 use crate::chat::{Chat, Script, Ticket};
 use crate::lane::{Next, Traffic};
 use crate::run::run;
@@ -21,8 +21,10 @@ pub struct Plan {
     pub workload: Workload,
     /// Commits go to the shards below this number.
     pub shards: u32,
-    /// Threads, each with a session of its own.
+    /// Threads.
     pub lanes: usize,
+    /// Sessions over all lanes. Each lane has at least one, and uses its own in turn.
+    pub connections: usize,
     /// Conversations over all lanes. Each has at most one commit in flight.
     pub conversations: usize,
     /// Decides arrival times, shards, sizes and values.
@@ -64,7 +66,8 @@ pub enum Length {
 pub struct Generator {
     chats: Vec<Chat>,
     rng: SmallRng,
-    bursts: bool,
+    rhythm: Rhythm,
+    connections: usize,
 }
 
 /// One lane's share of a phase.
@@ -81,20 +84,21 @@ impl Plan {
     /// `workload` on one lane, with the same requests for the same `seed`.
     pub fn new(workload: Workload, shards: u32, seed: u64) -> Self {
         let conversations = workload.conversations();
-        Self { workload, shards, lanes: 1, conversations, seed, namespace: seed }
+        Self { workload, shards, lanes: 1, connections: 1, conversations, seed, namespace: seed }
     }
 }
 
 impl Generator {
     /// A generator that has written nothing.
     pub fn new(plan: &Plan) -> Self {
-        let script = Arc::new(Script::new(plan.workload, plan.shards));
         let mut rng = SmallRng::seed_from_u64(plan.seed);
         let mut names = SmallRng::seed_from_u64(!plan.namespace);
+        let traits = plan.workload.traits();
+        let script = Arc::new(Script::new(traits, plan.shards, names.random()));
         let each = plan.conversations.div_ceil(plan.lanes);
         let chat = |_| Chat::new(script.clone(), rng.random(), names.random(), each);
         let chats = (0..plan.lanes).map(chat).collect();
-        Self { chats, rng, bursts: plan.workload == Workload::Bursts }
+        Self { chats, rng, rhythm: traits.rhythm, connections: plan.connections }
     }
 
     /// Runs one phase. `target` must hold what the earlier ones wrote.
@@ -106,7 +110,7 @@ impl Generator {
             let (arrivals, window) = match pace {
                 Pace::Rate(rate) => {
                     let rate = mix.requests_per_s(rate) / lanes as f64;
-                    (Some(Arrivals::new(self.rng.random(), rate, self.bursts)), usize::MAX)
+                    (Some(Arrivals::new(self.rng.random(), rate, self.rhythm)), usize::MAX)
                 }
                 Pace::InFlight(total) => (None, share(total as u64) as usize),
             };
@@ -117,12 +121,12 @@ impl Generator {
             };
             Paced { chat, mix, arrivals, window, end, left }
         });
-        run(target, paced.collect(), control)
+        run(target, paced.collect(), self.connections, control)
     }
 
     /// Checks `reads` reads of the kinds in `mix`, spread evenly over everything written so far.
     pub fn read_back(&mut self, target: &dyn Target, reads: u64, mix: Mix) -> Report {
-        let mix = Mix { scans: mix.scans, scan_limit: mix.scan_limit, ..Mix::READS };
+        let mix = Mix { reads_per_commit: f64::INFINITY, recent: 0.0, ..mix };
         let pace = Pace::InFlight(16 * self.chats.len());
         let phase = Phase { pace, length: Length::Requests(reads), mix };
         self.run(target, phase, Control::default())

@@ -1,5 +1,6 @@
 //! One generator thread: sends what is due, and judges and times what comes back.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -18,7 +19,7 @@ use crate::{Reply, Request, Response, Session};
 /// the delay counts against the target, never for it.
 const NAP: Duration = Duration::from_micros(250);
 const LONGEST_NAP: Duration = Duration::from_millis(5);
-/// Requests between two looks at the clock and the mailbox.
+/// Requests that are sent, or responses judged, between two looks at the clock.
 const BURST: usize = 64;
 /// Requests in flight beyond which a lane falls behind instead of growing.
 const WINDOW: usize = 1 << 17;
@@ -61,7 +62,7 @@ pub(crate) struct Course<'a> {
 pub(crate) struct Lane<'a, T: Traffic> {
     course: Course<'a>,
     traffic: T,
-    session: Box<dyn Session>,
+    sessions: Vec<Box<dyn Session>>,
     tally: &'a Mutex<Tally>,
     mailbox: Arc<Mailbox>,
     in_flight: Slab<Pending<T::Ticket>>,
@@ -80,16 +81,17 @@ impl<'a, T: Traffic> Lane<'a, T> {
     pub fn new(
         course: Course<'a>,
         traffic: T,
-        session: Box<dyn Session>,
+        sessions: Vec<Box<dyn Session>>,
         tally: &'a Mutex<Tally>,
     ) -> Self {
-        let (mailbox, in_flight, receipts) = (Arc::default(), Slab::new(), Receipts::new());
-        Self { course, traffic, session, tally, mailbox, in_flight, receipts, sent: 0 }
+        let (mailbox, in_flight, receipts) =
+            (Arc::default(), Slab::new(), Receipts::new(sessions.len()));
+        Self { course, traffic, sessions, tally, mailbox, in_flight, receipts, sent: 0 }
     }
 
     pub fn run(mut self) {
         thread::sleep(self.course.start.saturating_duration_since(Instant::now()));
-        let mut responses = Vec::new();
+        let mut responses = VecDeque::new();
         let mut heard = Duration::ZERO;
         let mut sending = true;
         while sending || !self.in_flight.is_empty() {
@@ -97,14 +99,16 @@ impl<'a, T: Traffic> Lane<'a, T> {
             let pause = if sending { self.send_due(now) } else { Some(NAP) };
             sending = sending && pause.is_some() && !self.course.stop.load(Ordering::Relaxed);
 
-            std::mem::swap(&mut responses, &mut self.mailbox.lock());
+            if responses.is_empty() {
+                std::mem::swap(&mut responses, &mut self.mailbox.lock());
+            }
             if !responses.is_empty() || self.in_flight.is_empty() {
                 heard = now;
             } else if now - heard > PATIENCE {
                 return self.abandon();
             }
             if !responses.is_empty() {
-                self.receive(responses.drain(..));
+                self.receive(responses.drain(..responses.len().min(BURST)));
             } else if let Some(pause) = pause.filter(|pause| !pause.is_zero()) {
                 thread::sleep(pause);
             }
@@ -114,6 +118,7 @@ impl<'a, T: Traffic> Lane<'a, T> {
     /// Sends some of what is due. Gives how long to sleep, or `None` when all is sent.
     fn send_due(&mut self, now: Duration) -> Option<Duration> {
         let mut pause = Some(Duration::ZERO);
+        let (mut dues, mut count) = ([Duration::ZERO; BURST], 0);
         for _ in 0..BURST {
             let next = match self.in_flight.len() {
                 WINDOW.. => Next::Wait(now),
@@ -122,6 +127,8 @@ impl<'a, T: Traffic> Lane<'a, T> {
             match next {
                 Next::Send(due, request, ticket) => {
                     self.send(due, request, ticket);
+                    dues[count] = due;
+                    count += usize::from(due >= self.course.warmup);
                     continue;
                 }
                 Next::Wait(until) => {
@@ -134,21 +141,26 @@ impl<'a, T: Traffic> Lane<'a, T> {
             }
             break;
         }
-        self.session.flush();
+        self.sessions.iter_mut().for_each(|session| session.flush());
+        if count > 0 {
+            let (mut tally, left) = (self.tally.lock(), self.course.start.elapsed());
+            dues[..count].iter().for_each(|&due| tally.sent(left.saturating_sub(due)));
+        }
         pause
     }
 
     fn send(&mut self, due: Duration, request: Request, ticket: T::Ticket) {
         self.sent += 1;
+        let session = self.sent as usize % self.sessions.len();
         let numbered = |commit| self.course.numbered && takes_a_seq(commit);
         let sent = matches!(&request, Request::Commit(commit) if numbered(commit))
-            .then(|| self.receipts.sent(self.sent));
+            .then(|| self.receipts.sent(session, self.sent));
         let is_read = matches!(request, Request::Reads(_));
         let ticket = self.in_flight.insert(Pending { due, is_read, sent, ticket });
         let reply = Reply { ticket, mailbox: self.mailbox.clone() };
         match request {
-            Request::Commit(commit) => self.session.commit(commit, reply),
-            Request::Reads(reads) => self.session.read(reads, reply),
+            Request::Commit(commit) => self.sessions[session].commit(commit, reply),
+            Request::Reads(reads) => self.sessions[session].read(reads, reply),
         }
     }
 

@@ -8,33 +8,35 @@ const ROOTS: usize = 1024;
 /// What one lane has seen of receipts.
 pub(crate) struct Receipts {
     highest: Seq,
-    /// The place in the session and the `seq` of the commit that was checked last.
-    previous: Option<(u64, Seq)>,
+    /// For each session, the place and the `seq` of the commit that was checked last.
+    previous: Vec<Option<(u64, Seq)>>,
     roots: Vec<(Seq, Root)>,
 }
 
 /// What was known when a commit left.
 #[derive(Clone, Copy)]
 pub(crate) struct Sent {
+    session: usize,
     place: u64,
     highest: Seq,
 }
 
 impl Receipts {
-    pub fn new() -> Self {
-        Self { highest: 0, previous: None, roots: vec![(0, Root::default()); ROOTS] }
+    pub fn new(sessions: usize) -> Self {
+        let previous = vec![None; sessions];
+        Self { highest: 0, previous, roots: vec![(0, Root::default()); ROOTS] }
     }
 
-    /// Notes that a commit which must get a `seq` of its own leaves, at this place in the session.
-    pub fn sent(&self, place: u64) -> Sent {
-        Sent { place, highest: self.highest }
+    /// Notes that a commit which must get a `seq` of its own leaves, at this place in the lane.
+    pub fn sent(&self, session: usize, place: u64) -> Sent {
+        Sent { session, place, highest: self.highest }
     }
 
     /// Says what is wrong with a receipt, if anything is.
     pub fn judge(&mut self, sent: Sent, receipt: &Receipt) -> Option<String> {
         let Receipt { seq, root, root_seq } = *receipt;
         self.highest = self.highest.max(root_seq);
-        let previous = self.previous.replace((sent.place, seq));
+        let previous = self.previous[sent.session].replace((sent.place, seq));
         let known = std::mem::replace(&mut self.roots[root_seq as usize % ROOTS], (root_seq, root));
         let fault = if seq > root_seq {
             "its root does not cover it"

@@ -20,6 +20,7 @@ pub struct Waits(Histogram<u64>);
 pub(crate) struct Tally {
     commit_waits: Waits,
     read_waits: Waits,
+    lateness: Waits,
     commits: u64,
     reads: u64,
     pub conflicts: u64,
@@ -48,6 +49,7 @@ pub struct Second {
     pub p99_ms: f64,
     pub max_ms: f64,
     pub read_p99_ms: f64,
+    pub late_p99_ms: f64,
     pub errors: u64,
     pub wrong: u64,
 }
@@ -71,6 +73,11 @@ pub struct Report {
     pub read_p50_ms: f64,
     /// The wait that 1% of reads exceeded.
     pub read_p99_ms: f64,
+    /// The longest wait of a read.
+    pub read_max_ms: f64,
+    /// The time from being due to being sent that 1% of requests exceeded. It is part of their
+    /// waits, so above 1 ms the run measured the generator, unless the target was far behind.
+    pub late_p99_ms: f64,
     /// Requests that were refused, failed, or could not be sent in time.
     pub errors: u64,
     /// Answers that a correct store could not have given.
@@ -135,6 +142,10 @@ impl Serialize for Waits {
 }
 
 impl Tally {
+    pub fn sent(&mut self, late: Duration) {
+        self.lateness.record(late, 1);
+    }
+
     pub fn saved(&mut self, wait: Duration) {
         self.commits += 1;
         self.commit_waits.record(wait, 1);
@@ -162,6 +173,7 @@ impl Tally {
     pub fn add(&mut self, other: Tally) {
         self.commit_waits.merge(&other.commit_waits);
         self.read_waits.merge(&other.read_waits);
+        self.lateness.merge(&other.lateness);
         self.commits += other.commits;
         self.reads += other.reads;
         self.conflicts += other.conflicts;
@@ -180,6 +192,7 @@ impl Tally {
             p99_ms: self.commit_waits.quantile_ms(0.99),
             max_ms: self.commit_waits.quantile_ms(1.0),
             read_p99_ms: self.read_waits.quantile_ms(0.99),
+            late_p99_ms: self.lateness.quantile_ms(0.99),
             errors: self.errors,
             wrong: self.wrong,
         }
@@ -202,8 +215,10 @@ impl Tally {
             p999_ms: self.commit_waits.quantile_ms(0.999),
             max_ms: self.commit_waits.quantile_ms(1.0),
             reads_per_s: per_s(self.reads),
+            read_max_ms: self.read_waits.quantile_ms(1.0),
             read_p50_ms: self.read_waits.quantile_ms(0.5),
             read_p99_ms: self.read_waits.quantile_ms(0.99),
+            late_p99_ms: self.lateness.quantile_ms(0.99),
             errors: self.errors,
             wrong: self.wrong,
             commits: self.commits,

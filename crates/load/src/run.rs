@@ -28,9 +28,13 @@ pub struct Control<'a> {
 pub(crate) fn run(
     target: &dyn Target,
     traffics: Vec<impl Traffic>,
+    connections: usize,
     mut control: Control,
 ) -> Report {
-    let sessions: Vec<_> = traffics.iter().map(|_| target.session()).collect();
+    let mut sessions: Vec<_> = traffics.iter().map(|_| Vec::new()).collect();
+    for lane in (0..traffics.len()).cycle().take(connections.max(traffics.len())) {
+        sessions[lane].push(target.session());
+    }
     let tallies: Vec<Mutex<Tally>> = traffics.iter().map(|_| Mutex::default()).collect();
     let usage = || [Usage::of(std::process::id()), target.server_usage()];
     let mut before = usage();
@@ -48,10 +52,10 @@ pub(crate) fn run(
         ended.recv_timeout(timeout) == Err(RecvTimeoutError::Disconnected)
     };
     let elapsed = thread::scope(|scope| {
-        for ((traffic, session), tally) in traffics.into_iter().zip(sessions).zip(&tallies) {
+        for ((traffic, sessions), tally) in traffics.into_iter().zip(sessions).zip(&tallies) {
             let running = running.clone();
             let lane = move || {
-                Lane::new(course, traffic, session, tally).run();
+                Lane::new(course, traffic, sessions, tally).run();
                 drop(running);
             };
             thread::Builder::new().name("load".into()).spawn_scoped(scope, lane).expect("a thread");

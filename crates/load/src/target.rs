@@ -1,5 +1,6 @@
 //! What the generator needs from the system that it loads.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -10,7 +11,7 @@ use crate::Usage;
 
 /// A system under load.
 pub trait Target: Sync {
-    /// Opens a way in for one of the generator's threads.
+    /// Opens a way in, with connections of its own if it has any.
     fn session(&self) -> Box<dyn Session>;
 
     /// Whether it numbers commits as Shardroot does: in a session's order, with a root in each
@@ -71,7 +72,7 @@ pub struct Reply {
 
 /// Responses that a lane has not yet looked at. Lanes poll, so answering never costs the target a
 /// system call.
-pub(crate) type Mailbox = Mutex<Vec<(usize, Instant, Response)>>;
+pub(crate) type Mailbox = Mutex<VecDeque<(usize, Instant, Response)>>;
 
 impl Reply {
     /// Answers a commit.
@@ -88,6 +89,6 @@ impl Reply {
 
     fn send(self, response: Response) {
         let now = Instant::now();
-        self.mailbox.lock().push((self.ticket, now, response));
+        self.mailbox.lock().push_back((self.ticket, now, response));
     }
 }

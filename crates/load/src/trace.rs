@@ -28,13 +28,13 @@ pub fn replay(
 ) -> Report {
     let mut memory = Memory { puts: vec![Put::default(); SLOTS], ..Memory::default() };
     let timed = Replay { trace: trace.peekable(), memory: &mut memory, window: usize::MAX };
-    let mut report = run(target, vec![timed], control);
+    let mut report = run(target, vec![timed], 1, control);
 
     let gets = std::mem::take(&mut memory.last_keys).into_iter();
     let gets = gets.map(|(shard, key)| Request::Reads(vec![Read::Get { shard, key }]));
     let trace = gets.map(|get| (Duration::ZERO, get)).peekable();
     let read_back = Replay { trace, memory: &mut memory, window: 64 };
-    report.include_faults(run(target, vec![read_back], Control::default()));
+    report.include_faults(run(target, vec![read_back], 1, Control::default()));
     report
 }
 

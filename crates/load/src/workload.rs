@@ -1,13 +1,15 @@
 //! The kinds of traffic.
 
-/// What commits look like.
+use crate::arrivals::Rhythm;
+
+/// What commits look like. The first ten try one trait at a time; the others mix them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Workload {
     /// 2 to 5 puts in distinct shards drawn Zipf(0.99): one value of 250 bytes, the others of 40
     Standard,
     /// The same, with every shard equally likely
     Even,
-    /// Heavy-tailed sizes, counters, edits, deletes and expiry, with five reads a commit
+    /// Heavy-tailed sizes, counters, appends, edits, deletes and expiry, with five reads a commit
     Customer,
     /// Nine commits in ten write to one shard
     Hot,
@@ -23,6 +25,70 @@ pub enum Workload {
     Conditions,
     /// No commits: gets and scans of standard data that is loaded first
     Reads,
+    /// Customer traffic at a rate that swings twofold, with pages from deep in long conversations
+    History,
+    /// Customer traffic in bursts; four in five post to one room, and read its tail
+    Crowd,
+    /// Customer traffic, half of it queues; one commit in 500 is wide
+    Fanout,
+    /// Customer traffic that imports, edits and deletes old messages
+    Edits,
+    /// The same, with message ids that do not rise with time
+    EditsScattered,
+}
+
+/// What a workload is made of. The default is the standard load.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Traits {
+    pub rhythm: Rhythm,
+    /// Every shard is equally likely.
+    pub even: bool,
+    pub sizes: Sizes,
+    /// Each commit adds to its conversation's counter.
+    pub counters: bool,
+    /// Each commit of half the conversations also appends to a feed.
+    pub feeds: bool,
+    pub conditions: bool,
+    pub revisions: Revisions,
+    /// The share of commits that are wide.
+    pub wide: f64,
+    /// The share of conversations whose home is shard 0.
+    pub hot: f64,
+    /// The kind of the conversations that are not plain, and their share of all.
+    pub unusual: Option<(Kind, f64)>,
+}
+
+/// How long messages are.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Sizes {
+    #[default]
+    Fixed,
+    HeavyTailed,
+    SomeHuge,
+}
+
+/// Which messages are edited and deleted. With any revisions, plain conversations also expire.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Revisions {
+    #[default]
+    None,
+    Recent,
+    Old,
+}
+
+/// How a conversation keeps its messages.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// Under ids that rise with time.
+    Plain,
+    /// Only the last few.
+    Queue,
+    /// Under ids that fall, as when history is filled in backward.
+    Import,
+    /// Under ids that land evenly among the earlier ones.
+    Scattered,
+    /// Appended to the one room that all members share.
+    Member,
 }
 
 /// Which reads go with the commits.
@@ -32,8 +98,10 @@ pub struct Mix {
     pub reads_per_commit: f64,
     /// The share of reads that are scans.
     pub scans: f64,
-    /// Entries that a scan asks for.
+    /// Entries that a scan of the latest messages asks for.
     pub scan_limit: usize,
+    /// The share of scans that ask instead for 50 messages from anywhere in a conversation.
+    pub deep: f64,
     /// The share of reads that are about the last few thousand commits. The others spread evenly
     /// over everything written.
     pub recent: f64,
@@ -42,11 +110,16 @@ pub struct Mix {
 impl Workload {
     /// The reads that this workload has by default.
     pub fn mix(self) -> Mix {
-        let sample = Mix { reads_per_commit: 0.01, scans: 0.1, scan_limit: 20, recent: 0.9 };
+        let sample = Mix { reads_per_commit: 0.01, recent: 0.9, ..Mix::READS };
         match self {
             Self::Customer => Mix { reads_per_commit: 5.0, ..sample },
             Self::Queue => Mix { reads_per_commit: 0.2, scans: 0.9, ..sample },
             Self::Reads => Mix { scan_limit: 50, ..Mix::READS },
+            Self::History => Mix { reads_per_commit: 5.0, scans: 0.13, deep: 0.25, ..sample },
+            Self::Crowd | Self::Fanout => Mix { reads_per_commit: 2.0, scans: 0.25, ..sample },
+            Self::Edits | Self::EditsScattered => {
+                Mix { reads_per_commit: 2.0, deep: 0.5, recent: 0.5, ..sample }
+            }
             _ => sample,
         }
     }
@@ -56,15 +129,51 @@ impl Workload {
         match self {
             // Few enough that each queue leaves a long trail of deletes, and each scan is full.
             Self::Queue | Self::Reads => 4096,
+            Self::History | Self::Edits | Self::EditsScattered => 8192,
             _ => 65_536,
+        }
+    }
+
+    pub(crate) fn traits(self) -> Traits {
+        let standard = Traits::default();
+        let customer = Traits {
+            sizes: Sizes::HeavyTailed,
+            counters: true,
+            feeds: true,
+            revisions: Revisions::Recent,
+            ..standard
+        };
+        let edits = Traits { revisions: Revisions::Old, ..customer };
+        match self {
+            Self::Standard | Self::Reads => standard,
+            Self::Even => Traits { even: true, ..standard },
+            Self::Customer => customer,
+            Self::Hot => Traits { hot: 0.9, ..standard },
+            Self::Bursts => Traits { rhythm: Rhythm::Bursts, ..standard },
+            Self::Wide => Traits { even: true, wide: 1.0, ..standard },
+            Self::Queue => Traits { unusual: Some((Kind::Queue, 1.0)), ..standard },
+            Self::Big => Traits { sizes: Sizes::SomeHuge, ..standard },
+            Self::Conditions => Traits { counters: true, conditions: true, ..standard },
+            Self::History => Traits { rhythm: Rhythm::Swing, ..customer },
+            Self::Crowd => {
+                Traits { rhythm: Rhythm::Bursts, unusual: Some((Kind::Member, 0.8)), ..customer }
+            }
+            Self::Fanout => Traits { wide: 0.002, unusual: Some((Kind::Queue, 0.5)), ..customer },
+            Self::Edits => Traits { unusual: Some((Kind::Import, 0.25)), ..edits },
+            Self::EditsScattered => Traits { unusual: Some((Kind::Scattered, 1.0)), ..edits },
         }
     }
 }
 
 impl Mix {
     /// Reads alone, evenly over everything written.
-    pub const READS: Self =
-        Self { reads_per_commit: f64::INFINITY, scans: 0.1, scan_limit: 20, recent: 0.0 };
+    pub const READS: Self = Self {
+        reads_per_commit: f64::INFINITY,
+        scans: 0.1,
+        scan_limit: 20,
+        deep: 0.0,
+        recent: 0.0,
+    };
     /// Commits alone.
     pub const COMMITS: Self = Self { reads_per_commit: 0.0, ..Self::READS };
 

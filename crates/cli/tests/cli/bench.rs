@@ -1,4 +1,6 @@
+use clap::ValueEnum;
 use serde_json::{Value, json};
+use shardroot_load::Workload;
 use tempfile::tempdir;
 
 use crate::support::{Node, shardroot};
@@ -12,10 +14,16 @@ fn every_workload_gets_right_answers_from_the_library_and_a_node() {
     let dir = tempdir().unwrap();
     let node = Node::start(dir.path().join("served"), &["--shards=16"]);
     let local = || shardroot(["bench", "--create", "--shards=16"]).dir(dir.path().join("local"));
-    for workload in "standard even customer hot bursts wide queue big conditions reads".split(' ') {
+    for workload in Workload::value_variants() {
+        let workload = workload.to_possible_value().unwrap().get_name().to_owned();
         for bench in [local(), node.call(["bench"])] {
             let flags = "--duration=100ms --rate=1000 --preload=300 --conversations=200 --workload";
-            let last = bench.args(flags.split(' ')).args([workload]).run().success().last();
+            let last = bench
+                .args(flags.split(' '))
+                .args([&workload, "--connections=3"])
+                .run()
+                .success()
+                .last();
             assert!(last["wrong"] == 0 && last["errors"] == 0, "{workload}: {last}");
             assert!(last["commits"] != 0 || last["reads"] != 0, "{workload}: {last}");
         }

@@ -6,6 +6,9 @@
 //! however long the run: the answer must be the script's for some `n` between what was saved when
 //! the read left and what was sent when it came back.
 
+mod author;
+mod questions;
+mod room;
 mod script;
 mod shards;
 
@@ -14,13 +17,19 @@ use std::sync::Arc;
 use rand::prelude::*;
 use shardroot_store::{Answer, CommitError, Seq};
 
-pub(crate) use script::Script;
-use script::{Author, Expected, Question};
-
+use self::author::Author;
+use self::questions::{Expected, Question};
+use self::room::{Room, Tail};
+pub(crate) use self::script::Script;
+use crate::workload::Kind;
 use crate::{Mix, Request, Response};
 
 /// How many of a lane's latest commits count as recent.
 const RECENT: usize = 4096;
+/// Entries in a page from deep in a conversation.
+const DEEP_PAGE: usize = 50;
+/// More commits than one conversation can make while one read is under way.
+const STEPS_DURING_A_READ: u32 = 1024;
 
 /// One lane's conversations.
 pub(crate) struct Chat {
@@ -32,6 +41,7 @@ pub(crate) struct Chat {
     /// The conversations of the latest saved commits, as a ring.
     recent: Vec<u32>,
     saved: usize,
+    room: Room,
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +58,7 @@ struct Conversation {
 pub(crate) enum Ticket {
     Commit { index: u32, must_conflict: bool },
     Read { index: u32, question: Question, then: Then },
+    Tail(Tail),
 }
 
 /// A conversation as it was when a read left.
@@ -61,7 +72,15 @@ impl Chat {
         let start = |_| Conversation::new(script.author(names.random(), rng.random()));
         let conversations = (0..count).map(start).collect();
         let idle = (0..count as u32).collect();
-        Self { script, rng, conversations, idle, recent: Vec::new(), saved: 0 }
+        Self {
+            script,
+            rng,
+            conversations,
+            idle,
+            recent: Vec::new(),
+            saved: 0,
+            room: Room::default(),
+        }
     }
 
     /// The next request, or `None` if every conversation waits for a commit.
@@ -78,8 +97,8 @@ impl Chat {
         conversation.in_flight = true;
         let Conversation { author, steps, last_seq, .. } = *conversation;
         let mut commit = self.script.commit(author, steps);
-        let must_conflict = self.script.is_conditional() && self.rng.random_ratio(1, 10);
-        if self.script.is_conditional() {
+        let must_conflict = self.script.traits.conditions && self.rng.random_ratio(1, 10);
+        if self.script.traits.conditions {
             let version = last_seq + u64::from(must_conflict);
             commit.conditions = self.script.conditions(author, steps, version);
         }
@@ -91,17 +110,32 @@ impl Chat {
         let anyone = self.rng.random_range(..self.conversations.len() as u32);
         let index = recent.copied().unwrap_or(anyone);
         let then = self.conversations[index as usize];
-        let question = if self.rng.random_bool(mix.scans) {
-            Question::Page(mix.scan_limit)
+        let (author, last) = (then.author, then.steps.saturating_sub(1));
+        let is_scan = self.rng.random_bool(mix.scans);
+        if is_scan && author.kind == Kind::Member {
+            let (read, tail) = self.room.read(&self.script, mix.scan_limit);
+            return (Request::Reads(vec![read]), Ticket::Tail(tail));
+        }
+        let question = if is_scan && self.rng.random_bool(mix.deep) {
+            Question::Page { limit: DEEP_PAGE, below: Some(self.rng.random_range(..=last)) }
+        } else if is_scan {
+            Question::Page { limit: mix.scan_limit, below: None }
         } else if recent.is_some() {
-            self.script.question(then.steps.saturating_sub(1), &mut self.rng)
+            self.script.question(author, last, &mut self.rng)
         } else {
             // Now and then, ask about the commit that has not been saved.
             let unsaved = then.steps == 0 || self.rng.random_ratio(1, 32);
             let step = if unsaved { then.steps } else { self.rng.random_range(..then.steps) };
-            self.script.question(step, &mut self.rng)
+            self.script.question(author, step, &mut self.rng)
         };
-        let read = self.script.read(then.author, question);
+        let question = match question {
+            // Of a member's messages, only the last has a key that is known.
+            Question::Message(_) if author.kind == Kind::Member && then.last_seq > 0 => {
+                Question::Post(last, then.last_seq)
+            }
+            question => question,
+        };
+        let read = self.script.read(author, question);
         (Request::Reads(vec![read]), Ticket::Read { index, question, then: Then(then) })
     }
 
@@ -116,7 +150,7 @@ impl Chat {
                 // A conversation that was given up took at most its last commit with it.
                 let most = match now.author == then.author {
                     true => now.steps + u32::from(now.in_flight),
-                    false => then.steps + script::STEPS_DURING_A_READ,
+                    false => then.steps + STEPS_DURING_A_READ,
                 };
                 let fits = |steps| {
                     let expected = self.script.expect(then.author, question, steps);
@@ -127,7 +161,11 @@ impl Chat {
                     format!("after {} commits, {read:?} gave {answers:?}", then.steps)
                 })
             }
-            (Ticket::Read { .. }, _) => None,
+            (Ticket::Tail(tail), Response::Reads(answers)) => {
+                let is_right = self.room.accepts(&self.script, tail, answers, numbered);
+                (!is_right).then(|| format!("the room's {tail:?} gave {answers:?}"))
+            }
+            (Ticket::Read { .. } | Ticket::Tail(_), _) => None,
         }
     }
 
@@ -139,6 +177,9 @@ impl Chat {
             Response::Commit(Ok(receipt)) => {
                 conversation.steps += 1;
                 conversation.last_seq = receipt.seq;
+                if conversation.author.kind == Kind::Member && receipt.seq > 0 {
+                    self.room.posted(receipt.seq);
+                }
                 match self.recent.get_mut(self.saved % RECENT) {
                     Some(oldest) => *oldest = index,
                     None => self.recent.push(index),
@@ -177,7 +218,8 @@ impl Conversation {
             (Answer::Page(page), _) => {
                 page.entries.len() == expected.len()
                     && page.entries.iter().zip(expected).all(|(found, expected)| {
-                        found.key == expected.key[..] && fits(expected, &found.value, found.version)
+                        expected.has_key(&found.key, numbered.then_some(found.version))
+                            && fits(expected, &found.value, found.version)
                     })
             }
         }

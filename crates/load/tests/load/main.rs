@@ -13,7 +13,8 @@ use shardroot_store::{Commit, Op, Read};
 const SHARDS: u32 = 512;
 
 fn drive(model: &dyn Target, workload: Workload, requests: u64) -> Report {
-    let plan = Plan { lanes: 2, conversations: 32, ..Plan::new(workload, SHARDS, 7) };
+    let plan =
+        Plan { lanes: 2, connections: 5, conversations: 32, ..Plan::new(workload, SHARDS, 7) };
     let mix = Mix { reads_per_commit: 2.0, recent: 0.5, ..workload.mix() };
     let phase = Phase { pace: Pace::InFlight(16), length: Length::Requests(requests), mix };
     let mut generator = Generator::new(&plan);
@@ -45,6 +46,13 @@ fn each_planted_fault_is_caught() {
         (Fault::AppliesTwice, Workload::Customer),
         (Fault::KeepsDeleted, Workload::Customer),
         (Fault::KeepsDeleted, Workload::Queue),
+        (Fault::KeepsDeleted, Workload::Edits),
+        (Fault::KeepsDeleted, Workload::EditsScattered),
+        (Fault::KeepsDeleted, Workload::Fanout),
+        (Fault::LosesAnAppend, Workload::Customer),
+        (Fault::LosesAnAppend, Workload::Crowd),
+        (Fault::PageLacksItsFirst, Workload::Crowd),
+        (Fault::PageHasAGap, Workload::Crowd),
         (Fault::IgnoresConditions, Workload::Conditions),
     ] {
         let report = drive(&Model::new(Some(fault)), workload, 6000);
@@ -69,6 +77,8 @@ fn a_stall_counts_against_every_request_that_it_held_up() {
     let report = generator.run(&Model::new(Some(Fault::StallsOnce)), phase, Control::default());
     // Only the first call is slow, for 400 ms, but all the others fall due in half that time.
     assert!(report.p50_ms > 200.0, "{report:?}");
+    // It was the generator's thread that stalled, and the report owns up to it.
+    assert!(report.late_p99_ms > 200.0, "{report:?}");
 }
 
 #[test]

@@ -17,6 +17,10 @@ pub enum Fault {
     AppliesARefusal,
     AppliesTwice,
     KeepsDeleted,
+    LosesAnAppend,
+    /// These two spoil every page of shard 0, where the room is.
+    PageLacksItsFirst,
+    PageHasAGap,
     IgnoresConditions,
     Refuses,
     LosesAReply,
@@ -106,12 +110,17 @@ impl State {
                 let value = (old + by).to_string().into();
                 self.data.insert((shard, key), Versioned { value, version });
             }
+            Op::Append { shard, prefix, value } => {
+                let key = appended_key(&prefix, self.seq).into();
+                if fault != Some(Fault::LosesAnAppend) {
+                    self.apply(Op::Put { shard, key, value }, fault);
+                }
+            }
             _ if fault == Some(Fault::KeepsDeleted) => {}
             Op::Delete { shard, key } => drop(self.data.remove(&(shard, key))),
             Op::DeleteRange { shard, start, end, .. } => {
                 self.data.extract_if((shard, start)..(shard, end.unwrap()), |_, _| true).count();
             }
-            Op::Append { .. } => unreachable!("no workload appends"),
         }
     }
 
@@ -126,6 +135,15 @@ impl State {
                     .collect();
                 if reverse {
                     entries.reverse();
+                }
+                match self.fault {
+                    Some(Fault::PageLacksItsFirst) if shard == 0 && entries.len() > 2 => {
+                        drop(entries.remove(0))
+                    }
+                    Some(Fault::PageHasAGap) if shard == 0 && entries.len() > 2 => {
+                        drop(entries.remove(1))
+                    }
+                    _ => {}
                 }
                 entries.truncate(limit);
                 Answer::Page(Page { entries, cursor: None })

@@ -112,7 +112,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 fn summary(report: &Report) -> String {
     let Report { commits_per_s, p50_ms, p99_ms, p999_ms, reads_per_s, read_p99_ms, .. } = report;
-    let Report { errors, wrong, conflicts, .. } = report;
+    let Report { errors, wrong, conflicts, late_p99_ms, .. } = report;
     let costs = [
         (report.cpu_us_per_commit, "µs of CPU here"),
         (report.server_cpu_us_per_commit, "µs of CPU on the nodes"),
@@ -122,6 +122,7 @@ fn summary(report: &Report) -> String {
     format!(
         "\ncommits     {commits_per_s}/s   p50 {p50_ms} ms   p99 {p99_ms} ms   p99.9 {p999_ms} ms\n\
          reads       {reads_per_s}/s   p99 {read_p99_ms} ms\n\
+         sent late   p99 {late_p99_ms} ms\n\
          checked     {wrong} wrong   {errors} errors   {conflicts} conflicts{}",
         costs.into_iter().flatten().collect::<String>()
     )
