@@ -64,7 +64,8 @@ fn whoever_holds_a_position_from_before_is_refused() {
     let mut feed = before.feed(Cursor::after(0), &[]).unwrap();
     let reader = store(&cluster, survivor).in_epoch(old);
     force_alone(&mut cluster, leader, survivor);
-    let lost = observer(&cluster, follower).feed(Cursor::after(10), &[]).unwrap().cursor();
+    let behind = observer(&cluster, follower);
+    let lost = behind.feed(Cursor::at(behind.info(), 10), &[]).unwrap().cursor();
 
     // Before any commit or checkpoint of the new epoch, and after.
     let after = observer(&cluster, survivor);
