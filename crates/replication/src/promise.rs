@@ -90,13 +90,21 @@ impl Claim {
         }
     }
 
-    /// Makes the file if it is missing. The caller must hold the store's lock.
+    /// Makes the file if it is missing, and its term durable. The caller must hold the store's lock.
     pub fn take(self) -> Result<Promise> {
         if self.latest.is_none() {
             self.files.publish(Name::Replica, &self.owner.slot(0).repeat(2))?;
         }
+        let file = self.files.open(Name::Replica, Mode::Write)?;
+        if let Some((slot, term)) = self.latest {
+            // The slot and the file's name may be only in the cache, and after a failed sync a
+            // second one would skip the slot. The other slot may hold the only durable term.
+            file.write(&self.owner.slot(term), (slot * SLOT) as u64)?;
+            file.sync()?;
+            self.files.sync_dir(Name::Replica.dir())?;
+        }
         let (slot, durable) = self.latest.unwrap_or_default();
-        let file = Arc::new(Mutex::new(Some(self.files.open(Name::Replica, Mode::Write)?)));
+        let file = Arc::new(Mutex::new(Some(file)));
         Ok(Promise { owner: self.owner, file, next_slot: (slot + 1) % 2, durable, writing: false })
     }
 }

@@ -1,5 +1,7 @@
 //! Appends records to the commit log, and voids them.
 
+mod voiding;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -137,7 +139,7 @@ impl Writer {
         if self.touched > last.end {
             // Its other lanes have yet to hear of the error that is being dealt with.
             self.open = None;
-            self.blank(last.end, self.touched.segment)?;
+            self.files.clone().voiding(|| self.blank(last.end, self.touched.segment))?;
         }
         (self.last, self.touched) = (last, last.end);
         Ok(())

@@ -47,6 +47,7 @@ pub struct Feed {
     opened: Duration,
 }
 
+#[derive(Clone)]
 enum Upstream {
     Observer(Observer),
     Snapshot(Snapshot),
@@ -187,13 +188,9 @@ impl Feed {
         &mut self,
         read: impl Fn(&mut Track, Seq, Seq, &[ShardId]) -> Result<(T, Seq)>,
     ) -> Result<T> {
-        let files = match &self.upstream {
-            Upstream::Observer(observer) => observer.files().clone(),
-            Upstream::Snapshot(snapshot) => snapshot.files().clone(),
-        };
         // By then, a fresh root covers all that was returned before the feed was made.
         let lag_is_over = self.upstream.now() > self.opened + FRESH_FOR;
-        look_again(&files, || {
+        self.upstream.clone().look_again(|| {
             let (source, tip) = self.sight()?;
             if lag_is_over && self.status.stale.is_none() {
                 self.cursor.check_reached(tip.head.seq)?;
@@ -233,6 +230,15 @@ impl Feed {
 }
 
 impl Upstream {
+    fn look_again<T>(&self, look: impl FnMut() -> Result<T>) -> Result<T> {
+        match self {
+            Upstream::Observer(observer) => observer.look_again(look),
+            Upstream::Snapshot(snapshot) => {
+                look_again(snapshot.files(), look).or_else(|error| snapshot.checked(Err(error)))
+            }
+        }
+    }
+
     fn now(&self) -> Duration {
         match self {
             Upstream::Observer(observer) => observer.now(),

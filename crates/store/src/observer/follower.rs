@@ -197,12 +197,18 @@ impl Follower {
         let mut trail = Trail { keeper, reader: source.reader(), source, at, tie: Tie::Holds, end };
         if let Some((info, shown)) = self.shown {
             let returned = at.head.seq.max(mark.map_or(0, |mark| mark.seq));
-            trail.tie =
-                match trail.source.overview.info == info && trail.reach(shown, self.needs_proof)? {
-                    true => Tie::Holds,
-                    false if returned < shown.seq => Tie::Short,
-                    false => Tie::Differs,
+            let is_short = returned < shown.seq;
+            let holds = trail.source.overview.info == info
+                && if is_short {
+                    trail.walk_to(shown)?
+                } else {
+                    trail.reach(shown, self.needs_proof)?
                 };
+            trail.tie = match holds {
+                true => Tie::Holds,
+                false if is_short => Tie::Short,
+                false => Tie::Differs,
+            };
             // A checkpoint meanwhile may have taken the records that were looked for.
             if trail.tie != Tie::Holds && Layout::newest_generation(files)? != manifest.generation {
                 return Err(moved_on());
@@ -226,8 +232,23 @@ impl Trail {
         Ok(!(self.tie == Tie::Short && caught_up))
     }
 
-    /// Looks for `shown` in this directory's history, and moves up to it. It was returned, even if
-    /// a crash has left the log with no proof of that.
+    /// Moves up to `shown`, if whole records lead there. It was returned, even if a crash has left
+    /// the log with no proof of that. A search would not do: after a failed sync, the log may have
+    /// that record and lack an earlier one.
+    fn walk_to(&mut self, shown: Head) -> Result<bool> {
+        let mut at = self.at;
+        while at.head.seq < shown.seq
+            && let Some((record, _)) = self.reader.next(&at)?
+        {
+            at = record.position();
+        }
+        if at.head == shown {
+            self.at = at;
+        }
+        Ok(at.head == shown)
+    }
+
+    /// Looks for `shown` in the history that this directory has returned, and moves up to it.
     fn reach(&mut self, shown: Head, needs_proof: bool) -> Result<bool> {
         let checkpointed = self.source.overview.position;
         if let Some(known) =

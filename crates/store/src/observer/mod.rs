@@ -207,7 +207,7 @@ impl Observer {
     }
 
     fn with_source<T>(&self, read: impl Fn(&source::Source, Seq) -> Result<T>) -> Result<T> {
-        look_again(self.files(), || {
+        self.look_again(|| {
             let sight = self.sight()?;
             read(&sight.source()?.0, sight.head.seq)
         })
@@ -215,14 +215,18 @@ impl Observer {
 
     fn with_snapshot<T>(&self, read: impl Fn(Snapshot) -> Result<T>) -> Result<Observed<T>> {
         self.fresh_if_possible(|| {
-            look_again(self.files(), || {
-                let found = self.pin_latest().and_then(|(it, sight)| Ok((read(it)?, sight)));
-                // A replica may have held the shown root in unsaved records, and replaced them.
-                found.inspect_err(|error| {
-                    if matches!(error, Error::Damaged { .. }) {
-                        self.0.follower.lock().forget_trail();
-                    }
-                })
+            self.look_again(|| self.pin_latest().and_then(|(it, sight)| Ok((read(it)?, sight))))
+        })
+    }
+
+    /// As [`look_again`], and damage counts only if the directory is found to hold the shown root
+    /// still. A replica may have held it in records that were replaced, or whose sync had failed.
+    fn look_again<T>(&self, mut look: impl FnMut() -> Result<T>) -> Result<T> {
+        look_again(self.files(), || {
+            look().inspect_err(|error| {
+                if matches!(error, Error::Damaged { .. }) {
+                    self.0.follower.lock().forget_trail();
+                }
             })
         })
     }

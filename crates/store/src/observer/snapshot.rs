@@ -268,10 +268,26 @@ impl Snapshot {
     }
 
     /// Gives `read`, the outcome of reading the store's files, if the pin has held until now. Once
-    /// it has not, neither the bytes nor the error mean anything.
+    /// it has not, neither the bytes nor the error mean anything. Nor is a lost root damage.
     pub(crate) fn checked<T>(&self, read: Result<T>) -> Result<T> {
         self.pinned.pin.check(self.files())?;
-        read
+        match read {
+            Err(Error::Damaged { .. }) if self.is_lost() => {
+                Err(Error::Unavailable(Stale::Replaced.to_string()))
+            }
+            read => read,
+        }
+    }
+
+    /// Whether the commit log now has a sound end before this root. A dead replica's last records
+    /// may have been only in the cache, where no pin can keep them.
+    fn is_lost(&self) -> bool {
+        let (base, catalog) = (&self.pinned.view.base, self.catalog());
+        if !catalog.overview.replicated || self.status.stale != Some(Stale::NoNode) {
+            return false;
+        }
+        let mut layout = Layout::at(self.files(), base.manifest.clone(), base.catalog.clone());
+        layout.read_to_end().is_ok() && layout.last().index < catalog.position().index
     }
 
     /// The tree over the shards' roots, checked against the global root.

@@ -66,11 +66,11 @@ pub(super) fn repair(
         ..Recovery::default()
     };
     let tail = Tail::replay(files, layout, replicated)?;
-    let Leftovers { cuts, orphans } = survey(files, layout, &tail.durable, &mut recovery)?;
+    let Leftovers { cuts, orphans } = survey(files, layout, &tail, &mut recovery)?;
     let dropped = remains.written || recovery.dropped_bytes > 0;
-    recovery.clean = layout.closed_cleanly() && !dropped;
+    recovery.clean = layout.closed_cleanly() && !dropped && !files.is_voiding()?;
     if !recovery.clean {
-        clear(files, &remains)?;
+        files.voiding(|| clear(files, &remains))?;
     }
     adopt(files, layout)?;
     cut(env, files, sync_width, cuts)?;
@@ -157,7 +157,7 @@ fn cut(env: &Env, files: &Arc<Files>, width: usize, cuts: Vec<(Name, u64)>) -> R
 fn survey(
     files: &Files,
     layout: &Layout,
-    durable: &Catalog,
+    Tail { saved, durable, .. }: &Tail,
     recovery: &mut Recovery,
 ) -> Result<Leftovers> {
     let mut unnamed: BTreeSet<Name> =
@@ -173,8 +173,9 @@ fn survey(
         let size = files.size(name)?.unwrap_or(0);
         match name {
             // Flushed or replaced by an image, and kept for readers or for history. Which records
-            // name it is not known.
-            Name::Log { shard, first_seq } if first_seq <= dead_through(durable.shard(shard)) => {
+            // name it is not known. It is removed later, so its name must never be used again, and
+            // only saved records can promise that: a leader may replace the others.
+            Name::Log { shard, first_seq } if first_seq <= dead_through(saved.shard(shard)) => {
                 orphans.push(Garbage::new(name, size, layout.checkpointed.position().index));
             }
             Name::Table { id, .. } if id < layout.manifest.next_table => {

@@ -1,5 +1,7 @@
 //! A simulated partition: seeded storms, and one story for each thing that it must do.
 
+mod cache;
+mod clocks;
 mod epochs;
 mod operations;
 mod pace;

@@ -12,7 +12,7 @@ fn open(world: &World, events: impl Fn(Event) + Send + Sync + 'static) -> (Store
 }
 
 /// The entry that a leader of `term` with `log` makes of `commit`.
-fn propose(world: &World, log: &[LogEntry], term: u64, commit: Commit) -> LogEntry {
+pub fn propose(world: &World, log: &[LogEntry], term: u64, commit: Commit) -> LogEntry {
     let (sender, events) = mpsc::channel();
     let (store, leader) = open(world, move |event| drop(sender.send(event)));
     leader.append(log.to_vec());

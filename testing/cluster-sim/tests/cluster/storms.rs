@@ -29,9 +29,3 @@ fn a_seed_replays_exactly() {
         assert!(first.files == second.files, "seed {seed} left other bytes on its disks");
     }
 }
-
-/// A follower's sync fails over records that its leader has already returned, and it is reopened.
-#[test]
-fn returned_records_that_are_only_cached_are_written_again() {
-    shardroot_cluster_sim::storm(30_827);
-}
