@@ -70,14 +70,14 @@ impl Core {
         let logs = self.logs.dirty_shards() as u64;
         logs >= MANY_LOGS
             && !self.checkpointer.schedule.lock().spread.is_zero()
-            && self.files.space().is_ok_and(|space| space.free / 4 > logs * BOOK_BYTES.start())
+            && self.space.look().spare().bytes / 4 > logs * BOOK_BYTES.start()
     }
 
-    /// Gives back booked space for as long as the store is idle. A full disk gets all of it, or it
-    /// would be full again a moment later.
+    /// Gives back booked space for as long as the store is idle. A low disk gets all of it, or it
+    /// would be low again a moment later.
     pub(super) fn cancel_bookings(&self) {
-        let was_full = self.space.is_full();
-        let is_due = || (was_full || self.is_idle()) && !self.is_closing();
+        let was_low = self.space.look().is_low();
+        let is_due = || (was_low || self.is_idle()) && !self.is_closing();
         while is_due() && self.logs.cancel_a_booking() {}
     }
 

@@ -23,6 +23,7 @@ use crate::env::Pool;
 use crate::format::Extent;
 use crate::format::manifest::Manifest;
 use crate::format::record::Place;
+use crate::maintenance::Backoff;
 use crate::{Error, Result, ShardId};
 
 /// Under steady light load, this bounds how long dead files wait.
@@ -70,9 +71,27 @@ struct Schedule {
     last_start: Duration,
     /// What the last checkpoint's syncs were spread over.
     spread: Duration,
-    last_failed: bool,
+    checkpoints: Retry,
+    reclaims: Retry,
     last_reclaim: Duration,
     last_roll: Duration,
+}
+
+/// Spaces out the tries of work that keeps failing.
+#[derive(Default)]
+struct Retry {
+    backoff: Backoff,
+    /// If the last try failed: when the next may start.
+    due: Option<Duration>,
+}
+
+impl Retry {
+    fn ended(&mut self, succeeded: bool, now: Duration) {
+        match succeeded {
+            true => *self = Self::default(),
+            false => self.due = Some(now + self.backoff.next(false)),
+        }
+    }
 }
 
 impl Checkpointer {
@@ -117,6 +136,11 @@ impl Core {
         ledger.version != published.version || ledger.saved().index > published.manifest.vouched
     }
 
+    /// Whether the disk needs the room that a checkpoint frees.
+    pub fn needs_checkpoint_for_room(&self) -> bool {
+        self.space.level().needs_checkpoint(self.replay_bytes())
+    }
+
     pub fn note_commits(self: &Arc<Self>) {
         self.checkpointer.schedule.lock().last_commit = self.now();
         let backlog = self.replay_bytes() as f64 / self.checkpoint_bytes() as f64;
@@ -146,14 +170,20 @@ impl Core {
         let idle = self.options.idle_checkpoint;
         let bytes = self.replay_bytes().max(self.ledger.lock().retired_bytes / 2);
         let enough = self.checkpoint_bytes() / if gap >= SHORTEST_EASY_GAP { 4 } else { 1 };
-        let due = (bytes >= enough.max(1) && !schedule.last_failed)
-            || (gap >= idle && (quiet >= idle || schedule.last_failed))
-            || gap >= LONGEST_GAP;
+        let due = match schedule.checkpoints.due {
+            Some(retry) => now >= retry,
+            None => {
+                bytes >= enough.max(1)
+                    || self.needs_checkpoint_for_room()
+                    || (gap >= idle && quiet >= idle)
+                    || gap >= LONGEST_GAP
+            }
+        };
         if !schedule.requests.is_empty() || (due && self.needs_checkpoint()) {
             schedule.running = true;
             let core = self.clone();
             self.env.spawn(Pool::Checkpoint, move || core.checkpoint(false));
-        } else if now >= schedule.last_reclaim + RECLAIM_GAP {
+        } else if now >= schedule.last_reclaim + RECLAIM_GAP && Some(now) >= schedule.reclaims.due {
             (schedule.running, schedule.last_reclaim) = (true, now);
             let core = self.clone();
             self.env.spawn(Pool::Checkpoint, move || {
@@ -191,7 +221,7 @@ impl Core {
         let rate = (end.offset as f64 / took.as_secs_f64().max(0.001)) as u64;
         self.spawn(Pool::Checkpoint, move |core| {
             // Without it, the record that needs the segment makes a plain one.
-            if !core.space.is_full()
+            if !core.space.look().is_short()
                 && let Err(error) = core.segments.prepare(end.segment + 1, rate)
             {
                 tracing::warn!(%error, "could not prepare the next commit-log segment");

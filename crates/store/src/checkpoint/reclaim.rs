@@ -15,6 +15,7 @@ use crate::disk::{Files, Mode};
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
 use crate::observer::pinned_through;
+use crate::space::Room;
 use crate::{Error, Result, Seq};
 
 /// A file that the catalog no longer names.
@@ -25,6 +26,8 @@ pub(crate) struct Garbage {
     retired: u64,
     /// History needs it for as long as it has this record; 0 for never.
     history_index: u64,
+    /// What the account of space expects back from it. Nothing while a reader or history holds it.
+    pub(super) counted: Room,
 }
 
 /// A manifest that is still in the directory, or may be.
@@ -57,7 +60,7 @@ pub(crate) struct Reclaimer {
 
 impl Garbage {
     pub fn new(name: Name, size: u64, history_index: u64) -> Self {
-        Self { name, size, retired: 0, history_index }
+        Self { name, size, retired: 0, history_index, counted: Room::NONE }
     }
 }
 
@@ -204,11 +207,14 @@ impl Reclaimer {
 }
 
 impl Core {
-    /// The files that this frees go within `spread`, or at once on a full disk.
+    /// The files that this frees go within `spread`, or at once on a low disk.
     pub(super) fn reclaim(self: &Arc<Self>, spread: Duration) {
         // First, since it may leave the disk no longer full, and so save the history and the pins.
         self.cancel_bookings();
-        if let Err(error) = self.try_reclaim(spread) {
+        let result = self.try_reclaim(spread);
+        self.checkpointer.reclaimer.lock().garbage.iter_mut().for_each(|held| self.uncount(held));
+        self.checkpointer.schedule.lock().reclaims.ended(result.is_ok(), self.now());
+        if let Err(error) = result {
             tracing::warn!(%error, "could not reclaim space, and will try again");
         }
     }
@@ -221,7 +227,7 @@ impl Core {
             false => (
                 self.options.history_bytes(total),
                 self.options.pin_cap.unwrap_or(total / 10),
-                spread,
+                if self.space.level().is_low() { Duration::ZERO } else { spread },
             ),
         };
         let mut force = false;

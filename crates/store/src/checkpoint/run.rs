@@ -106,7 +106,8 @@ impl Run {
 
     fn must_hurry(&self) -> bool {
         let core = &self.core;
-        let is_late = core.replay_bytes() > 2 * core.checkpoint_bytes();
+        let is_late =
+            core.replay_bytes() > 2 * core.checkpoint_bytes() || core.needs_checkpoint_for_room();
         let is_awaited = !core.checkpointer.schedule.lock().requests.is_empty();
         self.spread.is_zero() || is_late || is_awaited || core.is_idle() || core.is_closing()
     }
@@ -167,17 +168,22 @@ impl Run {
                     core.space.give_up_reserve();
                 }
                 core.report(&error);
+                self.retired.iter_mut().for_each(|file| core.uncount(file));
                 core.ledger.lock().retired.append(&mut self.retired);
                 Some(error)
             }
         };
         core.reclaim(spread);
         let mut schedule = core.checkpointer.schedule.lock();
-        (schedule.running, schedule.last_failed) = (false, failure.is_some());
+        schedule.running = false;
+        schedule.checkpoints.ended(failure.is_none(), core.now());
         let more = !schedule.requests.is_empty();
         drop(schedule);
         for done in self.requests {
             done(failure.clone().map_or(Ok(()), Err));
+        }
+        if core.space.level().is_low() && !core.is_closing() {
+            core.poke_planner();
         }
         if more {
             core.tick_checkpoints();
@@ -190,6 +196,7 @@ impl Core {
     fn put_in_force(&self, published: Published, base: &Published, retired: Vec<Garbage>) {
         let (checkpointer, position) = (&self.checkpointer, *published.catalog.position());
         self.counters.checkpointed();
+        self.space.keep_for_checkpoint(published.manifest.page_bytes());
         // A flushed log keeps its handle until now, since the checkpoint before this one may have
         // had to sync it, and through a new handle that would mean writing it again.
         for file in &retired {

@@ -163,15 +163,18 @@ impl Manifest {
         (&manifest.trace_pages, &catalog.clients.traces.pages)
     }
 
+    /// The size of all its pages, which is the most that a checkpoint of this catalog writes.
+    pub(crate) fn page_bytes(&self) -> u64 {
+        self.pages().map(|page| page.len).sum()
+    }
+
     /// The generations whose `.pages` files it needs.
     pub fn page_files(&self) -> BTreeSet<u64> {
-        self.shard_pages
-            .iter()
-            .chain(&self.client_pages)
-            .chain(&self.trace_pages)
-            .flatten()
-            .map(|page| page.generation)
-            .collect()
+        self.pages().map(|page| page.generation).collect()
+    }
+
+    fn pages(&self) -> impl Iterator<Item = &PageRef> {
+        self.shard_pages.iter().chain(&self.client_pages).chain(&self.trace_pages).flatten()
     }
 }
 

@@ -67,15 +67,20 @@ impl Flushes {
         if is_over { self.unflushable.clone() } else { BTreeSet::new() }
     }
 
-    /// Notes what a shard's log weighs now, and gives how much it has grown.
-    pub fn weigh(&mut self, shard: ShardId, weight: u64, budget: Budget) -> u64 {
-        let grown = weight.saturating_sub(self.logs.get(&shard).map_or(0, |log| log.weight));
+    /// Notes what a shard's log weighs now, and gives how much it has grown. One that weighs more
+    /// than `most` is flushed soon.
+    pub fn weigh(&mut self, shard: ShardId, weight: u64, most: u64) -> u64 {
+        let grown = weight.saturating_sub(self.weight(shard));
         self.clock += grown;
         self.change(shard, |log| log.weight = weight);
-        if weight > budget.one_log() && self.logs[&shard].stage == Stage::Resting {
+        if weight > most && self.logs[&shard].stage == Stage::Resting {
             self.urgent.insert(shard);
         }
         grown
+    }
+
+    pub fn weight(&self, shard: ShardId) -> u64 {
+        self.logs.get(&shard).map_or(0, |log| log.weight)
     }
 
     /// Has the shard's log flushed soon, by a flush that starts after this call.

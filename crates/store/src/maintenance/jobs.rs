@@ -1,6 +1,6 @@
 //! Does the planner's jobs. Each works with no lock held, and takes the planner's to report.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,8 +10,9 @@ use super::compact::Progress;
 use super::pace::Rest;
 use super::planner::{Job, Planner};
 use super::policy::Budget;
-use super::reviews;
+use super::reviews::{self, Findings, Tolerance};
 use crate::core::Core;
+use crate::space::{Booking, NoRoom, Room};
 use crate::tree::{Merge, Output, TableMeta, TableSet, Unreviewed};
 use crate::{Error, Result, Seq, ShardId};
 
@@ -21,19 +22,19 @@ const LONGEST_STRETCH: Duration = Duration::from_millis(5);
 type Locked<'a> = MutexGuard<'a, Planner>;
 
 impl Core {
-    pub(super) fn run_job(self: &Arc<Self>, job: Job) {
-        let mut planner = match &job {
-            Job::Flush(shard, seq) => self.flush(*shard, *seq),
+    pub(super) fn run_job(self: &Arc<Self>, mut job: Job) {
+        let mut planner = match &mut job {
+            Job::Flush(shard, seq, booking) => self.flush(*shard, *seq, booking),
             Job::Merge(shard, merge, rest) => self.merge(*shard, merge.clone(), *rest),
             Job::Review(shard, flushed) => self.review(*shard, *flushed),
         };
-        planner.job_ended(&job);
+        planner.job_ended(job);
         self.plan(planner);
     }
 
-    fn flush(&self, shard: ShardId, seq: Seq) -> Locked<'_> {
+    fn flush(&self, shard: ShardId, seq: Seq, booking: &mut Booking) -> Locked<'_> {
         let tree = self.tree(shard);
-        let flushed = self.write_tables(shard, false, Rest::default(), |output| {
+        let flushed = self.write_tables(shard, false, Rest::default(), Some(booking), |output| {
             tree.flush(&self.forest, seq, output)
         });
         let mut planner = self.maintenance.planner.lock();
@@ -74,7 +75,8 @@ impl Core {
     fn merge(&self, shard: ShardId, mut merge: Merge, rest: Rest) -> Locked<'_> {
         let tree = self.tree(shard);
         let holds_most = merge.takes_oldest(&tree.tables().0);
-        let step = self.write_tables(shard, holds_most, rest, |output| {
+        // Its booking is not spent: the inputs that it frees make that room good again.
+        let step = self.write_tables(shard, holds_most, rest, None, |output| {
             tree.merge_step(&self.forest, &merge, output)
         });
         let mut planner = self.maintenance.planner.lock();
@@ -108,8 +110,8 @@ impl Core {
 
     fn review(&self, shard: ShardId, flushed: Unreviewed) -> Locked<'_> {
         let (started, least) = (self.now(), Budget(self.options.memory).least_garbage());
-        // Each survey may miss this much, which is small beside what the next one acts on.
-        let enough = |bytes: u64| least.max(bytes / 10);
+        let tolerance = Tolerance::of(self.space.level());
+        let enough = |bytes: u64| least.max(tolerance.unnoticed(bytes));
         let survey = self.attempt(shard, || self.tree(shard).survey(&self.forest, flushed, enough));
         let (mut planner, now) = (self.maintenance.planner.lock(), self.now());
         if !matches!(survey, Ok(Some(_))) {
@@ -119,7 +121,12 @@ impl Core {
             planner.reviews.defer(shard, now + reviews::DELAY);
         }
         let is_idle = self.maintenance.is_idle(now);
-        planner.reviewed(shard, survey.unwrap_or(None), (started, now), is_idle);
+        let tables = self.tree(shard).tables().0;
+        // The shard's log counts as one file, which no merge saves.
+        let spare_files =
+            tables.depth().saturating_sub(1) as f64 / (tables.tables().count() + 1) as f64;
+        let findings = Findings { survey: survey.unwrap_or(None), spare_files, tolerance };
+        planner.reviewed(shard, findings, (started, now), is_idle);
         planner
     }
 
@@ -129,22 +136,31 @@ impl Core {
         if tree.tables() != (tables.clone(), flushed) {
             tree.install(&self.forest, tables.clone(), flushed);
             self.set_tables(shard, tables.clone(), flushed);
+            self.count_retired();
             planner.merges.set_tables(shard, tables, flushed, self.now());
         }
     }
 
-    /// Each stretch of the work is followed by a `rest`.
+    /// Each stretch of the work is followed by a `rest`, and each table is taken from `booking`.
     fn write_tables<T>(
         &self,
         shard: ShardId,
         holds_most: bool,
         rest: Rest,
+        booking: Option<&mut Booking>,
         work: impl Fn(&Output<'_>) -> Result<T>,
     ) -> Result<T> {
         let budget = Budget(self.options.memory);
-        let usual = budget.table(self.tree(shard).tables().0.bytes());
+        let level = self.space.level();
+        let usual = budget.table(self.tree(shard).tables().0.bytes(), level);
         // On a disk that is nearly full, small steps free space where one large one would fail.
-        let room = self.files.space().map_or(usual, |space| space.free / 8);
+        let room = level.for_tables().bytes / 8;
+        let booking = RefCell::new(booking);
+        let wrote = |size| {
+            let is_over = self.space.look().has_too_many_tables();
+            booking.borrow_mut().iter_mut().for_each(|it| it.spend(Room::file(size)));
+            if is_over { Err(NoRoom::AtAll.into()) } else { Ok(()) }
+        };
         let resumed = Cell::new(self.now());
         let pause = || {
             let now = self.now();
@@ -155,6 +171,7 @@ impl Core {
         };
         let output = Output {
             pause: &pause,
+            wrote: &wrote,
             next_id: &|| self.new_table_id(),
             table_bytes: usual.min(room.max(usual / 64)),
             block_bytes: budget.block(holds_most),

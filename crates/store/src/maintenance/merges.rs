@@ -1,13 +1,15 @@
 //! Decides which merge takes the next step.
 //!
 //! Shards wait in one queue, by when they joined it and how deep they are. A merge goes back into
-//! the queue after each table, so a long one never keeps a short one waiting.
+//! the queue after each table, so a long one never keeps a short one waiting. It books its
+//! room before its first step and holds it to its last, so merges that have begun can all finish.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::pace::Backoff;
 use super::policy::{self, Budget};
+use crate::space::{Booking, NoRoom};
 use crate::tree::{Merge, Run, TableSet};
 use crate::{Map, Seq, ShardId};
 
@@ -20,6 +22,8 @@ pub(super) struct Merges {
     shards: Map<ShardId, Box<Shard>>,
     /// By [`Shard::rank`].
     queue: BTreeSet<(i128, ShardId)>,
+    /// Shards whose next merge waits for room, in the order that they will get it.
+    roomless: VecDeque<ShardId>,
     /// Shards with a failed merge, by when to try it again.
     failed: BTreeSet<(Duration, ShardId)>,
     /// The shards in the queue, by the runs that they could merge.
@@ -39,6 +43,8 @@ struct Shard {
     wanted: Option<Seq>,
     failure: Option<Failure>,
     queued_at: Option<Duration>,
+    /// It is in [`Merges::roomless`].
+    awaits_room: bool,
     /// Its part of the sums and sets in [`Merges`].
     counted: Counted,
 }
@@ -57,7 +63,12 @@ struct Claim {
     /// If it took all the runs: the `seq` that they were flushed up to.
     whole: Option<Seq>,
     is_running: bool,
+    /// `None` while it is only proposed.
+    _booking: Option<Booking>,
 }
+
+/// Books room for a merge of these tables. The flag says that it is to free space.
+pub(super) type Book<'a> = &'a dyn Fn(&Merge, &TableSet, bool) -> Result<Booking, NoRoom>;
 
 /// What the last failed step leaves behind.
 #[derive(Clone, Copy)]
@@ -71,7 +82,7 @@ struct Failure {
 
 impl Claim {
     fn new(runs: &[Run], whole: Option<Seq>) -> Self {
-        Self { merge: Merge::of(runs), whole, is_running: false }
+        Self { merge: Merge::of(runs), whole, is_running: false, _booking: None }
     }
 }
 
@@ -133,7 +144,8 @@ impl Shard {
             self.claims.retain(|claim| claim.is_running);
         }
         let proposal = self.proposal();
-        let is_ready = proposal.is_some() || self.claims.iter().any(|claim| !claim.is_running);
+        let is_ready = (proposal.is_some() && !self.awaits_room)
+            || self.claims.iter().any(|claim| !claim.is_running);
         self.queued_at = is_ready.then(|| self.queued_at.unwrap_or(now));
         let depth = self.sizes_above(self.blocked()).len();
         let merges = self.claims.iter().chain(&proposal);
@@ -144,6 +156,32 @@ impl Shard {
         }
     }
 
+    /// Begins the merge that could begin now, if there is one and room for it.
+    fn begin(&mut self, book: Book<'_>, now: Duration) -> Result<(), (NoRoom, Duration)> {
+        let Some(claim) = self.proposal() else { return Ok(()) };
+        match book(&claim.merge, &self.tables, claim.whole.is_some()) {
+            Ok(booking) => self.claims.push(Claim { _booking: Some(booking), ..claim }),
+            Err(NoRoom::Yet) => return Err((NoRoom::Yet, now)),
+            Err(why) => return Err((why, self.block(*claim.merge.runs.end(), false, now))),
+        }
+        Ok(())
+    }
+
+    /// Leaves `run` and the older ones alone for longer than the last time, and says until when.
+    fn block(&mut self, run: Seq, is_damaged: bool, now: Duration) -> Duration {
+        let mut backoff = self.failure.map(|failure| failure.backoff).unwrap_or_default();
+        let due = now + backoff.next(is_damaged);
+        self.failure = Some(Failure { run, retry_at: Some(due), backoff });
+        due
+    }
+
+    /// Takes the merge with the oldest runs of those that are between steps.
+    fn step(&mut self) -> Option<Merge> {
+        let claim = self.claims.iter_mut().rfind(|claim| !claim.is_running)?;
+        (claim.is_running, self.queued_at) = (true, None);
+        Some(claim.merge.clone())
+    }
+
     fn claim(&mut self, merge: &Merge) -> usize {
         let at = self.claims.iter().position(|claim| claim.merge.runs == merge.runs);
         at.expect("a running merge keeps its claim")
@@ -152,8 +190,8 @@ impl Shard {
 
 impl Merges {
     pub fn new(budget: Budget) -> Self {
-        let (queue, failed, depths) = Default::default();
-        Self { budget, shards: Map::default(), queue, failed, depths, records: 0, debt: 0 }
+        let (shards, queue, roomless, failed, depths) = Default::default();
+        Self { budget, shards, queue, roomless, failed, depths, records: 0, debt: 0 }
     }
 
     /// Notes a shard's new tables.
@@ -184,16 +222,43 @@ impl Merges {
         self.shards.get(&shard).is_some_and(|state| state.wanted >= Some(flushed))
     }
 
-    /// Takes the merge that should take the next step.
-    pub fn next(&mut self, now: Duration) -> Option<(ShardId, Merge)> {
-        let &(_, shard) = self.queue.first()?;
-        self.change(shard, now, |state| {
-            state.claims.extend(state.proposal());
-            state.queued_at = None;
-            let claim = state.claims.iter_mut().rfind(|claim| !claim.is_running)?;
-            claim.is_running = true;
-            Some((shard, claim.merge.clone()))
-        })
+    /// Whether any merge waits for a worker or for room.
+    pub fn has_waiting(&self) -> bool {
+        !self.queue.is_empty() || !self.roomless.is_empty()
+    }
+
+    /// Takes the merge that should take the next step, or else names a shard whose merge has
+    /// failed for lack of room.
+    pub fn next(&mut self, book: Book<'_>, now: Duration) -> Option<(ShardId, Option<Merge>)> {
+        let mut has_room = true;
+        loop {
+            let first = self.roomless.front().copied().filter(|_| has_room);
+            let shard = first.or_else(|| Some(self.queue.first()?.1))?;
+            let (begun, had_waited, merge) = self.change(shard, now, |state| {
+                let begun =
+                    state.begin(if has_room { book } else { &|_, _, _| Err(NoRoom::Yet) }, now);
+                let waits = matches!(begun, Err((NoRoom::Yet, _)))
+                    || (state.awaits_room && first.is_none());
+                let had_waited = std::mem::replace(&mut state.awaits_room, waits);
+                let has_failed = matches!(begun, Err((NoRoom::AtAll, _)));
+                (begun, had_waited, if has_failed { None } else { state.step() })
+            });
+            match begun {
+                Err((NoRoom::Yet, _)) => {
+                    has_room = false;
+                    self.roomless.extend((!had_waited).then_some(shard));
+                }
+                _ if first.is_some() => drop(self.roomless.pop_front()),
+                _ => {}
+            }
+            if let Err((NoRoom::AtAll, due)) = begun {
+                self.failed.insert((due, shard));
+                return Some((shard, None));
+            }
+            if merge.is_some() {
+                return Some((shard, merge));
+            }
+        }
     }
 
     /// A step has ended, and left the merge as `merge`.
@@ -206,7 +271,7 @@ impl Merges {
                 state.failure.take_if(|failure| *merge.runs.start() <= failure.run);
                 state.claims.remove(at);
             } else {
-                state.claims[at] = Claim { merge, whole, is_running: false };
+                (state.claims[at].merge, state.claims[at].is_running) = (merge, false);
             }
         });
     }
@@ -223,10 +288,7 @@ impl Merges {
                 .iter()
                 .find(is_damaged)
                 .map_or(*merge.runs.end(), |run| run.seq);
-            let mut backoff = state.failure.map(|failure| failure.backoff).unwrap_or_default();
-            let due = now + backoff.next(damaged.is_some());
-            state.failure = Some(Failure { run, retry_at: Some(due), backoff });
-            due
+            state.block(run, damaged.is_some(), now)
         });
         self.failed.insert((due, shard));
     }

@@ -25,6 +25,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 
 pub use compact::Compacted;
+pub(crate) use pace::Backoff;
 pub use stats::{ShardStats, StorageStats};
 
 use self::pace::Throttle;
@@ -99,12 +100,24 @@ impl Core {
         let now = self.now();
         self.watch_resident(now);
         let planner = self.maintenance.planner.try_lock();
-        if planner.is_some_and(|planner| planner.is_due(now, self.maintenance.is_idle(now))) {
+        let is_due = |planner: MutexGuard<'_, Planner>| {
+            planner.is_due(now, self.maintenance.is_idle(now))
+                || (planner.adopt_at.is_none() && self.has_news_of_space(&planner))
+        };
+        if planner.is_some_and(is_due) {
             self.poke_planner();
         }
     }
 
-    fn poke_planner(self: &Arc<Self>) {
+    /// Whether the disk has become low since the planner last saw it, or commits wait for its word.
+    fn has_news_of_space(&self, planner: &Planner) -> bool {
+        let level = self.space.level();
+        (level.is_low() && !planner.level.is_low())
+            || (level.is_short() && !(planner.level.is_short() && self.space.is_exhausted()))
+            || self.maintenance.throttle.lock().space > 0.0
+    }
+
+    pub fn poke_planner(self: &Arc<Self>) {
         if !self.maintenance.is_poked.swap(true, Ordering::SeqCst) {
             self.spawn(Pool::Background, |core| {
                 let planner = core.maintenance.planner.lock();
@@ -118,6 +131,7 @@ impl Core {
     fn plan(self: &Arc<Self>, mut planner: MutexGuard<'_, Planner>) {
         let now = self.now();
         let is_idle = self.maintenance.is_idle(now);
+        planner.saw(self.space.look(), now);
         self.adopt_shards(&mut planner, now);
 
         for shard in self.forest.take_notices() {
@@ -134,23 +148,41 @@ impl Core {
         };
         planner.choose_logs(limit, now);
         self.close_logs(&mut planner, now);
-        let jobs: Vec<_> =
-            std::iter::from_fn(|| planner.next_job(limit..push_back, now, is_idle)).collect();
+        let next_job = || planner.next_job(&self.space, limit..push_back, now, is_idle);
+        let jobs: Vec<_> = std::iter::from_fn(next_job).collect();
+        let needs_checkpoint = self.needs_checkpoint_for_room();
+        let space_pressure = self.judge_space(&planner, needs_checkpoint, now);
         *self.maintenance.overfull.lock() = planner.flushes.overfull(planner.budget);
         let mut throttle = self.maintenance.throttle.lock();
         (throttle.merges, throttle.stuck) = (planner.merge_pressure(now), planner.flushes.damaged);
+        throttle.space = space_pressure;
         drop((throttle, planner));
 
+        if needs_checkpoint {
+            self.tick_checkpoints();
+        }
         for job in jobs {
             self.spawn(Pool::Background, move |core| core.run_job(job));
         }
         self.forest.rebalance();
     }
 
+    /// Gives the pressure that a low disk puts on commits. They slow down while there is work that
+    /// may make room. Without any, they run freely to the floor, and puts are refused there.
+    fn judge_space(&self, planner: &Planner, needs_checkpoint: bool, now: Duration) -> f64 {
+        let level = self.space.level();
+        let may_make_room = planner.is_busy(now) || needs_checkpoint || level.has_dead_files();
+        if level.is_short() && (!may_make_room || planner.is_long_short(now)) {
+            self.space.note_exhausted();
+        }
+        if may_make_room { level.pressure() } else { 0.0 }
+    }
+
     /// Tells the planner of the shards that the store was opened with. It waits for a first reason
     /// to run, so that opening stays quick, and a store that is only opened and closed is unchanged.
     fn adopt_shards(&self, planner: &mut Planner, now: Duration) {
         if let Some(review_at) = planner.adopt_at.take() {
+            planner.level = self.space.level();
             // A store that is in use need not wait, and so comes to rest soon after its last commit.
             let is_untouched = self.maintenance.last_batch.load(Ordering::Relaxed) == 0;
             let review_at = Some(review_at).filter(|_| is_untouched);

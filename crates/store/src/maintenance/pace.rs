@@ -19,7 +19,7 @@ const SLICE: Duration = Duration::from_millis(2);
 /// Waits that double, from a tenth of a second to half a minute. Damage does not pass by itself,
 /// so there they go on to an hour.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Backoff(Duration);
+pub(crate) struct Backoff(Duration);
 
 /// How much of the machine a flush or a merge leaves to commits. The default is none.
 #[derive(Clone, Copy, Default)]
@@ -39,6 +39,8 @@ pub(super) struct Rest {
 pub(super) struct Throttle {
     /// From 0 to 1: how far merges are behind.
     pub merges: f64,
+    /// From 0 to 1: how far the work that makes room on the disk is behind.
+    pub space: f64,
     /// Bytes of log that no flush can free.
     pub stuck: u64,
     /// How long commits have waited in all.
@@ -69,7 +71,8 @@ impl Throttle {
     /// From 0, when commits run freely, to 1, when they crawl.
     pub fn pressure(&self, forest: &Forest) -> f64 {
         let logs = forest.log_memory().saturating_sub(self.stuck);
-        pressure(logs, Budget(forest.memory()).push_back(forest.withheld())).max(self.merges)
+        let memory = pressure(logs, Budget(forest.memory()).push_back(forest.withheld()));
+        memory.max(self.merges).max(self.space)
     }
 
     /// Charges for what the logs have grown by, and gives how long commits must wait before this

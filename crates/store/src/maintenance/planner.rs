@@ -9,9 +9,10 @@ use super::flushes::Flushes;
 use super::merges::Merges;
 use super::pace::{Rest, pressure};
 use super::policy::Budget;
-use super::reviews::{self, Reviews, Verdict};
+use super::reviews::{self, Findings, Reviews, Tolerance, Verdict};
 use super::stats::Tally;
-use crate::tree::{Merge, Status, Survey, TableSet, Unreviewed};
+use crate::space::{Booking, Level, NoRoom, Room, SpaceGuard};
+use crate::tree::{Merge, Status, TableSet, Unreviewed};
 use crate::{Error, Seq, ShardId};
 
 /// A log whose commits are not returned within this gives up its turn.
@@ -34,8 +35,15 @@ const TOO_LATE_MS: Range<u64> = 10_000..40_000;
 /// Under load, a review is followed by this many times its length of rest.
 const REVIEW_REST: u32 = 30;
 
+/// Puts wait this long at most for reclaiming to lift the disk above the floor.
+const LONGEST_SHORTAGE: Duration = Duration::from_secs(10);
+
 pub(super) struct Planner {
     pub budget: Budget,
+    /// The disk, as of this round of planning.
+    pub level: Level,
+    /// Since when not even the dead files' room would lift the disk above the floor.
+    short_since: Option<Duration>,
     pub flushes: Flushes,
     pub merges: Merges,
     pub reviews: Reviews,
@@ -67,9 +75,15 @@ pub(super) struct Closing {
 }
 
 pub(super) enum Job {
-    Flush(ShardId, Seq),
+    Flush(ShardId, Seq, Booking),
     Merge(ShardId, Merge, Rest),
     Review(ShardId, Unreviewed),
+}
+
+/// The room for up to `bytes` of keys, in tables of `table_bytes`. Their indexes and filters may
+/// make them a little larger than they were.
+fn room_for(bytes: u64, table_bytes: u64) -> Room {
+    Room { files: bytes / table_bytes + 1, ..Room::file(bytes + bytes / 8) }
 }
 
 impl Planner {
@@ -85,6 +99,8 @@ impl Planner {
         };
         Self {
             budget,
+            level: Level::default(),
+            short_since: None,
             flushes: Flushes::default(),
             merges: Merges::new(budget),
             reviews: Reviews::default(),
@@ -104,8 +120,33 @@ impl Planner {
         let times = [self.adopt_at, self.flushes.next_retry(), self.merges.next_retry()];
         times.into_iter().flatten().any(|due| due <= now)
             || !self.closing.is_empty()
-            || self.reviews.is_due(now, is_idle)
-            || self.merges.lateness(now).is_some()
+            || !self.closed.is_empty()
+            || self.reviews.is_due(now, is_idle || self.level.is_low())
+            || self.merges.has_waiting()
+    }
+
+    /// Whether any work is running, or would start if it had a worker and room.
+    pub fn is_busy(&self, now: Duration) -> bool {
+        let Workers { flushes, merges, reviews } = self.running;
+        flushes + merges + reviews + self.flushes.chosen > 0
+            || self.reviews.is_due(now, self.level.is_low())
+            || self.merges.has_waiting()
+    }
+
+    /// Takes in a new look at the disk.
+    pub fn saw(&mut self, level: Level, now: Duration) {
+        self.level = level;
+        self.short_since = level.stays_short().then(|| self.short_since.unwrap_or(now));
+        self.reviews.tighten(Tolerance::of(level), now);
+    }
+
+    /// Whether the disk has been short for so long that puts should no longer wait.
+    pub fn is_long_short(&self, now: Duration) -> bool {
+        self.short_since.is_some_and(|since| now >= since + LONGEST_SHORTAGE)
+    }
+
+    fn weigh(&mut self, shard: ShardId, weight: u64) -> u64 {
+        self.flushes.weigh(shard, weight, self.budget.one_log().min(self.level.largest_log()))
     }
 
     /// Hears of a shard that the store was opened with. Its last changes may have had no review.
@@ -117,7 +158,7 @@ impl Planner {
         review_at: Option<Duration>,
         now: Duration,
     ) {
-        self.flushes.weigh(shard, weight, self.budget);
+        self.weigh(shard, weight);
         let upper = &tables.runs()[..tables.depth().saturating_sub(1)];
         self.reviews.flushed(shard, upper.iter().flat_map(|run| run.tables.iter()));
         if weight > 0 || !upper.is_empty() {
@@ -136,7 +177,7 @@ impl Planner {
         if status.is_changed {
             self.reviews.changed(shard, now);
         }
-        let grown = self.flushes.weigh(shard, status.weight, self.budget);
+        let grown = self.weigh(shard, status.weight);
         self.tally.grew(shard, grown, now);
     }
 
@@ -168,26 +209,82 @@ impl Planner {
     /// The next job to start, if there is one and room for it. Work that is on time gets few
     /// workers, so that commits do not feel it, and more as it falls behind: for flushes, as the
     /// logs grow through the range `late`.
-    pub fn next_job(&mut self, late: Range<u64>, now: Duration, is_idle: bool) -> Option<Job> {
-        let hurry = is_idle || !self.compactions.is_empty();
+    pub fn next_job(
+        &mut self,
+        space: &SpaceGuard,
+        late: Range<u64>,
+        now: Duration,
+        is_idle: bool,
+    ) -> Option<Job> {
+        let is_urgent = is_idle || self.level.is_low();
+        let hurry = is_urgent || !self.compactions.is_empty();
+        let flush = self.next_flush(space, late, hurry, now);
+        let flush_waits = flush.is_err();
+        (flush.unwrap_or(None))
+            .or_else(|| self.next_merge(space, flush_waits, hurry, now))
+            .or_else(|| self.next_review(is_urgent, now))
+    }
+
+    /// An error says that the next flush waits for room.
+    fn next_flush(
+        &mut self,
+        space: &SpaceGuard,
+        late: Range<u64>,
+        hurry: bool,
+        now: Duration,
+    ) -> Result<Option<Job>, NoRoom> {
         let behind = pressure(self.flushes.backlog(), late);
         let flushers =
             if hurry { usize::MAX } else { 4 + (behind * self.most.flushes as f64) as usize };
-        if self.running.flushes < flushers.min(self.most.flushes)
-            && let Some((shard, seq)) = self.closed.pop_front()
+        while self.running.flushes < flushers.min(self.most.flushes)
+            && let Some(&(shard, seq)) = self.closed.front()
         {
-            self.running.flushes += 1;
-            return Some(Job::Flush(shard, seq));
+            let need = room_for(self.flushes.weight(shard), self.budget.table(0, self.level));
+            let booked = space.book_up_to(need);
+            if matches!(booked, Err(NoRoom::Yet)) {
+                return Err(NoRoom::Yet);
+            }
+            self.closed.pop_front();
+            match booked {
+                Ok(booking) => {
+                    self.running.flushes += 1;
+                    return Ok(Some(Job::Flush(shard, seq, booking)));
+                }
+                Err(why) => self.flush_failed(shard, why.into(), now),
+            }
         }
+        Ok(None)
+    }
 
+    /// No merge begins while a flush waits for room, since commits depend on that one.
+    fn next_merge(
+        &mut self,
+        space: &SpaceGuard,
+        flush_waits: bool,
+        hurry: bool,
+        now: Duration,
+    ) -> Option<Job> {
+        let (budget, level) = (self.budget, self.level);
+        let book = |merge: &Merge, tables: &TableSet, frees_space: bool| {
+            let table_bytes = budget.table(tables.bytes(), level);
+            let need = room_for(merge.peak_bytes(tables, table_bytes), table_bytes);
+            match (flush_waits, frees_space) {
+                (true, _) => Err(NoRoom::Yet),
+                (_, true) => space.book_up_to(need),
+                (_, false) => space.book(need),
+            }
+        };
         self.merges.retry(now);
         let lateness = self.merges.lateness(now).unwrap_or_default();
         let late = lateness.div_duration_f64(WAIT_PER_WORKER);
         let is_deep = self.merges.deepest() as u64 >= TOO_DEEP.start;
         let mergers = if hurry || is_deep { usize::MAX } else { 1 + late as usize };
-        if self.running.merges < mergers.min(self.most.merges)
-            && let Some((shard, merge)) = self.merges.next(now)
-        {
+        while self.running.merges < mergers.min(self.most.merges) && !level.awaits_removals() {
+            let (shard, merge) = self.merges.next(&book, now)?;
+            let Some(merge) = merge else {
+                self.advance_compactions(shard, Progress::Failed(NoRoom::AtAll.into()), now);
+                continue;
+            };
             self.running.merges += 1;
             let rest = (!hurry && !is_deep).then(|| Rest {
                 share: (MERGE_REST - late / 2.0).max(0.0),
@@ -195,18 +292,22 @@ impl Planner {
             });
             return Some(Job::Merge(shard, merge, rest.unwrap_or_default()));
         }
+        None
+    }
 
+    fn next_review(&mut self, is_urgent: bool, now: Duration) -> Option<Job> {
         let reviewers =
-            if is_idle { self.most.reviews } else { usize::from(now >= self.next_review) };
+            if is_urgent { self.most.reviews } else { usize::from(now >= self.next_review) };
         if self.running.reviews >= reviewers {
             return None;
         }
-        let (shard, flushed) = self.reviews.next(now, is_idle)?;
+        let (shard, flushed) = self.reviews.next(now, is_urgent)?;
         self.running.reviews += 1;
         Some(Job::Review(shard, flushed))
     }
 
-    pub fn job_ended(&mut self, job: &Job) {
+    /// It takes the job, so that a flush's booking ends here.
+    pub fn job_ended(&mut self, job: Job) {
         match job {
             Job::Flush(..) => self.running.flushes -= 1,
             Job::Merge(..) => self.running.merges -= 1,
@@ -217,7 +318,7 @@ impl Planner {
     /// A chosen log is flushed as far as it could be. What is left weighs `weight`.
     pub fn flush_ended(&mut self, shard: ShardId, weight: u64, now: Duration) {
         self.flushes.finish(shard, weight);
-        self.flushes.weigh(shard, weight, self.budget);
+        self.weigh(shard, weight);
         self.reviews.resume(shard);
         self.advance_compactions(shard, Progress::Flushed, now);
     }
@@ -231,12 +332,12 @@ impl Planner {
     pub fn reviewed(
         &mut self,
         shard: ShardId,
-        survey: Option<Survey>,
+        findings: Findings,
         (started, now): (Duration, Duration),
         is_idle: bool,
     ) {
         self.next_review = now + (now - started) * REVIEW_REST;
-        match self.reviews.judge(shard, survey, self.budget.least_garbage(), is_idle) {
+        match self.reviews.judge(shard, findings, self.budget.least_garbage(), is_idle) {
             Verdict::Leave => {}
             Verdict::Flush => {
                 self.reviews.suspect(shard);

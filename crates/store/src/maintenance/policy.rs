@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use foldhash::quality::FixedState;
 
+use crate::space::Level;
 use crate::{Seq, ShardId};
 
 /// A merge of tiers must make a run at least this many times its largest input.
@@ -59,9 +60,10 @@ impl Budget {
         (self.0 / 16).min(4 << 10)
     }
 
-    /// The size of the tables of a shard of `shard_bytes`.
-    pub fn table(self, shard_bytes: u64) -> u64 {
-        (shard_bytes / 16).clamp((self.0 / 2).clamp(512, 8 << 20), 64 << 20)
+    /// The size of the tables of a shard of `shard_bytes`, on the disk that `level` describes.
+    pub fn table(self, shard_bytes: u64, level: Level) -> u64 {
+        let usual = (shard_bytes / 16).clamp((self.0 / 2).clamp(512, 8 << 20), 64 << 20);
+        usual.min(level.largest_table())
     }
 
     /// The size of data blocks. Where the keys are too many to cache, it is the index that should

@@ -2,11 +2,13 @@
 //!
 //! Flushes and merges follow new bytes, so by themselves they would never free a shard that was
 //! emptied by one small delete. Every change therefore leads to one review: within half a minute
-//! under load, and at once when the store is idle. A shard with no change gets none.
+//! under load, and at once when the store is idle. A shard with no change gets none, unless the
+//! disk has become much tighter since some of its garbage was left.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use crate::space::Level;
 use crate::tree::{Survey, TableMeta, Unreviewed};
 use crate::{Map, ShardId};
 
@@ -17,6 +19,44 @@ pub(super) const DELAY: Duration = Duration::from_secs(30);
 /// ordinary merges are about to do the same for less.
 const GARBAGE_WHEN_IDLE: f64 = 0.2;
 const GARBAGE_UNDER_LOAD: f64 = 0.42;
+/// On a tight disk the share falls, but no further than this. Less would cost too many writes.
+const LEAST_GARBAGE: f64 = 1.0 / 32.0;
+
+/// How much waste a shard may keep, as shares of its bytes and of its files.
+#[derive(Clone, Copy)]
+pub(super) struct Tolerance {
+    bytes: f64,
+    files: f64,
+}
+
+impl Tolerance {
+    pub fn of(level: Level) -> Self {
+        let [bytes, files] =
+            level.affordable_garbage().map(|share| share.clamp(LEAST_GARBAGE, 1.0));
+        Self { bytes, files }
+    }
+
+    /// How much of a shard of `bytes` a survey may miss, which is small beside what is acted on.
+    pub fn unnoticed(self, bytes: u64) -> u64 {
+        (bytes as f64 * (self.bytes / 2.0).min(0.1)) as u64
+    }
+
+    /// It rises by one each time that a tolerance halves, from 0 where neither has any effect.
+    fn strictness(self) -> u8 {
+        let bytes = (self.bytes / GARBAGE_WHEN_IDLE).min(1.0);
+        (-bytes.log2()).ceil() as u8 + (-self.files.log2()).ceil() as u8
+    }
+}
+
+/// What a review found.
+#[derive(Clone, Copy)]
+pub(super) struct Findings {
+    /// `None` if the shard needed no survey, or it failed.
+    pub survey: Option<Survey>,
+    /// The share of the shard's files that a merge of all its runs would save.
+    pub spare_files: f64,
+    pub tolerance: Tolerance,
+}
 
 #[derive(Default)]
 pub(super) struct Reviews {
@@ -25,6 +65,8 @@ pub(super) struct Reviews {
     changed: VecDeque<(Duration, ShardId)>,
     /// Shards that wait for their time even in an idle store.
     deferred: VecDeque<(Duration, ShardId)>,
+    /// Shards that were reviewed, by how strictly. They may have been left with waste.
+    spared: BTreeSet<(u8, ShardId)>,
 }
 
 #[derive(Default)]
@@ -34,6 +76,10 @@ struct Shard {
     is_queued: bool,
     /// The last review found garbage, and waits to see what a flush or a merge does about it.
     is_suspect: bool,
+    /// The last survey found garbage.
+    has_garbage: bool,
+    /// Its place in [`Reviews::spared`], if it is there.
+    strictness: u8,
 }
 
 /// What a review calls for.
@@ -83,6 +129,19 @@ impl Reviews {
         }
     }
 
+    /// Queues the shards whose last review allowed more waste than `tolerance` does.
+    pub fn tighten(&mut self, tolerance: Tolerance, now: Duration) {
+        let strictness = tolerance.strictness();
+        while let Some(&(_, shard)) = self.spared.first().filter(|(was, _)| *was < strictness) {
+            self.spared.pop_first();
+            let state = self.shards.entry(shard).or_default();
+            if state.has_garbage {
+                state.flushed.join(Unreviewed::ANYTHING);
+            }
+            self.changed(shard, now);
+        }
+    }
+
     pub fn is_due(&self, now: Duration, is_idle: bool) -> bool {
         self.changed.front().is_some_and(|&(due, _)| is_idle || due <= now)
             || self.deferred.front().is_some_and(|&(due, _)| due <= now)
@@ -102,20 +161,26 @@ impl Reviews {
         self.shards.entry(shard).or_default().flushed.join(flushed);
     }
 
-    /// Judges a shard's `survey`, if it needed one.
+    /// Judges what a shard's review found.
     pub fn judge(
         &mut self,
         shard: ShardId,
-        survey: Option<Survey>,
+        Findings { survey, spare_files, tolerance }: Findings,
         least: u64,
         is_idle: bool,
     ) -> Verdict {
         let state = self.shards.entry(shard).or_default();
         let was_suspect = std::mem::take(&mut state.is_suspect);
         let share = if is_idle { GARBAGE_WHEN_IDLE } else { GARBAGE_UNDER_LOAD };
+        let share = share.min(tolerance.bytes);
+        state.has_garbage = survey.map_or(state.has_garbage, |survey| survey.garbage > 0);
+        self.spared.remove(&(state.strictness, shard));
+        state.strictness = tolerance.strictness();
+        self.spared.insert((state.strictness, shard));
         let is_worth_it =
             |survey: &Survey| survey.garbage > least.max((share * survey.bytes as f64) as u64);
         match survey.filter(is_worth_it) {
+            None if spare_files > tolerance.files => Verdict::Merge,
             None => Verdict::Leave,
             Some(survey) if survey.has_log && !was_suspect => Verdict::Flush,
             Some(_) => Verdict::Merge,

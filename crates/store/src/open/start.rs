@@ -41,6 +41,7 @@ impl Opening {
                 state.logs.iter().for_each(|log| logs.note_booked(shard, log.first_seq));
             }
         }
+        space.keep_for_checkpoint(manifest.page_bytes());
         let reclaimer = Reclaimer::open(&files, &manifest, orphans)?;
         let watermark = Watermark::take(&files, ledger.returned(), info.epoch, (env.random)())?;
         recovery.took = env.clock.monotonic() - started;

@@ -64,6 +64,14 @@ impl Merge {
         self.remaining(tables.window(&self.runs).0).map(|table| table.size).sum()
     }
 
+    /// The most bytes that it can have written and not yet freed, with tables of `table_bytes`.
+    /// Each run has one table that is partly passed.
+    pub fn peak_bytes(&self, tables: &TableSet, table_bytes: u64) -> u64 {
+        let largest = |run: &Run| run.tables.iter().map(|table| table.size).max();
+        let partly_passed: u64 = tables.window(&self.runs).0.iter().filter_map(largest).sum();
+        self.bytes_left(tables).min(partly_passed + table_bytes)
+    }
+
     /// Whether `stretch` still fits `tables`. If an input expired during the step, the delete that
     /// hid it may be gone too, and the step's copy of it would come back to life.
     pub fn accepts(&self, stretch: &Stretch, tables: &TableSet) -> bool {

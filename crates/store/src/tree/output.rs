@@ -22,6 +22,8 @@ pub(crate) struct Output<'a> {
     pub block_bytes: usize,
     /// Called after each stretch of work, so that its caller can pace it.
     pub pause: &'a dyn Fn(),
+    /// Hears the size of each finished table. An error abandons the work.
+    pub wrote: &'a dyn Fn(u64) -> Result<()>,
     /// Set from outside to abandon the work.
     pub cancelled: &'a AtomicBool,
 }
@@ -47,7 +49,11 @@ impl Output<'_> {
         let id = (self.next_id)();
         let mut writer = Writer::new(forest.files(), shard, id, self.block_bytes);
         let written = self.fill(&mut writer, input, span).map_err(Error::from);
-        let written = written.and_then(|end| Ok((writer.finish(&end)?, end)));
+        let written = written.and_then(|end| {
+            let table = writer.finish(&end)?;
+            table.as_ref().map_or(Ok(()), |table| (self.wrote)(table.size))?;
+            Ok((table, end))
+        });
         if written.is_err() {
             discard(forest, Name::Table { shard, id });
         }

@@ -14,6 +14,8 @@ use crate::{Result, Seq};
 /// Samples in a round. One round is enough to clear a shard that has next to no garbage.
 const ROUND: u64 = 16;
 const ROUNDS: u64 = 6;
+/// A survey that must not miss less than a tenth of the shard takes up to this many times as many.
+const FINEST: u64 = 6;
 
 /// What a stretch of a shard's history could have turned into garbage.
 #[derive(Clone, Copy, Debug, Default)]
@@ -85,7 +87,8 @@ impl Tree {
         }
 
         let (mut dead, mut taken) = (0, 0);
-        while taken < ROUND * ROUNDS && (taken != ROUND || dead > 0) {
+        let first = ROUND * (bytes / 10 / enough(bytes).max(1)).clamp(1, FINEST);
+        while taken < first * ROUNDS && (taken != first || dead > 0) {
             // The same shard gives the same picks, so a simulation repeats itself.
             let step = bytes.div_ceil(ROUND);
             let jitter =

@@ -138,6 +138,7 @@ impl Rig {
             table_bytes: self.table_bytes,
             block_bytes: 128,
             pause: &|| {},
+            wrote: &|_| Ok(()),
             cancelled: &AtomicBool::new(false),
         })
     }

@@ -107,6 +107,16 @@ impl SimDisk {
         self.set_capacity(self.used() + bytes);
     }
 
+    /// Sets how many files and directories the disk can hold. At first, and with 0, any number.
+    pub fn set_inodes(&self, inodes: u64) {
+        self.volume().inodes = inodes;
+    }
+
+    /// Inodes in use, by removed files that are still open too.
+    pub fn used_inodes(&self) -> u64 {
+        self.volume().used_inodes()
+    }
+
     /// Bytes in use, by removed files that are still open too.
     pub fn used(&self) -> u64 {
         self.volume().used

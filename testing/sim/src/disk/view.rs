@@ -127,7 +127,8 @@ impl Disk for View {
     fn space(&self) -> io::Result<Space> {
         self.call(CallKind::Space, Path::new(""), |disk| {
             let volume = disk.volume();
-            Ok(Space { total: volume.capacity, free: volume.free(), ..Space::default() })
+            let (inodes, free_inodes) = (volume.inodes, volume.free_inodes());
+            Ok(Space { total: volume.capacity, free: volume.free(), inodes, free_inodes })
         })
     }
 }

@@ -52,6 +52,8 @@ pub(super) struct Volume {
     pub rng: Rng,
     pub capacity: u64,
     pub used: u64,
+    /// The most files and directories, or 0 for no limit.
+    pub inodes: u64,
     nodes: BTreeMap<NodeId, Node>,
     durable: BTreeMap<Place, NodeId>,
     unsynced: Vec<Move>,
@@ -70,6 +72,7 @@ impl Volume {
             rng: Rng::with_seed(seed),
             capacity: 16 << 30,
             used: 0,
+            inodes: 0,
             nodes: BTreeMap::from([(ROOT, root)]),
             durable: BTreeMap::new(),
             unsynced: Vec::new(),
@@ -80,6 +83,15 @@ impl Volume {
 
     pub fn free(&self) -> u64 {
         self.capacity.saturating_sub(self.used)
+    }
+
+    /// A removed file keeps its inode for as long as it is open.
+    pub fn used_inodes(&self) -> u64 {
+        self.nodes.values().filter(|node| node.linked || node.handles > 0).count() as u64
+    }
+
+    pub fn free_inodes(&self) -> u64 {
+        if self.inodes == 0 { 0 } else { self.inodes.saturating_sub(self.used_inodes()) }
     }
 
     pub fn node(&mut self, id: NodeId) -> &mut Node {
@@ -130,7 +142,7 @@ impl Volume {
 
     fn create(&mut self, path: &Path, node: Node) -> io::Result<NodeId> {
         let place = self.place(path)?;
-        if self.free() == 0 {
+        if self.free() == 0 || (self.inodes > 0 && self.free_inodes() == 0) {
             return Err(errno(libc::ENOSPC));
         }
         self.last_id += 1;

@@ -129,7 +129,23 @@ impl Storm {
 
     fn stop_faults(&mut self) {
         self.set_weather(None);
+        self.make_room();
+    }
+
+    fn make_room(&self) {
         self.rig.disk().set_free(16 << 30);
+        self.rig.disk().set_inodes(0);
+    }
+
+    /// Leaves the disk with little or nothing free, of its bytes or of its inodes.
+    fn take_room(&mut self) {
+        self.note("tight disks");
+        let disk = self.rig.disk();
+        match self.rng.u8(..4) {
+            0 => disk.set_inodes(disk.used_inodes() + self.rng.u64(..16)),
+            1 => disk.set_free(self.rng.u64(..=disk.used())),
+            _ => disk.set_free(self.rng.u64(..8) * 4096),
+        }
     }
 
     fn recover(&mut self) {
@@ -210,11 +226,11 @@ impl Storm {
                 self.drizzle();
                 self.tolerate(self.rig.store().compact(None));
             }
-            36 if self.rng.bool() => self.rig.disk().set_free(self.rng.u64(..8) * 4096),
+            36 => self.take_room(),
             37 => self.rig.machine.jump_wall_clock(self.rng.i64(-1 << 33..1 << 33)),
             40.. => self.observe(),
             38 => self.rig.disk().evict(),
-            _ => self.rig.disk().set_free(16 << 30),
+            _ => self.make_room(),
         }
     }
 

@@ -1,5 +1,7 @@
 //! On a full disk, commits are refused as `disk_full`, and all else goes on.
 
+mod tight;
+
 use std::time::Duration;
 
 use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Rig, Survival, tiny_options};

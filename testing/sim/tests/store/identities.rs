@@ -131,9 +131,11 @@ fn a_settled_number_is_never_called_refused_and_never_runs_again() {
 fn no_other_client_passes_a_refusal_that_a_restart_could_forget() {
     let faults: [fn(&Rig); 2] = [
         |rig| {
-            // The first commit only makes the store give up its reserve.
+            // The first commits only make the store give up its reserve.
             rig.disk().set_free(0);
-            _ = rig.store().commit(put_in([1]));
+            while rig.store().commit(put_in([1])).is_ok() {
+                rig.disk().set_free(0);
+            }
             rig.disk().set_free(0);
         },
         |rig| _ = strike_once(&rig.process, Fault::Fail, |it| on_commit_log(it, CallKind::Write)),

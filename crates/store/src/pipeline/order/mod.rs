@@ -235,6 +235,9 @@ impl Core {
             ))
         })?;
         self.space.mend_reserve();
+        if !entry.batch.is_empty() {
+            self.space.check_last_room()?;
+        }
         Ok(sequencer.flight(entry.term, entry.note, batch, false))
     }
 }

@@ -1,0 +1,178 @@
+//! One look at the disk, and everything that follows from it. Nothing here does I/O.
+//!
+//! Free space is measured against the *floor*. From the top down:
+//!
+//! | Free | What happens |
+//! |---|---|
+//! | under 2 floors | The disk is *low*. Reclaiming hurries, and commits slow down while it runs |
+//! | under 1 floor | The disk is *short*. It is *full* once reclaiming has nothing more to give |
+//! | 1/4 floor | Bookings stop here, except for one that may dig a full disk out |
+//! | 1/8 floor | Puts stop here, whatever reclaiming may yet give |
+//! | a checkpoint's room | Deletes, a leader's entries and all bookings stop here |
+
+use super::Room;
+use crate::disk::Space;
+
+/// The disk's free space, and the claims on it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Level {
+    pub(super) space: Space,
+    pub(super) has_reserve: bool,
+    /// Promised to work that has yet to write it.
+    pub(super) booked: Room,
+    /// In files that the next checkpoint and its removals will free.
+    pub(super) dead: Room,
+    /// What the next checkpoint may write.
+    pub(super) checkpoint: Room,
+}
+
+/// What to do about a request for room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Answer {
+    Grant,
+    /// Other work has the room, and will give it back.
+    Wait,
+    /// There is no such room, and none is on its way.
+    Deny,
+}
+
+impl Level {
+    /// Stands in when the disk gives no answer, so that the writes themselves will tell.
+    pub(super) const UNKNOWN: Space =
+        Space { total: 1 << 56, free: 1 << 56, inodes: 0, free_inodes: 0 };
+
+    pub fn total(&self) -> Room {
+        Room::total(self.space)
+    }
+
+    pub(super) fn free(&self) -> Room {
+        Room::free(self.space)
+    }
+
+    /// The room that puts leave to flushes, merges, deletes and checkpoints.
+    pub fn floor(&self) -> Room {
+        let total = self.total();
+        let bytes = (total.bytes / 16).min((total.bytes / 128).clamp(128 << 20, 2 << 30));
+        Room { bytes, files: (total.files / 8).min(1 << 16) } + self.checkpoint
+    }
+
+    pub(super) fn reserve(&self) -> Room {
+        Room { bytes: (self.space.total / 16).min(16 << 20), files: 1 }
+    }
+
+    /// Free space, less what it would take to make the reserve again.
+    fn own(&self) -> Room {
+        self.free() - if self.has_reserve { Room::NONE } else { self.reserve() }
+    }
+
+    fn unbooked(&self) -> Room {
+        self.own() - self.booked
+    }
+
+    /// What will be free when the work under way has ended, if that work adds nothing.
+    fn settled(&self) -> Room {
+        self.own() + self.dead
+    }
+
+    /// What is free above the floor.
+    pub fn spare(&self) -> Room {
+        self.unbooked() - self.floor()
+    }
+
+    pub fn is_low(&self) -> bool {
+        !self.unbooked().covers(self.floor() * 2)
+    }
+
+    pub fn is_short(&self) -> bool {
+        !self.unbooked().covers(self.floor())
+    }
+
+    /// Whether it would be short even with the dead files gone and nothing booked.
+    pub fn stays_short(&self) -> bool {
+        !self.settled().covers(self.floor())
+    }
+
+    /// Whether puts have gone so far under the floor that more would starve reclaiming.
+    pub fn is_overdrawn(&self) -> bool {
+        !(self.settled() + self.booked).covers(self.floor() * 3 / 4)
+    }
+
+    /// From 0 to 1, as the disk goes from low to short.
+    pub fn pressure(&self) -> f64 {
+        let [bytes, files] = self.spare().shares_of(self.floor());
+        (1.0 - bytes.min(files)).max(0.0)
+    }
+
+    /// The share of the bytes in use, and of the files, that the disk can afford as garbage.
+    ///
+    /// It is twice the spare room, since the average shard is halfway to its next merge. If all
+    /// reach it together, the spare room falls as their garbage grows, and a third is left.
+    pub fn affordable_garbage(&self) -> [f64; 2] {
+        ((self.settled() - self.floor()) * 2).shares_of(self.total() - self.free())
+    }
+
+    /// Whether a checkpoint should free `commit_log` bytes and the dead files without delay.
+    pub fn needs_checkpoint(&self, commit_log: u64) -> bool {
+        let gain = self.dead + Room { bytes: commit_log, files: 0 };
+        !(self.spare() / 2 + self.floor() / 8).covers(gain)
+            || (self.is_short() && self.has_dead_files())
+    }
+
+    pub fn has_dead_files(&self) -> bool {
+        self.dead != Room::NONE
+    }
+
+    /// Whether work that has booked must wait, since dead files have yet to give up its room.
+    pub fn awaits_removals(&self) -> bool {
+        self.has_dead_files() && !(self.free() - self.booked).covers(self.floor() / 8)
+    }
+
+    /// Whether puts must stop at once.
+    pub(super) fn is_at_put_limit(&self) -> bool {
+        !self.own().covers(self.floor() / 8 + self.checkpoint)
+    }
+
+    /// Whether so little is free that the reserve must go. Puts stop before that.
+    pub(super) fn needs_reserve(&self) -> bool {
+        !self.free().covers((self.reserve() / 2).min(self.floor() / 8) + self.checkpoint)
+    }
+
+    /// The size that tables are held to, so that a merge of many runs fits under the floor.
+    pub fn largest_table(&self) -> u64 {
+        (self.floor().bytes / 32).max(512)
+    }
+
+    /// The size that a shard's log is held to, so that its flush fits there too.
+    pub fn largest_log(&self) -> u64 {
+        self.floor().bytes / 4
+    }
+
+    /// The most that any work may write. It leaves room for a checkpoint and for some deletes.
+    pub fn for_tables(&self) -> Room {
+        self.free() - self.kept_from_tables()
+    }
+
+    /// Whether more has been written than [`for_tables`](Self::for_tables) allowed.
+    pub fn has_too_many_tables(&self) -> bool {
+        !self.free().covers(self.kept_from_tables())
+    }
+
+    fn kept_from_tables(&self) -> Room {
+        let bytes = if self.has_reserve { 0 } else { self.reserve().bytes / 4 };
+        self.checkpoint + Room { bytes, files: self.floor().files / 8 }
+    }
+
+    pub(super) fn answer(&self, need: Room) -> Answer {
+        let (floor, is_alone) = (self.floor(), self.booked == Room::NONE);
+        let leaves = |room: Room| self.free().covers(self.booked + need + room);
+        // On a low disk, bookings count against commits, so they are kept to a part of the floor.
+        let is_modest = (floor / 2).covers(self.booked);
+        if leaves(floor * 2) || (is_modest && leaves(floor / 4 + self.checkpoint)) {
+            Answer::Grant
+        } else if is_alone && !self.has_dead_files() {
+            Answer::Deny
+        } else {
+            Answer::Wait
+        }
+    }
+}
