@@ -106,12 +106,12 @@ class Lanternpost:
         commit = Commit(skip_unchanged=True).delete(self.shard(user), f"unread/{user}/{chat}")
         self.partitions[self.home(user)].commit(commit)
 
-    def expire(self, chat: str, before: float) -> None:
-        """Drops the messages that arrived by a time, from every copy of the chat."""
+    def expire(self, chat: str, seconds: float) -> None:
+        """Drops the messages that are at least so old, from every copy of the chat."""
         shard, messages = self.shard(chat), f"c/{chat}/m/"
         for home in {self.home(user) for user in chat.split("+")}:
             client = self.partitions[home]
-            kept = client.seq_at(before) + 1
+            kept = client.seq_older_than(seconds) + 1
             commit = Commit().delete_range(shard, messages, appended_key(messages, kept))
             commit.delete_range(shard, f"c/{chat}/id/", f"c/{chat}/id0", before_seq=kept)
             client.commit(commit)
@@ -186,7 +186,7 @@ def tour(service: Lanternpost) -> None:
     service.post(Event("delete", chat, "1", "ada"))
     service.mark_read("max", chat)
     show("edited, deleted and read")
-    service.expire(chat, before=time.time())
+    service.expire(chat, seconds=0)
     show("expired")
 
 

@@ -50,6 +50,7 @@ def test_operations_apply_and_are_read_at_one_root(node, connect):
     assert keys(client.scan(Scan(1))) == [b"b"]
     assert client.commit(Commit(skip_unchanged=True).put(1, "b", "new")).seq == 4
     assert (client.seq_at(0), client.seq_at(time.time() + 5)) == (0, 4)
+    assert (client.seq_older_than(86_400), client.seq_older_than(0)) == (0, 4)
     assert (client.partitions(), client.info().shards) == ([0], 64)
 
 

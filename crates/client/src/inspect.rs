@@ -93,9 +93,19 @@ impl Client {
 
     /// The `seq` that the store had reached at a time, in microseconds since 1970.
     pub async fn seq_at(&self, time_micros: u64) -> Result<Seq> {
+        self.find_seq(time_micros, None).await
+    }
+
+    /// A `seq` whose commits are all at least `age` old. Expire by this: no clock that is wrong,
+    /// this machine's included, makes it later.
+    pub async fn seq_older_than(&self, age: Duration) -> Result<Seq> {
+        self.find_seq(0, Some(age.as_micros().try_into().unwrap_or(u64::MAX))).await
+    }
+
+    async fn find_seq(&self, time_micros: u64, age_micros: Option<u64>) -> Result<Seq> {
         let route = self.route();
         let call = |node: Node| async move {
-            let request = pb::SeqAtRequest { header: route.header(), time_micros };
+            let request = pb::SeqAtRequest { header: route.header(), time_micros, age_micros };
             Ok(node.rpc().seq_at(request).await?.into_inner().seq)
         };
         route.retry(route.reader(0), call).await

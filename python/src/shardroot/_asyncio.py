@@ -72,6 +72,10 @@ class AsyncClient:
         """See `Client.seq_at`."""
         return await self._run(self._partition.seq_at(time))
 
+    async def seq_older_than(self, seconds: float) -> int:
+        """See `Client.seq_older_than`."""
+        return await self._run(self._partition.seq_older_than(seconds))
+
     async def info(self) -> Info:
         """See `Client.info`."""
         return await self._run(self._partition.info())

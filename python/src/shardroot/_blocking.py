@@ -75,6 +75,10 @@ class Client:
         """The `seq` that the partition had reached at `time`, in seconds since 1970."""
         return self._run(self._partition.seq_at(time))
 
+    def seq_older_than(self, seconds: float) -> int:
+        """A `seq` whose commits are all at least that old, whatever any clock says, for expiry."""
+        return self._run(self._partition.seq_older_than(seconds))
+
     def info(self) -> Info:
         """The partition's root, shard count and leader."""
         return self._run(self._partition.info())

@@ -66,10 +66,19 @@ class Partition:
     def seq_at(self, time: float) -> Operation[int]:
         if time > LATEST_TIME:
             raise ValueError(f"{time} is not a time: give seconds since 1970, not milliseconds")
-        micros = max(0, round(time * 1e6))
+        return self._find_seq(max(0, round(time * 1e6)), None)
+
+    def seq_older_than(self, seconds: float) -> Operation[int]:
+        if not 0 <= seconds <= LATEST_TIME:
+            raise ValueError(f"{seconds} is not an age: give seconds, from 0 up")
+        return self._find_seq(0, round(seconds * 1e6))
+
+    def _find_seq(self, time_micros: int, age_micros: int | None) -> Operation[int]:
         response = yield from self._call(
             "SeqAt",
-            lambda: store_pb2.SeqAtRequest(header=self._router.header(), time_micros=micros),
+            lambda: store_pb2.SeqAtRequest(
+                header=self._router.header(), time_micros=time_micros, age_micros=age_micros
+            ),
             store_pb2.SeqAtResponse,
         )
         return int(response.seq)

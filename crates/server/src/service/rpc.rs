@@ -1,6 +1,7 @@
 //! The `Store` service's calls, each handed to the code that does its work.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::stream::Empty;
 use shardroot_store::Compacted;
@@ -81,9 +82,13 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::SeqAtRequest>,
     ) -> Result<Response<pb::SeqAtResponse>> {
-        let pb::SeqAtRequest { header, time_micros } = request.into_inner();
+        let pb::SeqAtRequest { header, time_micros, age_micros } = request.into_inner();
         let store = self.0.for_reads(&header.unwrap_or_default()).await?;
-        Ok(Response::new(pb::SeqAtResponse { seq: store.seq_at(time_micros) }))
+        let seq = match age_micros {
+            Some(age) => store.seq_older_than(Duration::from_micros(age)),
+            None => store.seq_at(time_micros),
+        };
+        Ok(Response::new(pb::SeqAtResponse { seq }))
     }
 
     async fn locate(&self, _: Request<pb::LocateRequest>) -> Result<Response<pb::NodeInfo>> {

@@ -1,5 +1,7 @@
 //! Each call does what the store does.
 
+use std::time::Duration;
+
 use futures_util::{StreamExt, stream};
 use shardroot_client::{Answer, Commit, CommitError, Expect, Op, Read, Scan};
 use shardroot_store::Store;
@@ -45,6 +47,9 @@ async fn the_client_gives_what_the_library_gives() {
     }
     assert_eq!(client.status().await.unwrap().head, library.head());
     assert_eq!(client.seq_at(u64::MAX).await.unwrap(), library.head().seq);
+    for (seconds, seq) in [(0, library.head().seq), (86_400, 0)] {
+        assert_eq!(client.seq_older_than(Duration::from_secs(seconds)).await.unwrap(), seq);
+    }
 }
 
 #[tokio::test]
