@@ -11,7 +11,7 @@
 use bytes::Bytes;
 
 use super::checksum;
-use crate::{Op, Root, Seq, ShardId};
+use crate::{Op, Root, Seq, ShardId, roots};
 
 /// Bytes before an entry's operations.
 pub const HEADER: usize = 16;
@@ -137,7 +137,15 @@ pub fn entries(mut log: &[u8]) -> impl Iterator<Item = Entry<'_>> {
 
 /// The shard root that the entries in `log` lead to from `root`.
 pub fn advance(root: Root, log: &[u8]) -> Root {
-    entries(log).fold(root, |root, entry| root.advance(entry.seq, entry.ops))
+    let mut roots = [root];
+    advance_all(&mut roots, [log]);
+    roots[0]
+}
+
+/// Does [`advance`] to each of `roots` with its log. That is quicker than one at a time.
+pub fn advance_all<'a>(roots: &mut [Root], logs: impl IntoIterator<Item = &'a [u8]>) {
+    let hashed = |log| entries(log).map(|entry| (entry.seq, entry.ops));
+    roots::advance_all(roots, logs.into_iter().map(hashed));
 }
 
 /// Checks that `log` is whole entries of `shard`, rising from above `after`. Gives the last `seq`,

@@ -49,14 +49,14 @@ use crate::env::Pool;
 use crate::format::batch::Batch;
 use crate::format::record::{Placed, Position, Record};
 use crate::log::{OpenSegment, Writer};
-use crate::roots::{HashTree, SplitTree};
+use crate::roots::HashTree;
 
 pub(crate) struct Pipeline {
     pub state: Mutex<State>,
     shown: Shown,
     // Each of these belongs to one stage, and to rollback, which runs alone.
     sequencer: Mutex<Sequencer>,
-    hash_tree: SplitTree,
+    hash_tree: Mutex<HashTree>,
     pub writer: Mutex<Writer>,
 }
 
@@ -94,7 +94,7 @@ impl Pipeline {
             state: Mutex::new(state),
             shown: Shown::new(hash_tree.shards()),
             sequencer: Mutex::new(Sequencer::new(last, hash_tree.shards())),
-            hash_tree: SplitTree::new(&hash_tree),
+            hash_tree: Mutex::new(hash_tree),
             writer: Mutex::new(writer),
         }
     }

@@ -101,9 +101,7 @@ impl Core {
                 .cut(part)
                 .unwrap_or_else(|error| tracing::warn!(%error, "could not cut a shard's log back"));
         }
-        for undone in roots.chunks(1) {
-            self.pipeline.hash_tree.advance(undone, |&(shard, _)| shard, |&(_, root), _| root);
-        }
+        self.pipeline.hash_tree.lock().update(roots);
         self.pipeline.sequencer.lock().rewind(last);
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::Flight;
-use super::seal::{Hashed, Sealing};
+use super::seal::{Sealed, Sealing};
 use super::state::{Stage, Task};
 use crate::Result;
 use crate::core::Core;
@@ -17,7 +17,7 @@ use crate::log::Appended;
 const APPEND_CHUNK: usize = 8;
 /// Another core is worth waking for as much work as this many small parts.
 const PARTS_PER_CORE: usize = 48;
-/// Hashing and copying this many bytes takes about as long as a small part does.
+/// Copying this many bytes takes about as long as a small part does.
 const BYTES_PER_PART: usize = 2 << 10;
 const MOST_CORES: usize = 16;
 
@@ -31,19 +31,19 @@ struct Writing {
 }
 
 enum Piece {
-    Hashed(Hashed),
+    Sealed(Box<Sealed>),
     Appended(Vec<Appended>),
 }
 
 impl Writing {
     fn pieces(&self) -> usize {
-        self.sealing.branches.len() + self.batch.parts.len().div_ceil(APPEND_CHUNK)
+        1 + self.batch.parts.len().div_ceil(APPEND_CHUNK)
     }
 
     fn work(&self, piece: usize) -> Piece {
         let Self { core, batch, carried, sealing } = self;
-        let Some(at) = piece.checked_sub(sealing.branches.len()) else {
-            return Piece::Hashed(core.hash_branch(sealing, batch, piece));
+        let Some(at) = piece.checked_sub(1) else {
+            return Piece::Sealed(core.seal(sealing, batch).into());
         };
         let chunk = at * APPEND_CHUNK..batch.parts.len().min((at + 1) * APPEND_CHUNK);
         Piece::Appended(core.append_parts(batch, carried, chunk))
@@ -55,7 +55,7 @@ impl Core {
         let batch = flight.batch.clone();
         let width = (batch.parts.len() + batch.data.len() / BYTES_PER_PART) / PARTS_PER_CORE;
         let width = width.min(self.env.scheduler.cores()).min(MOST_CORES);
-        let (carried, sealing) = (self.choose_carried(&batch), self.begin_sealing(&flight));
+        let (carried, sealing) = (self.choose_carried(&batch), Sealing::of(&flight));
         let writing = Writing { core: self.clone(), batch, carried, sealing };
         let (pieces, work) = (writing.pieces(), move |piece| writing.work(piece));
         if width <= 1 {
@@ -92,14 +92,11 @@ impl Core {
         mut flight: Flight,
         pieces: impl IntoIterator<Item = Piece>,
     ) -> Option<Task> {
-        let (mut sealed, mut roots, mut result) = (None, Vec::new(), Ok(()));
+        let (mut sealed, mut result) = (None, Ok(()));
         flight.placed.reserve(flight.batch.parts.len());
         for piece in pieces {
             match piece {
-                Piece::Hashed(branch) => {
-                    roots.extend(branch.roots);
-                    sealed = sealed.or(branch.sealed);
-                }
+                Piece::Sealed(done) => sealed = Some(*done),
                 Piece::Appended(parts) => {
                     for part in parts {
                         flight.placed.push(part.placed);
@@ -109,9 +106,9 @@ impl Core {
                 }
             }
         }
+        let Sealed { roots, batch } = sealed.expect("one piece seals the batch");
         flight.placed.iter_mut().zip(roots).for_each(|(part, root)| part.root = root);
-        let sealed = sealed.expect("one piece seals the batch");
-        let sealed = sealed.map(|batch| flight.batch = Arc::new(batch));
+        let sealed = batch.map(|batch| flight.batch = Arc::new(batch));
         let all_carried = flight.placed.iter().all(|part| part.carried);
         let next = if all_carried { Stage::Record } else { Stage::Settle };
         self.pass(Stage::Write, flight, result.and(sealed), next)
