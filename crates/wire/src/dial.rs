@@ -12,6 +12,8 @@ use crate::Tls;
 
 /// Bytes that one call may have on the way to its reader.
 pub const STREAM_WINDOW: u32 = 2 << 20;
+/// The stream window by which a node knows a peer's connection before its first call.
+pub const PEER_STREAM_WINDOW: u32 = STREAM_WINDOW + 1;
 /// Bytes that all of a connection's calls may have on the way. It holds several stream windows, so
 /// that a call that is being pushed back does not stop the others.
 pub const CONNECTION_WINDOW: u32 = 8 * STREAM_WINDOW;
@@ -26,12 +28,12 @@ const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A channel to `addr`, which is `HOST:PORT`. It connects on first use and after each failure, and
 /// fails its calls once the node has been silent for four seconds. Call this within a runtime.
 pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
-    channel(addr, tls, |endpoint| {
-        endpoint
-            .connect_timeout(CONNECT_TIMEOUT)
-            .http2_keep_alive_interval(PING_AFTER)
-            .keep_alive_timeout(PING_TIMEOUT)
-    })
+    channel(addr, tls, timed)
+}
+
+/// The same from one node to another, which then does not shrink its windows for a crowd of clients.
+pub fn dial_peer(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
+    channel(addr, tls, |endpoint| timed(endpoint).initial_stream_window_size(PEER_STREAM_WINDOW))
 }
 
 /// The same with no time limits, for a caller that judges for itself how long is too long.
@@ -39,7 +41,14 @@ pub fn dial_untimed(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
     channel(addr, tls, |endpoint| endpoint)
 }
 
-fn channel(addr: &str, tls: Option<&Tls>, limit: fn(Endpoint) -> Endpoint) -> io::Result<Channel> {
+fn timed(endpoint: Endpoint) -> Endpoint {
+    endpoint
+        .connect_timeout(CONNECT_TIMEOUT)
+        .http2_keep_alive_interval(PING_AFTER)
+        .keep_alive_timeout(PING_TIMEOUT)
+}
+
+fn channel(addr: &str, tls: Option<&Tls>, adjust: fn(Endpoint) -> Endpoint) -> io::Result<Channel> {
     let invalid = || {
         let message = format!("\"{addr}\" is not an address: write HOST:PORT, as in 10.0.0.1:7400");
         io::Error::new(io::ErrorKind::InvalidInput, message)
@@ -47,10 +56,12 @@ fn channel(addr: &str, tls: Option<&Tls>, limit: fn(Endpoint) -> Endpoint) -> io
     let (host, port) = addr.rsplit_once(':').ok_or_else(invalid)?;
     port.parse::<u16>().map_err(|_| invalid())?;
     let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(|_| invalid())?;
-    let endpoint = limit(Endpoint::from_shared(format!("http://{addr}")).map_err(|_| invalid())?)
+    let endpoint = Endpoint::from_shared(format!("http://{addr}"))
+        .map_err(|_| invalid())?
         .initial_stream_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .max_frame_size(FRAME_BYTES);
+    let endpoint = adjust(endpoint);
     let Some(tls) = tls.cloned() else { return Ok(endpoint.connect_lazy()) };
 
     let (addr, name) = (addr.to_owned(), name.to_owned());

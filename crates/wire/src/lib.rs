@@ -18,7 +18,8 @@ pub use codec::decode;
 pub use commit::is_undecided;
 pub use commit_stream::{EncodedBatch, EncodedCommit, commit_stream};
 pub use dial::{
-    CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW, dial, dial_untimed,
+    CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, PEER_STREAM_WINDOW, STREAM_WINDOW, dial,
+    dial_peer, dial_untimed,
 };
 pub use history::parse_cursor;
 pub use status::{commit_status, status_of, trailers};

@@ -205,7 +205,7 @@ impl Shared {
     }
 
     fn dial(&self, addr: &str) -> Result<Channel, Status> {
-        Ok(shardroot_wire::dial(addr, self.settings.tls.as_ref())?)
+        Ok(shardroot_wire::dial_peer(addr, self.settings.tls.as_ref())?)
     }
 
     /// A random time up to `most`, which keeps nodes that start together out of step.

@@ -11,6 +11,7 @@ use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW};
 use tonic::Status;
 
 use super::Access;
+use super::greeting::Greeting;
 use super::room::Holders;
 use crate::monitor::Metrics;
 
@@ -75,10 +76,10 @@ impl Caller {
     }
 
     /// What a caller may send ahead is memory that the node holds while it pushes back, so the
-    /// windows, and the calls, shrink as connections multiply.
-    pub fn settings(&self, memory: u64) -> http2::Builder<TokioExecutor> {
-        let maybe_peer = self.access.map_or(self.spare.is_some(), |role| role == Access::Peer);
-        let among = if maybe_peer { 1 } else { self.open + 1 };
+    /// windows, and the calls, shrink as connections multiply. A peer's do not.
+    pub fn settings(&self, greeting: &Greeting, memory: u64) -> http2::Builder<TokioExecutor> {
+        let is_peer = self.access.map_or(greeting.is_a_peers(), |role| role == Access::Peer);
+        let among = if is_peer { 1 } else { self.open + 1 };
         let shared = (memory as usize / 16).clamp(*SHARED_WINDOW.start(), *SHARED_WINDOW.end());
         let window = (shared / among).clamp(SMALLEST_WINDOW, CONNECTION_WINDOW as usize) as u32;
         let mut settings = http2::Builder::new(TokioExecutor::new());

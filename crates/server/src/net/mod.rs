@@ -2,6 +2,7 @@
 
 mod access;
 mod caller;
+mod greeting;
 mod intake;
 pub(crate) mod outflow;
 mod outgoing;
@@ -35,6 +36,7 @@ pub(crate) use streams::{Requests, frame};
 
 use crate::service::Service;
 use caller::Caller;
+use greeting::Greeting;
 use intake::Meter;
 use outflow::Outflow;
 use outgoing::Outgoing;
@@ -46,6 +48,7 @@ const MAX_CONNECTIONS: usize = 20_000;
 const SPARE_CONNECTIONS: usize = 16;
 /// The most single commits and reads under way. Each holds up to 20 KiB, however small it is.
 const MAX_SINGLE_CALLS: usize = 65_536;
+/// For TLS's handshake, and again for HTTP/2's greeting. After those, pings find a silent caller.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What all of a node's connections share.
@@ -109,8 +112,7 @@ impl Front {
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         socket.set_nodelay(true)?;
         let Some(tls) = &self.service.tls else {
-            timeout(HANDSHAKE_TIMEOUT, socket.readable()).await??;
-            return Ok(self.converse(socket, caller).await?);
+            return self.converse(socket, caller).await;
         };
         // Boxed, so that a plain connection's task does not carry room for a TLS one.
         Box::pin(async {
@@ -118,7 +120,7 @@ impl Front {
             let stream =
                 handshake.inspect_err(|_| _ = self.service.metrics.bad_handshakes.inc())?;
             let access = Some(Access::of(stream.get_ref().1.peer_certificates()));
-            Ok(self.converse(stream, Caller { access, ..caller }).await?)
+            self.converse(stream, Caller { access, ..caller }).await
         })
         .await
     }
@@ -127,8 +129,14 @@ impl Front {
         self: &Arc<Self>,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         caller: Caller,
-    ) -> hyper::Result<()> {
-        let (front, settings) = (self.clone(), caller.settings(self.service.memory));
+    ) -> Result<(), Box<dyn Error + Send + Sync>> {
+        let greeting = timeout(HANDSHAKE_TIMEOUT, Greeting::read(&mut stream));
+        let Some(greeting) = self.service.stopping.run_until_cancelled(greeting).await else {
+            return Ok(());
+        };
+        let greeting = greeting??;
+        let (front, settings) = (self.clone(), caller.settings(&greeting, self.service.memory));
+        let mut stream = greeting.put_back(stream);
         let outgoing = Outgoing::default();
         let tracked = TokioIo::new(outgoing.track(&mut stream));
         let dispatch = service_fn(move |request| {
@@ -137,7 +145,7 @@ impl Front {
         });
         let mut connection = settings.serve_connection(tracked, dispatch);
         if let Some(end) = self.service.stopping.run_until_cancelled(&mut connection).await {
-            return end;
+            return Ok(end?);
         }
         Pin::new(&mut connection).graceful_shutdown();
         connection.await?;

@@ -2,6 +2,7 @@
 
 mod api;
 mod bad_input;
+mod connections;
 mod failover;
 mod history;
 mod load;

@@ -1,0 +1,67 @@
+//! How a connection opens: how long it may stay silent, and how much it may send ahead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use shardroot_server::certs::Authority;
+use shardroot_server::{Access, Config, Listener, Lone, Tls};
+use shardroot_wire::{STREAM_WINDOW, pb};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tonic::transport::Channel;
+
+use crate::support::{Rig, loopback, numbered};
+
+#[tokio::test]
+async fn a_caller_that_falls_silent_at_any_point_of_its_greeting_is_closed() {
+    let certs = tempfile::tempdir().unwrap();
+    let files = Authority::open(certs.path()).unwrap().issue(Access::Peer, &["127.0.0.1".into()]);
+    let tls = Tls::load(files.unwrap()).unwrap();
+    let plain = Rig::start().await;
+    let secure = Rig::with(Config { tls: Some(tls), ..loopback() }).await;
+    let idle = plain.client();
+    idle.commit(numbered(0)).await.unwrap();
+
+    let greeting = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0\0\x02\0\0\0\0";
+    let plain_starts = (0..greeting.len()).map(|sent| (&plain, &greeting[..sent]));
+    let secure_starts = (0..=3).map(|sent| (&secure, &b"\x16\x03\x01"[..sent]));
+    join_all(plain_starts.chain(secure_starts).map(async |(rig, start)| {
+        let mut socket = TcpStream::connect(rig.node().addr()).await.unwrap();
+        socket.write_all(start).await.unwrap();
+        let end = timeout(Duration::from_secs(60), socket.read_to_end(&mut Vec::new())).await;
+        assert!(end.is_ok(), "still open after {start:?}");
+    }))
+    .await;
+    idle.commit(numbered(1)).await.unwrap();
+}
+
+/// The window that the node at `addr` gives each call of the channel that `dial` makes.
+async fn window(addr: &str, dial: fn(&str, Option<&Tls>) -> std::io::Result<Channel>) -> u32 {
+    let tap = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let channel = dial(&tap.local_addr().unwrap().to_string(), None).unwrap();
+    let mut rpc = pb::store_client::StoreClient::new(channel);
+    tokio::spawn(async move { rpc.locate(pb::LocateRequest {}).await });
+    let (mut caller, _) = tap.accept().await.unwrap();
+    let (mut from_node, mut to_node) = TcpStream::connect(addr).await.unwrap().into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut caller, &mut to_node).await });
+
+    let mut header = [0; 9];
+    from_node.read_exact(&mut header).await.unwrap();
+    let mut settings = vec![0; header[2].into()];
+    from_node.read_exact(&mut settings).await.unwrap();
+    let window = settings.chunks(6).find(|it| it[..2] == [0, 4]).unwrap();
+    u32::from_be_bytes(window[2..].try_into().unwrap())
+}
+
+#[tokio::test]
+async fn a_peer_that_connects_beside_a_crowd_gets_a_full_window_without_tls() {
+    let rig = Rig::start().await;
+    let listener = Listener::bind(loopback()).await.unwrap().memory(128 << 20);
+    let node = listener.serve(Arc::new(Lone::new(rig.store.clone())));
+    let addr = node.addr().to_string();
+    let _crowd = join_all((0..100).map(|_| TcpStream::connect(&addr))).await;
+    assert!(window(&addr, shardroot_wire::dial).await < 64 << 10);
+    assert_eq!(window(&addr, shardroot_wire::dial_peer).await, STREAM_WINDOW);
+}
