@@ -38,15 +38,14 @@ struct Cli {
 
 /// Runs the command that the process's arguments name.
 pub fn main() -> ExitCode {
-    match run() {
-        Ok(()) => ExitCode::SUCCESS,
+    let (code, last_words) = match run() {
+        Ok(()) => (ExitCode::SUCCESS, String::new()),
         // What a shell reports for SIGPIPE: `shardroot dump | head` needs no message.
-        Err(error) if error.is::<ReaderGone>() => ExitCode::from(141),
-        Err(error) => {
-            eprintln!("error: {}", output::explain(&error));
-            ExitCode::FAILURE
-        }
-    }
+        Err(error) if error.is::<ReaderGone>() => (ExitCode::from(141), String::new()),
+        Err(error) => (ExitCode::FAILURE, format!("error: {}\n", output::explain(&error))),
+    };
+    logging::finish(&last_words);
+    code
 }
 
 fn run() -> Result<()> {
@@ -57,6 +56,6 @@ fn run() -> Result<()> {
         cli = Cli::from_arg_matches(&config::apply(Cli::command(), file)?.get_matches())?;
     }
     shardroot_store::env::raise_descriptor_limit();
-    cli.logging.start(matches!(cli.command, Command::Serve(_)));
+    cli.logging.start(matches!(cli.command, Command::Serve(_)))?;
     cli.command.run(Output::new(cli.json))
 }

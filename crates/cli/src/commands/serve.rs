@@ -69,7 +69,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let addr = settings.as_ref().map_or(listener.addr().to_string(), |it| it.advertise.clone());
         let ready = |head: Head| {
             tracing::info!(addr, dir = %dir.display(), head.seq, %head.root, "serving");
-            out.line(&Ready { addr, head: HeadLine::new(head) })
+            // The node neither waits for a reader nor stops for want of one.
+            let line = Ready { addr, head: HeadLine::new(head) };
+            std::thread::spawn(move || out.line(&line));
         };
         let stop = stop.map(|()| tracing::info!("stopping"));
         match settings {
@@ -89,11 +91,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 async fn serve_lone(
     listener: Listener,
     store: Store,
-    ready: impl FnOnce(Head) -> Result<()>,
+    ready: impl FnOnce(Head),
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
     let node = listener.serve(Arc::new(Lone::new(store.clone())));
-    ready(store.head())?;
+    ready(store.head());
     stop.await;
     node.shutdown().await;
     store.close().context("cannot close the store cleanly; the next start will recover it")
@@ -102,13 +104,12 @@ async fn serve_lone(
 async fn serve_member(
     listener: Listener,
     member: Arc<Member>,
-    ready: impl FnOnce(Head) -> Result<()>,
+    ready: impl FnOnce(Head),
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
     let node = listener.serve(member.clone());
     let announce = async {
-        // Its partition counts on it by now, so it does not stop for want of a reader.
-        ready(member.ready().await).ok();
+        ready(member.ready().await);
         std::future::pending().await
     };
     let ended = tokio::select! {

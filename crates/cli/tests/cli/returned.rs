@@ -1,0 +1,50 @@
+//! On every copy, observers get a root only once the leader has written a reply that carries it.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use serde_json::Value;
+use shardroot_cli::runtime;
+use shardroot_store::Commit;
+use shardroot_wire::pb::{self, store_client::StoreClient};
+use tempfile::tempdir;
+use tonic::transport::Endpoint;
+
+use crate::support::{Cluster, eventually, shardroot};
+
+#[test]
+fn followers_hide_a_saved_root_whose_reply_is_only_queued() {
+    let dir = tempdir().unwrap();
+    let cluster = Cluster::start(&dir, 1, 3, &["--shards=8"]);
+    let put = || cluster.call(["put", "--shard=1", "k", "v"]).run().success();
+    let nodes = || cluster.call(["status"]).run().success().last()["nodes"].take();
+    let shown = |node: &Value| {
+        let observe = || shardroot(["observe"]).dir(node["dir"].as_str().unwrap()).run();
+        let fresh = || observe().lines().pop().filter(|line| line["stale"] == false);
+        eventually("the observer is fresh", fresh)["seq"].as_u64().unwrap()
+    };
+    let all_show = |seq| cluster.nodes.iter().all(|node| shown(node) == seq).then_some(());
+    put();
+    eventually("the first root is shown", || all_show(1));
+
+    // Its flow control lets no byte of a reply through. Followers refuse the commit.
+    for node in &cluster.nodes {
+        let endpoint = Endpoint::from_shared(format!("http://{}", node["addr"].as_str().unwrap()));
+        let commit = Some(Commit::new().put(1, "k", "unanswered").into());
+        runtime::get().spawn(async move {
+            let channel = endpoint.unwrap().initial_stream_window_size(0).connect_lazy();
+            StoreClient::new(channel)
+                .commit(pb::CommitRequest { commit, ..Default::default() })
+                .await
+        });
+    }
+    eventually("every copy has it", || {
+        nodes().as_array().unwrap().iter().all(|node| node["seq"] == 2).then_some(())
+    });
+    // An observer that is fresh after this long covers all that was returned until now.
+    sleep(Duration::from_millis(1100));
+    assert_eq!(cluster.nodes.iter().map(shown).collect::<Vec<_>>(), [1, 1, 1]);
+
+    put();
+    eventually("the next root is shown", || all_show(3));
+}
