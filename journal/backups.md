@@ -77,3 +77,31 @@ Each now has a test, but for the limit of three minutes.
   Long retries alone would hang on a mistyped endpoint, so the first request has the short ones. SeaweedFS was killed in
   mid-backup and started again, and the backup ended whole.
 - `--full` began afresh after an interruption, and so might never end within a pin's cap. It now reuses the packs that check.
+
+## One line of history in a place
+
+A restore takes the newest backup, so a test copy that was backed up to its original's place decided what a restore gave.
+Roots cannot tell the two apart, since the copy continues from the last backup just as well. A token in the directory would
+be copied with it. So a record names its owner: the partition for a cluster's node, and otherwise the directory's inode and
+time of birth, which a rename keeps and a copy does not. A copy of a whole volume keeps those too, and is noticed only once
+the two histories differ. The price is one `--take-over` after a lone store is restored.
+
+## Outlasting a pin
+
+A backup that lost its pin failed. The next one wrote only what was lacking, but read every table to learn that, so at the
+same pace it lost its pin at the same place, for ever. A larger cap only moves the limit, and lets a reader fill the disk.
+
+A table is named by its hash, so one that is in the place need not be read. A table of one chunk is found by that hash.
+For a larger one, the pack with its last chunk lists the others. A backup also goes on by itself at a later root, keeps the
+history that it has copied, and takes large tables first, since they live longest.
+
+The trial is a store of about 200 MiB under 480 commits a second, read at 3 MiB/s, so that one whole read takes about 70 s.
+Each line is one run on a busy machine.
+
+| Build | `--pin-cap` | Result |
+|---|---|---|
+| 0.1.0 | 10 MiB | No backup from 11 runs in the first 125 s, each losing its pin after 8 to 17 s |
+| Now | 10 MiB | One run, of 75 s |
+| Now | 3 MiB | One run, of 84 s |
+
+Not done: history that was only partly copied when the pin ended is read again, and so is a partly read table.

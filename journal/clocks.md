@@ -41,3 +41,13 @@ twice its data. So the upgrade believes the old dates once.
 Dates are still needed, for `restore --at` and `watch --since`. There a step back is believed only after it has lasted
 longer than the dates that it contradicts. `Store::seq_at` takes the earlier of the answers by date and by age, so programs that follow the old recipe
 are safe too, unless the caller's own clock is ahead of the node's. No server can tell that from a wish to delete everything.
+
+## What a second reading found
+
+- **The prune was still by date.** One backup that was dated a year back took all earlier ones with it, and a prune whose own
+  clock was ahead kept only the newest. A stopwatch in the records would stand still whenever backups alternate between
+  machines. The newest backup's image already has the store's ages, so a backup now goes only if those agree with its date.
+- **Clients could only name a date.** The gap above was open to every program on the network, the Python example included.
+  `SeqAt` now takes an age. An older node ignores it and answers 0, which deletes nothing.
+- **`restore --at` believed a backup that was dated ahead**, and gave its root for times after it, without the later commits.
+  Such a date is now ignored if it is after the present or after a later backup's.

@@ -52,3 +52,14 @@ it, and *refused* would not be final.
 
 A new leader orders nothing until what it inherited is saved. That costs one round trip in each term, and
 spares the order stage from looking through unsaved records of other terms.
+
+## Another commit under a used identity
+
+It got the first commit's receipt and was dropped, so a program that started its numbers again lost data and was told
+*saved*. Keeping whole commits to compare would undo the bound on space. Each receipt has an 8-byte digest in their place,
+which travels wherever the receipt does, and conflicts and refusals have one in memory. It guards against mistakes and not
+against a search for collisions, so it is XXH3 over the strings where they lie.
+
+A second reading followed it through a restart, a change of leader, a fetch and a restore, and found no way round it. One
+test had itself sent another commit under a used identity. It now checks both the retry and the error. Receipts of format 1
+have no digest, and admit any commit until they are dropped.
