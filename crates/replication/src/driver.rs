@@ -106,6 +106,14 @@ pub enum Request {
     Repair(ShardId),
 }
 
+impl Request {
+    /// The request that mends what `error` reports, if that is a damaged shard.
+    pub fn repairing(error: &shardroot_store::Error) -> Option<Self> {
+        let shardroot_store::Error::Damaged { shard, .. } = error else { return None };
+        shard.map(Self::Repair)
+    }
+}
+
 /// Why a read or a request was not done.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {

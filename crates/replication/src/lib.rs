@@ -2,13 +2,15 @@
 //!
 //! A [`Replica`] runs Raft with the store's commit log as the Raft log. It has no socket, thread or
 //! clock of its own: a driver hands it [`Input`]s and carries out its [`Output`]s, so a server and
-//! a simulation run the same code.
+//! a simulation run the same code. So it is with the rest of a node's [`life`]: opening its store,
+//! fetching what it lacks, and opening it again.
 //!
 //! Raft assumes that a disk never goes back in time. This crate does not, so every start is
 //! untrusted until the node has caught up with a leader that was confirmed after that start.
 //! `docs/replication.md` states the rules, and `testing/model` checks them.
 
 mod driver;
+pub mod life;
 mod log;
 mod membership;
 mod message;

@@ -15,6 +15,8 @@ pub struct Status {
     pub leader: Option<Member>,
     /// Whether it has caught up since it started.
     pub trusted: bool,
+    /// Whether its copy is known to be damaged, and waits for a repair.
+    pub damaged: bool,
     /// Why it does not serve, and the way out.
     pub waiting: Option<String>,
     /// The members. Empty until it holds part of the partition.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardroot_replication::life::Fetching;
 use shardroot_replication::{Input, Member, Refusal, Request, Role, Status, Timing};
 use shardroot_sim::{Process, Rng, Timeline, World};
 use shardroot_store::{Info, Options, Read, Scan};
@@ -71,6 +72,8 @@ pub struct Cluster {
     pub timing: Timing,
     /// See [`Config::replay_rate`](shardroot_replication::Config::replay_rate).
     pub replay_rate: u64,
+    /// How nodes fetch images.
+    pub fetching: Fetching,
     /// How often each thing of note has happened.
     pub counts: BTreeMap<&'static str, u64>,
     pub(crate) clients: Vec<Client>,
@@ -89,7 +92,7 @@ impl Cluster {
             network: Network::new(world.rng()),
             history: History::default(),
             options: Options {
-                identity: Some(Info { id: seed.into(), epoch: 0, shards: SHARDS }),
+                identity: Some(Info { id: seed.into(), epoch: 1, shards: SHARDS }),
                 memory: 256 << 10,
                 checkpoint_bytes: 96 << 10,
                 segment_bytes: 64 << 10,
@@ -99,6 +102,7 @@ impl Cluster {
             },
             timing: Timing::default(),
             replay_rate: 128 << 20,
+            fetching: Fetching { rate: 128 << 20, request_bytes: 2 << 10 },
             counts: BTreeMap::new(),
             clients: Vec::new(),
             agenda: Agenda { timeline: world.timeline(), due: Arc::default() },
@@ -166,7 +170,8 @@ impl Cluster {
     pub fn wait_for(&mut self, what: &str, done: impl FnMut(&Self) -> bool) -> Duration {
         let start = self.world.now();
         if !self.run_until(PATIENCE, done) {
-            let statuses: Vec<_> = self.nodes.iter().map(Node::status).collect();
+            let statuses: Vec<_> =
+                self.nodes.iter().map(|node| node.status().ok_or(&node.why_closed)).collect();
             panic!("waited in vain for {what}: {statuses:#?}");
         }
         self.world.now() - start

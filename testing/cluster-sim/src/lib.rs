@@ -1,12 +1,13 @@
 //! Real replicas and real stores, on simulated machines and a simulated network.
 //!
-//! A [`Cluster`] drives them as a server would, with clients that retry and an observer on each
+//! A [`Cluster`] runs each node's life as a server does, with clients that retry and an observer on each
 //! directory. Its [`History`] checks all that those saw. A [`storm`] throws seeded faults at one.
 
 mod clients;
 mod cluster;
 mod history;
-mod images;
+mod life;
+mod lines;
 mod medium;
 mod network;
 mod node;

@@ -25,6 +25,8 @@ pub struct Network {
     pub(crate) tape: Vec<(usize, Message)>,
     /// Bytes of batches sent to each node.
     pub batch_bytes: BTreeMap<usize, u64>,
+    /// Bytes of images sent to each node.
+    pub image_bytes: BTreeMap<usize, u64>,
     /// When the last message on each connection arrives.
     arrivals: BTreeMap<(usize, usize, bool), Duration>,
 }
@@ -41,6 +43,7 @@ impl Network {
             starved: BTreeSet::new(),
             tape: Vec::new(),
             batch_bytes: BTreeMap::new(),
+            image_bytes: BTreeMap::new(),
             arrivals: BTreeMap::new(),
         }
     }

@@ -34,6 +34,7 @@ impl Cluster {
             Ok(found) => found,
             Err(Error::Unavailable(_)) => return false,
             Err(Error::NoStore(_)) if self.nodes[node].lost => return false,
+            Err(Error::Damaged { .. }) if self.nodes[node].is_wrecked => return false,
             Err(Error::Damaged { shard: Some(shard), .. })
                 if self.nodes[node].damage == Some(shard) =>
             {
@@ -45,7 +46,7 @@ impl Cluster {
             status.head.seq >= watcher.shown,
             "the observer of node {node} went back to {status:?}"
         );
-        let readable = status.stale != Some(Stale::Unreadable) || self.nodes[node].damage.is_some();
+        let readable = status.stale != Some(Stale::Unreadable) || self.nodes[node].is_damaged();
         assert!(readable, "the observer of node {node} cannot read an undamaged directory");
         watcher.shown = status.head.seq;
         self.history.observed(node, status, self.world.now());
@@ -63,7 +64,7 @@ impl Cluster {
         match Observer::open_in(env, ObserverOptions { memory: 1 << 20 }) {
             Ok(observer) => Some(Watcher { observer, shown: 0 }),
             Err(Error::NoStore(_) | Error::Unavailable(_)) => None,
-            Err(Error::Damaged { .. }) if self.nodes[node].damage.is_some() => None,
+            Err(Error::Damaged { .. }) if self.nodes[node].is_damaged() => None,
             Err(error) => panic!("the directory of node {node} cannot be observed: {error}"),
         }
     }

@@ -146,7 +146,10 @@ impl Replica {
         let reason = match verdict {
             Verdict::Pending | Verdict::Diverged => return,
             Verdict::Follow => return self.log().release(returned),
-            Verdict::Behind => "the leader no longer has the entries that this node lacks".into(),
+            Verdict::Behind => match &self.stand_in {
+                Some(stand_in) => stand_in.why.clone(),
+                None => "the leader no longer has the entries that this node lacks".into(),
+            },
             Verdict::Repair => format!("shards {:?} are damaged", self.damaged),
         };
         let due = self.follower.image_asked.is_none_or(|asked| self.now >= asked + IMAGE_REMINDER);

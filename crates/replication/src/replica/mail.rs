@@ -132,7 +132,7 @@ impl Replica {
             challenge: peer.challenge,
             response,
             wants_reply,
-            report: Report { last: self.last(), blank: self.membership.is_empty() },
+            report: Report { last: self.last(), blank: self.is_blank() },
             removed: committed && self.membership.removed.contains(&to),
         };
         self.send(to, Body::Hello(hello));
@@ -166,8 +166,7 @@ impl Replica {
     fn translate(&mut self, message: RaftMessage) -> Option<(Body, Vec<Bytes>)> {
         let RaftMessage { index, commit, reject, .. } = message;
         let position = Position { term: message.log_term, index };
-        let voted =
-            |round| Body::Voted { round, granted: !reject, blank: self.membership.is_empty() };
+        let voted = |round| Body::Voted { round, granted: !reject, blank: self.is_blank() };
         let body = match message.msg_type {
             MessageType::MsgAppend => {
                 let entries = message.entries.into_iter();

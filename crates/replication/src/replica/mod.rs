@@ -11,10 +11,12 @@ mod gear;
 mod handover;
 mod leader;
 mod mail;
+mod memory_disk;
 mod reads;
 mod report;
 mod requests;
 mod rounds;
+mod stand_in;
 mod steps;
 
 use std::collections::BTreeSet;
@@ -33,6 +35,7 @@ use self::handover::DiskWatch;
 use self::leader::Leader;
 use self::reads::Reads;
 use self::requests::Pending;
+use self::stand_in::{StandIn, open_store};
 use self::steps::{new_raft, read_membership};
 use crate::driver::{Events, News};
 use crate::log::{self, Log, Position};
@@ -55,6 +58,8 @@ pub struct Replica {
     env: Env,
     config: Config,
     store: Store,
+    /// Set if `store` only stands in for the directory's.
+    stand_in: Option<StandIn>,
     raft: Raft<Log>,
     promise: Promise,
     events: Arc<Events>,
@@ -91,7 +96,8 @@ pub struct Replica {
 
 impl Replica {
     /// Opens the store, and starts untrusted. An empty directory gets a blank store, which waits to
-    /// be filled and never starts a partition by itself.
+    /// be filled and never starts a partition by itself. So does one whose store cannot be
+    /// opened without a peer's help: see [`is_stand_in`](Self::is_stand_in).
     ///
     /// `post` is called from any thread, and must queue its input for [`handle`](Self::handle).
     /// The copies of a partition share one [`Options::identity`].
@@ -106,8 +112,7 @@ impl Replica {
         let post = Arc::new(move |news| post(Input::Internal(Internal { incarnation, news })));
         let events = Arc::new(Events::default());
         let (queue, wake) = (events.clone(), post.clone());
-        let options = Options { create: true, ..options };
-        let (store, log) = Store::open_replica(env.clone(), options, move |event| {
+        let (store, log, stand_in) = open_store(&env, options, move |event| {
             let mut queue = queue.lock();
             queue.push(event);
             if queue.len() == 1 {
@@ -144,7 +149,8 @@ impl Replica {
             reads: Reads::default(),
             requests: Vec::new(),
             disk_watch: DiskWatch::default(),
-            damaged: BTreeSet::new(),
+            damaged: stand_in.iter().filter_map(|it| it.shard).collect(),
+            stand_in,
             removed: false,
             failure: None,
             stranger: None,

@@ -14,6 +14,8 @@ impl Replica {
             term: self.raft.term,
             leader: self.leading_member(),
             trusted: self.trusted,
+            damaged: !self.damaged.is_empty()
+                || self.stand_in.as_ref().is_some_and(|it| !it.is_dismantled),
             waiting: self.waiting(),
             members: self.membership.seats.iter().map(|seat| self.member_status(seat)).collect(),
             changing: self.leader.is_some() && !self.are_members_settled(),
@@ -130,7 +132,9 @@ impl Replica {
             None => id == self.me() && self.trusted,
         };
         let force = "`cluster force-recover` goes on without them, and may lose saved commits";
-        if self.electorate().is_empty() {
+        if let Some(stand_in) = &self.stand_in {
+            format!("{}. This node waits for a leader to fetch a copy from", stand_in.why)
+        } else if self.electorate().is_empty() {
             "this node is empty, and waits to be filled by its partition or for `cluster init`"
                 .into()
         } else if self.is_left_behind() {
@@ -151,8 +155,8 @@ impl Replica {
             )
         } else if blank.len() > 1 && !self.membership.forming {
             format!(
-                "the disks of {} are empty, so commits may have been lost with them. Put their \
-                 directories back; if they are gone for good, {force}",
+                "the disks of {} are empty or damaged, so commits may have been lost with them. Put \
+                 their directories back; if they are gone for good, {force}",
                 blank.join(" and ")
             )
         } else {

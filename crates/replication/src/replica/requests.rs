@@ -86,6 +86,8 @@ impl Replica {
         if !counted || !membership::are_distinct(ids()) || !ids().any(|id| id == self.me()) {
             let rule = "a partition has 1 or 3 members with distinct ids, this node among them";
             return Err(Refusal::Invalid(rule.into()));
+        } else if self.is_stand_in() {
+            return Err(Refusal::AlreadyCreated);
         }
         if !self.membership.is_empty() {
             *begun |= self.membership.forming;

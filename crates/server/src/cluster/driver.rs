@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardroot_replication::life::Exit;
 use shardroot_replication::{
     Config, Input, Member, Output, Refusal, Replica, Reply, Request, Role, Status,
 };
@@ -26,16 +27,6 @@ const TURN: usize = 256;
 const REPLAY_COST: u64 = 4;
 /// How long a stopping leader tries to hand over.
 const HANDOVER: Duration = Duration::from_secs(2);
-
-/// Why the replica was closed.
-pub enum Exit {
-    /// The node is stopping.
-    Stopped,
-    /// The disk failed. Open it again after a while.
-    Restart { why: String, after: Duration },
-    /// It needs a peer's image, with the `damaged` shards fetched whole.
-    Fetch { why: String, from: Option<pb::Host>, damaged: Vec<ShardId> },
-}
 
 /// The way to a running replica. Peers keep a bounded amount in flight and each client's request
 /// waits for its answer, so the queue needs no bound of its own.
@@ -155,10 +146,7 @@ impl Driver {
         match output {
             Output::Send { to, address, message } => self.links.send(to, address, message),
             Output::Changed(status) => self.show(status),
-            Output::FetchImage { from, reason, damaged } => {
-                return Some(Exit::Fetch { why: reason, from: Some(host(from)), damaged });
-            }
-            Output::Restart { reason, after } => return Some(Exit::Restart { why: reason, after }),
+            output => return Exit::of(output),
         }
         None
     }
@@ -187,7 +175,7 @@ impl Driver {
         self.shared.view.send_replace(View {
             leads: (standing.role == pb::Role::Leader).then_some(hosts),
             standing,
-            store: Some(self.replica.store().clone()),
+            store: (!self.replica.is_stand_in()).then(|| self.replica.store().clone()),
             inbox: Some(self.inbox.clone()),
         });
     }

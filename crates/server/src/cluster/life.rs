@@ -1,21 +1,23 @@
 //! A node's life: blank, then seated, then open, closed and open again until it is stopped.
 //!
-//! The process outlives its store. A disk error, damage or a long absence closes the store, and
-//! the node says why to whoever asks until it is open again.
+//! What a replica does once it has its seat is decided in [`life`]. This gives it the sockets,
+//! threads and timers.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardroot_store::{Error, Result, Store};
+use shardroot_replication::life::{self, Exit, Fetching, Host, Opening};
+use shardroot_replication::{Member, Status};
+use shardroot_store::{Bytes, Error, Result, ShardId, Store};
 use shardroot_wire::pb::{self, Role, Seat};
-use tokio::time::sleep;
 
-use super::driver::{Driver, Exit};
-use super::{Shared, View, blocking, gossip, scrub, transfer};
+use super::driver::{Driver, member};
+use super::transfer::Line;
+use super::{Shared, View, blocking, gossip, map, scrub};
 use crate::Standing;
 
-/// The time between tries to open a store.
-const RETRY: Duration = Duration::from_secs(1);
+/// The size of one request for part of an image.
+const REQUEST_BYTES: u64 = 512 << 10;
 
 pub async fn live(shared: &Arc<Shared>) -> Result<()> {
     if let Some(seat) = shared.seat.get() {
@@ -57,47 +59,62 @@ async fn run_lone(shared: &Arc<Shared>, seat: &Seat) -> Result<()> {
     blocking(move || store.close()).await
 }
 
+/// What a replica's life takes from a server.
+struct Server<'a> {
+    shared: &'a Arc<Shared>,
+    seat: &'a Seat,
+}
+
 async fn run_replica(shared: &Arc<Shared>, seat: &Seat) -> Result<()> {
-    loop {
-        let exit = match Driver::open(shared, seat).await {
-            Ok(driver) => driver.run().await?,
-            Err(error) => exit_for(error)?,
-        };
-        let why = match &exit {
-            Exit::Stopped => return Ok(()),
-            Exit::Restart { why, .. } | Exit::Fetch { why, .. } => why.clone(),
-        };
-        tracing::warn!("the store is closed for now: {why}");
-        shared.show_closed(why);
-        if shared.until_stopped(recover(shared, seat, exit)).await.is_none() {
-            return Ok(());
-        }
-    }
+    let fetching = Fetching { rate: shared.settings.fetch_rate, request_bytes: REQUEST_BYTES };
+    life::live(&Server { shared, seat }, &shared.env, fetching).await
 }
 
-/// What to do about a store that does not open. An error that only an operator can end is final.
-fn exit_for(error: Error) -> Result<Exit> {
-    let why = error.to_string();
-    match error {
-        Error::Damaged { shard, .. } => {
-            Ok(Exit::Fetch { why, from: None, damaged: shard.into_iter().collect() })
-        }
-        Error::Io { .. } | Error::Unavailable(_) => Ok(Exit::Restart { why, after: RETRY }),
-        error => Err(error),
-    }
-}
+impl Host for Server<'_> {
+    type Line = Line;
 
-/// Does what must be done before the store is opened again.
-async fn recover(shared: &Arc<Shared>, seat: &Seat, exit: Exit) {
-    match exit {
-        Exit::Stopped => {}
-        Exit::Restart { after, .. } => sleep(after).await,
-        Exit::Fetch { why, from, damaged } => {
-            if let Err(failure) = transfer::fetch(shared, seat, from, &damaged).await {
-                tracing::warn!("{failure}");
-                shared.show_closed(format!("{why}; {failure}"));
-                sleep(RETRY).await;
-            }
-        }
+    async fn sleep(&self, span: Duration) {
+        tokio::time::sleep(span).await;
+    }
+
+    async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        blocking(work).await
+    }
+
+    async fn stopping(&self) {
+        self.shared.stopping.wait().await;
+    }
+
+    async fn drive(&self) -> Result<Exit> {
+        Driver::open(self.shared, self.seat).await?.run().await
+    }
+
+    async fn status(&self) -> Option<Status> {
+        self.shared.inbox().ok()?.status().await
+    }
+
+    async fn peers(&self) -> Vec<Member> {
+        let map = self.shared.load_map().await;
+        let hosts = map::placement(&map, self.seat.partition).into_iter().flat_map(|it| &it.hosts);
+        hosts.filter(|host| host.id != self.seat.id).cloned().map(member).collect()
+    }
+
+    async fn connect(&self, peer: &Member, opening: Opening) -> Result<(Line, Bytes), String> {
+        let line = Line::open(self.shared, self.seat, peer, opening).await;
+        line.map_err(|status| status.message().into())
+    }
+
+    fn show(&self, why: String) {
+        self.shared.show_closed(why);
+    }
+
+    fn show_progress(&self, detail: String) {
+        // Nobody needs waking for this.
+        let view = &self.shared.view;
+        view.send_if_modified(|view| view.standing.detail.replace(detail.into()).is_none());
+    }
+
+    fn installed(&self, repaired: &[ShardId]) {
+        self.shared.damage.lock().retain(|shard, _| !repaired.contains(shard));
     }
 }

@@ -68,6 +68,10 @@ pub enum Name {
     Staged(ShardId, u64),
     /// Says that the staged image is the store now, and must be put in place before any use.
     Install,
+    /// Which shards an unfinished fetch has staged, and at which roots.
+    Progress,
+    /// Empty. Says that the store has given up files to make room for an image, and cannot be used.
+    Dismantled,
 }
 
 /// A run of bytes in a file.
@@ -108,7 +112,8 @@ impl Name {
             Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
             Name::Log { .. } => Dir::Logs,
             Name::Table { .. } => Dir::Tables,
-            Name::Partial(..) | Name::Staged(..) | Name::Install => Dir::Staging,
+            Name::Partial(..) | Name::Staged(..) => Dir::Staging,
+            Name::Install | Name::Progress | Name::Dismantled => Dir::Staging,
         }
     }
 
@@ -151,6 +156,8 @@ impl Name {
             Name::Partial(shard, key) => format!("{shard:05}-{key}.partial"),
             Name::Staged(shard, key) => format!("{shard:05}-{key}.staged"),
             Name::Install => "install".into(),
+            Name::Progress => "progress".into(),
+            Name::Dismantled => "dismantled".into(),
         }
     }
 
@@ -159,7 +166,7 @@ impl Name {
         let name = match text.split_once('.') {
             None => [Name::Lock, Name::Watermark, Name::Reserve, Name::Replica, Name::Draft(dir)]
                 .into_iter()
-                .chain([Name::Label, Name::Install])
+                .chain([Name::Label, Name::Install, Name::Progress, Name::Dismantled])
                 .find(|name| name.file_name() == text)?,
             Some((stem, "manifest")) => Name::Manifest(stem.parse().ok()?),
             Some((stem, "pages")) => Name::Pages(stem.parse().ok()?),

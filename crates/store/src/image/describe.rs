@@ -10,6 +10,7 @@ use crate::catalog::{Catalog, Clients, Info, Overview, Pages, ShardState};
 use crate::format::batch::Batch;
 use crate::format::{self, Name, VERSION, Versioned, entry};
 use crate::roots::HashTree;
+use crate::table::TableMeta;
 use crate::{Error, Head, Result, Root, Seq, ShardId, limits};
 
 /// A store's state at one returned record, without the bytes of its tables and logs.
@@ -114,6 +115,21 @@ impl Image {
     /// Every blob, by shard.
     pub fn blobs(&self) -> impl Iterator<Item = Blob> {
         blobs_of(&self.catalog)
+    }
+
+    /// The bytes in the tables that its store has written since `earlier`, an image of the same
+    /// directory. Table ids only rise, so `earlier` is given as its [`last_table`](Self::last_table).
+    pub fn bytes_written_after(&self, earlier: u64) -> u64 {
+        self.tables().filter(|table| table.id > earlier).map(|table| table.size).sum()
+    }
+
+    /// The highest id among its tables, or 0.
+    pub fn last_table(&self) -> u64 {
+        self.tables().map(|table| table.id).max().unwrap_or(0)
+    }
+
+    fn tables(&self) -> impl Iterator<Item = &TableMeta> {
+        self.catalog.written().flat_map(|(_, state)| state.tables.tables())
     }
 
     /// The description in pages. A page keeps its bytes for as long as its shards or clients do not

@@ -1,9 +1,10 @@
 //! Swaps a closed store for a staged one.
 //!
-//! Publishing `staging/install` is the one step that decides. Before it, the old store is untouched.
-//! After it, every open first runs [`finish_install`], whose steps can all be repeated. Between any
-//! two of them an observer finds the old root or the new one, with its files. What only the old
-//! store needed is left to the next open, which knows about pins.
+//! Publishing `staging/install` is the one step that decides. Before it, the old store is untouched,
+//! unless it was [dismantled](super::steps). After it, every open first runs [`finish_install`],
+//! whose steps can all be repeated. Between any two of them an observer finds the old root or the
+//! new one, with its files. What only the old store needed is left to the next open, which knows
+//! about pins.
 
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ use crate::format::{self, Dir, Name};
 use crate::layout::Layout;
 use crate::log::create_segments;
 use crate::space::SpaceGuard;
-use crate::{Error, Result};
+use crate::{Error, Result, Root, ShardId};
 
 /// A directory whose writer's lock is held.
 pub(super) struct Destination {
@@ -46,7 +47,13 @@ impl Destination {
         let lock = files.lock_writer()?;
         Dir::ALL[1..].iter().chain([&Dir::Staging]).try_for_each(|&dir| files.create_dir(dir))?;
         files.sync_dir(Dir::Top)?;
-        finish_install(&files)?;
+        match finish_install(&files) {
+            // Nothing can carry it out. Some of the old store's logs may already have been replaced.
+            Err(Error::Damaged { file, .. }) if file == Name::Install.path() => {
+                files.rename(Name::Install, Name::Dismantled)?
+            }
+            finished => finished?,
+        }
         Ok(Self { files, _lock: lock })
     }
 
@@ -110,8 +117,24 @@ pub(crate) fn finish_install(files: &Files) -> Result<()> {
     let mut last_old = segments.into_iter().filter(|name| name.segment_number() + 1 == first);
     last_old.try_for_each(|name| files.remove(name))?;
     files.sync_dir(Dir::Commits)?;
+    // The decision goes last, since nothing else would take the mark off a store that is whole.
+    let mut leftovers = files.list(Dir::Staging)?.into_iter().filter(|&name| name != Name::Install);
+    leftovers.try_for_each(|name| files.remove(name))?;
+    files.sync_dir(Dir::Staging)?;
     files.remove(Name::Install)?;
     files.sync_dir(Dir::Staging)
+}
+
+/// Fails if the store has given up files to a fetch.
+pub(crate) fn check_not_dismantled(files: &Files) -> Result<()> {
+    match files.size(Name::Dismantled)? {
+        None => Ok(()),
+        Some(_) => Err(Error::Unavailable(format!(
+            "{} has given up files to make room for a peer's copy, which has not all come yet: run \
+             the node in its cluster until it has caught up",
+            files.disk().location().display()
+        ))),
+    }
 }
 
 /// Ends a restore: makes the closed store in `env` an unreplicated one, in a new epoch, with no
@@ -144,11 +167,15 @@ pub(super) fn next_table(files: &Files, own: Option<&Layout>) -> Result<u64> {
 
 /// The name of `blob` while it waits to be installed.
 pub(super) fn staged_name(blob: &Blob) -> Name {
-    Name::Staged(blob.shard, key_of(blob))
+    staged_as(blob.shard, blob.id)
 }
 
-pub(super) fn key_of(blob: &Blob) -> u64 {
-    u64::from_le_bytes(blob.id.0.as_chunks().0[0])
+pub(super) fn staged_as(shard: ShardId, id: Root) -> Name {
+    Name::Staged(shard, key_of(id))
+}
+
+pub(super) fn key_of(id: Root) -> u64 {
+    u64::from_le_bytes(id.0.as_chunks().0[0])
 }
 
 fn highest(files: &Files, dir: Dir, number: impl Fn(Name) -> u64) -> Result<u64> {

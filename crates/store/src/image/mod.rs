@@ -2,22 +2,26 @@
 //!
 //! An [`Image`] describes the state at one root, and a [`Source`] serves its bytes from a pinned
 //! snapshot. At the destination, [`Staging`] works out what is lacking, takes those bytes in any
-//! order, checks every file, and then installs the image in one step. Nothing here knows how the
-//! bytes travel.
+//! order, checks every file, and then installs the image in one step. [`Steps`] takes it there a few
+//! shards at a time. Nothing here knows how the bytes travel.
 
 mod describe;
 mod install;
 mod plan;
+mod progress;
 mod request;
 mod source;
 mod staging;
+mod steps;
+mod stock;
 
 pub use describe::{Blob, BlobKind, Image};
 pub use install::start_epoch;
-pub(crate) use install::{finish_install, is_installing};
+pub(crate) use install::{check_not_dismantled, finish_install, is_installing};
 pub use request::{Piece, Request};
 pub use source::Source;
 pub use staging::Staging;
+pub use steps::{Steps, discard_staged, is_dismantled};
 
 use crate::env::Env;
 use crate::{Result, ShardId};

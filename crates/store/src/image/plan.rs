@@ -1,4 +1,4 @@
-//! Decides, shard by shard, what a destination keeps of its own and what it fetches.
+//! Decides, shard by shard, what a destination keeps of its [stock](super::stock) and what it fetches.
 //!
 //! | The destination's shard                         | It keeps         | It fetches                |
 //! |-------------------------------------------------|------------------|---------------------------|
@@ -7,17 +7,21 @@
 //! | is behind by less than the image's newer tables | tables           | those tables, and the log |
 //! | is further behind, on another branch or damaged | identical tables | the rest                  |
 //!
+//! The third way leaves old versions in the shard, so it is taken only while the disk has room for
+//! them, and only if it fetches less than the fourth.
+//!
 //! A log that changes becomes one new file. Its name may be that of a file in use, but a log's name
 //! fixes its first entry, so a reader of the old file finds the same bytes in the new one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::describe::{check_log, log_blob, shard_blobs};
+use super::install::{staged_as, staged_name};
+use super::stock::{Base, Kinship, Stock};
 use super::{Blob, BlobKind, Image};
 use crate::catalog::{Catalog, LogFile, ShardState};
 use crate::disk::Files;
-use crate::format::{Extent, entry};
-use crate::layout::Layout;
+use crate::format::{Extent, Name, entry};
 use crate::tree::TableSet;
 use crate::{Error, Result, Root, Seq, ShardId};
 
@@ -28,6 +32,10 @@ pub(super) struct Plan {
     /// By the shard and id of the image's blob. A log of nothing but the destination's own bytes
     /// is here too if some of them lie only in the commit log, which an install discards.
     pub wants: BTreeMap<(ShardId, Root), Want>,
+    /// Where each of the catalog's files lies until the install, or will once it is staged.
+    pub places: BTreeSet<Name>,
+    /// The shards that have wants, each after the `seq` of its base.
+    pub behind: BTreeSet<(Seq, ShardId)>,
 }
 
 /// One file to stage.
@@ -43,52 +51,50 @@ pub(super) struct Want {
     pub own_seq: Seq,
 }
 
-/// How far the destination's history is known to be the image's.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Kinship {
-    /// It holds something that the image does not, or it is too old to tell.
-    Unknown,
-    /// Neither was ever replicated. Only a check of the roots can tell a copy that went its own way.
-    Likely,
-    /// Both logs have the same term at the destination's last index, so they agree up to there.
-    Proven,
-}
-
 struct Planner<'a> {
     files: &'a Files,
-    own: Option<&'a Layout>,
-    kinship: Kinship,
+    stock: &'a Stock<'a>,
+    /// The bytes by which the plan's tables may still exceed the image's.
+    slack: u64,
     plan: Plan,
 }
 
 impl Plan {
-    /// Plans to turn the store that `own` describes, or none, into `image`.
+    /// Plans to turn `stock` into `image`, on a disk with `spare` more bytes.
     pub fn new(
         files: &Files,
-        own: Option<&Layout>,
+        stock: &Stock,
         image: &Image,
-        damaged: &BTreeSet<ShardId>,
+        spare: u64,
         next_table: u64,
     ) -> Result<Plan> {
-        let kinship = own.map_or(Kinship::Unknown, |own| kinship(&own.catalog, &image.catalog));
-        let plan = Plan { catalog: image.catalog.clone(), next_table, wants: BTreeMap::new() };
-        let mut planner = Planner { files, own, kinship, plan };
+        let (wants, places, behind) = Default::default();
+        let plan = Plan { catalog: image.catalog.clone(), next_table, wants, places, behind };
+        let needed: u64 = image.blobs().map(|blob| blob.len).sum();
+        // The other half is for the merges that remove the old versions.
+        let slack = (spare + stock.bytes(image)).saturating_sub(needed) / 2;
+        let mut planner = Planner { files, stock, slack, plan };
         for (shard, theirs) in image.catalog.written() {
-            let ours =
-                own.filter(|_| !damaged.contains(&shard)).map(|own| own.catalog.shard(shard));
-            *planner.plan.catalog.shard_mut(shard) = planner.shard(shard, ours, theirs)?;
+            let (base, wants_before) = (stock.base(shard), planner.plan.wants.len());
+            let state = planner.shard(shard, base.as_ref(), theirs)?;
+            if planner.plan.wants.len() > wants_before {
+                planner.plan.behind.insert((base.map_or(0, |base| base.seq), shard));
+            }
+            *planner.plan.catalog.shard_mut(shard) = state;
         }
         Ok(planner.plan)
     }
+
+    pub fn wants_of(&self, shard: ShardId) -> impl Iterator<Item = &Want> {
+        let ids = (shard, Root([0; 32]))..=(shard, Root([u8::MAX; 32]));
+        self.wants.range(ids).map(|(_, want)| want)
+    }
 }
 
-fn kinship(ours: &Catalog, theirs: &Catalog) -> Kinship {
-    let position = ours.position();
-    let their_term = theirs.overview.terms.iter().rfind(|&&(first, _)| first <= position.index);
-    match their_term {
-        Some(&(_, term)) if term == position.term && term > 0 => Kinship::Proven,
-        None if position.term == 0 => Kinship::Likely,
-        _ => Kinship::Unknown,
+impl Want {
+    /// The most bytes that its file can have.
+    pub fn size(&self) -> u64 {
+        self.own_log.iter().map(|extent| extent.len).sum::<u64>() + self.source.len - self.offset
     }
 }
 
@@ -96,34 +102,29 @@ impl Planner<'_> {
     fn shard(
         &mut self,
         shard: ShardId,
-        ours: Option<&ShardState>,
+        base: Option<&Base>,
         theirs: &ShardState,
     ) -> Result<ShardState> {
-        let (Some(own), Some(ours)) = (self.own, ours) else {
-            return Ok(self.replace(shard, &ShardState::default(), theirs));
-        };
-        let equal = ours.root == theirs.root;
-        if equal && own.copies.of(shard).next().is_none() {
-            return Ok(ours.clone());
+        let Some(base) = base else { return Ok(self.replace(shard, None, theirs)) };
+        let equal = base.state.root == theirs.root;
+        if equal && base.is_log_whole {
+            self.plan.places.extend(base.log.iter().map(|extent| extent.file));
+            let tables = self.place(shard, &base.state.tables);
+            return Ok(ShardState { tables, ..base.state.clone() });
         }
-        let behind = (theirs.flushed_seq..theirs.last_seq()).contains(&ours.last_seq());
-        if equal || (behind && self.kinship >= Kinship::Likely) {
-            match self.extend(shard, ours, own.extents(shard), theirs) {
+        let behind = (theirs.flushed_seq..theirs.last_seq()).contains(&base.state.last_seq());
+        if equal || (behind && base.kinship >= Kinship::Likely) {
+            match self.extend(shard, base, theirs) {
                 Err(Error::Damaged { .. }) => {}
                 planned => return planned,
             }
         }
-        Ok(self.replace(shard, ours, theirs))
+        Ok(self.replace(shard, Some(base), theirs))
     }
 
     /// Keeps the shard's tables and log, and adds the entries that follow.
-    fn extend(
-        &mut self,
-        shard: ShardId,
-        ours: &ShardState,
-        own_log: Vec<Extent>,
-        theirs: &ShardState,
-    ) -> Result<ShardState> {
+    fn extend(&mut self, shard: ShardId, base: &Base, theirs: &ShardState) -> Result<ShardState> {
+        let (ours, own_log) = (base.state, base.log.clone());
         let bytes = read_extents(self.files, &own_log)?;
         check_log(shard, ours, &bytes)?;
         let own_seq = ours.last_seq();
@@ -138,7 +139,8 @@ impl Planner<'_> {
             });
         let offset = held.iter().map(|log| log.len).sum::<u64>() + shared;
 
-        let mut state = ShardState { root: theirs.root, ..ours.clone() };
+        let tables = self.place(shard, &ours.tables);
+        let mut state = ShardState { root: theirs.root, tables, ..ours.clone() };
         let first_seq = ours.logs.first().map_or(own_seq + 1, |log| log.first_seq);
         state.logs = one_log(first_seq, own_seq.max(theirs.last_seq()), theirs.root);
         let target = log_blob(shard, &state).expect("it has a log now");
@@ -148,29 +150,19 @@ impl Planner<'_> {
         Ok(state)
     }
 
-    /// Takes the image's log, and its tables unless ours can stand in for them.
-    fn replace(&mut self, shard: ShardId, ours: &ShardState, theirs: &ShardState) -> ShardState {
-        let own_ids: BTreeMap<Root, u64> =
-            ours.tables.tables().map(|table| (table.hash, table.id)).collect();
-        // No root covers tables, so a mix of two stores' tables could not be checked afterward.
-        let may_mix = self.kinship == Kinship::Proven && ours.flushed_seq <= theirs.flushed_seq;
-        let overlaid = ours.tables.overlaid(ours.flushed_seq, &theirs.tables);
-        let overlaid = overlaid.filter(|tables| may_mix && all_differ(tables));
+    /// Takes the image's log, and its tables unless the base's can stand in for them.
+    fn replace(&mut self, shard: ShardId, base: Option<&Base>, theirs: &ShardState) -> ShardState {
         let mut state = theirs.clone();
-        // New ids, since observers of the destination cache blocks by id.
-        state.tables = overlaid.as_ref().unwrap_or(&theirs.tables).renumbered(|table| {
-            own_ids.get(&table.hash).copied().unwrap_or_else(|| {
-                self.plan.next_table += 1;
-                self.plan.next_table - 1
-            })
-        });
+        let overlaid = base.and_then(|base| self.overlay(base, theirs));
+        state.tables = self.place(shard, overlaid.as_ref().unwrap_or(&theirs.tables));
         if let Some(first) = theirs.logs.first() {
             state.logs = one_log(first.first_seq, theirs.last_seq(), theirs.root);
         }
+        let own = self.stock.own_tables(shard);
         let targets: BTreeMap<Root, Blob> =
             shard_blobs(shard, &state).map(|blob| (blob.id, blob)).collect();
         for source in shard_blobs(shard, theirs) {
-            let held = source.kind == BlobKind::Table && own_ids.contains_key(&source.id);
+            let held = source.kind == BlobKind::Table && own.contains_key(&source.id);
             if let Some(&target) = targets.get(&source.id).filter(|_| !held) {
                 self.want(Want { target, source, offset: 0, own_log: Vec::new(), own_seq: 0 });
             }
@@ -178,7 +170,51 @@ impl Planner<'_> {
         state
     }
 
+    /// The base's tables under the image's newer ones, if that is possible and worth the room.
+    fn overlay(&mut self, base: &Base, theirs: &ShardState) -> Option<TableSet> {
+        let ours = base.state;
+        // No root covers tables, so a mix of two stores' tables could not be checked afterward.
+        if base.kinship != Kinship::Proven || ours.flushed_seq > theirs.flushed_seq {
+            return None;
+        }
+        let newer = TableSet::default().overlaid(ours.flushed_seq, &theirs.tables)?;
+        // A merge moves a table that overlaps no other into the newer run, which then speaks for it.
+        let spans: BTreeMap<_, _> = newer.tables().map(|table| (table.hash, &table.span)).collect();
+        let moved = ours.tables.tables().filter(|it| spans.get(&it.hash) == Some(&&it.span));
+        let older = ours.tables.dropping(&Vec::from_iter(moved.map(|table| table.id)));
+        let overlaid = older.overlaid(ours.flushed_seq, &theirs.tables).filter(all_differ)?;
+
+        let held: BTreeSet<Root> = ours.tables.tables().map(|table| table.hash).collect();
+        let lacking = |tables: &TableSet| -> u64 {
+            tables.tables().filter(|it| !held.contains(&it.hash)).map(|table| table.size).sum()
+        };
+        if lacking(&overlaid) >= lacking(&theirs.tables) {
+            return None;
+        }
+        let excess = overlaid.bytes().saturating_sub(theirs.tables.bytes());
+        self.slack = self.slack.checked_sub(excess)?;
+        Some(overlaid)
+    }
+
+    /// Gives `tables` the ids that they will have here, and notes where each lies until then.
+    fn place(&mut self, shard: ShardId, tables: &TableSet) -> TableSet {
+        let (own, plan) = (self.stock.own_tables(shard), &mut self.plan);
+        tables.renumbered(|table| match own.get(&table.hash) {
+            Some(&id) => {
+                plan.places.insert(Name::Table { shard, id });
+                id
+            }
+            // A new id, since observers of the destination cache blocks by id.
+            None => {
+                plan.places.insert(staged_as(shard, table.hash));
+                plan.next_table += 1;
+                plan.next_table - 1
+            }
+        })
+    }
+
     fn want(&mut self, want: Want) {
+        self.plan.places.insert(staged_name(&want.target));
         self.plan.wants.insert((want.source.shard, want.source.id), want);
     }
 }

@@ -1,7 +1,8 @@
 //! Gathers an image's files beside a closed store, without disturbing that store.
 //!
 //! A file is written under a `partial` name. Once it is whole, checked and synced, it takes a name
-//! made from its contents, so a later attempt finds it, also one for another image.
+//! made from its contents, so a later attempt finds it, also one for another image. A caller that
+//! may be interrupted, or be short of room, goes through [`Steps`](super::Steps).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,18 +12,24 @@ use parking_lot::Mutex;
 use super::describe::check_log;
 use super::install::{self, Destination, staged_name};
 use super::plan::{Plan, Want, read_extents};
+use super::progress::Progress;
+use super::steps::Outset;
+use super::stock::Stock;
 use super::{BlobKind, Image, Piece, Request};
+use crate::catalog::ShardState;
 use crate::disk::{Files, Handle, Mode};
 use crate::env::Env;
-use crate::format::{Dir, Name, entry};
+use crate::format::{Name, entry};
 use crate::layout::Layout;
+use crate::space::SpaceGuard;
 use crate::{Error, Result, Root, ShardId};
 
 /// An image on its way into a directory. It holds the writer's lock, and may be dropped at any time.
 pub struct Staging {
     destination: Destination,
-    files: Arc<Files>,
-    plan: Plan,
+    pub(super) files: Arc<Files>,
+    pub(super) plan: Plan,
+    pub(super) outset: Mutex<Outset>,
     salt: u64,
     /// Has the keys of the plan's `wants`.
     arrivals: BTreeMap<(ShardId, Root), Mutex<Arrival>>,
@@ -44,28 +51,38 @@ impl Staging {
     pub fn begin(env: &Env, image: Image, damaged: &[ShardId]) -> Result<Self> {
         let destination = Destination::lock(env)?;
         let files = destination.files.clone();
-        let own = own_layout(&files)?;
+        let (own, is_sound) = own_layout(&files)?;
         if let Some(own) = &own {
             check_may_replace(&files, own, &image)?;
         }
         let next_table = install::next_table(&files, own.as_ref())?;
-        let damaged = damaged.iter().copied().collect();
-        let plan = Plan::new(&files, own.as_ref(), &image, &damaged, next_table)?;
+        let (progress, entries) = Progress::read(&files)?;
+        let stock = Stock::take(&files, own.as_ref(), damaged, entries, &image)?;
+        let spare = SpaceGuard::new(files.clone())?.look().spare().bytes;
+        let plan = Plan::new(&files, &stock, &image, spare, next_table)?;
 
-        let mut stale: BTreeSet<Name> = files.list(Dir::Staging)?.into_iter().collect();
         let arrivals = plan.wants.iter().map(|(&key, want)| {
-            let staged = stale.remove(&staged_name(&want.target));
+            let staged = stock.is_staged(&want.target);
             (key, Mutex::new(Arrival { staged, ..Arrival::default() }))
         });
         let arrivals = arrivals.collect();
-        stale.into_iter().try_for_each(|name| files.remove(name))?;
-        let salt = own.map_or_else(|| (env.random)(), |own| own.manifest.overview.salt);
-        Ok(Self { destination, files, plan, salt, arrivals })
+        let superseded = sort_out(&files, &stock, &plan)?;
+        let is_outrun = own
+            .as_ref()
+            .map(Layout::last)
+            .is_none_or(|last| last.index < image.index() || last.term < image.term());
+        let outset = Mutex::new(Outset { progress, superseded, is_sound, is_outrun });
+        let salt = own.as_ref().map_or_else(|| (env.random)(), |own| own.manifest.overview.salt);
+        Ok(Self { destination, files, plan, outset, salt, arrivals })
     }
 
     /// What is still lacking: at most one piece of each blob, which runs to the blob's end.
     pub fn lacking(&self) -> impl Iterator<Item = Piece> {
-        let lacking = self.unstaged().filter(|want| want.offset < want.source.len);
+        self.plan.catalog.written().flat_map(|(shard, _)| self.lacking_in(shard))
+    }
+
+    pub(super) fn lacking_in(&self, shard: ShardId) -> impl Iterator<Item = Piece> {
+        let lacking = self.unstaged_in(shard).filter(|want| want.offset < want.source.len);
         lacking.map(|Want { source, offset, .. }| Piece {
             shard: source.shard,
             blob: source.id,
@@ -114,19 +131,34 @@ impl Staging {
             let shard = piece.shard;
             return Err(Error::Invalid(format!("shard {shard} of the image has not all come yet")));
         }
-        self.unstaged().try_for_each(|want| self.stage_log(want, &[]))?;
-        let Plan { mut catalog, next_table, wants } = self.plan;
-        for log in wants.values().map(|want| want.target).filter(|it| it.kind == BlobKind::Log) {
-            let len = self.files.open(staged_name(&log), Mode::Read)?.size()?;
-            catalog.shard_mut(log.shard).logs[0].len = len;
+        let mut catalog = self.plan.catalog.clone();
+        for &(_, shard) in &self.plan.behind {
+            *catalog.shard_mut(shard) = self.complete(shard)?;
         }
         catalog.overview.salt = self.salt;
-        self.destination.install(catalog, next_table, false)
+        self.destination.install(catalog, self.plan.next_table, false)
     }
 
-    fn unstaged(&self) -> impl Iterator<Item = &Want> {
-        let wants = self.plan.wants.values().zip(self.arrivals.values());
-        wants.filter(|(_, arrival)| !arrival.lock().staged).map(|(want, _)| want)
+    /// Stages what needs no fetching of a shard that lacks nothing, and gives its state.
+    pub(super) fn complete(&self, shard: ShardId) -> Result<ShardState> {
+        let mut state = self.plan.catalog.shard(shard).clone();
+        for want in self.plan.wants_of(shard).filter(|want| want.target.kind == BlobKind::Log) {
+            let mut arrival = self.arrival(want).lock();
+            if !arrival.staged {
+                self.stage_log(want, &[])?;
+                arrival.staged = true;
+            }
+            state.logs[0].len = self.files.open(staged_name(&want.target), Mode::Read)?.size()?;
+        }
+        Ok(state)
+    }
+
+    pub(super) fn unstaged_in(&self, shard: ShardId) -> impl Iterator<Item = &Want> {
+        self.plan.wants_of(shard).filter(|want| !self.arrival(want).lock().staged)
+    }
+
+    fn arrival(&self, want: &Want) -> &Mutex<Arrival> {
+        &self.arrivals[&(want.source.shard, want.source.id)]
     }
 
     fn receive(&self, want: &Want, arrival: &mut Arrival, at: u64, bytes: &[u8]) -> Result<()> {
@@ -190,17 +222,38 @@ impl Arrival {
 }
 
 fn partial_name(want: &Want) -> Name {
-    Name::Partial(want.target.shard, install::key_of(&want.target))
+    Name::Partial(want.target.shard, install::key_of(want.target.id))
 }
 
-/// As much of the directory's store as can be read and was returned.
-fn own_layout(files: &Arc<Files>) -> Result<Option<Layout>> {
+/// Removes the staged files that nothing can use. Gives, by shard, the files that `plan` does not
+/// keep, but that the old store or a base still needs.
+fn sort_out(files: &Files, stock: &Stock, plan: &Plan) -> Result<BTreeMap<ShardId, Vec<Name>>> {
+    let in_bases: BTreeSet<Name> = stock.staged_in_bases().collect();
+    let mut superseded: BTreeMap<ShardId, Vec<Name>> = BTreeMap::new();
+    for &name in stock.names.difference(&plan.places) {
+        match name {
+            Name::Staged(shard, _) if in_bases.contains(&name) => {
+                superseded.entry(shard).or_default().push(name)
+            }
+            Name::Table { shard, .. } | Name::Log { shard, .. } => {
+                superseded.entry(shard).or_default().push(name)
+            }
+            Name::Progress | Name::Dismantled => {}
+            _ => files.remove(name)?,
+        }
+    }
+    Ok(superseded)
+}
+
+/// As much of the directory's store as can be read and was returned, and whether that is all of it.
+fn own_layout(files: &Arc<Files>) -> Result<(Option<Layout>, bool)> {
     let mut layout = match Layout::open(files) {
-        Err(Error::NoStore(_) | Error::Damaged { .. }) => return Ok(None),
+        Err(Error::NoStore(_) | Error::Damaged { .. }) => return Ok((None, false)),
         layout => layout?,
     };
     match layout.read_to_end() {
-        Ok(_) | Err(Error::Damaged { .. }) => Ok(Some(layout)),
+        Ok(_) => Ok((Some(layout), true)),
+        Err(Error::Damaged { .. }) => Ok((Some(layout), false)),
         Err(error) => Err(error),
     }
 }

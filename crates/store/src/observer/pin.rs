@@ -8,7 +8,7 @@ use crate::disk::{Files, Handle, Lock, Mode};
 use crate::format::Name;
 use crate::format::manifest::Manifest;
 use crate::layout::Layout;
-use crate::{Error, Result, Seq};
+use crate::{Error, Result, Seq, image};
 
 /// No `seq` reaches this.
 const END: Seq = 1 << 60;
@@ -69,12 +69,13 @@ impl Pin {
         Manifest::decode(&self.file.read_all()?, self.fingerprint.generation)
     }
 
-    /// Fails unless the manifest is still in the directory. If it is, so was all that it pins.
+    /// Fails unless the manifest is still in the directory. If it is, so was all that it pins,
+    /// unless a fetch has needed the room.
     pub fn check(&self, files: &Files) -> Result<()> {
         let file = files.try_open(self.file.name(), Mode::Read)?;
         let found = file.map(|file| Fingerprint::of(&file, self.fingerprint.generation));
         if found.transpose()? == Some(self.fingerprint) {
-            return Ok(());
+            return image::check_not_dismantled(files);
         }
         Err(Error::Unavailable(
             "this snapshot is gone: the node's disk is full, it held more dead files than the node \
@@ -115,6 +116,7 @@ pub(crate) fn look_again<T>(files: &Files, mut look: impl FnMut() -> Result<T>) 
             Err(error @ (Error::Damaged { .. } | Error::NoStore(_))) => {
                 let failure = Some((error.to_string(), Layout::newest_generation(files).ok()));
                 if failure == last {
+                    image::check_not_dismantled(files)?;
                     return Err(error);
                 }
                 last = failure;

@@ -124,6 +124,7 @@ fn lock(env: &Env, files: &Arc<Files>, options: &Options, replicated: bool) -> R
     }
     let mut lock = files.lock_writer()?;
     image::finish_install(files)?;
+    image::check_not_dismantled(files)?;
     if is_missing()? {
         create::create(env, files, options, replicated)?;
     }

@@ -3,6 +3,7 @@
 mod cache;
 mod clocks;
 mod epochs;
+mod healing;
 mod operations;
 mod pace;
 mod races;

@@ -1,0 +1,67 @@
+//! A replica whose store cannot be opened.
+//!
+//! Its peers may need its vote before either can lead, and it needs a leader before it can be
+//! repaired. So it takes part as a node with an empty disk does, with a blank store in memory
+//! standing in for its own. That one is left as it is until a leader's image replaces it.
+//!
+//! The blank store has an id of its own, so a leader sends it no entries and it is never trusted.
+//! Terms are promised in the directory's `replica` file as usual.
+
+use std::sync::Arc;
+
+use shardroot_store::disk::{Files, Handle};
+use shardroot_store::env::Env;
+use shardroot_store::{Error, Event, Options, ReplicaLog, Result, ShardId, Store, image};
+
+use super::memory_disk::MemoryDisk;
+
+/// Why a blank store stands in.
+pub(super) struct StandIn {
+    /// What is wrong with the directory's store.
+    pub why: String,
+    /// The shard to fetch whole.
+    pub shard: Option<ShardId>,
+    /// The store was not damaged: it gave its files up, and held nothing that its peers lack.
+    pub is_dismantled: bool,
+    /// Keeps out other writers, as the directory's store would.
+    _lock: Handle,
+}
+
+/// Opens the store in `env`, or a stand-in if only a peer's image can mend that store.
+pub(super) fn open_store(
+    env: &Env,
+    options: Options,
+    listener: impl Fn(Event) + Clone + Send + Sync + 'static,
+) -> Result<(Store, ReplicaLog, Option<StandIn>)> {
+    let options = Options { create: true, ..options };
+    let (why, shard, is_dismantled) =
+        match Store::open_replica(env.clone(), options, listener.clone()) {
+            Ok((store, log)) => return Ok((store, log, None)),
+            Err(Error::Damaged { file, shard, detail }) => {
+                (format!("{} is damaged: {detail}", file.display()), shard, false)
+            }
+            Err(Error::Unavailable(_)) if image::is_dismantled(env)? => {
+                ("its old copy has made room for a peer's".into(), None, true)
+            }
+            Err(error) => return Err(error),
+        };
+    tracing::error!("this node has no store until it has fetched one: {why}");
+    let lock = Files::new(env.disk.clone(), 1).lock_writer()?;
+    let memory = Env { disk: Arc::new(MemoryDisk::default()), ..env.clone() };
+    let blank = Options { shards: Some(1), descriptors: Some(64), ..Options::creating() };
+    let (store, log) = Store::open_replica(memory, blank, listener)?;
+    Ok((store, log, Some(StandIn { why, shard, is_dismantled, _lock: lock })))
+}
+
+impl super::Replica {
+    /// Whether [`store`](Self::store) is only a blank stand-in for one that cannot be opened. It
+    /// must then be shown to nobody.
+    pub fn is_stand_in(&self) -> bool {
+        self.stand_in.is_some()
+    }
+
+    /// Whether this node counts as an empty disk, of which a partition may have one.
+    pub(super) fn is_blank(&self) -> bool {
+        self.membership.is_empty() && !self.stand_in.as_ref().is_some_and(|it| it.is_dismantled)
+    }
+}

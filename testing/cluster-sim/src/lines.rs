@@ -1,0 +1,84 @@
+//! The connections on which images are fetched. Like TCP, they lose nothing until they break.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardroot_replication::life::{self, Opening, Reader};
+use shardroot_replication::{Input, Request, Status};
+use shardroot_sim::Process;
+use shardroot_store::{Bytes, Result};
+
+use crate::life::SimHost;
+use crate::{Cluster, Node, ms};
+
+/// How long a connection takes to notice that its peer is silent.
+const PING_TIMEOUT: Duration = ms(1500);
+
+/// One connection to the process of a peer.
+pub(crate) struct Line {
+    host: SimHost,
+    peer: usize,
+    process: Process,
+    reader: Arc<Mutex<Reader>>,
+}
+
+impl Line {
+    pub async fn open(
+        host: SimHost,
+        peer: usize,
+        opening: Opening,
+    ) -> Result<(Self, Bytes), String> {
+        let caller = host.node.to_string();
+        let open = move |node: &Node, status: Status| {
+            let opened =
+                node.pins.open(&node.process.read_only_env(), &status, &caller, opening)?;
+            Ok((opened, node.process.clone()))
+        };
+        let ((reader, offer), process) = exchange(&host, peer, None, open).await?;
+        Ok((Self { host, peer, process, reader: Arc::new(Mutex::new(reader)) }, offer.into()))
+    }
+}
+
+impl life::Line for Line {
+    async fn ask(&mut self, request: Bytes) -> Result<(Bytes, u32), String> {
+        let (reader, node) = (self.reader.clone(), self.host.node);
+        let read = move |_: &Node, status: Status| Ok((reader.lock().read(&request)?, status.gear));
+        let (bytes, gear) =
+            exchange(&self.host, self.peer, Some(self.process.clone()), read).await?;
+        let len = bytes.len() as u64;
+        let count = move |cluster: &mut Cluster| {
+            *cluster.network.image_bytes.entry(node).or_default() += len;
+        };
+        self.host.after(Duration::ZERO, count).await;
+        Ok((bytes.into(), gear))
+    }
+}
+
+/// Has `peer` do `work` after a round trip, in `process` if one is named.
+async fn exchange<T: Send + 'static>(
+    host: &SimHost,
+    peer: usize,
+    process: Option<Process>,
+    work: impl FnOnce(&Node, Status) -> Result<T> + Send + 'static,
+) -> Result<T, String> {
+    let node = host.node;
+    let answer = move |cluster: &mut Cluster| {
+        let (source, cuts) = (&cluster.nodes[peer], &cluster.network.cuts);
+        if source.paused || cuts.contains(&(node, peer)) || cuts.contains(&(peer, node)) {
+            return None;
+        }
+        let status = source.status().filter(|_| process.is_none_or(|it| it == source.process));
+        let Some(status) = status else { return Some(Err("its store is closed".into())) };
+        let done = work(source, status);
+        if let Some(request) = done.as_ref().err().and_then(Request::repairing) {
+            cluster.deliver(peer, Input::Request(request, Box::new(drop)));
+        }
+        Some(done.map_err(|error| error.to_string()))
+    };
+    let latency = host.after(Duration::ZERO, |cluster| cluster.network.latency).await;
+    match host.after(latency, answer).await {
+        Some(answer) => answer,
+        None => host.after(PING_TIMEOUT, |_| Err("it does not answer".into())).await,
+    }
+}

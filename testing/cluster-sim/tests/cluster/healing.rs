@@ -1,0 +1,204 @@
+//! A copy that is damaged or far behind heals with no operator, and in the room that it has.
+
+use rayon::prelude::*;
+use shardroot_cluster_sim::{Cluster, SHARDS, ms};
+use shardroot_replication::{Input, Request};
+use shardroot_sim::{Rng, Survival};
+use shardroot_store::format::Name;
+use shardroot_store::{Commit, Error, Store};
+
+use crate::{assert_stopped, await_commit, loaded};
+
+const KEYS: u32 = 600;
+const VALUE_BYTES: usize = 10_000;
+const DATA: u64 = KEYS as u64 * VALUE_BYTES as u64;
+
+fn manifest(cluster: &Cluster, node: usize) -> Name {
+    let names = cluster.nodes[node].machine.disk().names();
+    names.into_iter().filter(|name| matches!(name, Name::Manifest(_))).max().unwrap()
+}
+
+fn is_dismantled(cluster: &Cluster, node: usize) -> bool {
+    cluster.nodes[node].machine.disk().size(Name::Dismantled.path()).is_some()
+}
+
+fn fetched(cluster: &Cluster, node: usize) -> u64 {
+    cluster.network.image_bytes.get(&node).copied().unwrap_or(0)
+}
+
+fn put(cluster: &mut Cluster, key: u32, rng: &mut Rng) {
+    let value = Vec::from_iter(std::iter::repeat_with(|| rng.u8(..)).take(VALUE_BYTES));
+    if let Some(store) = cluster.leader().and_then(|leader| cluster.nodes[leader].store()) {
+        store.submit(Commit::new().put(key % SHARDS, key.to_string(), value), drop);
+    }
+}
+
+fn overwrite_all(cluster: &mut Cluster) {
+    let mut rng = cluster.world.rng();
+    for key in 0..KEYS {
+        put(cluster, key, &mut rng);
+        cluster.run_for(ms(if key % 100 == 0 { 3000 } else { 20 }));
+    }
+    cluster.run_for(ms(10_000));
+}
+
+/// Node 2 is stopped, with a disk of `capacity`, and all of its data has been overwritten since.
+fn with_a_laggard(seed: u64, capacity: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    (cluster.options.history, cluster.fetching.request_bytes) = (Some(0), 8 << 10);
+    cluster.nodes[2].machine.disk().set_capacity(capacity);
+    cluster.create();
+    overwrite_all(&mut cluster);
+    cluster.await_health();
+    cluster.stop(2);
+    overwrite_all(&mut cluster);
+    // A leader keeps recent entries in memory.
+    (0..2).for_each(|node| cluster.stop(node));
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.wait_for("a leader", |cluster| cluster.leader().is_some());
+    cluster
+}
+
+/// Requires that the partition becomes healthy, with every key alike on all nodes.
+fn assert_healed(cluster: &mut Cluster) {
+    cluster.await_health();
+    cluster.run_for(ms(2000));
+    let [first, second, third] = [0, 1, 2].map(|node| {
+        assert_eq!(cluster.ask(node, Input::Read), Ok(()));
+        let disk = cluster.nodes[node].machine.disk();
+        assert!(!disk.files().iter().any(|file| file.starts_with("staging")));
+        let store = cluster.nodes[node].store().unwrap();
+        let get = |key: u32| store.get(key % SHARDS, key.to_string().as_bytes()).unwrap().unwrap();
+        Vec::from_iter((0..KEYS).map(get))
+    });
+    assert!(first == second && second == third);
+}
+
+#[test]
+fn a_damaged_manifest_heals_after_a_restart_of_all() {
+    for victim in 0..3 {
+        let (mut cluster, nodes) = loaded(21);
+        nodes.into_iter().for_each(|node| cluster.stop(node));
+        let (victim, other) = (nodes[victim], nodes[(victim + 1) % 3]);
+        cluster.wreck(victim, manifest(&cluster, victim));
+        [victim, other].into_iter().for_each(|node| cluster.start(node));
+        cluster.run_for(ms(3000));
+        let (why, others) = (cluster.nodes[victim].waiting(), cluster.nodes[other].waiting());
+        assert!(why.contains("manifest is damaged") && !why.contains("force-recover"), "{why}");
+        assert!(!others.contains(&cluster.nodes[victim].config.me.to_string()), "{others}");
+        assert!(cluster.request(victim, Request::Create(cluster.members())).is_err());
+
+        nodes.into_iter().for_each(|node| cluster.start(node));
+        await_commit(&mut cluster);
+        cluster.finish();
+        assert_eq!(cluster.counts["images installed"], 1);
+    }
+}
+
+#[test]
+fn two_damaged_copies_are_two_lost_disks_and_are_left_as_they_are() {
+    let (mut cluster, nodes @ [whole, damaged @ ..]) = loaded(22);
+    nodes.into_iter().for_each(|node| cluster.stop(node));
+    damaged.into_iter().for_each(|node| cluster.wreck(node, manifest(&cluster, node)));
+    let names = |cluster: &Cluster| damaged.map(|node| cluster.nodes[node].machine.disk().names());
+    let before = names(&cluster);
+    nodes.into_iter().for_each(|node| cluster.start(node));
+    assert_stopped(&mut cluster);
+    assert_eq!(names(&cluster), before);
+    let why = cluster.nodes[whole].waiting();
+    assert!(why.contains("empty or damaged") && why.contains("force-recover"), "{why}");
+
+    assert_eq!(cluster.request(whole, Request::ForceRecover), Ok(()));
+    cluster.await_health();
+}
+
+#[test]
+fn a_node_that_was_away_catches_up_on_a_disk_that_its_peers_fit_on() {
+    let mut cluster = with_a_laggard(5, DATA * 7 / 4);
+    cluster.start(2);
+    cluster.wait_for("the old copy to go", |cluster| is_dismantled(cluster, 2));
+    assert_healed(&mut cluster);
+    assert!(fetched(&cluster, 2) < cluster.nodes[0].machine.disk().used());
+}
+
+#[test]
+fn a_node_with_room_keeps_its_old_copy_until_the_new_one_is_whole() {
+    let mut cluster = with_a_laggard(5, DATA * 4);
+    cluster.start(2);
+    cluster.wait_for("an image", |cluster| {
+        assert!(!is_dismantled(cluster, 2));
+        cluster.counts.contains_key("images installed")
+    });
+    assert_healed(&mut cluster);
+}
+
+#[test]
+fn a_node_that_gave_up_its_old_copy_is_no_lost_disk() {
+    let mut cluster = with_a_laggard(6, DATA * 7 / 4);
+    cluster.start(2);
+    cluster.wait_for("the old copy to go", |cluster| is_dismantled(cluster, 2));
+    (0..3).for_each(|node| cluster.power_loss(node, Survival::Nothing));
+    let env = cluster.nodes[2].machine.process().env();
+    let opened = Store::open_replica(env, cluster.options.clone(), drop);
+    assert!(matches!(opened, Err(Error::Unavailable(why)) if why.contains("given up files")));
+
+    cluster.empty_disk(0);
+    (0..3).for_each(|node| cluster.start(node));
+    assert_healed(&mut cluster);
+}
+
+#[test]
+fn a_disk_that_cannot_hold_the_new_copy_keeps_the_old_one_and_says_so() {
+    let mut cluster = with_a_laggard(7, DATA * 7 / 4);
+    let mut rng = cluster.world.rng();
+    for key in KEYS..2 * KEYS {
+        put(&mut cluster, key, &mut rng);
+        cluster.run_for(ms(20));
+    }
+    cluster.start(2);
+    cluster.wait_for("a reason", |cluster| cluster.nodes[2].why_closed.contains("lacks room"));
+    cluster.run_for(ms(10_000));
+    assert!(!is_dismantled(&cluster, 2));
+    cluster.nodes[2].machine.disk().set_capacity(DATA * 4);
+    assert_healed(&mut cluster);
+}
+
+/// A fault comes with each third of the data, so a fetch that started again would never end.
+#[test]
+fn a_fetch_keeps_its_progress_through_every_kind_of_interruption() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let is_tight = seed % 2 == 0;
+        let mut cluster = with_a_laggard(seed, if is_tight { DATA * 2 } else { DATA * 8 });
+        if seed % 4 > 1 {
+            cluster.empty_disk(2);
+            cluster.nodes[2].machine.disk().set_capacity(DATA * 2);
+        }
+        cluster.fetching.rate = DATA / 20;
+        (cluster.options.history, cluster.fetching.request_bytes) = (Some(256 << 10), 1 << 10);
+        cluster.start(2);
+        let (mut rng, mut faults) = (cluster.world.rng(), 0);
+        let is_back = |it: &Cluster| it.nodes[2].status().is_some_and(|status| status.trusted);
+        while !is_back(&cluster) {
+            put(&mut cluster, rng.u32(..KEYS), &mut rng);
+            cluster.run_for(ms(300));
+            assert!(fetched(&cluster, 2) < 4 * DATA, "seed {seed} starts again and again");
+            if fetched(&cluster, 2) < (faults + 1) * DATA / 3 {
+                continue;
+            }
+            faults += 1;
+            let source = cluster.leader().unwrap_or(0);
+            match (seed + faults) % 4 {
+                0 => cluster.power_loss(2, Survival::Random),
+                1 => cluster.stop(source),
+                2 => cluster.network.cuts.extend([(2, source)]),
+                _ => cluster.pause(source),
+            }
+            cluster.run_for(ms(2500));
+            cluster.network.cuts.clear();
+            cluster.resume(source);
+            (0..3).for_each(|node| cluster.start(node));
+        }
+        assert!(faults >= 2, "seed {seed} was not interrupted");
+        assert_healed(&mut cluster);
+    });
+}
