@@ -31,7 +31,7 @@ impl Usage {
     }
 
     /// What was used after `earlier`. `None` if the counts went back, as after a restart.
-    pub(crate) fn since(self, earlier: Self) -> Option<Self> {
+    pub fn since(self, earlier: Self) -> Option<Self> {
         Some(Self {
             cpu: self.cpu.checked_sub(earlier.cpu)?,
             written_bytes: self.written_bytes.checked_sub(earlier.written_bytes)?,

@@ -2,26 +2,52 @@
 //!
 //!     cargo bench -p shardroot --bench cluster -- faults [SECONDS [SCENARIO...]]
 //!     cargo bench -p shardroot --bench cluster -- fleet NODES [tls]
+//!     cargo bench -p shardroot --bench cluster -- pinned --help
 
 mod faults;
 mod fleet;
+mod pinned;
 #[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../../tests/cli/fleet/rig.rs"]
 mod rig;
 #[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../../tests/cli/support.rs"]
 mod support;
+mod trial;
 
 use std::fs;
 use std::time::Duration;
 
+use clap::Parser;
+
+#[derive(Parser)]
+enum Benchmark {
+    /// What each kind of fault costs the standard load
+    Faults {
+        #[arg(default_value = "10")]
+        seconds: u64,
+        scenarios: Vec<String>,
+    },
+    /// Many nodes with little to do
+    Fleet {
+        #[arg(default_value = "30")]
+        nodes: usize,
+        #[arg(value_parser = ["tls"])]
+        tls: Option<String>,
+    },
+    /// Three copies, each held to a few cores, with 1 ms added to every fsync
+    Pinned(pinned::Args),
+}
+
 fn main() {
-    let args: Vec<_> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
-    let number = |usual| args.get(1).map_or(usual, |text| text.parse().expect("a number"));
-    match args.first().map_or("faults", String::as_str) {
-        "faults" => faults::run(number(10), args.get(2..).unwrap_or_default()),
-        "fleet" => fleet::run(number(30) as usize, args.get(2).is_some_and(|it| it == "tls")),
-        other => panic!("no benchmark `{other}`: there are `faults` and `fleet`"),
+    let mut args: Vec<_> = std::env::args().filter(|arg| arg != "--bench").collect();
+    if args.len() == 1 {
+        args.push("faults".into());
+    }
+    match Benchmark::parse_from(args) {
+        Benchmark::Faults { seconds, scenarios } => faults::run(seconds, &scenarios),
+        Benchmark::Fleet { nodes, tls } => fleet::run(nodes, tls.is_some()),
+        Benchmark::Pinned(args) => pinned::run(args),
     }
 }
 

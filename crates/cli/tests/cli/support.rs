@@ -60,8 +60,13 @@ pub struct Cluster {
 
 /// The binary, with these arguments.
 pub fn shardroot(args: impl IntoIterator<Item: AsRef<OsStr>>) -> Call {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_shardroot"));
-    command.args(args).stdin(Stdio::piped()).stdout(Stdio::piped());
+    program(env!("CARGO_BIN_EXE_shardroot")).args(args)
+}
+
+/// Any program.
+pub fn program(name: &str) -> Call {
+    let mut command = Command::new(name);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped());
     Call { command, input: Vec::new() }
 }
 

@@ -25,6 +25,8 @@ pub struct Rig {
     running: BTreeMap<usize, Running>,
     /// For the nodes that start from now on.
     pub flags: Vec<String>,
+    /// Gives the command, short of its arguments, that runs a machine's node.
+    pub binary: Box<dyn Fn(usize) -> Call + Send + Sync>,
     base_port: u16,
     home: TempDir,
 }
@@ -44,6 +46,7 @@ impl Rig {
         let mut rig = Self {
             running: BTreeMap::new(),
             flags: flags.iter().map(|&flag| flag.to_owned()).collect(),
+            binary: Box::new(|_| shardroot([""; 0])),
             base_port: NEXT_PORT.fetch_add(machines.max(16) as u16, Ordering::Relaxed),
             home: TempDir::new().unwrap(),
         };
@@ -71,7 +74,7 @@ impl Rig {
 
     /// The `serve` command of a machine, short of its directory and cluster.
     pub fn serve(&self, machine: usize) -> Call {
-        shardroot(["serve", "--listen", &self.addr(machine)]).args(&self.flags)
+        (self.binary)(machine).args(["serve", "--listen", &self.addr(machine)]).args(&self.flags)
     }
 
     /// Starts machines all at once, and waits until they listen.
