@@ -64,19 +64,19 @@ impl Core {
 
         // The next open of a cleanly closed store does not look for booked space.
         while self.logs.cancel_a_booking() {}
-        let untouched = self.checkpointer.published().manifest.closed && !self.needs_checkpoint();
+        let untouched = self.published().manifest.closed && !self.checkpointer.is_needed();
         // Reused segments hold old records, which the next open would have to clear.
         let blanked = match untouched || stuck {
             true => Ok(()),
-            false => self.segments.drop_reusable().and_then(|()| self.blank_spares()),
+            false => self.segments.drop_reusable().and_then(|()| self.reclaimer.blank_spares()),
         };
         let clean = blanked.is_ok() && !stuck && all_saved && self.ledger.lock().all_returned();
         let core = self.clone();
-        self.last_checkpoint(clean, Box::new(move |result| core.closed(blanked.and(result))));
+        self.checkpointer.last(clean, Box::new(move |result| core.closed(blanked.and(result))));
     }
 
     fn closed(&self, result: Result<()>) {
-        self.abandon_compactions();
+        self.maintenance.abandon_compactions();
         self.logs.release_all();
         self.files.forget_all();
         self.watermark.lock().take();

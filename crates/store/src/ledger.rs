@@ -5,9 +5,9 @@ use std::collections::{HashMap, VecDeque};
 use bytes::Bytes;
 
 use crate::catalog::Catalog;
-use crate::checkpoint::Garbage;
 use crate::format::record::{Place, Position, Record};
 use crate::format::{Digest, Name};
+use crate::reclaim::Garbage;
 use crate::tree::TableSet;
 use crate::{Cause, CommitError, Identity, Outcome, Receipt, Root, Seq, ShardId};
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::checkpoint::Held;
 use crate::core::Core;
 use crate::disk::Space;
 use crate::format::record::Record;
+use crate::reclaim::Held;
 use crate::{CommitError, Head, Outcome, Seq};
 
 /// A store's state and counters. The counters start at 0 when it is opened.

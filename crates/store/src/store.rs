@@ -230,6 +230,11 @@ impl Store {
         self.core.stats()
     }
 
+    /// The account of the memory that peers, readers and watchers make this process hold.
+    pub fn memory(&self) -> &crate::Memory {
+        &self.core.governor.memory
+    }
+
     /// The value for [`Identity::fence`](crate::Identity::fence). It changes whenever the store
     /// may have lost its memory of conflicts and refusals: at each open, and in each term.
     pub fn fence(&self) -> u64 {
@@ -246,7 +251,7 @@ impl Store {
     pub fn checkpoint(&self) -> Result<()> {
         may_wait()?;
         let (sender, receiver) = oneshot::channel();
-        self.core.request_checkpoint(Box::new(|result| drop(sender.send(result))));
+        self.core.checkpointer.request(Box::new(|result| drop(sender.send(result))));
         self.core.env.wait(receiver).unwrap_or_else(|| Err(Error::closed()))
     }
 

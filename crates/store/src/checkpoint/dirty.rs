@@ -13,10 +13,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::core::Core;
+use super::Checkpointer;
 use crate::disk::STEP_BYTES;
 use crate::env::Pool;
 use crate::log::Unsent;
+use crate::shared::Part;
 
 /// Each dirty log gets a turn this often. A page that is not used for a second or two can be
 /// next in line for reclaim.
@@ -34,27 +35,27 @@ const BOOK_BYTES: RangeInclusive<u64> = 256 << 10..=4 << 20;
 /// Fewer dirty logs than this are soon written, even all at once.
 const MANY_LOGS: u64 = 256;
 
-impl Core {
+impl Checkpointer {
     /// Goes round the dirty logs for as long as there are any.
     pub(super) fn tend_logs_soon(self: &Arc<Self>) {
-        self.spawn_after(ROUND / SLICES, Pool::Checkpoint, |core| {
-            core.tend_logs();
-            if core.logs.dirty_shards() > 0 {
-                core.tend_logs_soon();
+        self.spawn_after(ROUND / SLICES, Pool::Checkpoint, |this| {
+            this.tend_logs();
+            if this.shared.logs.dirty_shards() > 0 {
+                this.tend_logs_soon();
             } else {
-                core.checkpointer.schedule.lock().tending = false;
+                this.schedule.lock().tending = false;
             }
         });
     }
 
     fn tend_logs(&self) {
         let (mut room, books) = (SLICE_BYTES, self.should_book());
-        for _ in 0..self.logs.dirty_shards().div_ceil(SLICES as usize).min(SLICE_SHARDS) {
-            for mut log in self.logs.next_dirty() {
+        for _ in 0..self.shared.logs.dirty_shards().div_ceil(SLICES as usize).min(SLICE_SHARDS) {
+            for mut log in self.shared.logs.next_dirty() {
                 let size = log.range.end;
                 if books && log.is_growing && size > log.booked {
                     let ahead = (7 * size).clamp(*BOOK_BYTES.start(), *BOOK_BYTES.end());
-                    self.logs.book(&log, size + ahead);
+                    self.shared.logs.book(&log, size + ahead);
                 }
                 room -= self.send_ripe(&mut log, room);
                 log.keep_cached();
@@ -67,18 +68,10 @@ impl Core {
 
     /// Whether the load has lasted into a checkpoint, on a disk that will not miss the space.
     fn should_book(&self) -> bool {
-        let logs = self.logs.dirty_shards() as u64;
+        let logs = self.shared.logs.dirty_shards() as u64;
         logs >= MANY_LOGS
-            && !self.checkpointer.schedule.lock().spread.is_zero()
-            && self.space.look().spare().bytes / 4 > logs * BOOK_BYTES.start()
-    }
-
-    /// Gives back booked space for as long as the store is idle. A low disk gets all of it, or it
-    /// would be low again a moment later.
-    pub(super) fn cancel_bookings(&self) {
-        let was_low = self.space.look().is_low();
-        let is_due = || (was_low || self.is_idle()) && !self.is_closing();
-        while is_due() && self.logs.cancel_a_booking() {}
+            && !self.reclaimer.spread().is_zero()
+            && self.shared.space.look().spare().bytes / 4 > logs * BOOK_BYTES.start()
     }
 
     /// Sends up to `room` bytes that need wait no longer, and says how many.
@@ -87,7 +80,7 @@ impl Core {
         let ripe = if log.is_growing { end - end % SEND_BYTES } else { end }.min(start + room);
         while log.range.start < ripe {
             let end = ripe.min(log.range.start + STEP_BYTES);
-            if let Err(error) = self.logs.send(log, end) {
+            if let Err(error) = self.shared.logs.send(log, end) {
                 tracing::warn!(%error, "the next checkpoint will write this log again");
                 break;
             }

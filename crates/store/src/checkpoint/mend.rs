@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use crate::catalog::Catalog;
-use crate::core::Core;
 use crate::disk::{Handle, STEP_BYTES};
 use crate::format::entry;
 use crate::format::record::Position;
 use crate::layout::Copies;
 use crate::log::Reader;
+use crate::shared::Shared;
 use crate::{Result, Seq, ShardId};
 
 /// Adjacent copies are written together, up to this size.
@@ -17,7 +17,7 @@ const WRITE_BYTES: usize = 1 << 20;
 
 /// The log files that gained carried parts between two catalogs.
 pub(super) struct Mender {
-    core: Arc<Core>,
+    shared: Arc<Shared>,
     files: Vec<(ShardId, Seq, Range<u64>)>,
     records: Range<Position>,
     /// Found only if some file needs them, which takes an error, an eviction or a restart.
@@ -32,7 +32,7 @@ pub(super) struct Progress {
 }
 
 impl Mender {
-    pub fn new(core: Arc<Core>, from: &Catalog, to: &Catalog) -> Self {
+    pub fn new(shared: Arc<Shared>, from: &Catalog, to: &Catalog) -> Self {
         let mut files = Vec::new();
         for (shard, state) in to.changed_since(from) {
             for log in &state.logs {
@@ -44,7 +44,7 @@ impl Mender {
                 )));
             }
         }
-        Self { core, files, records: *from.position()..*to.position(), copies: OnceLock::new() }
+        Self { shared, files, records: *from.position()..*to.position(), copies: OnceLock::new() }
     }
 
     /// Where each file starts.
@@ -64,7 +64,7 @@ impl Mender {
     /// Takes a file a step toward being durable, and gives `None` once it is.
     pub fn step(&self, progress: Progress) -> Result<Option<Progress>> {
         let (shard, log, ref range) = self.files[progress.file];
-        self.core.logs.take_turn(shard, log, |file, trusted_from| {
+        self.shared.logs.take_turn(shard, log, |file, trusted_from| {
             let size = file.size()?;
             // Up to the present end, since the sync will also write what was appended since.
             if range.start < trusted_from {
@@ -78,7 +78,7 @@ impl Mender {
                 file.write_back(progress.sent..sent)?;
                 return Ok(Some(Progress { sent, ..progress }));
             }
-            self.core.logs.note_sent(shard, log, size);
+            self.shared.logs.note_sent(shard, log, size);
             file.sync().map(|()| None)
         })
     }
@@ -93,7 +93,7 @@ impl Mender {
                 file.write(&run, start)?;
                 (start, run) = (copy.offset, Vec::new());
             }
-            let bytes = self.core.files.read(copy.source)?;
+            let bytes = self.shared.files.read(copy.source)?;
             entry::check(&bytes, shard, 0)
                 .map_err(|_| copy.source.file.damaged("a carried copy fails its checks"))?;
             run.extend(bytes);
@@ -102,10 +102,8 @@ impl Mender {
     }
 
     fn find_copies(&self) -> Result<Copies> {
-        let mut reader = Reader::new(
-            self.core.files.clone(),
-            &self.core.checkpointer.published().manifest.overview,
-        );
+        let mut reader =
+            Reader::new(self.shared.files.clone(), &self.shared.published().manifest.overview);
         let (mut copies, mut position) = (Copies::default(), self.records.start);
         while position.index < self.records.end.index {
             let (record, _) = reader.next_saved(&position)?;

@@ -5,13 +5,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::mend::{Mender, Progress};
-use super::{Done, Garbage, Published};
+use super::{Checkpointer, Done};
 use crate::Result;
 use crate::catalog::Catalog;
-use crate::core::Core;
 use crate::env::Pool;
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
+use crate::reclaim::Garbage;
+use crate::shared::Published;
 
 /// Shard logs are stepped in groups, and a record's sync may queue behind a whole one. So groups
 /// are as small as they can be if one starts this often.
@@ -24,7 +25,7 @@ const HURRIED_GROUP: usize = 64;
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Run {
-    core: Arc<Core>,
+    checkpointer: Arc<Checkpointer>,
     base: Arc<Published>,
     catalog: Catalog,
     vouched: u64,
@@ -46,10 +47,16 @@ pub(super) struct Run {
 
 impl Run {
     /// Checkpoints all that has been returned, and then answers `requests`.
-    pub fn start(core: Arc<Core>, closed: bool, requests: Vec<Done>, spread: Duration) {
-        let base = core.checkpointer.published();
-        let mut ledger = core.ledger.lock();
-        ledger.catalog.age(&*core.env.clock);
+    pub fn start(
+        checkpointer: Arc<Checkpointer>,
+        closed: bool,
+        requests: Vec<Done>,
+        spread: Duration,
+    ) {
+        let shared = checkpointer.shared.clone();
+        let base = shared.published();
+        let mut ledger = shared.ledger.lock();
+        ledger.catalog.age(&*shared.env.clock);
         let catalog = ledger.catalog.clone();
         let (vouched, version, log_bytes) =
             (ledger.saved().index, ledger.version, ledger.log_bytes);
@@ -57,10 +64,10 @@ impl Run {
         ledger.retired_bytes = 0;
         drop(ledger);
 
-        let mender = Arc::new(Mender::new(core.clone(), &base.catalog, &catalog));
+        let mender = Arc::new(Mender::new(shared.clone(), &base.catalog, &catalog));
         let run = Self {
-            started: core.now(),
-            core,
+            started: shared.now(),
+            checkpointer,
             base,
             catalog,
             vouched,
@@ -80,7 +87,7 @@ impl Run {
 
     /// Takes a group of logs one step on, and then pauses, so that the disk has room for records.
     fn sync_group(mut self) {
-        let core = self.core.clone();
+        let shared = self.checkpointer.shared.clone();
         let hurry = self.must_hurry();
         let size = if hurry { HURRIED_GROUP } else { self.paced_group() };
         let group = self.unsynced.split_off(self.unsynced.len().saturating_sub(size));
@@ -92,39 +99,43 @@ impl Run {
         let share = if hurry { 0.0 } else { (self.taken as f64 / self.steps as f64).min(1.0) };
         let (mender, until) = (self.mender.clone(), self.started + self.spread.mul_f64(share));
         let (count, work) = (group.len(), move |at| mender.step(group[at]));
-        core.env.fan_out(Pool::Checkpoint, core.sync_width, count, work, move |results| {
+        shared.env.fan_out(Pool::Checkpoint, shared.sync_width, count, work, move |results| {
             match results.into_iter().collect::<Result<Vec<_>>>() {
                 Ok(stepped) => self.unsynced.extend(stepped.into_iter().flatten()),
                 Err(error) => return self.end(Err(error)),
             }
-            let core = self.core.clone();
-            let pause = until.saturating_sub(core.now()).min(LONGEST_PAUSE);
-            let pause = if hurry { pause } else { pause.max(core.congestion.left(core.now())) };
-            core.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_group());
+            let shared = self.checkpointer.shared.clone();
+            let pause = until.saturating_sub(shared.now()).min(LONGEST_PAUSE);
+            let pause = if hurry {
+                pause
+            } else {
+                pause.max(shared.governor.congestion.left(shared.now()))
+            };
+            shared.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_group());
         });
     }
 
     fn must_hurry(&self) -> bool {
-        let core = &self.core;
-        let is_late =
-            core.replay_bytes() > 2 * core.checkpoint_bytes() || core.needs_checkpoint_for_room();
-        let is_awaited = !core.checkpointer.schedule.lock().requests.is_empty();
-        self.spread.is_zero() || is_late || is_awaited || core.is_idle() || core.is_closing()
+        let shared = &self.checkpointer.shared;
+        let is_late = shared.replay_bytes() > 2 * shared.checkpoint_bytes()
+            || shared.needs_checkpoint_for_room();
+        let is_awaited = !self.checkpointer.schedule.lock().requests.is_empty();
+        self.spread.is_zero() || is_late || is_awaited || shared.is_idle() || shared.is_closing()
     }
 
     fn paced_group(&self) -> usize {
         let size = (self.steps as f64 * GROUP_GAP.div_duration_f64(self.spread)).ceil() as usize;
-        let is_overdue = self.core.now() > self.started + self.spread;
+        let is_overdue = self.checkpointer.shared.now() > self.started + self.spread;
         size.max(if is_overdue { OVERDUE_GROUP } else { 1 })
     }
 
     fn publish(&self) -> Result<Option<Manifest>> {
-        let (core, base) = (&self.core, &self.base);
+        let (shared, base) = (&self.checkpointer.shared, &self.base);
         let unchanged = self.version == base.version && self.vouched <= base.manifest.vouched;
         if unchanged && (base.manifest.closed || !self.closed) {
             return Ok(None);
         }
-        core.logs.sync_cuts()?;
+        shared.logs.sync_cuts()?;
         let (mut new_logs, mut new_tables) = (false, false);
         for (shard, state) in self.catalog.changed_since(&base.catalog) {
             let old = base.catalog.shard(shard);
@@ -133,12 +144,12 @@ impl Run {
         }
         for (dir, changed) in [(Dir::Logs, new_logs), (Dir::Tables, new_tables)] {
             if changed {
-                core.files.sync_dir(dir)?;
+                shared.files.sync_dir(dir)?;
             }
         }
 
         // A publish that fails may still take effect, so its number is never used again.
-        let mut schedule = core.checkpointer.schedule.lock();
+        let mut schedule = self.checkpointer.schedule.lock();
         let generation = schedule.next_generation;
         schedule.next_generation += 1;
         drop(schedule);
@@ -146,74 +157,67 @@ impl Run {
             Manifest::of(&self.catalog, generation, Some((&base.manifest, &base.catalog)));
         manifest.closed = self.closed;
         manifest.vouched = self.vouched.max(base.manifest.vouched);
-        manifest.next_table = core.next_table.load(Ordering::SeqCst);
-        core.checkpointer.reclaimer.lock().add_manifest(&manifest);
-        manifest.publish(&core.files, &pages)?;
+        manifest.next_table = shared.next_table.load(Ordering::SeqCst);
+        self.checkpointer.reclaimer.add_manifest(&manifest);
+        manifest.publish(&shared.files, &pages)?;
         Ok(Some(manifest))
     }
 
     fn end(mut self, result: Result<Option<Manifest>>) {
-        let (core, spread) = (self.core.clone(), self.spread);
+        let (checkpointer, spread) = (self.checkpointer.clone(), self.spread);
+        let (shared, reclaimer) = (&checkpointer.shared, &checkpointer.reclaimer);
         let failure = match result {
             Ok(None) => None,
             Ok(Some(manifest)) => {
                 let Run { catalog, version, log_bytes, retired, .. } = self;
                 let published = Published { manifest, catalog, version, log_bytes };
-                core.put_in_force(published, &self.base, retired);
+                checkpointer.put_in_force(published, &self.base, retired);
                 None
             }
             Err(error) => {
                 tracing::warn!(%error, "a checkpoint failed, and will be tried again");
                 if error.is_disk_full() {
-                    core.space.give_up_reserve();
+                    shared.space.give_up_reserve();
                 }
-                core.report(&error);
-                self.retired.iter_mut().for_each(|file| core.uncount(file));
-                core.ledger.lock().retired.append(&mut self.retired);
+                shared.report(&error);
+                self.retired.iter_mut().for_each(|file| file.uncount(&shared.space));
+                shared.ledger.lock().retired.append(&mut self.retired);
                 Some(error)
             }
         };
-        core.reclaim(spread);
-        let mut schedule = core.checkpointer.schedule.lock();
+        reclaimer.run(spread);
+        let mut schedule = checkpointer.schedule.lock();
         schedule.running = false;
-        schedule.checkpoints.ended(failure.is_none(), core.now());
+        schedule.checkpoints.ended(failure.is_none(), shared.now());
         let more = !schedule.requests.is_empty();
         drop(schedule);
         for done in self.requests {
             done(failure.clone().map_or(Ok(()), Err));
         }
-        if core.space.level().is_low() && !core.is_closing() {
-            core.poke_planner();
+        if shared.space.level().is_low() && !shared.is_closing() {
+            checkpointer.on_room.get().iter().for_each(|listener| listener());
         }
         if more {
-            core.tick_checkpoints();
+            checkpointer.tick();
         }
     }
 }
 
-impl Core {
+impl Checkpointer {
     /// Moves on from `base` to a manifest that is now durable.
     fn put_in_force(&self, published: Published, base: &Published, retired: Vec<Garbage>) {
-        let (checkpointer, position) = (&self.checkpointer, *published.catalog.position());
-        self.counters.checkpointed();
-        self.space.keep_for_checkpoint(published.manifest.page_bytes());
+        let position = *published.catalog.position();
+        self.shared.counters.checkpointed();
+        self.shared.space.keep_for_checkpoint(published.manifest.page_bytes());
         // A flushed log keeps its handle until now, since the checkpoint before this one may have
         // had to sync it, and through a new handle that would mean writing it again.
         for file in &retired {
             if let Name::Log { shard, first_seq } = file.name {
-                self.logs.retire(shard, first_seq);
+                self.shared.logs.retire(shard, first_seq);
             }
         }
-        self.segments.uncache(base.catalog.position().end.segment..position.end.segment);
-        // Held to the end, so that no segment expires while a tree still points into it.
-        let mut reclaimer = checkpointer.reclaimer.lock();
-        reclaimer.published(published.manifest.generation, retired);
-        *checkpointer.published.lock() = Arc::new(published);
-        let moved =
-            checkpointer.relocations.lock().take_if(|(needed, _)| *needed <= position.index);
-        for (shard, extents) in moved.into_iter().flat_map(|(_, shards)| shards) {
-            self.tree(shard).relocate(extents);
-        }
-        self.space.mend_reserve();
+        self.shared.segments.uncache(base.catalog.position().end.segment..position.end.segment);
+        self.reclaimer.publish(published, retired);
+        self.shared.space.mend_reserve();
     }
 }

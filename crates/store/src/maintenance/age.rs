@@ -2,17 +2,13 @@
 
 use std::time::Duration;
 
-use crate::core::Core;
+use crate::shared::Shared;
 use crate::{Seq, Store};
 
 /// A commit's age is noted up to this long after its date.
 const LAG: Duration = Duration::from_secs(1);
 
-impl Core {
-    pub fn seq_older_than(&self, age: Duration) -> Seq {
-        self.ledger.lock().catalog.age(&*self.env.clock).seq_older_than(age)
-    }
-
+impl Shared {
     /// A `seq` whose commits were made by a date, by their own dates and also by their ages.
     pub fn seq_at(&self, wall_micros: u64) -> Seq {
         let dated = self.ledger.lock().catalog.seq_at(wall_micros);

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 
+use super::Maintenance;
 use super::planner::Planner;
 use crate::catalog::ShardState;
-use crate::core::Core;
 use crate::env::Pool;
+use crate::shared::Part;
 use crate::{Error, Result, Seq, ShardId, Store};
 
 /// How long replies that are on their way get to reach their callers, and the word of that to reach
@@ -63,49 +64,64 @@ impl Store {
     /// returns it.
     pub fn compact(&self, shard: Option<ShardId>) -> Result<Compacted> {
         crate::store::may_wait()?;
-        let core = &self.core;
+        let (core, maintenance) = (&self.core, &self.core.maintenance);
         if let Some(shard) = shard {
             crate::commit::check_key(shard, 0, core.info.shards).map_err(Error::Invalid)?;
         }
-        core.wait_until_returned(self.head().seq)?;
-        let before = core.sizes(shard);
+        maintenance.wait_until_returned(self.head().seq)?;
+        let before = maintenance.sizes(shard);
         let (done, finished) = oneshot::channel();
-        core.start_compaction(before.iter().map(|&(shard, seq, _)| (shard, seq)), done)?;
+        maintenance.start_compaction(before.iter().map(|&(shard, seq, _)| (shard, seq)), done)?;
         core.env.wait(finished).unwrap_or_else(|| Err(Error::closed()))?;
         // Once the store has closed, the commit log may be another writer's. Closing waits for
         // these guards, so none is held while this waits for a checkpoint.
         let open = || core.enter().ok_or_else(Error::closed);
-        open()?.end_segment()?;
+        open()?.reclaimer.end_segment()?;
         self.checkpoint()?;
         // Segments that wait to be reused still have their old records.
         open()?.segments.drop_reusable()?;
-        open()?.blank_spares()?;
+        open()?.reclaimer.blank_spares()?;
 
         let total = |sizes: &[(ShardId, Seq, u64)]| sizes.iter().map(|size| size.2).sum();
         Ok(Compacted {
             shards: before.len() as u64,
             bytes_before: total(&before),
-            bytes_after: total(&core.sizes(shard)),
-            held_by: core.holders(),
+            bytes_after: total(&maintenance.sizes(shard)),
+            held_by: self.holders(),
         })
+    }
+
+    fn holders(&self) -> Vec<String> {
+        let stats = self.stats();
+        let history = (stats.history_bytes > 0).then(|| {
+            let bytes = stats.history_bytes;
+            format!("history: {bytes} bytes of past commits, until they pass its limit (--history)")
+        });
+        let pins = (stats.pins > 0).then(|| {
+            let (pins, bytes) = (stats.pins, stats.pinned_bytes);
+            format!(
+                "readers: {bytes} bytes for {pins} pinned snapshots, until those readers finish"
+            )
+        });
+        history.into_iter().chain(pins).collect()
     }
 }
 
-impl Core {
+impl Maintenance {
     fn wait_until_returned(&self, seq: Seq) -> Result<()> {
-        let deadline = self.now() + RETURN_WAIT;
-        while self.returned.load(Ordering::SeqCst) < seq {
-            if self.is_closing() {
+        let deadline = self.shared.now() + RETURN_WAIT;
+        while self.shared.returned.load(Ordering::SeqCst) < seq {
+            if self.shared.is_closing() {
                 return Err(Error::closed());
-            } else if self.now() >= deadline {
+            } else if self.shared.now() >= deadline {
                 return Err(Error::Unavailable(format!(
                     "no commit is known to have returned seq {seq}, so observers still need what \
                      it replaced: make a commit, even an empty one, and compact again"
                 )));
             }
             let (wake, woken) = oneshot::channel();
-            self.env.spawn_after(RETURN_POLL, Pool::Wait, move || _ = wake.send(()));
-            self.env.wait(woken).ok_or_else(Error::closed)?;
+            self.shared.env.spawn_after(RETURN_POLL, Pool::Wait, move || _ = wake.send(()));
+            self.shared.env.wait(woken).ok_or_else(Error::closed)?;
         }
         Ok(())
     }
@@ -113,7 +129,7 @@ impl Core {
     /// Each written shard that `only` allows, with the `seq` of its last change and its size.
     fn sizes(&self, only: Option<ShardId>) -> Vec<(ShardId, Seq, u64)> {
         let catalog = {
-            let mut ledger = self.ledger.lock();
+            let mut ledger = self.shared.ledger.lock();
             ledger.absorb();
             ledger.catalog.clone()
         };
@@ -130,7 +146,7 @@ impl Core {
         shards: impl Iterator<Item = (ShardId, Seq)>,
         done: oneshot::Sender<Result<()>>,
     ) -> Result<()> {
-        let (mut planner, now) = (self.maintenance.planner.lock(), self.now());
+        let (mut planner, now) = (self.planner.lock(), self.shared.now());
         let _open = self.enter().ok_or_else(Error::closed)?;
         self.adopt_shards(&mut planner, now);
         let shards: BTreeMap<_, _> =
@@ -146,22 +162,7 @@ impl Core {
 
     /// Answers every waiting compaction: the store is closing.
     pub(crate) fn abandon_compactions(&self) {
-        self.maintenance.planner.lock().compactions.clear();
-    }
-
-    fn holders(&self) -> Vec<String> {
-        let stats = self.stats();
-        let history = (stats.history_bytes > 0).then(|| {
-            let bytes = stats.history_bytes;
-            format!("history: {bytes} bytes of past commits, until they pass its limit (--history)")
-        });
-        let pins = (stats.pins > 0).then(|| {
-            let (pins, bytes) = (stats.pins, stats.pinned_bytes);
-            format!(
-                "readers: {bytes} bytes for {pins} pinned snapshots, until those readers finish"
-            )
-        });
-        history.into_iter().chain(pins).collect()
+        self.planner.lock().compactions.clear();
     }
 }
 

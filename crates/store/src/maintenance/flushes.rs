@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::pace::Backoff;
 use super::policy::Budget;
+use crate::governor::Backoff;
 use crate::{Map, ShardId};
 
 #[derive(Default)]

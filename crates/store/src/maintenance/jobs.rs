@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 
+use super::Maintenance;
 use super::compact::Progress;
 use super::pace::Rest;
 use super::planner::{Job, Planner};
 use super::policy::Budget;
 use super::reviews::{self, Findings, Tolerance};
-use crate::core::Core;
 use crate::space::{Booking, NoRoom, Room};
 use crate::tree::{Merge, Output, TableMeta, TableSet, Unreviewed};
 use crate::{Error, Result, Seq, ShardId};
@@ -21,7 +21,7 @@ const LONGEST_STRETCH: Duration = Duration::from_millis(5);
 
 type Locked<'a> = MutexGuard<'a, Planner>;
 
-impl Core {
+impl Maintenance {
     pub(super) fn run_job(self: &Arc<Self>, mut job: Job) {
         let mut planner = match &mut job {
             Job::Flush(shard, seq, booking) => self.flush(*shard, *seq, booking),
@@ -33,11 +33,11 @@ impl Core {
     }
 
     fn flush(&self, shard: ShardId, seq: Seq, booking: &mut Booking) -> Locked<'_> {
-        let tree = self.tree(shard);
+        let tree = self.shared.tree(shard);
         let flushed = self.write_tables(shard, false, Rest::default(), Some(booking), |output| {
-            tree.flush(&self.forest, seq, output)
+            tree.flush(&self.shared.forest, seq, output)
         });
-        let mut planner = self.maintenance.planner.lock();
+        let mut planner = self.planner.lock();
         match flushed {
             Ok(run) => {
                 planner.tally.flushes += 1;
@@ -49,11 +49,15 @@ impl Core {
                 if has_ranges {
                     self.drop_expired(&mut planner, shard);
                 }
-                planner.flush_ended(shard, tree.status(&self.forest).weight, self.now());
+                planner.flush_ended(
+                    shard,
+                    tree.status(&self.shared.forest).weight,
+                    self.shared.now(),
+                );
             }
             Err(error) => {
                 planner.tally.failures += 1;
-                planner.flush_failed(shard, error, self.now());
+                planner.flush_failed(shard, error, self.shared.now());
             }
         }
         planner
@@ -61,9 +65,10 @@ impl Core {
 
     /// Drops the tables that range deletes have emptied. If this fails, a merge will.
     fn drop_expired(&self, planner: &mut Locked<'_>, shard: ShardId) {
-        let tree = self.tree(shard);
-        let expired =
-            MutexGuard::unlocked(planner, || self.attempt(shard, || tree.expired(&self.forest)));
+        let tree = self.shared.tree(shard);
+        let expired = MutexGuard::unlocked(planner, || {
+            self.attempt(shard, || tree.expired(&self.shared.forest))
+        });
         if let Some(ids) = expired.ok().filter(|ids| !ids.is_empty()) {
             let (old, flushed) = tree.tables();
             let new = old.dropping(&ids);
@@ -73,13 +78,13 @@ impl Core {
     }
 
     fn merge(&self, shard: ShardId, mut merge: Merge, rest: Rest) -> Locked<'_> {
-        let tree = self.tree(shard);
+        let tree = self.shared.tree(shard);
         let holds_most = merge.takes_oldest(&tree.tables().0);
         // Its booking is not spent: the inputs that it frees make that room good again.
         let step = self.write_tables(shard, holds_most, rest, None, |output| {
-            tree.merge_step(&self.forest, &merge, output)
+            tree.merge_step(&self.shared.forest, &merge, output)
         });
-        let mut planner = self.maintenance.planner.lock();
+        let mut planner = self.planner.lock();
         let progress = match step {
             Ok(stretch) => {
                 planner.tally.merged_bytes += stretch.written;
@@ -87,41 +92,46 @@ impl Core {
                 if merge.accepts(&stretch, &tables) {
                     self.install(&mut planner, shard, merge.apply(stretch, &tables), flushed);
                 } else {
-                    MutexGuard::unlocked(&mut planner, || stretch.discard(&self.forest, shard));
+                    MutexGuard::unlocked(&mut planner, || {
+                        stretch.discard(&self.shared.forest, shard)
+                    });
                 }
                 if merge.is_done() {
                     planner.tally.merges += 1;
                     planner.reviews.resume(shard);
                 }
-                planner.merges.stepped(shard, merge, self.now());
+                planner.merges.stepped(shard, merge, self.shared.now());
                 Progress::Merged
             }
             Err(error) => {
                 planner.tally.failures += 1;
                 let is_named = |table: &&TableMeta| matches!(&error, Error::Damaged { file, .. } if *file == table.name(shard).path());
                 let damaged = tree.tables().0.tables().find(is_named).map(|table| table.id);
-                planner.merges.fail(shard, &merge, damaged, self.now());
+                planner.merges.fail(shard, &merge, damaged, self.shared.now());
                 Progress::Failed(error)
             }
         };
-        planner.advance_compactions(shard, progress, self.now());
+        planner.advance_compactions(shard, progress, self.shared.now());
         planner
     }
 
     fn review(&self, shard: ShardId, flushed: Unreviewed) -> Locked<'_> {
-        let (started, least) = (self.now(), Budget(self.options.memory).least_garbage());
-        let tolerance = Tolerance::of(self.space.level());
+        let (started, least) =
+            (self.shared.now(), Budget(self.shared.options.memory).least_garbage());
+        let tolerance = Tolerance::of(self.shared.space.level());
         let enough = |bytes: u64| least.max(tolerance.unnoticed(bytes));
-        let survey = self.attempt(shard, || self.tree(shard).survey(&self.forest, flushed, enough));
-        let (mut planner, now) = (self.maintenance.planner.lock(), self.now());
+        let survey = self.attempt(shard, || {
+            self.shared.tree(shard).survey(&self.shared.forest, flushed, enough)
+        });
+        let (mut planner, now) = (self.planner.lock(), self.shared.now());
         if !matches!(survey, Ok(Some(_))) {
             planner.reviews.give_back(shard, flushed);
         }
         if matches!(survey, Err(Error::Io { .. })) {
             planner.reviews.defer(shard, now + reviews::DELAY);
         }
-        let is_idle = self.maintenance.is_idle(now);
-        let tables = self.tree(shard).tables().0;
+        let is_idle = self.has_rested(now);
+        let tables = self.shared.tree(shard).tables().0;
         // The shard's log counts as one file, which no merge saves.
         let spare_files =
             tables.depth().saturating_sub(1) as f64 / (tables.tables().count() + 1) as f64;
@@ -132,12 +142,11 @@ impl Core {
 
     /// The tree goes first: once the catalog has the new set, the old files may be removed.
     fn install(&self, planner: &mut Planner, shard: ShardId, tables: TableSet, flushed: Seq) {
-        let tree = self.tree(shard);
+        let tree = self.shared.tree(shard);
         if tree.tables() != (tables.clone(), flushed) {
-            tree.install(&self.forest, tables.clone(), flushed);
-            self.set_tables(shard, tables.clone(), flushed);
-            self.count_retired();
-            planner.merges.set_tables(shard, tables, flushed, self.now());
+            tree.install(&self.shared.forest, tables.clone(), flushed);
+            self.shared.set_tables(shard, tables.clone(), flushed);
+            planner.merges.set_tables(shard, tables, flushed, self.shared.now());
         }
     }
 
@@ -150,32 +159,37 @@ impl Core {
         booking: Option<&mut Booking>,
         work: impl Fn(&Output<'_>) -> Result<T>,
     ) -> Result<T> {
-        let budget = Budget(self.options.memory);
-        let level = self.space.level();
-        let usual = budget.table(self.tree(shard).tables().0.bytes(), level);
+        let budget = Budget(self.shared.options.memory);
+        let level = self.shared.space.level();
+        let usual = budget.table(self.shared.tree(shard).tables().0.bytes(), level);
         // On a disk that is nearly full, small steps free space where one large one would fail.
         let room = level.for_tables().bytes / 8;
         let booking = RefCell::new(booking);
         let wrote = |size| {
-            let is_over = self.space.look().has_too_many_tables();
+            let is_over = self.shared.space.look().has_too_many_tables();
             booking.borrow_mut().iter_mut().for_each(|it| it.spend(Room::file(size)));
             if is_over { Err(NoRoom::AtAll.into()) } else { Ok(()) }
         };
-        let resumed = Cell::new(self.now());
+        let resumed = Cell::new(self.shared.now());
         let pause = || {
-            let now = self.now();
+            let now = self.shared.now();
             let earned = (now - resumed.get()).min(LONGEST_STRETCH).mul_f64(rest.share);
-            let given = self.congestion.left(now).min(rest.gives_way_until.saturating_sub(now));
-            self.env.scheduler.rest(earned.max(given));
-            resumed.set(self.now());
+            let given = self
+                .shared
+                .governor
+                .congestion
+                .left(now)
+                .min(rest.gives_way_until.saturating_sub(now));
+            self.shared.env.scheduler.rest(earned.max(given));
+            resumed.set(self.shared.now());
         };
         let output = Output {
             pause: &pause,
             wrote: &wrote,
-            next_id: &|| self.new_table_id(),
+            next_id: &|| self.shared.new_table_id(),
             table_bytes: usual.min(room.max(usual / 64)),
             block_bytes: budget.block(holds_most),
-            cancelled: &self.closing,
+            cancelled: &self.shared.closing,
         };
         self.attempt(shard, || work(&output))
     }
@@ -184,13 +198,13 @@ impl Core {
     /// a file may only have been replaced, so it is done again.
     fn attempt<T>(&self, shard: ShardId, work: impl Fn() -> Result<T>) -> Result<T> {
         loop {
-            let before = self.tree(shard).tables().0;
+            let before = self.shared.tree(shard).tables().0;
             match work() {
                 Err(Error::Damaged { .. })
-                    if before.has_more_than(&self.tree(shard).tables().0) => {}
-                Err(error) if !self.is_closing() => {
+                    if before.has_more_than(&self.shared.tree(shard).tables().0) => {}
+                Err(error) if !self.shared.is_closing() => {
                     tracing::warn!(shard, %error, "background work failed, and will be tried again");
-                    self.report(&error);
+                    self.shared.report(&error);
                     return Err(error);
                 }
                 result => return result,

@@ -7,8 +7,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::pace::Backoff;
 use super::policy::{self, Budget};
+use crate::governor::Backoff;
 use crate::space::{Booking, NoRoom};
 use crate::tree::{Merge, Run, TableSet};
 use crate::{Map, Seq, ShardId};

@@ -1,4 +1,4 @@
-//! How fast things go: retries of failed work, and commits when the work is behind.
+//! How fast commits go when background work is behind.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,11 +15,6 @@ const MOST_PRESSURE: f64 = 0.999;
 /// No batch is waited for longer than this, and the pressure is looked at again after each slice.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const SLICE: Duration = Duration::from_millis(2);
-
-/// Waits that double, from a tenth of a second to half a minute. Damage does not pass by itself,
-/// so there they go on to an hour.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Backoff(Duration);
 
 /// How much of the machine a flush or a merge leaves to commits. The default is none.
 #[derive(Clone, Copy, Default)]
@@ -52,14 +47,6 @@ pub(super) struct Throttle {
     charged_at: Duration,
     /// The logs' growth as of the last charge.
     grown: u64,
-}
-
-impl Backoff {
-    pub fn next(&mut self, is_damaged: bool) -> Duration {
-        let longest = Duration::from_secs(if is_damaged { 3600 } else { 30 });
-        self.0 = (2 * self.0).clamp(Duration::from_millis(100), longest);
-        self.0
-    }
 }
 
 /// How far `level` is through `range`, from 0 to 1.

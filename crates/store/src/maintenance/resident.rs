@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use crate::core::Core;
+use super::Maintenance;
 use crate::env::{Pool, trim_heap};
+use crate::shared::Part;
 
 /// How far above its budget a process is when the store has given up all that it will. It is short
 /// of the 128 MiB that are promised, since memory is looked at only now and then.
@@ -37,26 +38,28 @@ fn withheld(budget: u64, resident: u64, shards: u64) -> u64 {
     (4 * resident.saturating_sub(calm) + for_shards).min(budget / 2)
 }
 
-impl Core {
+impl Maintenance {
     pub(super) fn watch_resident(self: &Arc<Self>, now: Duration) {
-        let Some(resident) = self.options.resident.map(|resident| resident()) else { return };
-        let budget = self.options.memory;
-        let shards = self.maintenance.written_shards.load(Ordering::Relaxed);
+        let Some(resident) = self.shared.options.resident.map(|resident| resident()) else {
+            return;
+        };
+        let budget = self.shared.options.memory;
+        let shards = self.written_shards.load(Ordering::Relaxed);
         // A trim lowers the resident size at once. Spending that would bring on the next trim.
-        let peak = &self.maintenance.resident_peak;
+        let peak = &self.resident_peak;
         let recent = resident.max(peak.load(Ordering::Relaxed).saturating_sub(PEAK_DECAY));
         // More would withhold no more, and only take longer to forget.
         peak.store(recent.min(budget.saturating_add(ALLOWANCE)), Ordering::Relaxed);
-        self.forest.withhold(withheld(budget, recent, shards));
+        self.shared.forest.withhold(withheld(budget, recent, shards));
 
         // After a burst, the allocator may be holding on to far more than the store can give up.
-        let last_trim = &self.maintenance.last_trim;
+        let last_trim = &self.last_trim;
         let since = now.saturating_sub(Duration::from_micros(last_trim.load(Ordering::Relaxed)));
         if TRIMS.iter().any(|&(above, gap)| resident.saturating_sub(above) > budget && since >= gap)
         {
             last_trim.store(now.as_micros() as u64, Ordering::Relaxed);
-            self.spawn(Pool::Background, |core| {
-                core.forest.rebalance();
+            self.spawn(Pool::Background, |this| {
+                this.rebalance();
                 trim_heap();
             });
         }

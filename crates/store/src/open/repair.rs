@@ -12,13 +12,13 @@ use futures_channel::oneshot;
 use super::Recovery;
 use super::resume::Tail;
 use crate::catalog::{Catalog, ShardState};
-use crate::checkpoint::Garbage;
 use crate::disk::{Files, Mode};
 use crate::env::{Env, Pool};
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
 use crate::layout::Layout;
 use crate::log::{Remains, batch_of};
+use crate::reclaim::Garbage;
 use crate::{Error, Result};
 
 /// What the shard files have beyond the durable catalog.

@@ -4,7 +4,6 @@ use bytes::Bytes;
 
 use crate::Result;
 use crate::catalog::Catalog;
-use crate::core::Core;
 use crate::disk::Files;
 use crate::format::batch::Batch;
 use crate::format::record::Record;
@@ -12,6 +11,8 @@ use crate::layout::{Copies, Layout};
 use crate::ledger::Ledger;
 use crate::log::{ShardLogs, ShardTail, batch_of};
 use crate::pipeline::Flight;
+use crate::reclaim::Relocations;
+use crate::shared::Shared;
 use crate::tree::Tree;
 
 /// The end of the commit log, parted into what is saved and what is only durable.
@@ -66,23 +67,22 @@ impl Tail {
     }
 
     /// Gives each written shard its tree. None reads anything until it is first used.
-    pub fn plant_trees(&self, core: &Core) {
+    pub fn plant_trees(&self, shared: &Shared) -> Relocations {
         let mut relocations = Vec::new();
         for (shard, state) in self.saved.written() {
             let cold_log = self.copies.extents(shard, state);
             let tree = Tree::new(shard, state.tables.clone(), state.flushed_seq, cold_log);
-            core.trees[shard as usize].get_or_init(|| Box::new(tree));
+            shared.trees[shard as usize].get_or_init(|| Box::new(tree));
             if self.copies.of(shard).next().is_some() {
                 relocations.push((shard, Copies::default().extents(shard, state)));
             }
         }
-        *core.checkpointer.relocations.lock() =
-            (!relocations.is_empty()).then(|| (self.saved.position().index, relocations));
         for (batch, _) in &self.unsaved {
             for part in &batch.parts {
-                core.tree(part.shard).append(&core.forest, batch.entries(part));
+                shared.tree(part.shard).append(&shared.forest, batch.entries(part));
             }
         }
+        (!relocations.is_empty()).then(|| (self.saved.position().index, relocations))
     }
 
     /// Tells each shard's log where its next part goes.

@@ -9,16 +9,18 @@ use super::Opening;
 use super::repair::Repaired;
 use super::resume::Tail;
 use crate::Result;
-use crate::checkpoint::{Checkpointer, Garbage, Reclaimer};
-use crate::congestion::Congestion;
+use crate::checkpoint::Checkpointer;
 use crate::core::Core;
 use crate::format::Name;
 use crate::format::record::Place;
+use crate::governor::Governor;
 use crate::layout::Layout;
 use crate::log::{Segments, ShardLogs, Writer};
 use crate::maintenance::Maintenance;
 use crate::pipeline::{Pipeline, Role, State};
+use crate::reclaim::{Garbage, Reclaimer, Retained};
 use crate::replica::Recent;
+use crate::shared::{Published, Shared};
 use crate::stats::Counters;
 use crate::tree::Forest;
 use crate::watermark::Watermark;
@@ -42,14 +44,15 @@ impl Opening {
             }
         }
         space.keep_for_checkpoint(manifest.page_bytes());
-        let reclaimer = Reclaimer::open(&files, &manifest, orphans)?;
+        let retained = Retained::open(&files, &manifest, orphans)?;
         let watermark = Watermark::take(&files, ledger.returned(), info.epoch, (env.random)())?;
         recovery.took = env.clock.monotonic() - started;
 
-        let core = Arc::new(Core {
+        let next_table = AtomicU64::new(manifest.next_table);
+        let published = Published { manifest, catalog: checkpointed, version: 0, log_bytes: 0 };
+        let shared = Arc::new(Shared {
             info,
             epoch: AtomicU64::new(info.epoch),
-            recovery,
             segments,
             first_index: AtomicU64::new(first_index),
             logs,
@@ -57,32 +60,35 @@ impl Opening {
             sync_width: descriptors.syncs,
             forest: Forest::new(files.clone(), options.memory),
             trees: (0..info.shards).map(|_| OnceLock::new()).collect(),
-            next_table: AtomicU64::new(manifest.next_table),
+            next_table,
             visible: ledger.saved().head.into(),
             returned: AtomicU64::new(ledger.returned()),
-            deliveries: Default::default(),
             ledger: Mutex::new(ledger),
-            pipeline,
-            checkpointer: Checkpointer::new(manifest, checkpointed, reclaimer, started),
-            maintenance: Maintenance::new(
-                options.memory,
-                env.scheduler.cores(),
-                descriptors.syncs,
-                started,
-            ),
-            watermark: Mutex::new(Some(watermark)),
-            writer_lock: Mutex::new(Some(writer_lock)),
+            published: Mutex::new(Arc::new(published)),
+            writer: pipeline.writer.clone(),
+            governor: Governor::new(options.memory, started),
             events,
-            congestion: Congestion::default(),
             counters: Counters::default(),
-            closer: Mutex::default(),
             closing: AtomicBool::new(false),
             busy: AtomicUsize::new(0),
             files,
             options,
             env,
         });
-        tail.plant_trees(&core);
+        let reclaimer = Reclaimer::new(shared.clone(), retained, tail.plant_trees(&shared));
+        let checkpointer = Checkpointer::new(shared.clone(), reclaimer.clone(), started);
+        let core = Arc::new(Core {
+            maintenance: Maintenance::new(shared.clone(), checkpointer.clone(), started),
+            shared,
+            recovery,
+            deliveries: Default::default(),
+            pipeline,
+            checkpointer,
+            reclaimer,
+            watermark: Mutex::new(Some(watermark)),
+            writer_lock: Mutex::new(Some(writer_lock)),
+            closer: Mutex::default(),
+        });
         core.recovery.damaged.iter().for_each(|error| core.report(error));
         core.tick();
         Ok(core)

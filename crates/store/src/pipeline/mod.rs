@@ -57,7 +57,7 @@ pub(crate) struct Pipeline {
     // Each of these belongs to one stage, and to rollback, which runs alone.
     sequencer: Mutex<Sequencer>,
     hash_tree: Mutex<HashTree>,
-    pub writer: Mutex<Writer>,
+    pub writer: Arc<Mutex<Writer>>,
 }
 
 /// A batch on its way through the stages.
@@ -95,7 +95,7 @@ impl Pipeline {
             shown: Shown::new(hash_tree.shards()),
             sequencer: Mutex::new(Sequencer::new(last, hash_tree.shards())),
             hash_tree: Mutex::new(hash_tree),
-            writer: Mutex::new(writer),
+            writer: Arc::new(Mutex::new(writer)),
         }
     }
 }

@@ -60,7 +60,7 @@ impl Core {
         let result = files.iter().try_for_each(|file| file.sync(lane));
         let now = self.now();
         self.counters.synced(now - started);
-        self.congestion.synced(now - started, now);
+        self.governor.congestion.synced(now - started, now);
         self.fail_if_disturbed();
 
         let mut state = self.pipeline.state.lock();

@@ -33,9 +33,9 @@ impl ReplicaLog {
             // History may expire under the read, and that is not damage.
             self.read(&mut taken, memory_index.min(end)).map_err(|error| {
                 match first < self.bounds().first_index {
-                    true => Error::TooOld {
-                        oldest: self.0.checkpointer.published().catalog.position().head.seq,
-                    },
+                    true => {
+                        Error::TooOld { oldest: self.0.published().catalog.position().head.seq }
+                    }
                     false => error,
                 }
             })?;
@@ -44,8 +44,7 @@ impl ReplicaLog {
 
     fn read(&self, taken: &mut Taken, end: u64) -> Result<()> {
         let (files, saved) = (&self.0.files, self.bounds().saved_index);
-        let mut reader =
-            Reader::new(files.clone(), &self.0.checkpointer.published().manifest.overview);
+        let mut reader = Reader::new(files.clone(), &self.0.published().manifest.overview);
         let (mut record, mut copies) = self.find(&mut reader, taken.next)?;
         loop {
             let batch = batch_of(files, &record, &copies)?;

@@ -93,8 +93,13 @@ impl Forest {
 
     /// Gives the cache what the logs leave of the budget. It may evict, so `append` never calls it.
     pub(crate) fn rebalance(&self) {
+        self.rebalance_beside(0);
+    }
+
+    /// The same, when `others` bytes of the budget are held elsewhere.
+    pub(crate) fn rebalance_beside(&self, others: u64) {
         let slack = self.memory / 64;
-        let taken = self.log_memory() + self.recall.memory() + self.withheld();
+        let taken = self.log_memory() + self.recall.memory() + self.withheld() + others;
         let left = self.memory.saturating_sub(taken + slack);
         self.cache.resize(left.max(self.memory / 8), slack);
     }

@@ -7,8 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use super::reclaim::{Held, Reclaimer};
-use crate::core::Core;
+use super::{Held, Reclaimer, Retained};
 use crate::format::Name;
 use crate::format::manifest::Manifest;
 use crate::format::record::Place;
@@ -40,28 +39,28 @@ impl Allowance {
     }
 }
 
-impl Core {
+impl Reclaimer {
     /// Drops the oldest segments while history is over `cap` bytes or too old.
     pub(super) fn expire_history(
         self: &Arc<Self>,
-        reclaimer: &mut Reclaimer,
+        retained: &mut Retained,
         cap: u64,
     ) -> Result<Held> {
-        let manifest = &self.checkpointer.published().manifest;
+        let manifest = &self.shared.published().manifest;
         let current = manifest.overview.position;
         let allowed = self.allowance(cap, current.end);
-        let is_busy = !self.is_idle() && !self.is_closing();
+        let is_busy = !self.shared.is_idle() && !self.shared.is_closing();
         // Until recovery's trees have been relocated, they read copies in these segments.
-        let relocating = self.checkpointer.relocations.lock().is_some();
-        let first_index = || self.first_index.load(Ordering::SeqCst);
+        let relocating = self.relocations.lock().is_some();
+        let first_index = || self.shared.first_index.load(Ordering::SeqCst);
 
-        let mut kept = self.segments.within(0..current.end.segment);
+        let mut kept = self.shared.segments.within(0..current.end.segment);
         let mut kept_bytes = current.end.offset + size_of_all(&kept);
         // Past their time, but pinned. They stay history until a later one goes and cuts them off.
         let mut overdue = VecDeque::new();
         while let Some(&name) = kept.front().filter(|_| !relocating) {
-            let next = self.start_of(reclaimer, manifest, name.segment_number() + 1)?;
-            let fits = kept_bytes + reclaimer.history_logs(first_index()) <= allowed.bytes;
+            let next = self.start_of(retained, manifest, name.segment_number() + 1)?;
+            let fits = kept_bytes + retained.history_logs(first_index()) <= allowed.bytes;
             // An expiry that failed half way is finished, since its shard logs are about to go.
             let is_wanted =
                 |next: Start| !allowed.is_past(next.base_seq) && next.index > first_index();
@@ -70,21 +69,26 @@ impl Core {
             }
             kept.pop_front();
             kept_bytes -= name.segment_size();
-            self.start_of(reclaimer, manifest, name.segment_number())?;
-            if reclaimer.is_segment_pinned(name) {
+            self.start_of(retained, manifest, name.segment_number())?;
+            if retained.is_segment_pinned(name) {
                 overdue.push_back(name);
                 continue;
             }
-            self.first_index.fetch_max(next.map_or(0, |next| next.index), Ordering::SeqCst);
-            self.segments.expire(name, cap > 0 && is_busy)?;
-            reclaimer.starts.remove(&name.segment_number());
-            overdue.drain(..).for_each(|name| reclaimer.keep_for_readers(name));
+            self.shared.first_index.fetch_max(next.map_or(0, |next| next.index), Ordering::SeqCst);
+            self.shared.segments.expire(name, cap > 0 && is_busy)?;
+            retained.starts.remove(&name.segment_number());
+            overdue.drain(..).for_each(|name| retained.keep_for_readers(name));
         }
 
         // Only commits fill a segment, so without them the last one would never expire.
-        let logs = reclaimer.history_logs(first_index());
+        let logs = retained.history_logs(first_index());
         let is_over = kept_bytes + logs > allowed.bytes || allowed.is_past(current.head.seq);
-        if kept.is_empty() && logs > 0 && is_over && self.is_idle() && !self.is_closing() {
+        if kept.is_empty()
+            && logs > 0
+            && is_over
+            && self.shared.is_idle()
+            && !self.shared.is_closing()
+        {
             self.end_segment()?;
         }
         Ok(Held { history_bytes: kept_bytes + logs, pinned_bytes: size_of_all(&overdue), pins: 0 })
@@ -93,21 +97,27 @@ impl Core {
     /// The segments filled since `checkpoint` count against `cap` too. So old ones expire as new
     /// ones fill, and each can be reused, where a checkpoint's worth at once could not.
     fn allowance(&self, cap: u64, checkpoint: Place) -> Allowance {
-        let filled = size_of_all(&self.segments.within(checkpoint.segment..self.segments.in_use()));
+        let filled = size_of_all(
+            &self.shared.segments.within(checkpoint.segment..self.shared.segments.in_use()),
+        );
         Allowance {
             bytes: cap.saturating_sub(filled.saturating_sub(checkpoint.offset)),
-            old_seq: self.options.history_age().map_or(0, |age| self.seq_older_than(age)),
+            old_seq: self
+                .shared
+                .options
+                .history_age()
+                .map_or(0, |age| self.shared.seq_older_than(age)),
         }
     }
 
     /// Moves the log on to its next segment, so that the present one becomes history at the next
     /// checkpoint. It does nothing while a batch is on its way.
     pub fn end_segment(self: &Arc<Self>) -> Result<()> {
-        let mut writer = self.pipeline.writer.lock();
-        let index = self.ledger.lock().catalog.position().index;
+        let mut writer = self.shared.writer.lock();
+        let index = self.shared.ledger.lock().catalog.position().index;
         let end = writer.last().end;
         if let Some(place) = writer.end_segment(index)? {
-            self.ledger.lock().move_end(place);
+            self.shared.ledger.lock().move_end(place);
             self.prepare_segments(end);
         }
         Ok(())
@@ -115,14 +125,14 @@ impl Core {
 
     /// Blanks the old records that reused segments still have past the end of the log.
     pub fn blank_spares(&self) -> Result<()> {
-        let saved_index = self.ledger.lock().saved().index;
-        self.pipeline.writer.lock().blank_spares(saved_index)
+        let saved_index = self.shared.ledger.lock().saved().index;
+        self.shared.writer.lock().blank_spares(saved_index)
     }
 
     /// `None` if the segment's first record cannot be read.
     fn start_of(
         &self,
-        reclaimer: &mut Reclaimer,
+        retained: &mut Retained,
         manifest: &Manifest,
         segment: u64,
     ) -> Result<Option<Start>> {
@@ -134,10 +144,10 @@ impl Core {
                 base_seq: current.head.seq,
             }));
         }
-        if let Some(&start) = reclaimer.starts.get(&segment) {
+        if let Some(&start) = retained.starts.get(&segment) {
             return Ok(Some(start));
         }
-        let first = match Reader::new(self.files.clone(), &manifest.overview).at(place) {
+        let first = match Reader::new(self.shared.files.clone(), &manifest.overview).at(place) {
             Err(Error::Damaged { .. }) => None,
             first => first?,
         };
@@ -146,7 +156,7 @@ impl Core {
             seq: record.header.seq,
             base_seq: record.summary.base_seq(),
         });
-        reclaimer.starts.extend(start.map(|start| (segment, start)));
+        retained.starts.extend(start.map(|start| (segment, start)));
         Ok(start)
     }
 }

@@ -1,37 +1,33 @@
-//! Removes what no manifest in use needs: old manifests, and the files that were replaced.
+//! The old manifests that are still in the directory, and the dead files that they keep.
 //!
 //! A reader pins a manifest with a shared lock on it. The node removes a manifest only under an
 //! exclusive lock that it never waits for, and keeps each dead file for as long as a manifest that
 //! may need it remains. A pin that holds too much is ended by removing its manifest regardless.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use super::history::Start;
-use crate::core::Core;
 use crate::disk::{Files, Mode};
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
 use crate::observer::pinned_through;
-use crate::space::Room;
+use crate::space::{Room, SpaceGuard};
 use crate::{Error, Result, Seq};
 
 /// A file that the catalog no longer names.
 pub(crate) struct Garbage {
-    pub(super) name: Name,
+    pub name: Name,
     pub size: u64,
     /// The first generation that does not need it.
     retired: u64,
     /// History needs it for as long as it has this record; 0 for never.
     history_index: u64,
     /// What the account of space expects back from it. Nothing while a reader or history holds it.
-    pub(super) counted: Room,
+    counted: Room,
 }
 
 /// A manifest that is still in the directory, or may be.
-struct Retained {
+pub(super) struct Kept {
     next_table: u64,
     first_segment: u64,
     page_files: BTreeSet<u64>,
@@ -48,12 +44,12 @@ pub(crate) struct Held {
 }
 
 #[derive(Default)]
-pub(crate) struct Reclaimer {
+pub(crate) struct Retained {
     /// The generation in force.
-    current: u64,
-    manifests: BTreeMap<u64, Retained>,
+    pub(super) current: u64,
+    pub(super) manifests: BTreeMap<u64, Kept>,
     page_files: BTreeSet<u64>,
-    garbage: Vec<Garbage>,
+    pub(super) garbage: Vec<Garbage>,
     /// Where history would start in each segment that has been looked at.
     pub(super) starts: BTreeMap<u64, Start>,
 }
@@ -62,9 +58,24 @@ impl Garbage {
     pub fn new(name: Name, size: u64, history_index: u64) -> Self {
         Self { name, size, retired: 0, history_index, counted: Room::NONE }
     }
+
+    /// Counts its room as on its way back, and says whether that is new.
+    pub fn count(&mut self, space: &SpaceGuard) -> bool {
+        let is_new = self.counted == Room::NONE;
+        if is_new {
+            self.counted = Room::file(self.size);
+            space.add_dead(self.counted);
+        }
+        is_new
+    }
+
+    /// Stops counting on its room: it is back, or nobody should wait for it.
+    pub fn uncount(&mut self, space: &SpaceGuard) {
+        space.remove_dead(std::mem::take(&mut self.counted));
+    }
 }
 
-impl Reclaimer {
+impl Retained {
     /// Takes stock of the manifests at open. `orphans` are files that only older ones may need.
     pub fn open(files: &Files, current: &Manifest, orphans: Vec<Garbage>) -> Result<Self> {
         let mut reclaimer = Self::default();
@@ -93,7 +104,7 @@ impl Reclaimer {
         self.page_files.extend(manifest.page_files());
         self.manifests.insert(
             manifest.generation,
-            Retained {
+            Kept {
                 next_table,
                 first_segment,
                 page_files: manifest.page_files(),
@@ -109,7 +120,7 @@ impl Reclaimer {
             .extend(retired.into_iter().map(|file| Garbage { retired: generation, ..file }));
     }
 
-    fn is_pinned(&self, file: &Garbage) -> bool {
+    pub(super) fn is_pinned(&self, file: &Garbage) -> bool {
         let mut earlier = self.manifests.range(..file.retired);
         earlier.any(|(_, manifest)| self.needs(manifest, file.name))
     }
@@ -120,7 +131,7 @@ impl Reclaimer {
     }
 
     /// A reader needs its manifest's tables, and the logs from there to its root.
-    fn needs(&self, manifest: &Retained, file: Name) -> bool {
+    fn needs(&self, manifest: &Kept, file: Name) -> bool {
         match file {
             Name::Table { id, .. } => id < manifest.next_table,
             Name::Log { first_seq, .. } => first_seq <= manifest.through,
@@ -141,7 +152,7 @@ impl Reclaimer {
     }
 
     /// Gives the size of the old manifests that stay, and of the pages that only they need.
-    fn remove_manifests(&mut self, files: &Files, force_oldest: bool) -> Result<u64> {
+    pub(super) fn remove_manifests(&mut self, files: &Files, force_oldest: bool) -> Result<u64> {
         let mut kept_bytes = 0;
         let old: Vec<u64> =
             self.manifests.range(..self.current).map(|(&generation, _)| generation).collect();
@@ -180,7 +191,7 @@ impl Reclaimer {
     }
 
     /// Gives up the files that neither a reader nor history needs.
-    fn take_dead(&mut self, files: &Files, first_index: u64) -> Result<Vec<Garbage>> {
+    pub(super) fn take_dead(&mut self, files: &Files, first_index: u64) -> Result<Vec<Garbage>> {
         let was_history = |file: &Garbage| (1..first_index).contains(&file.history_index);
         if self.garbage.iter().any(|file| was_history(file) && !self.is_pinned(file)) {
             // A crash must not bring back a segment without the shard logs that it names.
@@ -203,47 +214,5 @@ impl Reclaimer {
             .filter(|file| file.history_index >= first_index)
             .map(|file| file.size)
             .sum()
-    }
-}
-
-impl Core {
-    /// The files that this frees go within `spread`, or at once on a low disk.
-    pub(super) fn reclaim(self: &Arc<Self>, spread: Duration) {
-        // First, since it may leave the disk no longer full, and so save the history and the pins.
-        self.cancel_bookings();
-        let result = self.try_reclaim(spread);
-        self.checkpointer.reclaimer.lock().garbage.iter_mut().for_each(|held| self.uncount(held));
-        self.checkpointer.schedule.lock().reclaims.ended(result.is_ok(), self.now());
-        if let Err(error) = result {
-            tracing::warn!(%error, "could not reclaim space, and will try again");
-        }
-    }
-
-    fn try_reclaim(self: &Arc<Self>, spread: Duration) -> Result<()> {
-        let mut reclaimer = self.checkpointer.reclaimer.lock();
-        let total = self.files.space()?.total;
-        let (history_cap, pin_cap, spread) = match self.space.is_full() {
-            true => (0, 0, Duration::ZERO),
-            false => (
-                self.options.history_bytes(total),
-                self.options.pin_cap.unwrap_or(total / 10),
-                if self.space.level().is_low() { Duration::ZERO } else { spread },
-            ),
-        };
-        let mut force = false;
-        loop {
-            let manifest_bytes = reclaimer.remove_manifests(&self.files, force)?;
-            let mut held = self.expire_history(&mut reclaimer, history_cap)?;
-            let dead = reclaimer.take_dead(&self.files, self.first_index.load(Ordering::SeqCst))?;
-            self.remove(dead, spread)?;
-            held.pins = reclaimer.manifests.range(..reclaimer.current).count();
-            let pinned = reclaimer.garbage.iter().filter(|file| reclaimer.is_pinned(file));
-            held.pinned_bytes += manifest_bytes + pinned.map(|file| file.size).sum::<u64>();
-            self.counters.hold(held);
-            force = held.pins > 0 && held.pinned_bytes > pin_cap;
-            if !force {
-                return Ok(());
-            }
-        }
     }
 }

@@ -7,11 +7,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Garbage;
+use super::{Garbage, Reclaimer};
 use crate::Result;
-use crate::core::Core;
 use crate::env::Pool;
-use crate::space::Room;
+use crate::shared::{Part, Shared};
 
 /// What removing a file costs whatever its size, in bytes.
 const FILE_COST: u64 = 256 << 10;
@@ -37,14 +36,14 @@ fn cost_of(file: &Garbage) -> u64 {
 
 impl Removals {
     /// Removes the first file, and gives its cost. One that fails goes to the back.
-    fn remove_next(&mut self, core: &Core) -> Result<u64> {
+    fn remove_next(&mut self, shared: &Shared) -> Result<u64> {
         let Some(mut file) = self.files.pop_front() else { return Ok(0) };
         let cost = cost_of(&file);
-        let removed = core.files.remove(file.name);
-        core.uncount(&mut file);
+        let removed = shared.files.remove(file.name);
+        file.uncount(&shared.space);
         if let Err(error) = removed {
             self.files.push_back(file);
-            self.files.iter_mut().for_each(|file| core.uncount(file));
+            self.files.iter_mut().for_each(|file| file.uncount(&shared.space));
             return Err(error);
         }
         self.cost -= cost;
@@ -52,61 +51,46 @@ impl Removals {
     }
 }
 
-impl Core {
+impl Reclaimer {
     /// Has `dead` removed within `spread`. With none, all that waits is gone when this returns.
     pub(super) fn remove(self: &Arc<Self>, mut dead: Vec<Garbage>, spread: Duration) -> Result<()> {
-        let mut removals = self.checkpointer.removals.lock();
+        let mut removals = self.removals.lock();
         let hurry = spread.is_zero() || removals.files.len() > MOST_WAITING;
         if !dead.is_empty() {
-            removals.deadline = removals.deadline.max(self.now() + spread);
+            removals.deadline = removals.deadline.max(self.shared.now() + spread);
         }
         removals.cost += dead.iter().map(cost_of).sum::<u64>();
-        dead.iter_mut().for_each(|file| self.count(file));
+        dead.iter_mut().for_each(|file| _ = file.count(&self.shared.space));
         removals.files.extend(dead);
         if hurry {
-            while removals.remove_next(self)? > 0 {}
+            while removals.remove_next(&self.shared)? > 0 {}
         } else if !removals.files.is_empty() && !std::mem::replace(&mut removals.is_running, true) {
             self.remove_after(Duration::ZERO);
         }
         Ok(())
     }
 
-    /// Counts the files that have just left the catalog as room that is on its way back.
-    pub fn count_retired(&self) {
-        let mut ledger = self.ledger.lock();
-        let newest = ledger.retired.iter_mut().rev();
-        newest.take_while(|file| file.counted == Room::NONE).for_each(|file| self.count(file));
-    }
-
-    fn count(&self, file: &mut Garbage) {
-        if file.counted == Room::NONE {
-            file.counted = Room::file(file.size);
-            self.space.add_dead(file.counted);
-        }
-    }
-
-    /// Stops counting on a file's room: it is back, or nobody should wait for it.
-    pub(super) fn uncount(&self, file: &mut Garbage) {
-        self.space.remove_dead(std::mem::take(&mut file.counted));
-    }
-
     fn remove_after(self: &Arc<Self>, pause: Duration) {
-        self.spawn_after(pause, Pool::Checkpoint, |core| core.remove_next_share());
+        self.spawn_after(pause, Pool::Checkpoint, |this| this.remove_next_share());
     }
 
     /// Removes a file, and comes back once that file's share of the time has passed.
     fn remove_next_share(self: &Arc<Self>) {
-        let (mut removals, started) = (self.checkpointer.removals.lock(), self.now());
-        if self.space.level().is_low() {
+        let (mut removals, started) = (self.removals.lock(), self.shared.now());
+        if self.shared.space.level().is_low() {
             removals.deadline = started;
         }
         let (time, all) = (removals.deadline.saturating_sub(started), removals.cost);
-        match removals.remove_next(self) {
+        match removals.remove_next(&self.shared) {
             Ok(0) => removals.is_running = false,
             Ok(cost) => {
                 let until = started + time.mul_f64(cost as f64 / all as f64);
-                let (now, can_wait) = (self.now(), removals.files.len() < MOST_GIVING_WAY);
-                let given = if can_wait { self.congestion.left(now) } else { Duration::ZERO };
+                let (now, can_wait) = (self.shared.now(), removals.files.len() < MOST_GIVING_WAY);
+                let given = if can_wait {
+                    self.shared.governor.congestion.left(now)
+                } else {
+                    Duration::ZERO
+                };
                 self.remove_after(until.saturating_sub(now).max(given.min(time)));
             }
             Err(error) => {

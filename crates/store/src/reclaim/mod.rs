@@ -1,0 +1,164 @@
+//! Gives back the space that nothing needs: old manifests, expired history and replaced files.
+
+mod history;
+mod removals;
+mod retained;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+pub(crate) use retained::{Garbage, Held, Retained};
+
+use self::removals::Removals;
+use crate::env::Pool;
+use crate::format::Extent;
+use crate::format::manifest::Manifest;
+use crate::format::record::Place;
+use crate::governor::Retry;
+use crate::shared::{Part, Published, Shared};
+use crate::{Result, ShardId};
+
+/// How often pins and history are looked at.
+pub(crate) const RECLAIM_GAP: Duration = Duration::from_secs(1);
+
+/// Trees that recovery pointed at copies in the commit log, and where the same bytes are once a
+/// checkpoint has reached the index given.
+pub(crate) type Relocations = Option<(u64, Vec<(ShardId, Vec<Extent>)>)>;
+
+pub(crate) struct Reclaimer {
+    shared: Arc<Shared>,
+    /// Locked before any of the others.
+    retained: Mutex<Retained>,
+    removals: Mutex<Removals>,
+    relocations: Mutex<Relocations>,
+    schedule: Mutex<Schedule>,
+}
+
+#[derive(Default)]
+struct Schedule {
+    /// What the last checkpoint's syncs were spread over.
+    spread: Duration,
+    retry: Retry,
+    last_roll: Duration,
+}
+
+impl Part for Reclaimer {
+    fn shared(&self) -> &Shared {
+        &self.shared
+    }
+}
+
+impl Reclaimer {
+    pub fn new(shared: Arc<Shared>, retained: Retained, relocations: Relocations) -> Arc<Self> {
+        let (retained, relocations) = (Mutex::new(retained), Mutex::new(relocations));
+        let (removals, schedule) = Default::default();
+        Arc::new(Self { shared, retained, removals, relocations, schedule })
+    }
+
+    /// Hears of a manifest before it is written, since a publish that fails may still take effect.
+    pub fn add_manifest(&self, manifest: &Manifest) {
+        self.retained.lock().add_manifest(manifest);
+    }
+
+    /// Puts a durable manifest in force, which names none of `retired`.
+    pub fn publish(&self, published: Published, retired: Vec<Garbage>) {
+        let index = published.catalog.position().index;
+        // Held to the end, so that no segment expires while a tree still points into it.
+        let mut retained = self.retained.lock();
+        retained.published(published.manifest.generation, retired);
+        *self.shared.published.lock() = Arc::new(published);
+        let moved = self.relocations.lock().take_if(|(needed, _)| *needed <= index);
+        for (shard, extents) in moved.into_iter().flat_map(|(_, shards)| shards) {
+            self.shared.tree(shard).relocate(extents);
+        }
+    }
+
+    /// Whether a run that failed has waited long enough, if the last one did.
+    pub fn may_run(&self, now: Duration) -> bool {
+        Some(now) >= self.schedule.lock().retry.due
+    }
+
+    pub fn spread(&self) -> Duration {
+        self.schedule.lock().spread
+    }
+
+    pub fn set_spread(&self, spread: Duration) {
+        self.schedule.lock().spread = spread;
+    }
+
+    /// A reader that ends frees as many files as a checkpoint does, so they get as long to go.
+    pub fn removal_spread(&self) -> Duration {
+        self.spread().max(RECLAIM_GAP)
+    }
+
+    /// Has the spare segments made, now that the log has moved on from the one that ends at `end`.
+    pub fn prepare_segments(self: &Arc<Self>, end: Place) {
+        let now = self.shared.now();
+        let took = now.saturating_sub(std::mem::replace(&mut self.schedule.lock().last_roll, now));
+        let rate = (end.offset as f64 / took.as_secs_f64().max(0.001)) as u64;
+        self.spawn(Pool::Checkpoint, move |this| {
+            // Without it, the record that needs the segment makes a plain one.
+            if !this.shared.space.look().is_short()
+                && let Err(error) = this.shared.segments.prepare(end.segment + 1, rate)
+            {
+                tracing::warn!(%error, "could not prepare the next commit-log segment");
+            }
+            // The oldest segment may expire now, and be the next spare.
+            if !this.retained.is_locked() {
+                this.run(this.removal_spread());
+            }
+        });
+    }
+
+    /// Gives back booked space for as long as the store is idle. A low disk gets all of it, or it
+    /// would be low again a moment later.
+    fn cancel_bookings(&self) {
+        let was_low = self.shared.space.look().is_low();
+        let is_due = || (was_low || self.shared.is_idle()) && !self.shared.is_closing();
+        while is_due() && self.shared.logs.cancel_a_booking() {}
+    }
+
+    /// The files that this frees go within `spread`, or at once on a low disk.
+    pub fn run(self: &Arc<Self>, spread: Duration) {
+        // First, since it may leave the disk no longer full, and so save the history and the pins.
+        self.cancel_bookings();
+        let result = self.try_reclaim(spread);
+        self.retained.lock().garbage.iter_mut().for_each(|held| held.uncount(&self.shared.space));
+        self.schedule.lock().retry.ended(result.is_ok(), self.shared.now());
+        if let Err(error) = result {
+            tracing::warn!(%error, "could not reclaim space, and will try again");
+        }
+    }
+
+    fn try_reclaim(self: &Arc<Self>, spread: Duration) -> Result<()> {
+        let mut retained = self.retained.lock();
+        let total = self.shared.files.space()?.total;
+        let (history_cap, pin_cap, spread) = match self.shared.space.is_full() {
+            true => (0, 0, Duration::ZERO),
+            false => (
+                self.shared.options.history_bytes(total),
+                self.shared.options.pin_cap.unwrap_or(total / 10),
+                if self.shared.space.level().is_low() { Duration::ZERO } else { spread },
+            ),
+        };
+        let mut force = false;
+        loop {
+            let manifest_bytes = retained.remove_manifests(&self.shared.files, force)?;
+            let mut held = self.expire_history(&mut retained, history_cap)?;
+            let dead = retained
+                .take_dead(&self.shared.files, self.shared.first_index.load(Ordering::SeqCst))?;
+            self.remove(dead, spread)?;
+            held.pins = retained.manifests.range(..retained.current).count();
+            let pinned = retained.garbage.iter().filter(|file| retained.is_pinned(file));
+            held.pinned_bytes += manifest_bytes + pinned.map(|file| file.size).sum::<u64>();
+            self.shared.counters.hold(held);
+            force = held.pins > 0 && held.pinned_bytes > pin_cap;
+            if !force {
+                return Ok(());
+            }
+        }
+    }
+}
