@@ -100,7 +100,7 @@ Each line is one run on a busy machine.
 
 | Build | `--pin-cap` | Result |
 |---|---|---|
-| 0.1.0 | 10 MiB | No backup from 11 runs in the first 125 s, each losing its pin after 8 to 17 s |
+| 0.1.0 | 10 MiB | No backup from 23 runs in 240 s |
 | Now | 10 MiB | One run, of 75 s |
 | Now | 3 MiB | One run, of 84 s |
 

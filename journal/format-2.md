@@ -27,3 +27,8 @@ share its mistakes.
 
 The old tables have no bound on their numbers, and nothing tested an append over one. The test now appends under a prefix
 where that release stored the number 900,000, and gets 900,001.
+
+Batches had changed, but peers still said version 1. The manual's restart of one node at a time would have sent old
+followers entries that they cannot decode. Peers now have a version of their own, apart from that of clients and gossip. In a
+trial with the released binary, the first upgraded node was refused by name, `drain` refused the second, and the partition
+went on once all three were upgraded, beside one that was not.

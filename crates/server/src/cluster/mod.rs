@@ -38,10 +38,10 @@ use shardroot_replication::NodeId;
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::{Head, Options, Result, ShardId, Store, watermark};
+use shardroot_wire::Tls;
 use shardroot_wire::pb::cluster_server::ClusterServer;
 use shardroot_wire::pb::peer_server::PeerServer;
 use shardroot_wire::pb::{self, Hello, Role, Seat};
-use shardroot_wire::{PROTOCOL_VERSION, Tls};
 use tokio::sync::{Mutex, SetOnce, watch};
 use tonic::Status;
 use tonic::service::RoutesBuilder;
@@ -253,7 +253,7 @@ impl Shared {
 /// What the node in `seat` says to open a stream to a peer.
 fn hello(seat: &Seat, id: NodeId, addr: &str) -> Hello {
     let to = Seat { id, addr: addr.into(), zone: String::new(), founder: false, ..seat.clone() };
-    Hello { version: PROTOCOL_VERSION, from: seat.addr.clone(), to: Some(to) }
+    Hello { version: seat::PEER_VERSION, from: seat.addr.clone(), to: Some(to) }
 }
 
 /// Runs `work` on a thread that may wait for the disk.

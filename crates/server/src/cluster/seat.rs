@@ -12,7 +12,7 @@ use shardroot_store::env::Env;
 use shardroot_store::format::{Dir, Label, Name};
 use shardroot_store::{Error, Info, Result};
 use shardroot_wire::pb::{ClusterId, Hello, Seat, StoreId};
-use shardroot_wire::{Malformed, check_version, status_of};
+use shardroot_wire::{Malformed, status_of};
 use tonic::Status;
 
 use super::{Settings, Shared, blocking, files, gossip};
@@ -116,10 +116,19 @@ fn supersedes(seat: &Seat, other: &Seat) -> bool {
         && seat.generation > other.generation
 }
 
+/// What the nodes of one partition speak among themselves. It covers the format of batches and
+/// images. Clients, and the nodes of other partitions, do not depend on it.
+pub(super) const PEER_VERSION: u32 = 2;
+
 /// The caller's address and the seat that it expects, if it speaks our version.
 pub(super) fn parse(hello: Option<Hello>) -> Result<(String, Seat), Status> {
     let Hello { version, from, to } = hello.ok_or(Malformed("a stream starts with a hello"))?;
-    check_version(version)?;
+    if version != PEER_VERSION {
+        return Err(Status::failed_precondition(format!(
+            "peer protocol version {version} does not match this release's {PEER_VERSION}: \
+             restart all of the partition's nodes on one release"
+        )));
+    }
     Ok((from, to.ok_or(Malformed("a hello names a seat"))?))
 }
 
@@ -210,5 +219,18 @@ impl Shared {
             )),
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_of_release_0_1_0_is_refused() {
+        let hello =
+            |version| Some(Hello { version, to: Some(Seat::default()), ..Hello::default() });
+        assert!(parse(hello(1)).unwrap_err().message().contains("on one release"));
+        parse(hello(PEER_VERSION)).unwrap();
     }
 }
