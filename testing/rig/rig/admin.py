@@ -1,4 +1,4 @@
-"""The operator's part: creates the cluster, watches its health, and replaces lost machines."""
+"""The operator's part: creates the cluster, watches its health, and changes its machines."""
 
 import asyncio
 
@@ -13,7 +13,7 @@ async def run(site: Site) -> None:
     plan = site.plan
     if site.started < 0:
         await _create(site)
-    await asyncio.gather(_watch(site), *(_replace(site, move) for move in plan.moves))
+    await asyncio.gather(_watch(site), _grow(site), *(_replace(site, move) for move in plan.moves))
     status = await _status(site)
     for partition in plan.partitions:
         addrs = {node.addr for node in plan.last_nodes if node.partition == partition}
@@ -59,3 +59,14 @@ async def _replace(site: Site, move: Move) -> None:
             site.out.write(kind="replaced", took=site.clock.now() - move.at)
             return
         await asyncio.sleep(1)
+
+
+async def _grow(site: Site) -> None:
+    """Give the lone node its copies. The command runs once, since it must work the first time."""
+    if (partition := site.plan.growing) is None:
+        return
+    await site.clock.until(site.plan.grow_at)
+    lone, *blank = site.plan.members(partition)
+    copies = [f"zone{zone}={node.addr}" for zone, node in enumerate(blank, start=1)]
+    if await site.result("cluster", "add-replicas", f"--addr={lone.addr}", *copies):
+        site.out.write(kind="grown", partition=partition, took=site.clock.now() - site.plan.grow_at)

@@ -1,6 +1,7 @@
 """The faults that the rig causes itself. They take one node of a partition at a time."""
 
 import asyncio
+import os
 import shutil
 import signal
 from pathlib import Path
@@ -11,6 +12,8 @@ from .site import Site
 
 # An old disk lacks the commits of this many seconds.
 AGE = 2
+# A tight disk has this many bytes free.
+TIGHT = 64 << 20
 
 
 async def suffer(site: Site, server: Server, fault: Fault) -> None:
@@ -33,7 +36,10 @@ async def suffer(site: Site, server: Server, fault: Fault) -> None:
             site.out.write(kind="fault", **pause, due=fault.at, at=began, until=site.clock.now())
             await asyncio.to_thread(shutil.rmtree, _old(server))
     if ready:
-        await _strike(server, fault.kind, site.plan.fault_seconds)
+        if fault.kind == "tight-disk":
+            await _fill(site.data / "ballast", site.plan.fault_seconds)
+        else:
+            await _strike(server, fault.kind, site.plan.fault_seconds)
         site.out.write(kind="fault", **about, due=fault.at, at=began, until=site.clock.now())
     else:
         site.out.write(kind="skipped", **about, due=fault.at)
@@ -68,8 +74,28 @@ async def _strike(server: Server, kind: str, seconds: float) -> None:
         server.process.send_signal(signal.SIGCONT)
         return
     await server.process.wait()
-    if kind != "kill":
+    if kind == "damage":
+        _damage(server.directory / "manifests")
+    elif kind != "kill":
         await asyncio.to_thread(shutil.rmtree, server.directory)
     if kind == "old-disk":
         _old(server).rename(server.directory)
     await server.start()
+
+
+def _damage(folder: Path) -> None:
+    """Flip a bit in each of the folder's files."""
+    for path in folder.iterdir():
+        if content := bytearray(path.read_bytes()):
+            content[len(content) // 2] ^= 1
+            path.write_bytes(content)
+
+
+async def _fill(ballast: Path, seconds: float) -> None:
+    """Leave little of the disk free for a while, as another program might."""
+    with ballast.open("wb") as file:
+        # With no name, it goes with this process too.
+        ballast.unlink()
+        size = max(1, shutil.disk_usage(ballast.parent).free - TIGHT)
+        await asyncio.to_thread(os.posix_fallocate, file.fileno(), 0, size)
+        await asyncio.sleep(seconds)

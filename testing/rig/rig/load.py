@@ -1,5 +1,7 @@
 """The load: one `shardroot bench` for each partition that a machine sends to."""
 
+import shlex
+
 from .plan import WARMUP
 from .site import Site
 
@@ -19,6 +21,7 @@ async def send(site: Site, partition: int, rate: float) -> None:
         f"--rate={rate}",
         f"--workload={plan.workload}",
         f"--print-roots={plan.root_sample}",
+        *shlex.split(plan.bench),
     ]
     async for line in site.lines("bench", *plan.target(partition), *flags):
         if "root" in line:

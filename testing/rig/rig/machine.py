@@ -6,6 +6,7 @@ where the plan is.
 
 import asyncio
 import contextlib
+import os
 import time
 from dataclasses import asdict
 from itertools import chain
@@ -25,10 +26,13 @@ async def run(plan: Plan, host: str, binary: str, data: Path, work: Path, out: P
     """Do everything, and stop."""
     for folder in (data, work, out):
         folder.mkdir(parents=True, exist_ok=True)
+    if "tight-disk" in plan.faults and data.stat().st_dev == work.stat().st_dev:
+        raise SystemExit("tight-disk fills the disk of --data, so --work must be on another")
     agreed = await clock.agree(plan, host)
     recorder = Recorder(out / f"{host}.jsonl")
     site = Site(plan, host, agreed, agreed.now(), binary, data, work, recorder)
-    recorder.write(kind="start", at=site.started, plan=host == plan.admin and asdict(plan))
+    told = host == plan.admin and asdict(plan)
+    recorder.write(kind="start", host=host, cores=os.cpu_count(), at=site.started, plan=told)
 
     servers = {node: Server(site, node) for node in plan.nodes_on(host)}
     for server in servers.values():

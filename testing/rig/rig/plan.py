@@ -12,7 +12,7 @@ import re
 from dataclasses import MISSING, dataclass, field, fields
 from functools import cached_property
 
-FAULT_KINDS = ("kill", "pause", "old-disk", "empty-disk")
+FAULT_KINDS = ("kill", "pause", "old-disk", "empty-disk", "damage", "tight-disk")
 
 WITNESSES_START = -22
 # Nodes that get only empty commits are measured for this long, before the load and after it.
@@ -76,6 +76,12 @@ class Plan:
             "and HOST=SPARE@SECOND for one that another machine replaces"
         },
     )
+    grow_at: int = field(
+        default=0,
+        metadata={
+            "help": "start the last partition as one node, and add its copies at this second"
+        },
+    )
     lead: int = field(
         default=35, metadata={"help": "seconds from the first machine's start to the load"}
     )
@@ -85,6 +91,7 @@ class Plan:
     )
     rate: int = field(default=25000, metadata={"help": "commits a second for each partition"})
     workload: str = field(default="standard", metadata={"help": "as for `shardroot bench`"})
+    bench: str = field(default="", metadata={"help": "more flags for each generator"})
     replicas: int = field(default=3, metadata={"help": "1 or 3"})
     nodes_per_host: int = field(default=1, metadata={"help": "each has its own port"})
     port: int = field(
@@ -129,8 +136,14 @@ class Plan:
             raise SystemExit(f"the count of nodes must be a multiple of {self.replicas}")
         if unknown := set(self.faults) - set(FAULT_KINDS):
             raise SystemExit(f"no such fault: {', '.join(unknown)}")
-        if self.replicas == 1 and (self.lose or {"old-disk", "empty-disk"} & set(self.faults)):
+        if self.replicas == 1 and (
+            self.lose or {"old-disk", "empty-disk", "damage"} & set(self.faults)
+        ):
             raise SystemExit("a lone node cannot survive losing its disk")
+        if self.grow_at and self.replicas == 1:
+            raise SystemExit("--grow-at needs three replicas")
+        if "tight-disk" in self.faults and self.nodes_per_host > 1:
+            raise SystemExit("tight-disk needs one node on each host")
         if self.lose and (not self.loaders or self.nodes_per_host > 1):
             raise SystemExit("--lose needs --loaders, and one node on each host")
         for loss in self.lose:
@@ -197,6 +210,11 @@ class Plan:
         """Give a partition's first nodes. A client must find any later one by itself."""
         return self.nodes[partition * self.replicas : (partition + 1) * self.replicas]
 
+    @property
+    def growing(self) -> int | None:
+        """The partition that starts as a lone node, and whose other members start blank."""
+        return self.partitions[-1] if self.grow_at else None
+
     def target(self, partition: int) -> list[str]:
         """Give the flags that aim a command at a partition."""
         addrs = ",".join(node.addr for node in self.members(partition))
@@ -224,7 +242,9 @@ class Plan:
     def schedule(self) -> list[Fault]:
         """Draw waves of faults, each with at most one node of a partition."""
         draw = random.Random(self.seed)
-        partitions = self.partitions[: self.fault_partitions or None]
+        partitions = [
+            p for p in self.partitions[: self.fault_partitions or None] if p != self.growing
+        ]
         hit = min(len(partitions), max(1, round(self.fail_share * len(self.nodes))))
         length = self.fault_seconds
         waves = range(length, self.duration - 2 * length + 1, 2 * length)
@@ -243,9 +263,11 @@ class Plan:
             "[zones]",
         ]
         for zone in range(self.replicas):
-            addrs = [node.addr for node in self.nodes[zone :: self.replicas]]
+            nodes = self.nodes[zone :: self.replicas]
+            addrs = [node.addr for node in nodes if zone == 0 or node.partition != self.growing]
             lines.append(f"zone{zone} = {json.dumps(addrs)}")
         for partition in self.partitions:
-            addrs = [node.addr for node in self.members(partition)]
+            members = self.members(partition)[: 1 if partition == self.growing else None]
+            addrs = [node.addr for node in members]
             lines += ["[[partition]]", f"nodes = {json.dumps(addrs)}"]
         return "\n".join(lines) + "\n"

@@ -30,6 +30,16 @@ def _speed(run: Run) -> Record:
     unhit = [load for load in loads if not run.blind(load["partition"])]
     p99s = sorted(percentile(run.by_partition["load", p], 0.99) for p in plan.partitions)
     rate = sum(second["commits"] for second in run.by_kind["second"]) / plan.duration
+    hours = (
+        sum(
+            {
+                it["host"]: it["cores"] for it in run.by_kind["start"] if it["host"] in plan.hosts
+            }.values()
+        )
+        / 3600
+    )
+    worst = max(percentile(run.by_partition["load", p], 0.999) for p in plan.partitions)
+    rates = [sum(it["commits"] for it in run.by_partition["second", p]) for p in plan.partitions]
     return {
         "machines": len(plan.hosts),
         "nodes": len(plan.nodes),
@@ -37,11 +47,17 @@ def _speed(run: Run) -> Record:
         "offered per partition": plan.rate,
         "commits/s": round(rate),
         "per partition": round(rate / len(plan.partitions)),
+        "slowest partition": round(min(rates) / plan.duration),
+        "nodes' core-hours for a billion commits": round(hours * 1e9 / max(rate, 1), 1),
         "p50 ms": percentile(loads, 0.5),
         "p99 ms": percentile(loads, 0.99),
+        "p99.9 ms": percentile(loads, 0.999),
         "p99 ms, partitions with no fault": percentile(unhit, 0.99),
         "p99 ms, median partition": statistics.median(p99s),
         "p99 ms, worst partition": p99s[-1],
+        "p99.9 ms, worst partition": worst,
+        "read p99 ms": _spread([load.get("read_p99_ms") or 0 for load in loads]),
+        "generators' lateness, p99 ms": _spread([load["late_p99_ms"] for load in loads]),
         "errors": sum(second["errors"] for second in run.by_kind["second"]),
     }
 
@@ -80,6 +96,7 @@ def _faults(run: Run) -> Record:
         "seconds that faults waited for health": sorted(round(w, 1) for w in waits if w > 1.5),
         "faults skipped": len(run.by_kind["skipped"]),
         "seconds for cluster replace": [round(it["took"], 1) for it in run.by_kind["replaced"]],
+        "seconds for cluster add-replicas": [round(it["took"], 1) for it in run.by_kind["grown"]],
         "wall clocks were off by, in seconds": sorted(set(skews)),
     }
 

@@ -107,6 +107,7 @@ class Run:
             "quiet": len(plan.nodes) - len(plan.lost) + len(plan.moves),
             "settled": len(plan.nodes),
             "replaced": len(plan.moves),
+            "grown": int(plan.growing is not None),
             "ended": 1,
         }
         return self._unstruck() + [
