@@ -4,6 +4,7 @@
 //! request was due, so a stall cannot hide behind the requests that it held up. A [`Generator`]
 //! makes up traffic, [`replay`] sends a recorded trace, and both drive any [`Target`].
 
+mod ahead;
 mod args;
 mod arrivals;
 mod chat;

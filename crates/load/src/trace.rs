@@ -6,11 +6,14 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
-use std::iter::Peekable;
+use std::thread;
 use std::time::Duration;
 
+use crossbeam_channel::TryRecvError;
+use parking_lot::Mutex;
 use shardroot_store::{Answer, Bytes, Commit, Op, Page, Read, Scan, Seq, ShardId};
 
+use crate::ahead::{Dealer, Hand, Timed};
 use crate::lane::{Next, Traffic};
 use crate::run::run;
 use crate::{Control, Report, Request, Response, Target};
@@ -21,33 +24,61 @@ const SLOTS: usize = 1 << 18;
 const READ_BACK: usize = 4096;
 
 /// Sends each request at its time from the start, commits in order, then reads back the last puts.
-pub fn replay(
+///
+/// It takes about 512 MiB of the trace before it starts, and stays that far ahead. An error in that
+/// first part is returned before anything is sent.
+pub fn replay<E: Send>(
     target: &dyn Target,
-    trace: impl Iterator<Item = (Duration, Request)> + Send,
+    trace: impl Iterator<Item = Result<(Duration, Request), E>> + Send,
     control: Control,
-) -> Report {
-    let mut memory = Memory { puts: vec![Put::default(); SLOTS], ..Memory::default() };
-    let timed = Replay { trace: trace.peekable(), memory: &mut memory, window: usize::MAX };
-    let mut report = run(target, vec![timed], 1, control);
+) -> Result<Report, E> {
+    let memory =
+        Memory { puts: (0..SLOTS).map(|_| Mutex::default()).collect(), ..Memory::default() };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let mut report = send(target, trace, &memory, cores.div_ceil(4), usize::MAX, control)?;
 
-    let gets = std::mem::take(&mut memory.last_keys).into_iter();
-    let gets = gets.map(|(shard, key)| Request::Reads(vec![Read::Get { shard, key }]));
-    let trace = gets.map(|get| (Duration::ZERO, get)).peekable();
-    let read_back = Replay { trace, memory: &mut memory, window: 64 };
-    report.include_faults(run(target, vec![read_back], 1, Control::default()));
-    report
+    let last_keys = std::mem::take(&mut memory.sent.lock().last_keys);
+    let gets = last_keys.into_iter().map(|(shard, key)| Read::Get { shard, key });
+    let gets = gets.map(|get| Ok((Duration::ZERO, Request::Reads(vec![get]))));
+    report.include_faults(send(target, gets, &memory, 1, 64, Control::default())?);
+    Ok(report)
 }
 
-struct Replay<'a, I: Iterator> {
-    trace: Peekable<I>,
-    memory: &'a mut Memory,
+/// Runs one lane of commits and `readers` of reads, each with at most `window` in flight.
+fn send<E: Send>(
+    target: &dyn Target,
+    trace: impl Iterator<Item = Result<Timed, E>> + Send,
+    memory: &Memory,
+    readers: usize,
+    window: usize,
+    control: Control,
+) -> Result<Report, E> {
+    let (mut dealer, hands) = Dealer::new(trace.fuse(), readers);
+    dealer.fill()?;
+    thread::scope(|scope| {
+        let dealing = scope.spawn(|| dealer.finish());
+        let lanes = hands.into_iter().map(|hand| Replay { hand, memory, window }).collect();
+        let report = run(target, lanes, 1, control);
+        dealing.join().expect("reading a trace does not panic").map(|()| report)
+    })
+}
+
+struct Replay<'a> {
+    hand: Hand,
+    memory: &'a Memory,
     window: usize,
 }
 
+/// What the lane of commits has done, for the lanes of reads to judge by.
 #[derive(Default)]
 struct Memory {
     hasher: RandomState,
-    puts: Vec<Put>,
+    puts: Vec<Mutex<Put>>,
+    sent: Mutex<Sent>,
+}
+
+#[derive(Default)]
+struct Sent {
     commits: u64,
     /// For each shard, the place in the trace of the last commit that deleted anything from it.
     last_delete: HashMap<ShardId, u64>,
@@ -69,14 +100,15 @@ enum Ticket {
     Reads(Vec<(Read, Option<Put>)>),
 }
 
-impl<I: Iterator<Item = (Duration, Request)> + Send> Traffic for Replay<'_, I> {
+impl Traffic for Replay<'_> {
     type Ticket = Ticket;
 
     fn next(&mut self, now: Duration, in_flight: usize) -> Next<Ticket> {
-        let Some((due, request)) =
-            self.trace.next_if(|(due, _)| *due <= now && in_flight < self.window)
-        else {
-            return self.trace.peek().map_or(Next::Done { unsent: 0 }, |(due, _)| Next::Wait(*due));
+        let (due, request) = match self.hand.due() {
+            Ok(due) if due <= now && in_flight < self.window => (due, self.hand.take()),
+            Ok(due) => return Next::Wait(due),
+            Err(TryRecvError::Empty) => return Next::Wait(now),
+            Err(TryRecvError::Disconnected) => return Next::Done { unsent: 0 },
         };
         let ticket = match &request {
             Request::Commit(commit) => Ticket::Commit(self.memory.sent(commit)),
@@ -95,7 +127,7 @@ impl<I: Iterator<Item = (Duration, Request)> + Send> Traffic for Replay<'_, I> {
         match (ticket, response) {
             (Ticket::Commit(puts), Response::Commit(Ok(receipt))) => {
                 for put in puts {
-                    let slot = &mut self.memory.puts[put.key as usize % SLOTS];
+                    let mut slot = self.memory.puts[put.key as usize % SLOTS].lock();
                     if slot.seq <= receipt.seq {
                         *slot = Put { seq: receipt.seq, ..put };
                     }
@@ -116,21 +148,22 @@ impl<I: Iterator<Item = (Duration, Request)> + Send> Traffic for Replay<'_, I> {
 
 impl Memory {
     /// Notes a commit's deletes, and gives the puts to remember if it is saved.
-    fn sent(&mut self, commit: &Commit) -> Vec<Put> {
-        self.commits += 1;
+    fn sent(&self, commit: &Commit) -> Vec<Put> {
+        let sent = &mut *self.sent.lock();
+        sent.commits += 1;
         let mut puts = Vec::new();
         for op in &commit.ops {
             match op {
                 Op::Put { shard, key, value } => {
                     let (key_hash, value) = (self.hash(*shard, key), self.hasher.hash_one(value));
-                    puts.push(Put { key: key_hash, value, seq: 0, place: self.commits });
-                    if self.last_keys.len() == READ_BACK {
-                        self.last_keys.pop_front();
+                    puts.push(Put { key: key_hash, value, seq: 0, place: sent.commits });
+                    if sent.last_keys.len() == READ_BACK {
+                        sent.last_keys.pop_front();
                     }
-                    self.last_keys.push_back((*shard, key.clone()));
+                    sent.last_keys.push_back((*shard, key.clone()));
                 }
                 Op::Delete { shard, .. } | Op::DeleteRange { shard, .. } => {
-                    self.last_delete.insert(*shard, self.commits);
+                    sent.last_delete.insert(*shard, sent.commits);
                 }
                 Op::Add { shard, key, .. } => puts.retain(|put| put.key != self.hash(*shard, key)),
                 Op::Append { .. } => {}
@@ -146,13 +179,13 @@ impl Memory {
 
     fn find(&self, shard: ShardId, key: &[u8]) -> Option<Put> {
         let hash = self.hash(shard, key);
-        Some(self.puts[hash as usize % SLOTS]).filter(|put| put.key == hash)
+        Some(*self.puts[hash as usize % SLOTS].lock()).filter(|put| put.key == hash)
     }
 
     fn allows(&self, read: &Read, known: Option<Put>, answer: &Answer) -> bool {
         match (read, answer) {
             (Read::Get { shard, .. }, Answer::Value(None)) => {
-                known.is_none_or(|put| self.last_delete.get(shard) >= Some(&put.place))
+                known.is_none_or(|put| self.sent.lock().last_delete.get(shard) >= Some(&put.place))
             }
             (Read::Get { shard, key }, Answer::Value(Some(found))) => {
                 known.is_none_or(|put| found.version >= put.seq)

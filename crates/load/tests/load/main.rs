@@ -8,7 +8,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use model::{Fault, Model};
 use shardroot_load::*;
-use shardroot_store::{Commit, Op, Read};
+use shardroot_store::{Bytes, Commit, Op, Read};
 
 const SHARDS: u32 = 512;
 
@@ -125,12 +125,27 @@ fn a_replay_checks_what_it_put() {
             let commit = if n % 3 == 0 { put.delete(0, "k3") } else { put };
             let get = Read::Get { shard: n % 3, key: key.into() };
             [Request::Commit(commit), Request::Reads(vec![get])]
-                .map(|request| (Duration::from_micros(100) * n, request))
+                .map(|request| Ok::<_, ()>((Duration::from_micros(100) * n, request)))
         })
     };
-    let report = replay(&Model::new(None), trace(), Control::default());
+    let report = replay(&Model::new(None), trace(), Control::default()).unwrap();
     assert_eq!((report.commits, report.reads, report.wrong), (200, 200, 0), "{report:?}");
     for fault in [Fault::LosesACommit, Fault::FlipsABit] {
-        assert!(replay(&Model::new(Some(fault)), trace(), Control::default()).wrong > 0);
+        assert!(replay(&Model::new(Some(fault)), trace(), Control::default()).unwrap().wrong > 0);
     }
+}
+
+#[test]
+fn a_trace_that_is_longer_than_the_read_ahead_is_sent_whole_and_in_order() {
+    // The commits share one buffer, but each weighs a deal of its own.
+    let large = Bytes::from(vec![0; 1 << 20]);
+    let commit = |n: u32| Commit::new().delete(n, large.clone());
+    let trace = |last: Option<Result<_, &'static str>>| {
+        (0..700).map(|n| Ok((Duration::ZERO, Request::Commit(commit(n))))).chain(last)
+    };
+    let model = Model::new(None);
+    replay(&model, trace(None), Control::default()).unwrap();
+    assert!(model.commits().iter().map(|commit| commit.ops[0].shard()).eq(0..700));
+    let ended = replay(&Model::new(None), trace(Some(Err("a mistake"))), Control::default());
+    assert_eq!(ended.err(), Some("a mistake"));
 }

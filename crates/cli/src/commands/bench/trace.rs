@@ -1,9 +1,7 @@
-//! Reads a trace file ahead of its replay.
+//! Reads a trace file for its replay.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::sync_channel;
-use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -11,10 +9,6 @@ use shardroot_load::{Control, Report, Request, Target, replay};
 
 use crate::json::{Asked, Input};
 
-/// Requests parsed before the clock starts. A mistake among them stops the run before it writes.
-const HEAD_START: usize = 100_000;
-/// Requests parsed ahead after that.
-const AHEAD: usize = 4096;
 /// A trace whose first time is later than a year has dates, which count from that first one.
 const YEAR_US: f64 = 365.0 * 86_400e6;
 
@@ -40,23 +34,9 @@ impl Trace {
 
     pub fn replay(mut self, target: &dyn Target, shards: u32, control: Control) -> Result<Report> {
         let name = self.file.display().to_string();
-        let mut requests = std::iter::from_fn(move || self.read(shards).transpose()).fuse();
-        let head: Vec<_> =
-            requests.by_ref().take(HEAD_START).collect::<Result<_>>().context(name.clone())?;
-        ensure!(!head.is_empty(), "{name} has no requests");
-
-        let (ahead, rest) = sync_channel(AHEAD);
-        let parser = thread::spawn(move || {
-            for request in requests {
-                if ahead.send(request?).is_err() {
-                    break;
-                }
-            }
-            anyhow::Ok(())
-        });
-        let report = replay(target, head.into_iter().chain(rest), control);
-        parser.join().expect("the parser does not panic").context(name)?;
-        Ok(report)
+        let mut requests = std::iter::from_fn(move || self.read(shards).transpose()).peekable();
+        ensure!(requests.peek().is_some(), "{name} has no requests");
+        replay(target, requests, control).context(name)
     }
 
     /// The next request and when it is due. One with no time is due with the one before.
