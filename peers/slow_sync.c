@@ -1,4 +1,4 @@
-// Preloaded into RocksDB and Valkey: adds 1 ms to every sync, as `shardroot --fsync-delay 1ms` does.
+// Preloaded into RocksDB, PostgreSQL and Valkey: adds 1 ms to every sync, as `shardroot --fsync-delay 1ms` does.
 
 #define _GNU_SOURCE
 #include <errno.h>

@@ -1,4 +1,4 @@
-//! Shardroot beside RocksDB, Valkey and etcd, on the same requests. `peers/run` starts it.
+//! Shardroot beside RocksDB, PostgreSQL, Valkey and etcd, on the same requests. `peers/run` starts it.
 
 mod compare;
 mod peers;
@@ -40,8 +40,8 @@ enum Command {
 #[derive(clap::Args)]
 struct Bench {
     peer: Peer,
-    /// An empty directory for its data
-    #[arg(long)]
+    /// Where to make a directory for its data, which is removed at the end
+    #[arg(long, default_value = "target/peers")]
     dir: PathBuf,
     #[arg(long, default_value = "0", value_parser = LoadArgs::duration)]
     warmup: Duration,
@@ -58,7 +58,9 @@ fn main() -> Result<()> {
         Command::Report { dir } => report::write(&dir),
         Command::Bench(Bench { peer, dir, warmup, tuning, load }) => {
             let rate = if load.peak { f64::INFINITY } else { load.rate };
-            let target = peer.start(&dir, tuning, rate)?;
+            std::fs::create_dir_all(&dir)?;
+            let dir = tempfile::tempdir_in(dir)?;
+            let target = peer.start(dir.path(), &tuning, rate)?;
             let report = load.run(&*target, SHARDS, Control { warmup, ..Control::default() });
             println!("{}", serde_json::to_string(&report)?);
             Ok(())

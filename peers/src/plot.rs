@@ -63,6 +63,7 @@ fn color(system: System) -> RGBColor {
         System::Shardroot => RGBColor(0, 114, 178),
         System::ShardrootCluster => RGBColor(86, 180, 233),
         System::Rocksdb => RGBColor(213, 94, 0),
+        System::Postgres => RGBColor(230, 159, 0),
         System::Valkey => RGBColor(204, 121, 167),
         System::Etcd => RGBColor(0, 158, 115),
         System::Baseline => RGBColor(130, 130, 130),

@@ -22,6 +22,7 @@ pub enum System {
     Rocksdb,
     /// Three copies, over loopback
     ShardrootCluster,
+    Postgres,
     Valkey,
     Etcd,
     /// The library in the binary that --baseline names
@@ -61,7 +62,7 @@ impl Rig {
                 bench.args(["bench", "--addr", addr]);
                 bench
             }
-            System::Rocksdb | System::Valkey | System::Etcd => {
+            System::Rocksdb | System::Postgres | System::Valkey | System::Etcd => {
                 let mut bench = Command::new(std::env::current_exe()?);
                 bench.env("LD_PRELOAD", std::fs::canonicalize(&self.slow_sync)?);
                 bench.args(["bench", &system.to_string(), "--dir"]).arg(dir.path());

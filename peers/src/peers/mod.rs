@@ -3,6 +3,7 @@
 
 mod etcd;
 mod grouped;
+mod postgres;
 pub mod rocks;
 mod servers;
 mod valkey;
@@ -21,6 +22,7 @@ const SAVED: Receipt = Receipt { seq: 0, root: Root([0; 32]), root_seq: 0 };
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Peer {
     Rocksdb,
+    Postgres,
     Valkey,
     Etcd,
     /// Answers each commit at once and keeps nothing: what the generator itself costs
@@ -28,7 +30,7 @@ pub enum Peer {
 }
 
 /// How the caller groups commits. Each peer's default is the best that `journal/peers.md` found.
-#[derive(Clone, Copy, Default, clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct Tuning {
     /// Threads or connections that write
     #[arg(long)]
@@ -36,6 +38,21 @@ pub struct Tuning {
     /// The most commits that one of them writes at once
     #[arg(long)]
     group: Option<usize>,
+    /// Connections that read from PostgreSQL
+    #[arg(long)]
+    readers: Option<usize>,
+    /// Hold each PostgreSQL server to this many cores, and the load to the rest
+    #[arg(long)]
+    cores: Option<usize>,
+    /// Read from PostgreSQL's standbys. Each commit then waits until both have applied it
+    #[arg(long)]
+    standby_reads: bool,
+    /// More settings for RocksDB or PostgreSQL, as NAME=VALUE;NAME=VALUE
+    #[arg(long, default_value = "")]
+    options: String,
+    /// What RocksDB's flushes and compaction may write for each commit
+    #[arg(long)]
+    background_bytes: Option<f64>,
     /// RocksDB's `unordered_write`, under which a reader can see part of a commit
     #[arg(long)]
     unordered: bool,
@@ -45,13 +62,13 @@ struct Nothing;
 
 impl Peer {
     /// Starts it, tuned for `rate` commits a second. At the peak that is infinite.
-    pub fn start(self, dir: &Path, tuning: Tuning, rate: f64) -> Result<Box<dyn Target>> {
+    pub fn start(self, dir: &Path, tuning: &Tuning, rate: f64) -> Result<Box<dyn Target>> {
         Ok(match self {
             Self::Rocksdb => {
-                let db =
-                    rocks::open(dir, rocks::Use::Commits { rate, unordered: tuning.unordered })?;
+                let db = rocks::open(dir, rocks::Use::Commits { rate, tuning })?;
                 Box::new(rocks::start(db, tuning.or(writers_for(rate, 8), 64), 8))
             }
+            Self::Postgres => Box::new(postgres::start(dir, tuning, rate)?),
             Self::Valkey => Box::new(valkey::start(dir, tuning.or(writers_for(rate, 16), 2048))?),
             Self::Etcd => {
                 Box::new(etcd::start(dir, tuning.or(if rate > 2500.0 { 16 } else { 4 }, 64))?)
@@ -62,7 +79,7 @@ impl Peer {
 }
 
 impl Tuning {
-    fn or(self, writers: usize, group: usize) -> (usize, usize) {
+    fn or(&self, writers: usize, group: usize) -> (usize, usize) {
         (self.writers.unwrap_or(writers), self.group.unwrap_or(group))
     }
 }

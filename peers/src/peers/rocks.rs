@@ -15,7 +15,7 @@ use shardroot_load::{Readers, Reply};
 use shardroot_store::{Answer, Bytes, Item, Page, Read, Scan};
 
 use super::grouped::{Grouped, answer};
-use super::{flat_key, found, puts};
+use super::{Tuning, flat_key, found, puts};
 
 /// The shard, the conversation and the kind of key: what a scan stays within.
 const PREFIX_BYTES: usize = 2 + 17;
@@ -25,8 +25,8 @@ const BACKGROUND_BYTES: f64 = 1400.0;
 
 /// What to tune for. Shardroot gets one configuration for both.
 #[derive(Clone, Copy)]
-pub enum Use {
-    Commits { rate: f64, unordered: bool },
+pub enum Use<'a> {
+    Commits { rate: f64, tuning: &'a Tuning },
     Reads { cache_bytes: usize },
 }
 
@@ -34,7 +34,7 @@ pub fn open(dir: &Path, tuned_for: Use) -> Result<Arc<DB>> {
     let mut options = Options::default();
     options.create_if_missing(true);
     options.increase_parallelism(std::thread::available_parallelism()?.get().div_ceil(2) as i32);
-    let unordered = matches!(tuned_for, Use::Commits { unordered: true, .. });
+    let unordered = matches!(tuned_for, Use::Commits { tuning, .. } if tuning.unordered);
     options.set_unordered_write(unordered);
     options.set_enable_pipelined_write(!unordered);
     options.set_allow_concurrent_memtable_write(true);
@@ -44,15 +44,17 @@ pub fn open(dir: &Path, tuned_for: Use) -> Result<Arc<DB>> {
     options.set_max_subcompactions(4);
     options.set_recycle_log_file_num(8);
     options.set_compression_type(DBCompressionType::None);
-    if let Use::Commits { rate, .. } = tuned_for {
+    if let Use::Commits { rate, tuning } = tuned_for {
         // Few, small and steady background writes keep the log's syncs from queueing behind them.
         options.set_level_zero_file_num_compaction_trigger(8);
         options.set_max_bytes_for_level_base(1 << 30);
         options.set_target_file_size_base(16 << 20);
         options.set_bytes_per_sync(256 << 10);
         if rate.is_finite() {
-            options.set_ratelimiter((rate.max(100_000.0) * BACKGROUND_BYTES) as i64, 1_000, 10);
+            let each = tuning.background_bytes.unwrap_or(BACKGROUND_BYTES);
+            options.set_ratelimiter((rate.max(100_000.0) * each) as i64, 1_000, 10);
         }
+        options = options.get_options_from_string(&tuning.options)?;
     }
 
     if let Use::Reads { cache_bytes } = tuned_for {
