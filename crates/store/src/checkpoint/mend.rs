@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, LogFile};
+use crate::core::Core;
 use crate::disk::{Handle, STEP_BYTES};
 use crate::format::entry;
 use crate::format::record::Position;
@@ -17,8 +18,8 @@ const WRITE_BYTES: usize = 1 << 20;
 
 /// The log files that gained carried parts between two catalogs.
 pub(super) struct Mender {
-    shared: Arc<Shared>,
-    files: Vec<(ShardId, Seq, Range<u64>)>,
+    core: Arc<Core>,
+    files: Vec<(ShardId, LogFile, Range<u64>)>,
     records: Range<Position>,
     /// Found only if some file needs them, which takes an error, an eviction or a restart.
     copies: OnceLock<Result<Copies>>,
@@ -39,7 +40,7 @@ impl Mender {
                 let durable = from.shard(shard).log(log.first_seq).map_or(0, |old| old.len);
                 files.extend((log.carried_end > durable).then_some((
                     shard,
-                    log.first_seq,
+                    *log,
                     durable..log.carried_end,
                 )));
             }
@@ -63,7 +64,8 @@ impl Mender {
 
     /// Takes a file a step toward being durable, and gives `None` once it is.
     pub fn step(&self, progress: Progress) -> Result<Option<Progress>> {
-        let (shard, log, ref range) = self.files[progress.file];
+        let (shard, ref saved, ref range) = self.files[progress.file];
+        let log = saved.first_seq;
         self.shared.logs.take_turn(shard, log, |file, trusted_from| {
             let size = file.size()?;
             // Up to the present end, since the sync will also write what was appended since.
@@ -78,6 +80,7 @@ impl Mender {
                 file.write_back(progress.sent..sent)?;
                 return Ok(Some(Progress { sent, ..progress }));
             }
+            self.shared.logs.trim(shard, saved, self.records.end.head.seq, file, size)?;
             self.shared.logs.note_sent(shard, log, size);
             file.sync().map(|()| None)
         })

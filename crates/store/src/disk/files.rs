@@ -10,7 +10,7 @@ use std::time::Duration;
 use quick_cache::UnitWeighter;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 
-use super::{Disk, File, Lock, Mode, Space, Watch};
+use super::{Disk, File, Lock, MappedWrite, Mapping, Mode, Space, Watch};
 use crate::format::{Dir, Extent, Name};
 use crate::{Error, Result, watermark};
 
@@ -241,6 +241,11 @@ impl Files {
         self.disk.sync_dir(dir.path()).map_err(dir_error(dir))
     }
 
+    /// See [`Disk::write_mapped`]. Only shard logs are mapped.
+    pub fn write_mapped(&self, writes: &[MappedWrite<'_>]) -> Result<usize> {
+        self.disk.write_mapped(writes).map_err(dir_error(Dir::Logs))
+    }
+
     /// See [`Disk::space`].
     pub fn space(&self) -> Result<Space> {
         self.disk.space().map_err(dir_error(Dir::Top))
@@ -318,6 +323,11 @@ impl Handle {
             }
         }
         Ok(())
+    }
+
+    /// See [`File::map`].
+    pub fn map(&self, range: Range<u64>) -> Option<Box<dyn Mapping>> {
+        self.file.map(range)
     }
 
     /// See [`File::sync`].

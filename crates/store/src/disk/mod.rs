@@ -4,9 +4,11 @@
 mod claim;
 mod file_system;
 mod files;
+mod mapping;
 mod os;
 mod watch;
 
+use std::any::Any;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -18,6 +20,9 @@ pub use os::OsDisk;
 /// Background writes go to the disk this many bytes at a time, since a record's sync can queue
 /// behind them.
 pub(crate) const STEP_BYTES: u64 = 256 << 10;
+
+/// A [`Mapping`] starts and ends at multiples of this.
+pub const PAGE: u64 = 4096;
 
 /// One store's directory. Paths are relative to it, and the empty path is the directory itself.
 pub trait Disk: Send + Sync {
@@ -45,6 +50,12 @@ pub trait Disk: Send + Sync {
     fn remove(&self, path: &Path) -> io::Result<()>;
     /// Makes a directory's entries durable.
     fn sync_dir(&self, path: &Path) -> io::Result<()>;
+    /// Makes some of `writes`, in order, and says how many of them are whole. Each counts as a
+    /// [`write_at`](File::write_at) on the file that was mapped. None at all means that the first
+    /// cannot be made this way, and it may then be partly made.
+    fn write_mapped(&self, _writes: &[MappedWrite<'_>]) -> io::Result<usize> {
+        Ok(0)
+    }
     /// The file system's size and free space.
     fn space(&self) -> io::Result<Space>;
     /// Ties this disk, for good, to the directory that is now at its location. Once the location
@@ -82,6 +93,10 @@ pub trait File: Send + Sync {
     fn prefetch(&self, _range: Range<u64>) {}
     /// Writes some of `bytes` at `offset`, and says how many.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize>;
+    /// Maps `range` for [`Disk::write_mapped`], if that can be done. It may lie past the end.
+    fn map(&self, _range: Range<u64>) -> Option<Box<dyn Mapping>> {
+        None
+    }
     /// Makes the contents and length durable. After an error, the bytes written since the last
     /// good sync may never reach the disk, whatever later syncs say.
     fn sync(&self) -> io::Result<()>;
@@ -109,6 +124,19 @@ pub trait File: Send + Sync {
     fn try_lock(&self, lock: Lock, range: Range<u64>) -> io::Result<bool>;
     /// Where another handle's exclusive lock that overlaps `range` starts, if there is one.
     fn exclusive_lock_start(&self, range: Range<u64>) -> io::Result<Option<u64>>;
+}
+
+/// Some pages of a file, which only the disk that mapped them can use. It needs no descriptor.
+pub trait Mapping: Any + Send + Sync {}
+
+/// Bytes for a mapped file. They must lie within the mapping, and within the file's length.
+pub struct MappedWrite<'a> {
+    /// The file.
+    pub mapping: &'a dyn Mapping,
+    /// Where in the file they go.
+    pub offset: u64,
+    /// The bytes.
+    pub bytes: &'a [u8],
 }
 
 /// How to open a file.

@@ -16,6 +16,10 @@ use crate::{Op, Root, Seq, ShardId, roots};
 /// Bytes before an entry's operations.
 pub const HEADER: usize = 16;
 
+/// At most this many zeros follow the entries of a log file that is in use. They end at a multiple
+/// of [`PAGE`](crate::disk::PAGE).
+pub const MOST_PADDING: u64 = 64 << 10;
+
 /// An operation as it is logged: `add` and `append` have become puts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are those of `Op`")]

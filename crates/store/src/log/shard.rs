@@ -6,19 +6,26 @@
 //! from the commit log before their copies may go.
 
 mod unsent;
+mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 
 pub(crate) use unsent::Unsent;
 
+use self::window::{Deferred, Recent, Window};
 use crate::disk::{Files, Handle, Mode};
+use crate::format::entry::MOST_PADDING;
 use crate::format::record::Placed;
 use crate::format::{Dir, Name};
 use crate::{Result, Root, Seq, ShardId};
+
+/// Windows take at most this share of the memory budget.
+const WINDOWS_SHARE: u64 = 16;
 
 /// Every shard's log, as far as batches have been written, saved or not.
 pub(crate) struct ShardLogs {
@@ -35,6 +42,9 @@ pub(crate) struct ShardLogs {
     dirty: Mutex<VecDeque<ShardId>>,
     /// Files that may have space booked past their ends, whether or not they are open.
     booked: Mutex<BTreeSet<(ShardId, Seq)>>,
+    /// Bytes in all windows.
+    mapped: Arc<AtomicU64>,
+    most_mapped: u64,
 }
 
 #[derive(Default)]
@@ -52,6 +62,8 @@ struct ShardLog {
     closed_through: Seq,
     /// The last `seq` of the last batch that had a part here.
     last_seq: Seq,
+    /// The same for a carried part.
+    last_carried: Seq,
     /// The tail's, and those of earlier files until no checkpoint can need to sync them.
     handles: Vec<OpenLog>,
     is_holder: bool,
@@ -75,23 +87,33 @@ struct OpenLog {
     unsent: Range<u64>,
     /// The size that space is booked for.
     booked: u64,
+    /// Only the tail has one.
+    window: Option<Arc<Window>>,
+    recent: Recent,
     _counted: Arc<()>,
 }
 
-/// A part that has its place in a log.
+/// Parts that have their places in their logs.
 pub(crate) struct Appended {
-    /// Its root is left for the caller to fill in.
-    pub placed: Placed,
+    /// Their roots are left for the caller to fill in.
+    pub placed: Vec<Placed>,
     /// The logs' directory must be synced before the record.
-    pub needs_name: bool,
-    /// The write of a carried part. It has its place even if this failed, and must be cut back.
+    pub needs_names: bool,
+    /// The writes of the carried ones. All have their places even if this failed, and must be cut back.
     pub written: Result<()>,
 }
 
+impl ShardLog {
+    fn drop_windows(&mut self) {
+        self.handles.iter_mut().for_each(|open| open.window = None);
+    }
+}
+
 impl ShardLogs {
-    pub fn new(files: Arc<Files>, shards: u32, descriptors: usize) -> Self {
+    /// `memory` is the store's whole budget.
+    pub fn new(files: Arc<Files>, shards: u32, descriptors: usize, memory: u64) -> Self {
         let shards = (0..shards).map(|_| Slot::default()).collect();
-        let (holders, census, cuts, dirty, booked) = Default::default();
+        let (holders, census, cuts, dirty, booked, mapped) = Default::default();
         Self {
             files,
             shards,
@@ -100,7 +122,9 @@ impl ShardLogs {
             cuts,
             dirty,
             booked,
+            mapped,
             most_handles: descriptors.max(1),
+            most_mapped: (memory / WINDOWS_SHARE).max(MOST_PADDING),
         }
     }
 
@@ -109,42 +133,63 @@ impl ShardLogs {
     pub fn reset(&self, shard: ShardId, tail: Option<ShardTail>, closed_through: Seq, seq: Seq) {
         let mut log = self.slot(shard).log.lock();
         (log.tail, log.closed_through, log.last_seq) = (tail, closed_through, seq);
+        log.drop_windows();
     }
 
-    /// Gives `entries` their place in the shard's log. A carried part is written now; any other
-    /// waits for [`write_synced`](Self::write_synced).
-    pub fn append(
+    /// Gives each part of the batch with the `seq`s in `batch` its place in its shard's log. Those
+    /// that are carried are written now; any other waits for [`write_synced`](Self::write_synced).
+    pub fn append<'a>(
         &self,
-        shard: ShardId,
-        entries: &[u8],
         batch: Range<Seq>,
-        carried: bool,
+        parts: impl ExactSizeIterator<Item = (ShardId, &'a [u8], bool)>,
     ) -> Appended {
-        let mut log = self.slot(shard).log.lock();
-        let tail =
-            *log.tail.get_or_insert(ShardTail { first_seq: batch.start, len: 0, named: false });
-        let placed = Placed {
-            shard,
-            root: Root::default(),
-            log: tail.first_seq,
-            offset: tail.len,
-            len: entries.len() as u32,
-            carried,
-        };
-        let mut written = Ok(());
-        if carried {
-            written = self.open(shard, &mut log, tail.first_seq).and_then(|open| {
-                let start = if open.unsent.is_empty() { tail.len } else { open.unsent.start };
-                open.unsent = start..placed.end();
-                open.handle.write(entries, tail.len)
-            });
-            if !std::mem::replace(&mut log.is_dirty, true) {
-                self.dirty.lock().push_back(shard);
+        let mut appended =
+            Appended { placed: Vec::with_capacity(parts.len()), needs_names: false, written: Ok(()) };
+        let mut deferred = Vec::with_capacity(parts.len());
+        for (shard, entries, carried) in parts {
+            let mut log = self.slot(shard).log.lock();
+            let tail =
+                *log.tail.get_or_insert(ShardTail { first_seq: batch.start, len: 0, named: false });
+            let placed = Placed {
+                shard,
+                root: Root::default(),
+                log: tail.first_seq,
+                offset: tail.len,
+                len: entries.len() as u32,
+                carried,
+            };
+            if carried {
+                match self.carry(&mut log, &placed, entries) {
+                    Ok(window) => {
+                        deferred.extend(window.map(|window| Deferred { window, placed, entries }));
+                    }
+                    Err(error) => appended.written = appended.written.and(Err(error)),
+                }
+                log.last_carried = batch.end - 1;
             }
+            log.tail = Some(ShardTail { len: placed.end(), named: tail.named || !carried, ..tail });
+            log.last_seq = batch.end - 1;
+            appended.placed.push(placed);
+            appended.needs_names |= !carried && !tail.named;
         }
-        log.tail = Some(ShardTail { len: placed.end(), named: tail.named || !carried, ..tail });
-        log.last_seq = batch.end - 1;
-        Appended { placed, needs_name: !carried && !tail.named, written }
+        appended.written = appended.written.and_then(|()| self.copy(&deferred));
+        appended
+    }
+
+    /// Writes a carried part at the end of `log`, or else gives the window that it must be copied to.
+    fn carry(
+        &self,
+        log: &mut ShardLog,
+        placed: &Placed,
+        entries: &[u8],
+    ) -> Result<Option<Arc<Window>>> {
+        if !std::mem::replace(&mut log.is_dirty, true) {
+            self.dirty.lock().push_back(placed.shard);
+        }
+        let open = self.open(placed.shard, log, placed.log)?;
+        let start = if open.unsent.is_empty() { placed.offset } else { open.unsent.start };
+        open.unsent = start..placed.end();
+        self.write_or_defer(open, placed, entries)
     }
 
     /// Writes an uncarried part in its place, and syncs it.
@@ -206,6 +251,7 @@ impl ShardLogs {
         let mut log = self.slot(shard).log.lock();
         if log.tail.take().is_some() {
             log.closed_through = log.last_seq;
+            log.drop_windows();
         }
     }
 
@@ -257,6 +303,8 @@ impl ShardLogs {
             trusted_from,
             unsent: 0..0,
             booked: 0,
+            window: None,
+            recent: Recent::default(),
             _counted: self.census.clone(),
         });
         Ok(log.handles.last_mut().expect("one was just added"))

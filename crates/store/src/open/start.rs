@@ -36,7 +36,7 @@ impl Opening {
         let Layout { manifest, checkpointed, catalog, unreturned, .. } = layout;
         let info = tail.saved.overview.info;
         let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes);
-        let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers);
+        let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers, options.memory);
         tail.resume_logs(&logs, &checkpointed);
         if !recovery.clean {
             for (shard, state) in tail.durable.written() {

@@ -10,11 +10,11 @@ use crate::Result;
 use crate::core::Core;
 use crate::env::Pool;
 use crate::format::Dir;
-use crate::format::batch::{Batch, Part};
+use crate::format::batch::Batch;
 use crate::log::Appended;
 
-/// Parts that a core appends at a time.
-const APPEND_CHUNK: usize = 8;
+/// Parts that a core appends at a time, when several share a batch.
+const APPEND_CHUNK: usize = 32;
 /// Another core is worth waking for as much work as this many small parts.
 const PARTS_PER_CORE: usize = 48;
 /// Copying this many bytes takes about as long as a small part does.
@@ -28,24 +28,26 @@ struct Writing {
     batch: Arc<Batch>,
     carried: Vec<bool>,
     sealing: Sealing,
+    /// Parts in each piece of the appending.
+    chunk: usize,
 }
 
 enum Piece {
     Sealed(Box<Sealed>),
-    Appended(Vec<Appended>),
+    Appended(Appended),
 }
 
 impl Writing {
     fn pieces(&self) -> usize {
-        1 + self.batch.parts.len().div_ceil(APPEND_CHUNK)
+        1 + self.batch.parts.len().div_ceil(self.chunk)
     }
 
     fn work(&self, piece: usize) -> Piece {
-        let Self { core, batch, carried, sealing } = self;
+        let Self { core, batch, carried, sealing, chunk } = self;
         let Some(at) = piece.checked_sub(1) else {
             return Piece::Sealed(core.seal(sealing, batch).into());
         };
-        let chunk = at * APPEND_CHUNK..batch.parts.len().min((at + 1) * APPEND_CHUNK);
+        let chunk = at * chunk..batch.parts.len().min((at + 1) * chunk);
         Piece::Appended(core.append_parts(batch, carried, chunk))
     }
 }
@@ -56,7 +58,8 @@ impl Core {
         let width = (batch.parts.len() + batch.data.len() / BYTES_PER_PART) / PARTS_PER_CORE;
         let width = width.min(self.env.scheduler.cores()).min(MOST_CORES);
         let (carried, sealing) = (self.choose_carried(&batch), Sealing::of(&flight));
-        let writing = Writing { core: self.clone(), batch, carried, sealing };
+        let chunk = if width <= 1 { batch.parts.len().max(1) } else { APPEND_CHUNK };
+        let writing = Writing { core: self.clone(), batch, carried, sealing, chunk };
         let (pieces, work) = (writing.pieces(), move |piece| writing.work(piece));
         if width <= 1 {
             return self.written(flight, (0..pieces).map(work));
@@ -77,14 +80,12 @@ impl Core {
         batch.parts.iter().map(|part| part.range.len() as u64).map(choose).collect()
     }
 
-    fn append_parts(&self, batch: &Batch, carried: &[bool], range: Range<usize>) -> Vec<Appended> {
+    fn append_parts(&self, batch: &Batch, carried: &[bool], range: Range<usize>) -> Appended {
         let seqs = batch.summary.base_seq() + 1..batch.summary.head.seq + 1;
         let parts = batch.parts[range.clone()].iter().zip(&carried[range]);
-        let append = |(part, &carried): (&Part, &bool)| {
-            self.show(part.shard, batch.entries(part));
-            self.logs.append(part.shard, batch.entries(part), seqs.clone(), carried)
-        };
-        parts.map(append).collect()
+        let parts = parts.map(|(part, &carried)| (part.shard, batch.entries(part), carried));
+        parts.clone().for_each(|(shard, entries, _)| self.show(shard, entries));
+        self.logs.append(seqs, parts)
     }
 
     fn written(
@@ -98,11 +99,9 @@ impl Core {
             match piece {
                 Piece::Sealed(done) => sealed = Some(*done),
                 Piece::Appended(parts) => {
-                    for part in parts {
-                        flight.placed.push(part.placed);
-                        flight.needs_names |= part.needs_name;
-                        result = result.and(part.written);
-                    }
+                    flight.placed.extend(parts.placed);
+                    flight.needs_names |= parts.needs_names;
+                    result = result.and(parts.written);
                 }
             }
         }
