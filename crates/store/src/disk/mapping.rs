@@ -78,15 +78,18 @@ pub(super) fn write(writes: &[MappedWrite<'_>]) -> usize {
     for Range { start, end } in writes.iter().map(|write| write.bytes.as_ptr_range()) {
         let len = end.addr() - start.addr();
         match sources.last_mut() {
-            Some(last) if last.iov_base.addr() + last.iov_len == start.addr() => last.iov_len += len,
+            Some(last) if last.iov_base.addr() + last.iov_len == start.addr() => {
+                last.iov_len += len
+            }
             _ => sources.push(iovec { iov_base: start.cast_mut().cast(), iov_len: len }),
         }
     }
     let this = rustix::process::getpid().as_raw_pid();
     let (to, from) = (targets.as_ptr(), sources.as_ptr());
     // SAFETY: it reads borrowed slices, and writes inside live mappings that no reference covers.
-    let copied =
-        unsafe { libc::process_vm_readv(this, to, targets.len() as _, from, sources.len() as _, 0) };
+    let copied = unsafe {
+        libc::process_vm_readv(this, to, targets.len() as _, from, sources.len() as _, 0)
+    };
     let mut left = usize::try_from(copied).unwrap_or(0);
     let is_whole = |to: &&iovec| left.checked_sub(to.iov_len).map(|rest| left = rest).is_some();
     targets.iter().take_while(is_whole).count()

@@ -143,8 +143,11 @@ impl ShardLogs {
         batch: Range<Seq>,
         parts: impl ExactSizeIterator<Item = (ShardId, &'a [u8], bool)>,
     ) -> Appended {
-        let mut appended =
-            Appended { placed: Vec::with_capacity(parts.len()), needs_names: false, written: Ok(()) };
+        let mut appended = Appended {
+            placed: Vec::with_capacity(parts.len()),
+            needs_names: false,
+            written: Ok(()),
+        };
         let mut deferred = Vec::with_capacity(parts.len());
         for (shard, entries, carried) in parts {
             let mut log = self.slot(shard).log.lock();

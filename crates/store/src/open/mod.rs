@@ -1,6 +1,7 @@
 //! Opens a store for writing: lock it, read it with [`Layout`], repair it, and start it.
 
 mod create;
+mod cuts;
 mod repair;
 mod resume;
 mod start;

@@ -7,13 +7,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures_channel::oneshot;
-
 use super::Recovery;
+use super::cuts::{Cut, Cutter};
 use super::resume::Tail;
 use crate::catalog::{Catalog, ShardState};
 use crate::disk::{Files, Mode};
-use crate::env::{Env, Pool};
+use crate::env::Env;
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
 use crate::layout::Layout;
@@ -23,8 +22,8 @@ use crate::{Error, Result};
 
 /// What the shard files have beyond the durable catalog.
 struct Leftovers {
-    /// Files with unsaved work, and how much of each is saved.
-    cuts: Vec<(Name, u64)>,
+    /// Files that are too long, or should not be there.
+    cuts: Vec<Cut>,
     /// Dead files that readers may still need.
     orphans: Vec<Garbage>,
 }
@@ -67,13 +66,18 @@ pub(super) fn repair(
     };
     let tail = Tail::replay(files, layout, replicated)?;
     let Leftovers { cuts, orphans } = survey(files, layout, &tail, &mut recovery)?;
+    let cutter = Cutter { env, files, width: sync_width };
+    let (cuts, padded) = cutter.set_padding_apart(cuts, &mut recovery)?;
     let dropped = remains.written || recovery.dropped_bytes > 0;
     recovery.clean = layout.closed_cleanly() && !dropped && !files.is_voiding()?;
     if !recovery.clean {
         files.voiding(|| clear(files, &remains))?;
     }
     adopt(files, layout)?;
-    cut(env, files, sync_width, cuts)?;
+    cutter.cut(cuts)?;
+    if !recovery.clean {
+        cutter.trim(padded)?;
+    }
     if dropped {
         let (records, shard_bytes, after_seq) =
             (recovery.dropped_records, recovery.dropped_bytes, last.head.seq);
@@ -131,28 +135,6 @@ fn adopt(files: &Files, layout: &Layout) -> Result<()> {
     Ok(())
 }
 
-/// Cuts each file back to its length, or removes it if that is 0. The records that could name those
-/// bytes must be durably gone. The bytes are blanked durably first, or another power loss could
-/// show them again in place of carried parts, and an open that died here would hide them from the next.
-fn cut(env: &Env, files: &Arc<Files>, width: usize, cuts: Vec<(Name, u64)>) -> Result<()> {
-    let (count, removes) = (cuts.len(), cuts.iter().any(|&(_, len)| len == 0));
-    let (worker, (sender, receiver)) = (files.clone(), oneshot::channel());
-    let work = move |at: usize| match cuts[at] {
-        (name, 0) => worker.remove(name),
-        (name, len) => {
-            let file = worker.open(name, Mode::Write)?;
-            file.punch(len..file.size()?.max(len + 1))?;
-            file.sync()?;
-            file.set_size(len)
-        }
-    };
-    // A simulation opens stores inside its jobs, where nothing may wait.
-    let width = if env.scheduler.is_simulated() { 1 } else { width };
-    env.fan_out(Pool::Wait, width, count, work, |results| drop(sender.send(results)));
-    env.wait(receiver).ok_or_else(Error::closed)?.into_iter().collect::<Result<()>>()?;
-    if removes { files.sync_dir(Dir::Logs) } else { Ok(()) }
-}
-
 /// Looks over the shard files once: no record names the shards that a torn commit wrote to.
 fn survey(
     files: &Files,
@@ -198,7 +180,7 @@ fn check_named(
     durable: &Catalog,
     listed: &mut BTreeSet<Name>,
     recovery: &mut Recovery,
-) -> Result<Vec<(Name, u64)>> {
+) -> Result<Vec<Cut>> {
     let mut cuts = Vec::new();
     for (shard, state) in durable.written() {
         for table in state.tables.tables() {
@@ -211,7 +193,6 @@ fn check_named(
             let synced = checkpointed.shard(shard).log(log.first_seq).map_or(0, |log| log.len);
             if size > log.len {
                 cuts.push((name, log.len));
-                recovery.dropped_bytes += size - log.len;
             } else if size < if log.carried_end == log.len { synced } else { log.len } {
                 recovery
                     .damaged

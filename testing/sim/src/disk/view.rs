@@ -1,11 +1,12 @@
 //! A process's way to a simulated disk: the store's traits, with the hook before every call.
 
+use std::any::Any;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use shardroot_store::disk::{Disk, File, Lock, Mode, Space};
+use shardroot_store::disk::{Disk, File, Lock, MappedWrite, Mapping, Mode, PAGE, Space};
 use shardroot_store::format::Name;
 
 use super::call::name_of;
@@ -21,12 +22,22 @@ pub(crate) struct View {
     writable: bool,
 }
 
+#[derive(Clone)]
 struct OpenFile {
     process: Process,
     disk: SimDisk,
     handle: u64,
     path: Arc<Path>,
     writable: bool,
+    _held: Arc<Held>,
+}
+
+/// Closes a handle once its file and that file's mappings are all dropped.
+struct Held(SimDisk, u64);
+
+struct Mapped {
+    file: OpenFile,
+    range: Range<u64>,
 }
 
 /// Asks the hook about a call.
@@ -81,8 +92,10 @@ impl Disk for View {
         self.call(if creates { CallKind::Create } else { CallKind::Open }, path, |disk| {
             let mut volume = disk.volume();
             let node = volume.find_or_create(path, mode)?;
+            let handle = volume.open(node, self.process.id(), self.writable)?;
             Ok(Box::new(OpenFile {
-                handle: volume.open(node, self.process.id(), self.writable)?,
+                handle,
+                _held: Arc::new(Held(disk.clone(), handle)),
                 process: self.process.clone(),
                 disk: disk.clone(),
                 path: path.into(),
@@ -122,6 +135,21 @@ impl Disk for View {
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
         self.call(CallKind::SyncDir, path, |disk| disk.volume().sync_dir(path))
+    }
+
+    /// The hook sees each as a write of its own. As on Linux, a failure gives no reason.
+    fn write_mapped(&self, writes: &[MappedWrite<'_>]) -> io::Result<usize> {
+        let is_whole = |write: &&MappedWrite<'_>| {
+            let mapping: &dyn Any = write.mapping;
+            let Mapped { file, range } = mapping.downcast_ref().expect("this disk made it");
+            let end = write.offset + write.bytes.len() as u64;
+            assert!(range.start <= write.offset && end <= range.end, "a write left its mapping");
+            // Linux would take such bytes if they were in the last page, and then lose them.
+            let size = file.edit(|content| content.size()).unwrap_or(end);
+            assert!(end <= size, "a mapped write went past the end of {:?}", file.path);
+            file.write_at(write.bytes, write.offset).is_ok_and(|len| len == write.bytes.len())
+        };
+        Ok(writes.iter().take_while(is_whole).count())
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -208,6 +236,12 @@ impl File for OpenFile {
         })
     }
 
+    fn map(&self, range: Range<u64>) -> Option<Box<dyn Mapping>> {
+        assert!(self.writable, "{:?} mapped without the right to write", self.path);
+        assert!(range.start.is_multiple_of(PAGE) && range.end.is_multiple_of(PAGE));
+        Some(Box::new(Mapped { file: self.clone(), range }))
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.flush(self.admit(CallKind::Sync, 0..0)?, Content::sync)
     }
@@ -264,8 +298,10 @@ impl File for OpenFile {
     }
 }
 
-impl Drop for OpenFile {
+impl Mapping for Mapped {}
+
+impl Drop for Held {
     fn drop(&mut self) {
-        self.disk.volume().close(self.handle);
+        self.0.volume().close(self.1);
     }
 }

@@ -1,0 +1,98 @@
+//! Takes what belongs to no saved commit off the ends of shard files.
+
+use std::sync::Arc;
+
+use futures_channel::oneshot;
+
+use super::Recovery;
+use crate::disk::{Files, Mode, PAGE};
+use crate::env::{Env, Pool};
+use crate::format::entry::MOST_PADDING;
+use crate::format::{Dir, Name};
+use crate::{Error, Result};
+
+/// A file, and how much of it is saved.
+pub(super) type Cut = (Name, u64);
+
+/// Works on up to `width` files at once.
+pub(super) struct Cutter<'a> {
+    pub env: &'a Env,
+    pub files: &'a Arc<Files>,
+    pub width: usize,
+}
+
+impl Cutter<'_> {
+    /// Splits `cuts` into the files with unsaved work, and the logs that only have padding. After a
+    /// crash under load nearly every log has some, and it needs no sync to go.
+    pub fn set_padding_apart(
+        &self,
+        cuts: Vec<Cut>,
+        recovery: &mut Recovery,
+    ) -> Result<(Vec<Cut>, Vec<Cut>)> {
+        let (mut unsaved, too_long): (Vec<_>, Vec<_>) =
+            cuts.into_iter().partition(|&(_, len)| len == 0);
+        let sizes = self.each(too_long.clone(), unsaved_bytes)?;
+        let mut padded = Vec::new();
+        for (cut, bytes) in too_long.into_iter().zip(sizes) {
+            recovery.dropped_bytes += bytes;
+            if bytes == 0 { &mut padded } else { &mut unsaved }.push(cut);
+        }
+        Ok((unsaved, padded))
+    }
+
+    /// Cuts each file back to its length, or removes it if that is 0. The records that could name
+    /// those bytes must be durably gone.
+    pub fn cut(&self, cuts: Vec<Cut>) -> Result<()> {
+        let removes = cuts.iter().any(|&(_, len)| len == 0);
+        self.each(cuts, |files, cut| match cut {
+            (name, 0) => files.remove(name),
+            _ => blank_and_cut(files, cut),
+        })?;
+        if removes { self.files.sync_dir(Dir::Logs) } else { Ok(()) }
+    }
+
+    /// Cuts padding off. If a crash brings it back, it is still only zeros.
+    pub fn trim(&self, padded: Vec<Cut>) -> Result<()> {
+        self.each(padded, |files, (name, len)| files.open(name, Mode::Write)?.set_size(len))?;
+        Ok(())
+    }
+
+    fn each<T: Send + 'static>(
+        &self,
+        cuts: Vec<Cut>,
+        work: fn(&Files, Cut) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let (files, count, (sender, receiver)) =
+            (self.files.clone(), cuts.len(), oneshot::channel());
+        // A simulation opens stores inside its jobs, where nothing may wait.
+        let width = if self.env.scheduler.is_simulated() { 1 } else { self.width };
+        let work = move |at: usize| work(&files, cuts[at]);
+        self.env.fan_out(Pool::Wait, width, count, work, |results| drop(sender.send(results)));
+        self.env.wait(receiver).ok_or_else(Error::closed)?.into_iter().collect()
+    }
+}
+
+/// How much of a log lies past its saved length, or 0 if that is only padding.
+fn unsaved_bytes(files: &Files, (name, len): Cut) -> Result<u64> {
+    let file = files.open(name, Mode::Read)?;
+    let size = file.size()?;
+    let excess = size.saturating_sub(len);
+    let is_padding = size.is_multiple_of(PAGE)
+        && excess <= MOST_PADDING
+        && file.read(len, excess as usize)?.iter().all(|&byte| byte == 0);
+    Ok(if is_padding { 0 } else { excess })
+}
+
+/// The bytes are blanked durably first, or another power loss could show them again in place of
+/// carried parts, and an open that died here would hide them from the next.
+fn blank_and_cut(files: &Files, (name, len): Cut) -> Result<()> {
+    let file = files.open(name, Mode::Write)?;
+    let size = file.size()?.max(len + 1);
+    if size.is_multiple_of(PAGE) {
+        // While they are blank only in the cache, they must not pass for padding.
+        file.set_size(size + 1)?;
+    }
+    file.punch(len..size)?;
+    file.sync()?;
+    file.set_size(len)
+}
