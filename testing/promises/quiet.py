@@ -13,19 +13,26 @@ from scenarios import PLAIN, Plan, Scenario, Story
 
 CALLS = (
     "trace=/write|sync|trunc|fallocate|rename|link|mkdir|rmdir|creat|chmod|utime"
-    "|copy_file_range|io_uring_enter,openat"
+    "|copy_file_range|io_uring_enter|process_vm,openat,mmap"
 )
 # A checkpoint is due within 10 s of the last commit.
 SETTLED = 11
 
 
 def fingerprint(rig: Rig) -> set[tuple[str, int, int]]:
-    """Also catches a write that no traced call shows, such as one through a mapping."""
+    """Also catches a write that no traced call shows."""
     paths = [path for node in rig.nodes for path in node.dir.rglob("*")]
     try:
         return {(str(path), path.stat().st_size, path.stat().st_ctime_ns) for path in paths}
     except FileNotFoundError:
         return fingerprint(rig)
+
+
+def mapped(rig: Rig) -> set[str]:
+    """The stores' files that a node could write to with no call that names them."""
+    pids = [node.process.pid for node in rig.nodes if node.process and node.process.poll() is None]
+    lines = [line for pid in pids for line in Path(f"/proc/{pid}/maps").read_text().splitlines()]
+    return {line.split(maxsplit=5)[5] for line in lines if re.search(r" .w.s .*/store/", line)}
 
 
 def settle(rig: Rig) -> None:
@@ -45,6 +52,7 @@ class Trace:
 
     def __init__(self, rig: Rig, *what: object) -> None:
         self.rig, self.before, self.log = rig, fingerprint(rig), rig.home / "trace"
+        self.mapped = mapped(rig)
         argv = ["strace", "-f", "-y", "-s", "0", "-e", CALLS, "-o", self.log, *what]
         nothing = subprocess.DEVNULL
         with (rig.home / "strace.log").open("wb") as errors:
@@ -54,7 +62,8 @@ class Trace:
         rig.processes.append(self.process)
 
     def touched(self) -> set[str]:
-        found = {path for path, _, _ in self.before ^ fingerprint(self.rig)}
+        """A file counts as touched if it is mapped for writing at any time."""
+        found = {path for path, _, _ in self.before ^ fingerprint(self.rig)} | self.mapped
         for line in self.log.read_text().splitlines():
             if re.search(r" (sync|syncfs|msync|io_uring_enter)\(", line):
                 found.add(line)
@@ -145,6 +154,14 @@ def run(scenario: Scenario) -> None:
     others = {Path(path).parts[0] for path in touched} - {"logs", "tables", "commits", "manifests"}
     right = shards_of(touched) == {*written[:2], new} and not others
     check("Dirty only: a commit touches only its shards", right, touched)
+
+    def send_many() -> None:
+        rig.run("apply", *rig.target(), "--in-flight", 1, given=[puts(written[2:5])] * 20)
+        settle(rig)
+
+    touched = touched_by_nodes(rig, send_many)
+    right = shards_of(touched) == {*written[2:5]} and not mapped(rig)
+    check("Dirty only: a commit touches only its shards", right, touched, mapped(rig))
 
     reads = ["observe", "status", "dump", "verify", "prove --shard 1", "get --shard 1 k"]
     reads += ["scan --shard 1", "watch --from 0 --no-follow", f"backup --to {rig.home}/backups"]

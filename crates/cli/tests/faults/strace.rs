@@ -7,13 +7,14 @@ use crate::mounts::skip;
 use crate::support::shardroot;
 
 const CHANGES: &str =
-    "trace=/^(p?write|f(data)?sync|sync|f?truncate|fallocate|rename|unlink|mkdir)";
+    "trace=/^(p?write|f(data)?sync|sync|f?truncate|fallocate|rename|unlink|mkdir|mmap|process_vm)";
 
 const FIRST: &str = r#"{"id":{"client":"c","n":1},"ops":[{"op":"put","shard":3,"key":"k","value":"v"},
     {"op":"put","shard":7,"key":"k","value":"v"},{"op":"put","shard":9,"key":"k","value":"v"}]}"#;
 
 /// Applies `requests` to a store that has had [`FIRST`]. Gives each system call that changed the
-/// store, as `fdatasync logs/00003` and the like, with `reply` for each write of results.
+/// store, as `fdatasync logs/00003` and the like, with `reply` for each write of results. A copy
+/// into mappings names no file, and shows as `copy` with its number of targets.
 fn traced(requests: &[&str], carry_limit: &str) -> Option<Vec<String>> {
     if Command::new("strace").arg("-V").output().is_err() {
         skip("strace is not installed");
@@ -27,7 +28,7 @@ fn traced(requests: &[&str], carry_limit: &str) -> Option<Vec<String>> {
     let output = Command::new("strace")
         .args(["-f", "-y", "-e", CHANGES, "-o"])
         .args([&trace, Path::new(env!("CARGO_BIN_EXE_shardroot"))])
-        .args(["apply", "--carry-limit", carry_limit, "--dir"])
+        .args(["apply", "--in-flight", "1", "--carry-limit", carry_limit, "--dir"])
         .arg(&dir)
         .stdin(std::fs::File::open(input).unwrap())
         .output()
@@ -38,6 +39,10 @@ fn traced(requests: &[&str], carry_limit: &str) -> Option<Vec<String>> {
         "{output:?}"
     );
     let describe = |line: &str| {
+        if line.contains("process_vm_readv") {
+            let targets = line.split_once("}], ")?.1.split_once(',')?.0;
+            return Some(format!("copy {targets}"));
+        }
         let (call, arguments) = line.split_once(' ')?.1.trim().split_once('(')?;
         if arguments.starts_with("1<") {
             return Some("reply".to_owned());
@@ -75,4 +80,15 @@ fn a_commit_touches_its_shards_and_then_one_record() {
         calls.sort();
         assert_eq!(calls, shard_calls);
     }
+}
+
+#[test]
+fn a_commit_to_busy_shards_is_one_copy_into_their_logs_and_then_one_record() {
+    let commit = r#"{"ops":[{"op":"put","shard":3,"key":"a","value":"v"},
+        {"op":"put","shard":9,"key":"b","value":"v"}]}"#;
+    let Some(calls) = traced(&[commit; 8], "4KiB") else { return };
+    let commits: Vec<_> = calls.split(|call| call == "reply").collect();
+    assert_eq!(commits[7], ["copy 2", "pwrite64 commits", "fdatasync commits"]);
+    let mapped: Vec<_> = calls.iter().filter(|call| call.starts_with("mmap")).collect();
+    assert_eq!(mapped, ["mmap logs/00003", "mmap logs/00009"]);
 }

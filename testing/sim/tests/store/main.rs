@@ -17,6 +17,7 @@ mod stress;
 mod sweeps;
 mod threads;
 mod traffic;
+mod windows;
 mod worst_cases;
 
 use std::sync::atomic::{AtomicBool, Ordering};

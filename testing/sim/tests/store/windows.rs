@@ -1,0 +1,165 @@
+//! Busy logs take their appends through mapped windows, and have padding past their entries.
+
+use std::time::Duration;
+
+use shardroot_sim::{Call, CallKind, Fault, Rig, Survival};
+use shardroot_store::disk::PAGE;
+use shardroot_store::format::Name;
+use shardroot_store::{Cause, Commit, CommitError, Options};
+
+use crate::{on_commit_log, on_log, put_in, roomy_options, strike_once};
+
+const SHARDS: u32 = 3;
+
+/// A store whose logs all have windows.
+fn busy_with(options: Options) -> Rig {
+    let shards = options.shards.unwrap();
+    let rig = Rig::opened(1, options);
+    (0..8).for_each(|_| _ = rig.commit(put_in(0..shards)).unwrap().unwrap());
+    rig
+}
+
+fn busy() -> Rig {
+    let rig = busy_with(roomy_options(SHARDS, 1 << 20));
+    assert_eq!(padded_logs(&rig), SHARDS as usize);
+    rig
+}
+
+fn logs(rig: &Rig) -> impl Iterator<Item = Vec<u8>> {
+    let disk = rig.disk();
+    let names = disk.names().into_iter().filter(|name| matches!(name, Name::Log { .. }));
+    names.map(move |name| disk.read(name.path()).unwrap())
+}
+
+fn padded_logs(rig: &Rig) -> usize {
+    logs(rig).filter(|log| (log.len() as u64).is_multiple_of(PAGE) && log.ends_with(&[0])).count()
+}
+
+fn logs_with(rig: &Rig, text: &str) -> usize {
+    logs(rig).filter(|log| memchr::memmem::find(log, text.as_bytes()).is_some()).count()
+}
+
+fn marked(text: &str) -> Commit {
+    (0..SHARDS).fold(Commit::new(), |commit, shard| commit.put(shard, "marked", text.to_owned()))
+}
+
+/// Kills the process between a commit's appends and its record, with the appends on the disk.
+fn tear_a_commit(rig: &mut Rig) {
+    let _ = strike_once(&rig.process, Fault::Kill, |call| on_commit_log(call, CallKind::Write));
+    assert_eq!(rig.commit(marked("phantom")), None);
+    rig.kill();
+    rig.disk().sync_everything();
+    assert_eq!([logs_with(rig, "phantom"), padded_logs(rig)], [SHARDS as usize; 2]);
+}
+
+#[test]
+fn a_store_at_rest_has_no_padding_even_after_a_power_loss() {
+    for closes in [false, true] {
+        let mut rig = busy();
+        if closes {
+            rig.close().unwrap();
+        } else {
+            rig.world.run_for(Duration::from_secs(10));
+        }
+        rig.power_loss(Survival::Nothing);
+        assert_eq!(padded_logs(&rig), 0);
+        rig.recover();
+        assert_eq!(rig.store().head().seq, 8);
+    }
+}
+
+#[test]
+fn a_checkpoint_cuts_off_no_part_that_came_after_its_start() {
+    let rig = busy();
+    let checkpoint = |rig: &Rig| rig.store().checkpoint().unwrap();
+    for round in 0..40 {
+        // These are appended at any point of the checkpoint, or after it.
+        for delay in 0..8 {
+            let commit = marked(&format!("({round} {delay})"));
+            rig.submit_later(Duration::from_micros(delay * 700), commit, |_| ());
+        }
+        checkpoint(&rig);
+        rig.world.run_for(Duration::from_millis(20));
+    }
+    checkpoint(&rig);
+    rig.disk().power_loss(Survival::Nothing);
+    for (round, delay) in (0..40).flat_map(|round| (0..8).map(move |delay| (round, delay))) {
+        assert_eq!(logs_with(&rig, &format!("({round} {delay})")), SHARDS as usize);
+    }
+}
+
+#[test]
+fn padding_is_no_dropped_tail_and_goes_without_a_sync() {
+    let mut rig = busy();
+    rig.kill();
+    let ((), calls) = rig.process.clone().trace(|| rig.open().unwrap());
+    assert!(!calls.iter().any(|call| on_log(call, CallKind::Sync)));
+    assert_eq!((rig.store().recovery().dropped_bytes, padded_logs(&rig)), (0, 0));
+}
+
+#[test]
+fn a_commit_that_was_torn_inside_a_window_leaves_no_trace() {
+    let mut rig = busy();
+    tear_a_commit(&mut rig);
+    rig.recover();
+    assert!(rig.store().recovery().dropped_bytes > 0);
+    rig.power_loss(Survival::Nothing);
+    assert_eq!(logs_with(&rig, "phantom"), 0);
+}
+
+#[test]
+fn torn_bytes_that_are_blank_only_in_the_cache_do_not_pass_for_padding() {
+    let mut rig = busy();
+    tear_a_commit(&mut rig);
+    let died = strike_once(&rig.process, Fault::Kill, |call| on_log(call, CallKind::Sync));
+    assert!(rig.open().is_err() && died());
+    rig.kill();
+    rig.recover();
+    rig.power_loss(Survival::Nothing);
+    assert_eq!(logs_with(&rig, "phantom"), 0);
+}
+
+#[test]
+fn a_part_that_could_not_be_copied_is_written_before_its_record() {
+    let is_second = |call: &Call| call.name().and_then(Name::shard) == Some(1);
+    for fault in [Fault::Fail, Fault::Short(5), Fault::Torn(5)] {
+        let rig = busy();
+        let struck = strike_once(&rig.process, fault, is_second);
+        rig.commit(marked("whole")).unwrap().unwrap();
+        assert!(struck());
+        assert_eq!(logs_with(&rig, "whole"), SHARDS as usize);
+    }
+}
+
+#[test]
+fn a_part_that_cannot_be_written_either_is_refused_with_the_reason() {
+    for (fault, cause) in [(Fault::Fail, Cause::DiskError), (Fault::Full, Cause::DiskFull)] {
+        let rig = busy();
+        rig.process.set_hook(move |call| {
+            let is_last = call.name().and_then(Name::shard) == Some(SHARDS - 1);
+            if is_last && call.kind == CallKind::Write { fault } else { Fault::None }
+        });
+        let outcome = rig.commit(marked("phantom")).unwrap();
+        assert!(matches!(outcome, Err(CommitError::Refused(it, _)) if it == cause), "{outcome:?}");
+        assert_eq!(logs_with(&rig, "phantom"), 0);
+    }
+}
+
+#[test]
+fn copied_parts_whose_write_back_failed_are_written_again() {
+    let mut rig = busy();
+    rig.commit(marked("kept")).unwrap().unwrap();
+    let struck = strike_once(&rig.process, Fault::Fail, |call| on_log(call, CallKind::Sync));
+    assert!(rig.store().checkpoint().is_err() && struck());
+    rig.disk().evict();
+    rig.store().checkpoint().unwrap();
+    rig.power_loss(Survival::Nothing);
+    assert_eq!(logs_with(&rig, "kept"), SHARDS as usize);
+}
+
+#[test]
+fn windows_take_at_most_a_sixteenth_of_the_memory_budget() {
+    let (memory, descriptors) = (4 << 20, Some(4096));
+    let rig = busy_with(Options { memory, descriptors, ..roomy_options(200, 1 << 20) });
+    assert_eq!(padded_logs(&rig) as u64, memory / 16 / PAGE);
+}
