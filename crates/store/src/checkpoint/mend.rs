@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use crate::catalog::{Catalog, LogFile};
-use crate::core::Core;
 use crate::disk::{Handle, STEP_BYTES};
 use crate::format::entry;
 use crate::format::record::Position;
@@ -18,7 +17,7 @@ const WRITE_BYTES: usize = 1 << 20;
 
 /// The log files that gained carried parts between two catalogs.
 pub(super) struct Mender {
-    core: Arc<Core>,
+    shared: Arc<Shared>,
     files: Vec<(ShardId, LogFile, Range<u64>)>,
     records: Range<Position>,
     /// Found only if some file needs them, which takes an error, an eviction or a restart.

@@ -21,16 +21,19 @@ pub enum Use {
     Readers,
     /// Changes that wait to be sent to watchers.
     Watchers,
+    /// The ends of busy shard logs, which are mapped.
+    Windows,
 }
 
 impl Use {
-    const ALL: [Self; 4] = [Self::Commits, Self::Peers, Self::Readers, Self::Watchers];
+    const ALL: [Self; 5] =
+        [Self::Commits, Self::Peers, Self::Readers, Self::Watchers, Self::Windows];
 
     /// Its share of `budget`. Even a tiny budget leaves room for ordinary traffic.
     fn share(self, budget: u64) -> u64 {
         let part = match self {
             Self::Commits | Self::Peers => 8,
-            Self::Readers | Self::Watchers => 16,
+            Self::Readers | Self::Watchers | Self::Windows => 16,
         };
         (budget / part).max(4 << 20)
     }
@@ -41,7 +44,7 @@ impl Use {
 /// A use that holds nothing may take any one charge, so that the largest item always gets through.
 /// It therefore holds at most its share or one item, plus what [`force`](Self::force) adds.
 #[derive(Clone)]
-pub struct Memory([Arc<Share>; 4]);
+pub struct Memory([Arc<Share>; Use::ALL.len()]);
 
 struct Share {
     limit: u64,

@@ -11,7 +11,6 @@ mod window;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 
@@ -19,13 +18,10 @@ pub(crate) use unsent::Unsent;
 
 use self::window::{Deferred, Recent, Window};
 use crate::disk::{Files, Handle, Mode};
-use crate::format::entry::MOST_PADDING;
 use crate::format::record::Placed;
 use crate::format::{Dir, Name};
+use crate::governor::Memory;
 use crate::{Result, Root, Seq, ShardId};
-
-/// Windows take at most this share of the memory budget.
-const WINDOWS_SHARE: u64 = 16;
 
 /// Every shard's log, as far as batches have been written, saved or not.
 pub(crate) struct ShardLogs {
@@ -42,9 +38,7 @@ pub(crate) struct ShardLogs {
     dirty: Mutex<VecDeque<ShardId>>,
     /// Files that may have space booked past their ends, whether or not they are open.
     booked: Mutex<BTreeSet<(ShardId, Seq)>>,
-    /// Bytes in all windows.
-    mapped: Arc<AtomicU64>,
-    most_mapped: u64,
+    memory: Memory,
 }
 
 #[derive(Default)]
@@ -110,10 +104,9 @@ impl ShardLog {
 }
 
 impl ShardLogs {
-    /// `memory` is the store's whole budget.
-    pub fn new(files: Arc<Files>, shards: u32, descriptors: usize, memory: u64) -> Self {
+    pub fn new(files: Arc<Files>, shards: u32, descriptors: usize, memory: Memory) -> Self {
         let shards = (0..shards).map(|_| Slot::default()).collect();
-        let (holders, census, cuts, dirty, booked, mapped) = Default::default();
+        let (holders, census, cuts, dirty, booked) = Default::default();
         Self {
             files,
             shards,
@@ -122,9 +115,8 @@ impl ShardLogs {
             cuts,
             dirty,
             booked,
-            mapped,
+            memory,
             most_handles: descriptors.max(1),
-            most_mapped: (memory / WINDOWS_SHARE).max(MOST_PADDING),
         }
     }
 

@@ -36,7 +36,13 @@ impl Opening {
         let Layout { manifest, checkpointed, catalog, unreturned, .. } = layout;
         let info = tail.saved.overview.info;
         let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes);
-        let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers, options.memory);
+        let governor = Governor::new(options.memory, started);
+        let logs = ShardLogs::new(
+            files.clone(),
+            info.shards,
+            descriptors.writers,
+            governor.memory.clone(),
+        );
         tail.resume_logs(&logs, &checkpointed);
         if !recovery.clean {
             for (shard, state) in tail.durable.written() {
@@ -66,7 +72,7 @@ impl Opening {
             ledger: Mutex::new(ledger),
             published: Mutex::new(Arc::new(published)),
             writer: pipeline.writer.clone(),
-            governor: Governor::new(options.memory, started),
+            governor,
             events,
             counters: Counters::default(),
             closing: AtomicBool::new(false),

@@ -159,7 +159,7 @@ fn copied_parts_whose_write_back_failed_are_written_again() {
 
 #[test]
 fn windows_take_at_most_a_sixteenth_of_the_memory_budget() {
-    let (memory, descriptors) = (4 << 20, Some(4096));
-    let rig = busy_with(Options { memory, descriptors, ..roomy_options(200, 1 << 20) });
+    let (memory, descriptors) = (64 << 20, Some(4096));
+    let rig = busy_with(Options { memory, descriptors, ..roomy_options(1100, 1 << 20) });
     assert_eq!(padded_logs(&rig) as u64, memory / 16 / PAGE);
 }

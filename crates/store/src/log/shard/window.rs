@@ -10,13 +10,13 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::{OpenLog, ShardLogs};
 use crate::catalog::LogFile;
 use crate::disk::{Handle, MappedWrite, Mapping, PAGE};
 use crate::format::entry::MOST_PADDING;
 use crate::format::record::Placed;
+use crate::governor::{Charge, Use};
 use crate::{Result, Seq, ShardId};
 
 /// A log gets a window once it has had this many recent appends.
@@ -30,7 +30,8 @@ const LEAST_PARTS: u64 = 4;
 pub(super) struct Window {
     mapping: Box<dyn Mapping>,
     range: Range<u64>,
-    account: Arc<AtomicU64>,
+    /// Mapped pages count toward the resident size.
+    _charge: Charge,
 }
 
 /// The carried parts that a log file has had. Each checkpoint halves both counts.
@@ -47,12 +48,6 @@ pub(super) struct Deferred<'a> {
     pub entries: &'a [u8],
 }
 
-impl Drop for Window {
-    fn drop(&mut self) {
-        self.account.fetch_sub(self.range.end - self.range.start, Ordering::Relaxed);
-    }
-}
-
 impl Recent {
     /// The window to open for the parts after one of `len` bytes that ends at `end`, if any is
     /// worth it. Windows are aligned to their size, so that the kernel can keep one in one piece.
@@ -66,11 +61,6 @@ impl Recent {
 }
 
 impl ShardLogs {
-    /// Bytes of log files that are mapped. They count toward the process's resident size.
-    pub fn mapped_bytes(&self) -> u64 {
-        self.mapped.load(Ordering::Relaxed)
-    }
-
     /// Writes a carried part, or else gives the window that it must be copied to.
     pub(super) fn write_or_defer(
         &self,
@@ -101,13 +91,8 @@ impl ShardLogs {
     }
 
     fn map(&self, file: &Handle, range: Range<u64>) -> Option<Window> {
-        let size = range.end - range.start;
-        if self.mapped_bytes() + size > self.most_mapped {
-            return None;
-        }
-        let mapping = file.map(range.clone())?;
-        self.mapped.fetch_add(size, Ordering::Relaxed);
-        Some(Window { mapping, range, account: self.mapped.clone() })
+        let _charge = self.memory.try_charge(Use::Windows, range.end - range.start)?;
+        Some(Window { mapping: file.map(range.clone())?, range, _charge })
     }
 
     /// Copies each part to its window. A copy that fails gives no reason, so that part is then
