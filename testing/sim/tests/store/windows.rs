@@ -9,19 +9,20 @@ use shardroot_store::{Cause, Commit, CommitError, Options};
 
 use crate::{on_commit_log, on_log, put_in, roomy_options, strike_once};
 
+/// The shards that commits go to. The ledger keeps its markers in a few after them.
 const SHARDS: u32 = 3;
 
 /// A store whose logs all have windows.
 fn busy_with(options: Options) -> Rig {
-    let shards = options.shards.unwrap();
     let rig = Rig::opened(1, options);
+    let shards = rig.ledger().free_shards();
     (0..8).for_each(|_| _ = rig.commit(put_in(0..shards)).unwrap().unwrap());
     rig
 }
 
 fn busy() -> Rig {
-    let rig = busy_with(roomy_options(SHARDS, 1 << 20));
-    assert_eq!(padded_logs(&rig), SHARDS as usize);
+    let rig = busy_with(roomy_options(SHARDS + 2, 1 << 20));
+    assert!(padded_logs(&rig) >= SHARDS as usize);
     rig
 }
 
@@ -49,7 +50,8 @@ fn tear_a_commit(rig: &mut Rig) {
     assert_eq!(rig.commit(marked("phantom")), None);
     rig.kill();
     rig.disk().sync_everything();
-    assert_eq!([logs_with(rig, "phantom"), padded_logs(rig)], [SHARDS as usize; 2]);
+    assert_eq!(logs_with(rig, "phantom"), SHARDS as usize);
+    assert!(padded_logs(rig) >= SHARDS as usize);
 }
 
 #[test]
