@@ -242,7 +242,11 @@ fn compactions_whose_callers_gave_up_do_not_take_every_thread() {
         let rig = Rig::start().await;
         // While this callback does not return, no compaction ends.
         let (_release, held) = std::sync::mpsc::channel::<()>();
-        rig.store.submit(Commit::new().put(0, "k", "v"), move |_| _ = held.recv());
+        let (entered, in_callback) = tokio::sync::oneshot::channel();
+        rig.store.submit(Commit::new().put(0, "k", "v"), move |_| {
+            _ = (entered.send(()), held.recv());
+        });
+        in_callback.await.unwrap();
         let mut rpc = rig.rpc();
         for _ in 0..16 {
             let compacting = rpc.compact(pb::CompactRequest::default());

@@ -100,7 +100,8 @@ impl SpaceGuard {
 
     fn measure(&self) -> Level {
         let has_reserve = self.reserve.exists();
-        let space = self.files.space().unwrap_or(Level::UNKNOWN);
+        // Some file systems, such as ramfs, report no size.
+        let space = self.files.space().ok().filter(|it| it.total > 0).unwrap_or(Level::UNKNOWN);
         let mut level = self.level.lock();
         (level.space, level.has_reserve) = (space, has_reserve);
         *level
