@@ -23,3 +23,16 @@ tests:
           - exp_labels: {job: shardroot, instance: b, partition: "0", severity: ticket}
             exp_annotations:
               summary: "b is over a minute behind its partition. Check its disk and network."
+  - name: One node's damage is repaired at once, and another's stays
+    interval: 1m
+    input_series:
+      - {series: 'shardroot_damaged_shards{job="shardroot",instance="a",partition="0"}', values: "0 1 0x10"}
+      - {series: 'shardroot_damaged_shards{job="shardroot",instance="b",partition="1"}', values: "0 2x11"}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: ShardrootDamaged, exp_alerts: []}
+      - eval_time: 7m
+        alertname: ShardrootDamaged
+        exp_alerts:
+          - exp_labels: {job: shardroot, instance: b, partition: "1", severity: page}
+            exp_annotations:
+              summary: "b has damage that no peer has repaired. `shardroot status` names the files."

@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "Commits on {{ $labels.instance }} fail with {{ $labels.cause }}. Its log names the file."
 
+      - alert: ShardrootDamaged
+        expr: shardroot_damaged_shards > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has damage that no peer has repaired. `shardroot status` names the files."
+
       - alert: ShardrootDiskAlmostFull
         expr: shardroot_disk_free_bytes / shardroot_disk_bytes < 0.05
         for: 1m

@@ -76,7 +76,15 @@ impl Route {
         let (store_id, epoch) = self.origin.get().cloned().unwrap_or_default();
         let (version, partition) = (PROTOCOL_VERSION, Some(self.partition));
         let (seen_seq, generation) = (self.seen(), self.fleet.generation(self.partition));
-        Some(pb::Header { version, partition, store_id, epoch, seen_seq, generation })
+        Some(pb::Header {
+            version,
+            partition,
+            store_id,
+            epoch,
+            seen_seq,
+            generation,
+            relayed: false,
+        })
     }
 
     /// Whether a node is of this partition, and not of one that it has taken the place of.

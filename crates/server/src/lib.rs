@@ -25,6 +25,7 @@ mod monitor;
 mod net;
 mod node;
 mod replica;
+mod scrub;
 mod service;
 
 use std::{io, thread};
@@ -35,6 +36,7 @@ use tokio::runtime::{Builder, Runtime};
 pub use net::Access;
 pub use node::{Config, Listener, Node};
 pub use replica::{Lone, Replica, Standing};
+pub use scrub::Scrub;
 
 /// A runtime sized for a node. It takes half the cores and at most 16, because the store does its
 /// work on threads of its own, and each idle worker adds to the cost of a wake-up.

@@ -12,7 +12,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::service::Service;
-use crate::{Replica, monitor, net};
+use crate::{Replica, Scrub, monitor, net};
 
 /// How long a stopping node waits for the commits that it has taken.
 const DRAIN: Duration = Duration::from_secs(5);
@@ -45,6 +45,7 @@ pub struct Listener {
     tls: Option<Tls>,
     max_connections: usize,
     memory: u64,
+    scrub: Scrub,
     port: Port,
     metrics: Option<Port>,
 }
@@ -79,7 +80,8 @@ impl Listener {
         };
         let max_connections = net::connection_limit();
         let memory = shardroot_store::Options::default().memory;
-        Ok(Self { tls: config.tls, max_connections, memory, port: Port::bind(addr)?, metrics })
+        let (scrub, port) = (Scrub::default(), Port::bind(addr)?);
+        Ok(Self { tls: config.tls, max_connections, memory, scrub, port, metrics })
     }
 
     /// The address that it listens on.
@@ -98,6 +100,11 @@ impl Listener {
         Self { memory, ..self }
     }
 
+    /// Sets how the node searches its store for damage, if not as [`Scrub::default`] does.
+    pub fn scrub(self, scrub: Scrub) -> Self {
+        Self { scrub, ..self }
+    }
+
     /// Starts serving `replica`, on the current runtime.
     pub fn serve(self, replica: Arc<dyn Replica>) -> Node {
         let service = Service::new(replica, self.tls, self.memory);
@@ -108,6 +115,7 @@ impl Listener {
             self.max_connections,
             connections.clone(),
         ));
+        tokio::spawn(cut.clone().run_until_cancelled_owned(self.scrub.run(service.clone())));
         let metrics_addr = self.metrics.map(|Port { socket, addr }| {
             let monitor = monitor::serve(socket, service.clone());
             tokio::spawn(cut.clone().run_until_cancelled_owned(monitor));

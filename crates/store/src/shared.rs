@@ -1,5 +1,7 @@
 //! What an open store's parts share. It is passive: nothing here calls a part, or starts work.
 
+mod damage;
+
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,7 +20,7 @@ use crate::replica::Event;
 use crate::space::SpaceGuard;
 use crate::stats::Counters;
 use crate::tree::{Forest, TableSet, Tree};
-use crate::{Error, Head, Options, Seq, ShardId};
+use crate::{Head, Options, Seq, ShardId};
 
 pub(crate) type Events = Box<dyn Fn(Event) + Send + Sync>;
 
@@ -56,6 +58,7 @@ pub(crate) struct Shared {
     /// A replica's listener.
     pub events: Option<Events>,
     pub counters: Counters,
+    pub damage: damage::KnownDamage,
 
     pub closing: AtomicBool,
     /// How many [`Busy`] guards exist.
@@ -136,13 +139,6 @@ impl Shared {
     pub fn emit(&self, event: Event) {
         if let Some(events) = &self.events {
             events(event);
-        }
-    }
-
-    /// Tells replication of a damaged shard, which a peer can repair.
-    pub fn report(&self, error: &Error) {
-        if let Error::Damaged { shard: Some(shard), .. } = error {
-            self.emit(Event::Damaged(*shard));
         }
     }
 

@@ -1,13 +1,11 @@
 //! The settings of a node that is part of a cluster.
 
-use std::time::Duration;
-
 use anyhow::{Result, anyhow, ensure};
 use bytesize::MIB;
 use shardroot_server::Tls;
 use shardroot_server::cluster::Settings;
 
-use super::{Size, Span};
+use super::Size;
 use crate::admin::topology::parse_address;
 
 /// How a node takes part in a cluster.
@@ -25,12 +23,6 @@ pub struct MemberArgs {
     /// quarter while they hold up commits [default: 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     fetch_rate: Option<Size>,
-    /// The most to read each second in search of damage; 0 turns the scrub off [default: 16MiB]
-    #[arg(long, value_name = "SIZE", value_parser = Size::large)]
-    scrub_rate: Option<Size>,
-    /// The least time from the start of one scrub of the whole store to the next [default: 24h]
-    #[arg(long, value_name = "DURATION")]
-    scrub_period: Option<Span>,
 }
 
 impl MemberArgs {
@@ -39,7 +31,7 @@ impl MemberArgs {
         let Some(cluster) = self.cluster else {
             ensure!(
                 self == Self::default(),
-                "--advertise, --fetch-rate, --scrub-rate and --scrub-period need --cluster: \
+                "--advertise and --fetch-rate need --cluster: \
                  leave them out, or make this a cluster of one node"
             );
             return Ok(None);
@@ -47,10 +39,7 @@ impl MemberArgs {
         let advertise = parse_address(self.advertise.as_deref().unwrap_or(listen))
             .map_err(|why| anyhow!("{why}, as --listen or --advertise"))?;
         let fetch_rate = self.fetch_rate.map_or(512 * MIB, |size| size.0);
-        let scrub_rate = self.scrub_rate.map_or(16 * MIB, |size| size.0);
-        let scrub_period = self.scrub_period.map_or(Duration::from_hours(24), |span| span.0);
         ensure!(fetch_rate > 0, "with --fetch-rate 0 a node would never catch up");
-        ensure!(!scrub_period.is_zero(), "to turn the scrub off, give --scrub-rate 0");
-        Ok(Some(Settings { cluster, advertise, tls, fetch_rate, scrub_rate, scrub_period }))
+        Ok(Some(Settings { cluster, advertise, tls, fetch_rate }))
     }
 }

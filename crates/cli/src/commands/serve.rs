@@ -10,7 +10,7 @@ use shardroot_server::cluster::{self, Member};
 use shardroot_server::{Config, Listener, Lone};
 use shardroot_store::{Head, Store};
 
-use crate::args::{Create, MemberArgs, StoreArgs, TlsArgs};
+use crate::args::{Create, MemberArgs, ScrubArgs, StoreArgs, TlsArgs};
 use crate::json::HeadLine;
 use crate::output::Output;
 use crate::{local_cluster, runtime};
@@ -40,6 +40,8 @@ pub struct Args {
     store: StoreArgs,
     #[command(flatten)]
     member: MemberArgs,
+    #[command(flatten)]
+    scrub: ScrubArgs,
 }
 
 #[derive(Serialize)]
@@ -55,6 +57,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let stop = runtime::stop_signal()?;
     let tls = args.tls.load()?;
     let settings = args.member.settings(&args.listen, tls.clone())?;
+    let scrub = args.scrub.settings()?;
     let belongs_to = cluster::cluster_of(&dir);
     if settings.is_some() {
         ensure!(!args.create.create, "leave out --create: `cluster init` makes a cluster's stores");
@@ -65,7 +68,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         Config { listen: args.listen, tls, insecure: args.insecure, metrics: args.metrics };
     runtime::block_on(async {
         // A mistake in the address must not leave a new store behind.
-        let listener = Listener::bind(config).await?.memory(args.store.options(false).memory);
+        let listener =
+            Listener::bind(config).await?.memory(args.store.options(false).memory).scrub(scrub);
         let addr = settings.as_ref().map_or(listener.addr().to_string(), |it| it.advertise.clone());
         let ready = |head: Head| {
             tracing::info!(addr, dir = %dir.display(), head.seq, %head.root, "serving");

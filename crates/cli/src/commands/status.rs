@@ -106,6 +106,7 @@ impl Node {
         if let (Some(lag), Some(stats)) = (self.lag, &self.stats) {
             lines.extend(describe_stats(lag, stats));
             lines.extend(stats.unmet_assumptions.iter().map(|what| format!("unsafe   {what}")));
+            lines.extend(stats.damage.iter().map(|what| format!("damage   {what}")));
         }
         lines.join("\n  ")
     }

@@ -39,7 +39,7 @@ fn bad_flags_are_named_and_create_nothing() {
         ("apply --create --history=3600", "only 3600 bytes"),
         ("apply --create --history=30m", "not a time"),
         ("apply --create --log=warning", "give error, warn"),
-        ("serve --create --listen=127.0.0.1:0 --scrub-rate=1MiB", "need --cluster"),
+        ("serve --create --listen=127.0.0.1:0 --fetch-rate=1MiB", "need --cluster"),
         ("apply --create --fsync-delay=1", "not a duration"),
         ("apply --create --in-flight=0", "--in-flight"),
         ("apply --create --partition=1", "--partition"),

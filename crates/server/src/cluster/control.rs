@@ -160,6 +160,10 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         (env.disk.space().unwrap_or_default(), blank.then(|| found_store(env)).flatten())
     })
     .await;
+    let open = store.clone();
+    let damage =
+        blocking(move || open.iter().flat_map(Store::damage).map(|it| it.to_string()).collect())
+            .await;
     let (last_index, members, changing) =
         status.map(|it| (it.last_index, it.members, it.changing)).unwrap_or_default();
     Description {
@@ -172,7 +176,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         head: store.map(|store| store.head()).or(found.map(|(head, _)| head)).map(Into::into),
         last_index,
         members: members.into_iter().map(host_status).collect(),
-        damage: shared.damage.lock().values().cloned().collect(),
+        damage,
         disk_bytes: space.total,
         disk_free_bytes: space.free,
         release: env!("CARGO_PKG_VERSION").into(),

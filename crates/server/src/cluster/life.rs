@@ -13,7 +13,7 @@ use shardroot_wire::pb::{self, Role, Seat};
 
 use super::driver::{Driver, member};
 use super::transfer::Line;
-use super::{Shared, View, blocking, gossip, map, scrub};
+use super::{Shared, View, blocking, gossip, map};
 use crate::Standing;
 
 /// The size of one request for part of an image.
@@ -35,7 +35,6 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
         }
         ended = &mut store => ended,
         never = gossip::run(shared, seat) => match never {},
-        never = scrub::run(shared) => match never {},
     }
 }
 

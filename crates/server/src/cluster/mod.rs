@@ -10,7 +10,6 @@
 //! | `driver` | Feeds the replica its inputs, and carries out its outputs |
 //! | `link`, `peer` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
-//! | `scrub` | Looks for damage |
 //! | `map`, `gossip` | Where every partition lives |
 //! | `control`, `relay` | The operator's requests |
 
@@ -21,10 +20,8 @@ mod gossip;
 mod life;
 mod link;
 pub mod map;
-mod pace;
 mod peer;
 mod relay;
-mod scrub;
 mod seat;
 mod source;
 mod transfer;
@@ -37,7 +34,7 @@ use std::time::Duration;
 use shardroot_replication::NodeId;
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
-use shardroot_store::{Head, Options, Result, ShardId, Store, watermark};
+use shardroot_store::{Error, Head, Options, Result, ShardId, Store, watermark};
 use shardroot_wire::Tls;
 use shardroot_wire::pb::cluster_server::ClusterServer;
 use shardroot_wire::pb::peer_server::PeerServer;
@@ -67,10 +64,6 @@ pub struct Settings {
     pub tls: Option<Tls>,
     /// The most bytes a second to fetch when catching up from an image.
     pub fetch_rate: u64,
-    /// The most bytes a second that the scrub reads. 0 turns it off.
-    pub scrub_rate: u64,
-    /// The least time from the start of one pass of the scrub to the next.
-    pub scrub_period: Duration,
 }
 
 /// A node of a cluster. Give it to a listener to serve, and [`run`](Self::run) it.
@@ -87,8 +80,8 @@ struct Shared {
     seating: Mutex<()>,
     map: MapFile,
     view: watch::Sender<View>,
-    /// What the scrub found, until it finds the shard whole.
-    damage: parking_lot::Mutex<BTreeMap<ShardId, String>>,
+    /// The damaged shards of the store that was last open, until an image repairs them.
+    damage: parking_lot::Mutex<BTreeMap<ShardId, Error>>,
     /// The roots that peers are fetching.
     pins: source::Pins,
     /// Set when the node is told to stop. A leader still needs its links, to hand over.
@@ -237,7 +230,12 @@ impl Shared {
     /// Tells clients and operators that the store is closed, and why.
     fn show_closed(&self, why: String) {
         let standing = Standing { detail: Some(why.into()), ..self.standing_by() };
-        self.view.send_replace(View { standing, ..View::default() });
+        let before = self.view.send_replace(View { standing, ..View::default() });
+        for error in before.store.iter().flat_map(Store::damage) {
+            if let Error::Damaged { shard: Some(shard), .. } = error {
+                self.damage.lock().insert(shard, error);
+            }
+        }
     }
 
     /// Runs `work` unless, or until, the node is told to stop.

@@ -21,6 +21,7 @@ pub(crate) struct Metrics {
     pub denied: Counter,
     pub reads: Counter,
     pub cold_reads: Counter,
+    pub relayed_reads: Counter,
     pub commit_seconds: Histogram,
     pub read_seconds: Histogram,
     commits: Family<[(&'static str, String); 2], Counter>,
@@ -44,6 +45,7 @@ impl Default for Metrics {
             denied: Counter::default(),
             reads: Counter::default(),
             cold_reads: Counter::default(),
+            relayed_reads: Counter::default(),
             commit_seconds: Histogram::new(exponential_buckets(0.000_625, 2.0, 15)),
             read_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 15)),
             saved: commits.get_or_create_owned(&labels("saved", String::new())),
@@ -74,6 +76,11 @@ impl Metrics {
             ("denied_calls", "Calls that lacked their role", &self.denied),
             ("reads", "Read requests", &self.reads),
             ("cold_reads", "Read requests that needed the disk", &self.cold_reads),
+            (
+                "relayed_reads",
+                "Reads that met damage, and another copy answered",
+                &self.relayed_reads,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }
@@ -152,6 +159,11 @@ fn store_gauges(stats: &pb::Stats) -> Vec<Reading> {
         ("table_bytes", "Bytes in tables", stats.table_bytes),
         ("log_bytes", "Bytes of shard logs not yet in tables", stats.log_bytes),
         ("compaction_debt_bytes", "Bytes that due merges have yet to read", stats.debt_bytes),
+        (
+            "damaged_shards",
+            "Shards known to be damaged; shared files count as one",
+            stats.damage.len() as u64,
+        ),
     ];
     readings.map(|(name, help, value)| (name, help, value as f64)).into()
 }

@@ -2,17 +2,19 @@
 //! directory, which pins what it reads and so never holds up commits. Like other reads they show
 //! all that is saved, and return no root.
 
+use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use shardroot_store::observer::{Feed, Observer, ObserverOptions, Snapshot};
-use shardroot_store::{Scan, Seq, ShardId, Store};
-use shardroot_wire::{pb, repeated};
+use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions, Snapshot};
+use shardroot_store::{Error, Scan, Seq, ShardId, Store};
+use shardroot_wire::{pb, repeated, status_of};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
+use super::relay::{Copy, is_damage, pass_on};
 use super::{Sender, Service, blocking, blocking_in_turn};
 
 /// The size of a dump's chunks and of the feed's batches.
@@ -56,55 +58,122 @@ impl History {
         }
         let options = ObserverOptions { memory: MEMORY };
         let store = store.clone();
-        let observer = blocking(move || Observer::of_saved(&store, options)).await?;
+        let open = move || {
+            Observer::of_saved(&store, options).inspect_err(|error| store.report_damage(error))
+        };
+        let observer = blocking(open).await?;
         let view = Arc::new(View { observer, fence });
         *shared = Arc::downgrade(&view);
         Ok(view)
-    }
-
-    async fn read<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
-    ) -> Result<T, Status> {
-        blocking_in_turn(&self.readers, work).await
     }
 }
 
 impl Service {
     pub(super) async fn dump(
         self: &Arc<Self>,
-        request: pb::DumpRequest,
+        pb::DumpRequest { header }: pb::DumpRequest,
     ) -> Result<ReceiverStream<Result<pb::DumpChunk, Status>>, Status> {
-        let snapshot = self.snapshot(request.header).await?;
+        let header = header.unwrap_or_default();
+        let is_replicated = self.replica.standing().members.len() > 1;
+        let snapshot = async {
+            // A dump cannot change copies half way, so it does not start on one that would fail it.
+            let store = self.serving(&header)?;
+            let in_a_shard = |error: &Error| matches!(error, Error::Damaged { shard: Some(_), .. });
+            match blocking(move || Ok(store.damage())).await?.into_iter().find(in_a_shard) {
+                Some(damage) if is_replicated => Err(status_of(damage)),
+                _ => self.snapshot(&header).await,
+            }
+        };
+        let snapshot = match snapshot.await {
+            Err(damage) if is_damage(&damage) && self.may_relay(&header) => {
+                let ask = |mut copy: Copy, header| async move {
+                    copy.dump(pb::DumpRequest { header }).await
+                };
+                let chunks = self.relay(&self.for_reads(&header).await?, damage, ask).await?;
+                return Ok(self.spawn_stream(async |_, sender| pass_on(chunks, &sender).await));
+            }
+            snapshot => snapshot?,
+        };
         Ok(self.spawn_stream(async move |service, sender| {
             let head = Some(snapshot.head().into());
             sender.send(Ok(pb::DumpChunk { head, ..Default::default() })).await.ok();
             for shard in snapshot.written_shards() {
-                service.dump_shard(&snapshot, shard, &sender).await?;
+                match service.dump_shard(&snapshot, shard, &sender).await {
+                    Err(damage) if is_damage(&damage) && is_replicated => {
+                        let why = format!("{}; another copy will serve the next", damage.message());
+                        return Err(Status::unavailable(why));
+                    }
+                    dumped => dumped?,
+                }
             }
             sender.send(Ok(pb::DumpChunk { last: true, ..Default::default() })).await.ok();
             Ok(())
         }))
     }
 
-    pub(super) async fn prove(&self, request: pb::ProveRequest) -> Result<pb::Proof, Status> {
-        let snapshot = self.snapshot(request.header).await?;
-        Ok(self.history.read(move || snapshot.prove(request.shard)).await?.into())
+    pub(super) async fn prove(
+        &self,
+        pb::ProveRequest { header, shard }: pb::ProveRequest,
+    ) -> Result<pb::Proof, Status> {
+        let header = header.unwrap_or_default();
+        let proof = async {
+            let snapshot = self.snapshot(&header).await?;
+            self.read_history(move || snapshot.prove(shard)).await
+        };
+        match proof.await {
+            Err(damage) if is_damage(&damage) && self.may_relay(&header) => {
+                let ask = |mut copy: Copy, header| async move {
+                    copy.prove(pb::ProveRequest { header, shard }).await
+                };
+                self.relay(&self.for_reads(&header).await?, damage, ask).await
+            }
+            proof => Ok(proof?.into()),
+        }
     }
 
     pub(super) async fn watch(
         self: &Arc<Self>,
         pb::WatchRequest { header, cursor, shards }: pb::WatchRequest,
     ) -> Result<ReceiverStream<Result<pb::ChangeBatch, Status>>, Status> {
-        let from = shardroot_wire::parse_cursor(&cursor)?;
+        let mut from = shardroot_wire::parse_cursor(&cursor)?;
         let header = header.unwrap_or_default();
-        let (view, head) = self.view(&header).await?;
-        from.check_reached(head).map_err(shardroot_wire::status_of)?;
-        let observer = view.observer.clone();
-        let feed = self.history.read(move || observer.feed(from, &shards)).await?;
+        let opened = async {
+            let (view, head) = self.view(&header).await?;
+            from.check_reached(head).map_err(status_of)?;
+            let (observer, shards) = (view.observer.clone(), shards.clone());
+            Ok((view, self.read_history(move || observer.feed(from, &shards)).await?))
+        };
+        let opened = match opened.await {
+            Err(damage) if is_damage(&damage) && self.may_relay(&header) => Err(damage),
+            opened => Ok(opened?),
+        };
         Ok(self.spawn_stream(async move |service, sender| {
-            service.follow(&view, feed, &header, &sender).await
+            let ended = match opened {
+                Ok((view, feed)) => {
+                    let Err(ended) = service.follow(&view, feed, &mut from, &header, &sender).await;
+                    ended
+                }
+                Err(damage) => damage,
+            };
+            if !(is_damage(&ended) && service.may_relay(&header)) {
+                return Err(ended);
+            }
+            let ask = |mut copy: Copy, header| {
+                let (cursor, shards) = (from.to_string(), shards.clone());
+                async move { copy.watch(pb::WatchRequest { header, cursor, shards }).await }
+            };
+            let batches = service.relay(&service.for_reads(&header).await?, ended, ask).await?;
+            pass_on(batches, &sender).await
         }))
+    }
+
+    /// Runs an observer's `work` in its turn, and tells the store of any damage that it meets.
+    async fn read_history<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
+    ) -> Result<T, Status> {
+        let done = blocking_in_turn(&self.history.readers, || Ok(work())).await?;
+        done.inspect_err(|error| self.report_damage(error)).map_err(status_of)
     }
 
     /// An observer, and the `seq` that it must reach to show everything saved before this call.
@@ -117,12 +186,12 @@ impl Service {
         Ok((view, seq))
     }
 
-    async fn snapshot(&self, header: Option<pb::Header>) -> Result<Snapshot, Status> {
-        let (view, seq) = self.view(&header.unwrap_or_default()).await?;
+    async fn snapshot(&self, header: &pb::Header) -> Result<Snapshot, Status> {
+        let (view, seq) = self.view(header).await?;
         let deadline = Instant::now() + CATCH_UP;
         while Instant::now() < deadline {
             let observer = view.observer.clone();
-            let snapshot = self.history.read(move || observer.snapshot()).await?;
+            let snapshot = self.read_history(move || observer.snapshot()).await?;
             if snapshot.head().seq >= seq {
                 return Ok(snapshot);
             }
@@ -142,7 +211,7 @@ impl Service {
         let mut next = Some(all.clone());
         while let Some(scan) = next {
             let snapshot = snapshot.clone();
-            let page = self.history.read(move || snapshot.scan(scan)).await?;
+            let page = self.read_history(move || snapshot.scan(scan)).await?;
             next = page.cursor.map(|cursor| all.clone().resume(cursor));
             let entries = repeated(page.entries);
             sender.send(Ok(pb::DumpChunk { shard, entries, ..Default::default() })).await.ok();
@@ -150,13 +219,15 @@ impl Service {
         Ok(())
     }
 
+    /// Sends the feed until it fails. `sent` keeps up with what the caller has been given.
     async fn follow(
         &self,
         view: &View,
         mut feed: Feed,
+        sent: &mut Cursor,
         header: &pb::Header,
         sender: &Sender<pb::ChangeBatch>,
-    ) -> Result<(), Status> {
+    ) -> Result<Infallible, Status> {
         let (mut pause, mut heartbeat) = (POLL.0, Instant::now());
         loop {
             let store = self.serving(header)?;
@@ -166,13 +237,14 @@ impl Service {
             let mut changes = Vec::new();
             if store.head().seq > feed.cursor().seq {
                 let next = move || Ok((feed.next(CHUNK_BYTES)?, feed));
-                (changes, feed) = self.history.read(next).await?;
+                (changes, feed) = self.read_history(next).await?;
             }
             let caught_up = changes.is_empty();
             if !caught_up || Instant::now() >= heartbeat {
                 let cursor = feed.cursor().to_string();
                 let batch = pb::ChangeBatch { changes: repeated(changes), cursor };
                 sender.send(Ok(batch)).await.ok();
+                *sent = feed.cursor();
                 heartbeat = Instant::now() + HEARTBEAT;
             }
             if caught_up {

@@ -8,6 +8,7 @@ mod outbox;
 mod queue;
 mod read_stream;
 mod reads;
+mod relay;
 mod rpc;
 mod status;
 
@@ -49,6 +50,7 @@ pub(crate) struct Service {
     compactions: Arc<Semaphore>,
     /// Room for the large answers of all read streams.
     streamed: Outflow,
+    relay: relay::Relay,
 }
 
 impl Service {
@@ -64,6 +66,7 @@ impl Service {
             cold_threads: reads::ColdThreads::new(memory),
             compactions: Arc::new(Semaphore::new(COMPACTIONS)),
             streamed: Outflow::new(NODE_ROOM),
+            relay: relay::Relay::new(),
         })
     }
 
@@ -83,6 +86,11 @@ impl Service {
             .add_service(reflection().build_v1alpha().expect("the build wrote the descriptors"));
         self.replica.add_services(&mut routes);
         routes.routes().prepare()
+    }
+
+    /// Tells the store, if one is open, of an error from an observer of its files.
+    pub fn report_damage(&self, error: &shardroot_store::Error) {
+        self.replica.store().inspect(|store| store.report_damage(error));
     }
 
     /// A response stream that `work` fills, until it ends, the caller leaves or the node stops.

@@ -170,10 +170,15 @@ impl Service {
         tokio::spawn(async move {
             let _held = (place, outlet.cold_turns.acquire().await);
             if !outlet.sender.is_closed() {
-                let answer = reply(tag, service.read_cold(store.clone(), reads.clone()).await);
+                let answer = service.reply_cold(tag, &store, &reads).await;
                 service.send_alone(&store, reads, answer, &outlet).await;
             }
         });
+    }
+
+    /// No node relays on a stream, so its queries may all be passed on.
+    async fn reply_cold(&self, tag: u64, store: &Store, reads: &Arc<[Read]>) -> pb::Reply {
+        reply(tag, self.read_cold(store.clone(), reads.clone(), &pb::Header::default()).await)
     }
 
     /// Sends one reply. A large one needs room, in its stream and in the node. Nothing waits for
@@ -198,7 +203,7 @@ impl Service {
                 let shared = timeout(ROOM_PATIENCE, self.streamed.take(size)).await;
                 room = shared.ok().map(|shared| (own, shared));
                 answer = match room {
-                    Some(_) => reply(tag, self.read_cold(store.clone(), reads.clone()).await),
+                    Some(_) => self.reply_cold(tag, store, &reads).await,
                     None => reply(tag, Err(no_room())),
                 };
             }

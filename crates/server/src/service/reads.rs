@@ -4,12 +4,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shardroot_store::{Read, Reads, Store, limits};
-use shardroot_wire::{parse_all, pb, status_of};
+use shardroot_store::{Error, Read, Reads, Store, limits};
+use shardroot_wire::{parse_all, pb, repeated, status_of};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tonic::Status;
 
+use super::relay::{Copy, is_damage};
 use super::{Service, blocking};
 
 /// The most reads that may wait for the disk at once, each holding little memory. With what the
@@ -48,31 +49,51 @@ impl Service {
         reads: Vec<pb::Read>,
     ) -> Result<pb::ReadResponse, Status> {
         let (started, reads) = (Instant::now(), parse(reads)?);
-        let store = self.for_reads(&header.unwrap_or_default()).await?;
+        let header = header.unwrap_or_default();
+        let store = self.for_reads(&header).await?;
         let answers = match self.read_cached(&store, &reads)? {
             Some(answers) => answers,
-            None => self.read_cold(store, reads.into()).await?,
+            None => self.read_cold(store, reads.into(), &header).await?,
         };
         self.metrics.read_seconds.observe(started.elapsed().as_secs_f64());
         Ok(answers.into())
     }
 
+    /// `None` if the read is one for [`read_cold`](Self::read_cold).
     pub(super) fn read_cached(
         &self,
         store: &Store,
         reads: &[Read],
     ) -> Result<Option<Reads>, Status> {
         self.metrics.reads.inc();
-        store.read_cached(reads).map_err(status_of)
+        match store.read_cached(reads) {
+            Err(Error::Damaged { .. }) => Ok(None),
+            found => found.map_err(status_of),
+        }
     }
 
-    /// Reads from the disk. An answer that turns out to be large is dropped before it is built, and
-    /// read again by one of a few threads.
+    /// Reads from the disk, or from another copy if this one is damaged.
     pub(super) async fn read_cold(
         &self,
         store: Store,
         reads: Arc<[Read]>,
+        header: &pb::Header,
     ) -> Result<Reads, Status> {
+        match self.read_disk(store.clone(), reads.clone()).await {
+            Err(damage) if is_damage(&damage) && self.may_relay(header) => {
+                let ask = |mut copy: Copy, header| {
+                    let request = pb::ReadRequest { header, reads: repeated(reads.to_vec()) };
+                    async move { copy.read(request).await }
+                };
+                Ok(self.relay(&store, damage, ask).await?.try_into()?)
+            }
+            read => read,
+        }
+    }
+
+    /// An answer that turns out to be large is dropped before it is built, and read again by one of
+    /// a few threads.
+    async fn read_disk(&self, store: Store, reads: Arc<[Read]>) -> Result<Reads, Status> {
         self.metrics.cold_reads.inc();
         let ColdThreads { light, heavy } = &self.cold_threads;
         let first = (store.clone(), reads.clone());

@@ -81,6 +81,7 @@ fn of_store(store: &Store) -> pb::Stats {
         block_reads: storage.block_reads,
         largest: storage.largest.iter().map(rank).collect(),
         busiest: storage.busiest.iter().map(rank).collect(),
+        damage: store.damage().iter().map(ToString::to_string).collect(),
         unmet_assumptions: store.env().disk.unmet_assumptions(),
         ..Default::default()
     }

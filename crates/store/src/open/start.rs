@@ -75,6 +75,7 @@ impl Opening {
             governor,
             events,
             counters: Counters::default(),
+            damage: Mutex::default(),
             closing: AtomicBool::new(false),
             busy: AtomicUsize::new(0),
             files,

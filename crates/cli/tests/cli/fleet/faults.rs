@@ -180,7 +180,7 @@ fn no_commit_fails_during_a_rolling_restart() {
 }
 
 /// Flips a byte of one of a node's files whose path has `words`.
-fn damage(rig: &Rig, machine: usize, folder: &str, words: &str) -> PathBuf {
+pub fn damage(rig: &Rig, machine: usize, folder: &str, words: &str) -> PathBuf {
     let files = fs::read_dir(rig.path(machine).join(folder)).unwrap();
     let mut paths = files.map(|file| file.unwrap().path());
     let path = paths.find(|path| path.to_str().unwrap().contains(words)).unwrap();

@@ -1,0 +1,48 @@
+//! Damage that no peer can repair yet is worked round, and shown.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use super::faults::damage;
+use super::rig::{Rig, reports};
+use crate::support::{Node, Signal, eventually};
+
+/// Long enough for the flipped byte to lie in its block.
+const VALUE: &str = "the quick brown fox jumps over a lazy dog";
+
+#[test]
+fn with_one_node_down_and_another_damaged_the_third_answers() {
+    let mut rig = Rig::three(&[]);
+    let [leader, down, _] = rig.roles();
+    rig.put(leader, 0, VALUE).run().success();
+    rig.call(&["compact"]).run().success();
+    rig.kill(down);
+    damage(&rig, leader, "tables", "00001-");
+
+    assert_eq!(rig.get(leader, 0), VALUE);
+    rig.status_when("the damage is named", |status| reports(status, "tables/00001-"));
+    for _ in 0..6 {
+        let get = rig.call(&["get", "--follower-reads", "--shard", "1", "k"]);
+        assert_eq!(get.run().success().last()["value"], VALUE);
+    }
+}
+
+#[test]
+fn a_lone_node_scrubs_and_shows_what_it_finds() {
+    let rig = Rig::blank(0, &[]);
+    let mut node = Node::start(rig.path(0), &[]);
+    node.call(["put", "--shard", "3", "k", "hello"]).run().success();
+    node.process.stop(Signal::TERM);
+    damage(&rig, 0, "logs", "00003-");
+
+    let metrics = rig.addr(0);
+    let node = Node::start(rig.path(0), &["--scrub-period", "200ms", "--metrics", &metrics]);
+    eventually("status names the file", || {
+        let status = node.call(["status"]).run().success().last();
+        status["nodes"][0]["damage"].to_string().contains("logs/00003-").then_some(())
+    });
+    let (mut socket, mut text) = (TcpStream::connect(metrics).unwrap(), String::new());
+    socket.write_all(b"GET /metrics HTTP/1.1\r\nHost: x\r\n\r\n").unwrap();
+    socket.read_to_string(&mut text).unwrap();
+    assert!(text.contains("shardroot_damaged_shards{partition=\"0\"} 1"), "{text}");
+}

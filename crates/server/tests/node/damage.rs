@@ -1,0 +1,160 @@
+//! Reads that meet damage in one copy are answered by another.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::sync::Arc;
+
+use shardroot_client::{Client, Commit, Cursor, Error, Scan};
+use shardroot_server::{Listener, Node, Replica, Standing};
+use shardroot_store::format::Dir;
+use shardroot_store::{Options, Store};
+use shardroot_wire::pb::Role;
+use tempfile::TempDir;
+
+use crate::support::{SHARDS, assert_says, loopback, open_store};
+
+/// Over one batch of a feed, so that a feed has sent something before it meets the second commit.
+const VALUE_BYTES: usize = 600_000;
+
+struct Fixed(Store, Standing);
+
+#[tonic::async_trait]
+impl Replica for Fixed {
+    fn store(&self) -> Option<Store> {
+        Some(self.0.clone())
+    }
+
+    fn standing(&self) -> Standing {
+        self.1.clone()
+    }
+
+    async fn read_barrier(&self) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+/// Three copies of a store in which commit n has written `value(n)` to shard n. Node 0 leads.
+struct Copies {
+    nodes: Vec<Node>,
+    stores: Vec<Store>,
+    dirs: [TempDir; 3],
+}
+
+fn value(shard: u32) -> Vec<u8> {
+    vec![shard as u8; VALUE_BYTES]
+}
+
+impl Copies {
+    async fn start() -> Self {
+        let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let options = Options { shards: Some(SHARDS), carry_limit: 0, ..Options::creating() };
+        let store = Store::open(dirs[0].path(), options).unwrap();
+        for shard in 1..=3 {
+            store.commit(Commit::new().put(shard, "key", value(shard))).unwrap();
+        }
+        store.close().unwrap();
+        for dir in &dirs[1..] {
+            let from = dirs[0].path().join(".");
+            assert!(
+                Command::new("cp").arg("-r").arg(from).arg(dir.path()).status().unwrap().success()
+            );
+        }
+        let mut listeners = Vec::new();
+        for _ in &dirs {
+            listeners.push(Listener::bind(loopback()).await.unwrap());
+        }
+        let members: Arc<[String]> = listeners.iter().map(|it| it.addr().to_string()).collect();
+        let stores: Vec<_> = dirs.iter().map(open_store).collect();
+        let serve = |(at, listener): (usize, Listener)| {
+            let standing = Standing {
+                role: if at == 0 { Role::Leader } else { Role::Follower },
+                addr: members[at].as_str().into(),
+                leader: Some(members[0].as_str().into()),
+                members: members.clone(),
+                ..Standing::default()
+            };
+            listener.serve(Arc::new(Fixed(stores[at].clone(), standing)))
+        };
+        Self { nodes: listeners.into_iter().enumerate().map(serve).collect(), stores, dirs }
+    }
+
+    /// Changes a byte of each of one node's files in `dir` whose name has `words`.
+    fn damage(&self, node: usize, dir: Dir, words: &str) {
+        for entry in self.dirs[node].path().join(dir.path()).read_dir().unwrap().map(Result::unwrap)
+        {
+            if entry.file_name().to_str().unwrap().contains(words) {
+                let file = File::options().read(true).write(true).open(entry.path()).unwrap();
+                let mut byte = [0];
+                file.read_exact_at(&mut byte, 20).unwrap();
+                file.write_all_at(&[!byte[0]], 20).unwrap();
+            }
+        }
+    }
+
+    fn client(&self) -> Client {
+        Client::new([self.nodes[0].addr().to_string()], Default::default()).unwrap()
+    }
+
+    async fn dump(&self) -> Result<Vec<u32>, Error> {
+        let (mut dump, mut shards) = (self.client().dump().await?, Vec::new());
+        while let Some((shard, item)) = dump.next().await? {
+            assert!(item.value == value(shard));
+            shards.push(shard);
+        }
+        Ok(shards)
+    }
+}
+
+#[tokio::test]
+async fn gets_and_scans_find_the_one_healthy_copy() {
+    let copies = Copies::start().await;
+    copies.damage(0, Dir::Logs, "00002-");
+    copies.damage(1, Dir::Logs, "00002-");
+    let client = copies.client();
+    assert!(client.get(2, "key").await.unwrap().unwrap().value == value(2));
+    assert!(client.scan(Scan::all(2)).await.unwrap().entries[0].value == value(2));
+
+    let status = client.status().await.unwrap();
+    assert_says(&status.nodes[0].stats.as_ref().unwrap().damage, "logs/00002-");
+    assert!(copies.stores[2].damage().is_empty());
+}
+
+#[tokio::test]
+async fn damage_to_every_copy_is_an_error_and_not_a_circle() {
+    let copies = Copies::start().await;
+    (0..3).for_each(|node| copies.damage(node, Dir::Logs, "00002-"));
+    let error = copies.client().get(2, "key").await.unwrap_err();
+    assert!(matches!(&error, Error::Failed(why) if why.contains("is damaged")), "{error:?}");
+    assert!(matches!(copies.dump().await, Err(Error::Failed(_))));
+    assert!(copies.client().get(1, "key").await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_dump_that_finds_damage_is_the_last_to_fail() {
+    let mut copies = Copies::start().await;
+    copies.damage(0, Dir::Logs, "00002-");
+    copies.nodes.pop().unwrap().shutdown().await;
+    assert!(matches!(copies.dump().await, Err(Error::Unavailable(_))));
+    assert_eq!(copies.dump().await, Ok(vec![1, 2, 3]));
+}
+
+#[tokio::test]
+async fn a_feed_goes_on_from_another_copy_with_no_gap_or_repeat() {
+    let copies = Copies::start().await;
+    copies.damage(0, Dir::Logs, "00002-");
+    let (mut watch, mut seqs) = (copies.client().watch(Cursor::after(0), Vec::new()), Vec::new());
+    while seqs.len() < 3 {
+        seqs.extend(watch.next().await.unwrap().0.iter().map(|change| change.seq));
+    }
+    assert_eq!((seqs, copies.stores[0].damage().len()), (vec![1, 2, 3], 1));
+}
+
+#[tokio::test]
+async fn a_damaged_manifest_fails_no_proof_or_dump() {
+    let copies = Copies::start().await;
+    copies.damage(0, Dir::Manifests, ".manifest");
+    assert_eq!(copies.client().prove(2).await.unwrap().head, copies.stores[0].head());
+    assert_eq!(copies.dump().await, Ok(vec![1, 2, 3]));
+    assert_says(copies.stores[0].damage(), ".manifest");
+}
