@@ -54,6 +54,9 @@ pub enum Input {
     Read(Reply<()>),
     /// An operator's request.
     Request(Request, Reply<()>),
+    /// The peer at this address asks for part of an image. Unless that is refused, the reply is the
+    /// [gear](Status::gear) that it should keep to.
+    Fetching(String, Reply<u32>),
     /// What the replica posted to itself.
     Internal(Internal),
 }
@@ -104,13 +107,15 @@ pub enum Request {
     ForceRecover,
     /// Reports a damaged shard of this node, to be fetched from a peer. Done at once.
     Repair(ShardId),
+    /// The same for damage outside any shard: in the manifest or the commit log.
+    RepairRecords,
 }
 
 impl Request {
-    /// The request that mends what `error` reports, if that is a damaged shard.
+    /// The request that mends what `error` reports, if that is damage.
     pub fn repairing(error: &shardroot_store::Error) -> Option<Self> {
         let shardroot_store::Error::Damaged { shard, .. } = error else { return None };
-        shard.map(Self::Repair)
+        Some(shard.map_or(Self::RepairRecords, Self::Repair))
     }
 }
 

@@ -19,6 +19,8 @@ pub(crate) struct Peer {
     pub heard: Option<Duration>,
     /// When it was last sent a hello that it had not asked for.
     pub greeted: Option<Duration>,
+    /// When it last asked for part of this node's image.
+    pub fetched: Option<Duration>,
     pub trusted: bool,
     pub report: Report,
 }
@@ -54,6 +56,7 @@ impl Peers {
             challenge: random(),
             heard: None,
             greeted: None,
+            fetched: None,
             trusted: false,
             report: Report::default(),
         })
@@ -66,7 +69,7 @@ impl Peers {
         } else if hello.response == Some(peer.challenge) {
             peer.incarnation = Some(envelope.from_incarnation);
             peer.challenge = random();
-            peer.trusted = false;
+            (peer.trusted, peer.fetched) = (false, None);
             Met::New
         } else {
             return Met::Unproven;

@@ -223,6 +223,7 @@ impl Cluster {
             let status = self.nodes[member.id as usize - 1].status();
             status.is_some_and(|it| {
                 it.waiting.is_none()
+                    && !it.damaged
                     && (it.term, it.membership_index) == (term, membership_index)
                     && it.last_index + 20 > last_index
             })

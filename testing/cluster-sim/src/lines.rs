@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use parking_lot::Mutex;
 use shardroot_replication::life::{self, Opening, Reader};
 use shardroot_replication::{Input, Request, Status};
@@ -43,9 +44,18 @@ impl Line {
 impl life::Line for Line {
     async fn ask(&mut self, request: Bytes) -> Result<(Bytes, u32), String> {
         let (reader, node) = (self.reader.clone(), self.host.node);
-        let read = move |_: &Node, status: Status| Ok((reader.lock().read(&request)?, status.gear));
-        let (bytes, gear) =
-            exchange(&self.host, self.peer, Some(self.process.clone()), read).await?;
+        let (peer, process) = (self.peer, Some(self.process.clone()));
+        let gear = self.host.call(move |cluster, reply| {
+            let reply = Box::new(move |gear| drop(reply.send(gear)));
+            cluster.deliver(peer, Input::Fetching(node.to_string(), reply));
+        });
+        let silence = Box::pin(self.host.after(PING_TIMEOUT, |_| ()));
+        let Either::Left((gear, _)) = select(Box::pin(gear), silence).await else {
+            return Err("it does not answer".into());
+        };
+        let gear = gear.map_err(|refusal| refusal.to_string())?;
+        let read = move |_: &Node, _| reader.lock().read(&request);
+        let bytes = exchange(&self.host, peer, process, read).await?;
         let len = bytes.len() as u64;
         let count = move |cluster: &mut Cluster| {
             *cluster.network.image_bytes.entry(node).or_default() += len;

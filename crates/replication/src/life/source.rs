@@ -104,7 +104,8 @@ impl Pin {
 }
 
 impl Reader {
-    /// The bytes that the peer's `request` asks for. It reads the disk.
+    /// The bytes that the peer's `request` asks for. It reads the disk. The replica must have
+    /// agreed to an [`Input::Fetching`](crate::Input::Fetching) first.
     pub fn read(&mut self, request: &[u8]) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         for piece in Request::decode(request)?.0 {

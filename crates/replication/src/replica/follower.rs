@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
-use shardroot_store::{Bytes, Seq};
+use shardroot_store::{Bytes, Seq, ShardId};
 
 use super::Replica;
 use crate::log::Position;
@@ -142,6 +142,10 @@ impl Replica {
         }
     }
 
+    fn damaged_shards(&self) -> Vec<ShardId> {
+        self.damaged.iter().flatten().copied().collect()
+    }
+
     fn obey(&mut self, leader: NodeId, verdict: Verdict, returned: Seq) {
         let reason = match verdict {
             Verdict::Pending | Verdict::Diverged => return,
@@ -150,12 +154,15 @@ impl Replica {
                 Some(stand_in) => stand_in.why.clone(),
                 None => "the leader no longer has the entries that this node lacks".into(),
             },
-            Verdict::Repair => format!("shards {:?} are damaged", self.damaged),
+            Verdict::Repair if self.damaged.contains(&None) => {
+                "its manifest or its commit log is damaged".into()
+            }
+            Verdict::Repair => format!("shards {:?} are damaged", self.damaged_shards()),
         };
         let due = self.follower.image_asked.is_none_or(|asked| self.now >= asked + IMAGE_REMINDER);
         if let Some(peer) = self.peers.get(leader).filter(|_| due) {
             self.follower.image_asked = Some(self.now);
-            let damaged = self.damaged.iter().copied().collect();
+            let damaged = self.damaged_shards();
             self.outputs.push(Output::FetchImage { from: peer.member.clone(), reason, damaged });
         }
     }

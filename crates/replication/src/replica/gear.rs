@@ -68,9 +68,11 @@ impl Gearbox {
 }
 
 impl Replica {
-    /// Only a leader sees how long commits wait, so any other node feeds a peer in first gear.
+    /// Only a leader sees how long commits wait, so a follower feeds a peer in first gear. With no
+    /// leader there are no commits to slow, and they may be waiting for this peer.
     pub(super) fn gear(&self) -> u32 {
-        self.leader.as_ref().map_or(FIRST_GEAR, |leader| leader.gearbox.gear)
+        let gear = if self.known_leader().is_some() { FIRST_GEAR } else { TOP_GEAR };
+        self.leader.as_ref().map_or(gear, |leader| leader.gearbox.gear)
     }
 
     pub(super) fn shift_gear(&mut self) {

@@ -6,6 +6,7 @@
 mod election;
 mod epoch;
 mod feed;
+mod fetchers;
 mod follower;
 mod gear;
 mod handover;
@@ -79,7 +80,8 @@ pub struct Replica {
     reads: Reads,
     requests: Vec<Pending>,
     disk_watch: DiskWatch,
-    damaged: BTreeSet<ShardId>,
+    /// The shards that wait for a repair. `None` is the manifest or the commit log.
+    damaged: BTreeSet<Option<ShardId>>,
     removed: bool,
     /// Why it has stopped.
     failure: Option<String>,
@@ -149,7 +151,7 @@ impl Replica {
             reads: Reads::default(),
             requests: Vec::new(),
             disk_watch: DiskWatch::default(),
-            damaged: stand_in.iter().filter_map(|it| it.shard).collect(),
+            damaged: stand_in.iter().filter(|it| !it.is_dismantled).map(|it| it.shard).collect(),
             stand_in,
             removed: false,
             failure: None,
@@ -178,6 +180,7 @@ impl Replica {
         match input {
             Input::Read(reply) => self.read(reply),
             Input::Request(request, reply) => self.request(request, reply),
+            Input::Fetching(address, reply) => reply(self.admit_fetch(&address)),
             _ if self.failure.is_some() => {}
             Input::Message(message) => self.receive(message),
             Input::Internal(internal) if internal.incarnation != self.incarnation => {}
@@ -282,7 +285,7 @@ impl Replica {
             match event {
                 Event::Proposed(entry) => proposed.push(log::to_raft(entry)),
                 Event::Confirm(ticket) => self.confirm_for_store(ticket),
-                Event::Damaged(shard) => _ = self.damaged.insert(shard),
+                Event::Damaged(shard) => _ = self.damaged.insert(Some(shard)),
                 Event::Full => self.disk_watch.full = true,
                 Event::Failed(reason) => failure = Some(reason),
                 // The log's bounds say the same, and cannot be out of date.

@@ -14,8 +14,7 @@ impl Replica {
             term: self.raft.term,
             leader: self.leading_member(),
             trusted: self.trusted,
-            damaged: !self.damaged.is_empty()
-                || self.stand_in.as_ref().is_some_and(|it| !it.is_dismantled),
+            damaged: !self.damaged.is_empty(),
             waiting: self.waiting(),
             members: self.membership.seats.iter().map(|seat| self.member_status(seat)).collect(),
             changing: self.leader.is_some() && !self.are_members_settled(),
@@ -75,6 +74,14 @@ impl Replica {
         self.peers.heard_within(id, self.config.timing.election, self.now)
     }
 
+    /// Whether the voters that answer and are trusted could choose a leader by themselves.
+    pub(super) fn has_trusted_quorum(&self) -> bool {
+        self.membership.is_quorum(|id| match self.reachable(id) {
+            Some(peer) => peer.trusted,
+            None => id == self.me() && self.trusted,
+        })
+    }
+
     pub(super) fn unavailable(&self) -> Refusal {
         Refusal::Unavailable(self.waiting().unwrap_or_else(|| match self.leader {
             Some(_) => format!("not done in time: {}", self.unhealthy(self.me())),
@@ -127,10 +134,8 @@ impl Replica {
         };
         let missing = named(&|peer| peer.is_none()).join(" and ");
         let blank = named(&|peer| peer.is_some_and(|peer| peer.report.blank));
-        let trusted = |id| match self.reachable(id) {
-            Some(peer) => peer.trusted,
-            None => id == self.me() && self.trusted,
-        };
+        let is_away = |member: &&Member| self.reachable(member.id).is_none();
+        let is_only_fetching = others().filter(is_away).all(|member| self.is_fetching(member.id));
         let force = "`cluster force-recover` goes on without them, and may lose saved commits";
         if let Some(stand_in) = &self.stand_in {
             format!("{}. This node waits for a leader to fetch a copy from", stand_in.why)
@@ -144,10 +149,12 @@ impl Replica {
             )
         } else if self.membership.is_empty() && !missing.is_empty() {
             format!("creating the partition needs every member: start {missing}")
-        } else if self.membership.is_empty() || self.membership.is_quorum(trusted) {
+        } else if self.membership.is_empty() || self.has_trusted_quorum() {
             "electing a leader".into()
         } else if self.now < self.started + self.config.timing.election {
             "looking for its peers".into()
+        } else if !missing.is_empty() && is_only_fetching {
+            format!("waiting for {missing} to fetch a copy from this node")
         } else if !missing.is_empty() {
             format!(
                 "waiting for {missing}: too few of the voters that answer have caught up since they \

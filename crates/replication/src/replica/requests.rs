@@ -47,7 +47,11 @@ impl Replica {
                 Request::Replace { old, new } => self.replace(*old, new),
                 Request::ForceRecover => self.force(begun),
                 Request::Repair(shard) => {
-                    self.damaged.insert(*shard);
+                    self.damaged.insert(Some(*shard));
+                    done_if(true)
+                }
+                Request::RepairRecords => {
+                    self.damaged.insert(None);
                     done_if(true)
                 }
             };

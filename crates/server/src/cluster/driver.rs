@@ -75,7 +75,10 @@ impl Inbox {
         status.await.ok()
     }
 
-    async fn ask(&self, input: impl FnOnce(Reply<()>) -> Input) -> Result<(), Refusal> {
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        input: impl FnOnce(Reply<T>) -> Input,
+    ) -> Result<T, Refusal> {
         let (sender, answer) = oneshot::channel();
         self.post(input(Box::new(move |result| drop(sender.send(result)))));
         answer.await.unwrap_or_else(|_| Err(Refusal::Unavailable("the store was closed".into())))

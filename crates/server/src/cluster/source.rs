@@ -39,20 +39,24 @@ pub async fn serve(
     let status = inbox.status().await.ok_or_else(|| Status::unavailable("its store is closed"))?;
     let opening = Opening { only_if_serving: first.only_if_serving, pin: first.pin };
     let caller = first.hello.as_ref().map(|hello| hello.from.clone()).unwrap_or_default();
-    let opener = shared.clone();
-    let opened = blocking(move || opener.pins.pins.open(&opener.env, &status, &caller, opening));
+    let (opener, name) = (shared.clone(), caller.clone());
+    let opened = blocking(move || opener.pins.pins.open(&opener.env, &status, &name, opening));
     let (reader, offer) = opened.await.map_err(|error| report(&inbox, error))?;
 
-    let start = (reader, requests, inbox, shared.clone());
-    let answers = stream::try_unfold(start, |(mut reader, mut requests, inbox, shared)| async {
-        let Some(FetchRequest { parts, .. }) = requests.message().await? else { return Ok(None) };
-        let turn = shared.pins.readers.acquire().await;
-        let (read, reader) = blocking(move || (reader.read(&parts), reader)).await;
-        drop(turn);
-        let data = read.map_err(|error| report(&inbox, error))?.into();
-        let gear = inbox.status().await.map_or(FIRST_GEAR, |status| status.gear);
-        Ok(Some((Chunk { data, gear }, (reader, requests, inbox, shared))))
-    });
+    let start = (reader, requests, inbox, shared.clone(), caller);
+    let answers =
+        stream::try_unfold(start, |(mut reader, mut requests, inbox, shared, caller)| async {
+            let Some(FetchRequest { parts, .. }) = requests.message().await? else {
+                return Ok(None);
+            };
+            let gear = inbox.ask(|reply| Input::Fetching(caller.clone(), reply)).await;
+            let gear = gear.map_err(|refusal| Status::unavailable(refusal.to_string()))?;
+            let turn = shared.pins.readers.acquire().await;
+            let (read, reader) = blocking(move || (reader.read(&parts), reader)).await;
+            drop(turn);
+            let data = read.map_err(|error| report(&inbox, error))?.into();
+            Ok(Some((Chunk { data, gear }, (reader, requests, inbox, shared, caller))))
+        });
     Ok(stream::iter([Ok(Chunk { data: offer.into(), gear: FIRST_GEAR })]).chain(answers))
 }
 

@@ -19,7 +19,8 @@ impl Storm {
             _ => false,
         };
         if let Some(file) = disk.names().into_iter().filter(is_aim).max() {
-            self.cluster.wreck(node, file);
+            self.cluster.kill(node);
+            self.cluster.damage_file(node, file);
             self.start_later(node);
         }
     }

@@ -5,6 +5,7 @@ use shardroot_cluster_sim::{Cluster, SHARDS, ms};
 use shardroot_replication::{Input, Request};
 use shardroot_sim::{Rng, Survival};
 use shardroot_store::format::Name;
+use shardroot_store::observer::Snapshot;
 use shardroot_store::{Commit, Error, Store};
 
 use crate::{assert_stopped, await_commit, loaded};
@@ -80,7 +81,7 @@ fn a_damaged_manifest_heals_after_a_restart_of_all() {
         let (mut cluster, nodes) = loaded(21);
         nodes.into_iter().for_each(|node| cluster.stop(node));
         let (victim, other) = (nodes[victim], nodes[(victim + 1) % 3]);
-        cluster.wreck(victim, manifest(&cluster, victim));
+        cluster.damage_file(victim, manifest(&cluster, victim));
         [victim, other].into_iter().for_each(|node| cluster.start(node));
         cluster.run_for(ms(3000));
         let (why, others) = (cluster.nodes[victim].waiting(), cluster.nodes[other].waiting());
@@ -99,7 +100,7 @@ fn a_damaged_manifest_heals_after_a_restart_of_all() {
 fn two_damaged_copies_are_two_lost_disks_and_are_left_as_they_are() {
     let (mut cluster, nodes @ [whole, damaged @ ..]) = loaded(22);
     nodes.into_iter().for_each(|node| cluster.stop(node));
-    damaged.into_iter().for_each(|node| cluster.wreck(node, manifest(&cluster, node)));
+    damaged.into_iter().for_each(|node| cluster.damage_file(node, manifest(&cluster, node)));
     let names = |cluster: &Cluster| damaged.map(|node| cluster.nodes[node].machine.disk().names());
     let before = names(&cluster);
     nodes.into_iter().for_each(|node| cluster.start(node));
@@ -161,6 +162,61 @@ fn a_disk_that_cannot_hold_the_new_copy_keeps_the_old_one_and_says_so() {
     assert!(!is_dismantled(&cluster, 2));
     cluster.nodes[2].machine.disk().set_capacity(DATA * 4);
     assert_healed(&mut cluster);
+}
+
+#[test]
+fn a_long_fetch_does_not_keep_its_vote_from_the_others() {
+    let mut cluster = with_a_laggard(8, DATA * 4);
+    cluster.start(2);
+    let leader = cluster.await_health();
+    let other = (0..2).find(|&node| node != leader).unwrap();
+    let emptied = 3 - leader - other;
+    let before = fetched(&cluster, emptied);
+    cluster.empty_disk(emptied);
+    cluster.fetching.rate = DATA / 30;
+    cluster.start(emptied);
+    cluster.wait_for("a fetch", |cluster| fetched(cluster, emptied) > before);
+
+    // It is still a voter, so this leaves too few that are trusted.
+    cluster.stop(other);
+    cluster.start(other);
+    cluster.wait_for("the leader to stand down", |cluster| cluster.leader().is_none());
+    let took = cluster.wait_for("a leader", |cluster| cluster.leader().is_some());
+    assert!(took < ms(3000) && fetched(&cluster, emptied) - before < DATA / 2, "{took:?}");
+    assert_healed(&mut cluster);
+}
+
+#[test]
+fn a_partition_that_waits_for_a_fetch_does_not_suggest_force() {
+    let mut cluster = with_a_laggard(9, DATA * 4);
+    let leader = cluster.leader().unwrap();
+    cluster.empty_disk(1 - leader);
+    cluster.fetching.rate = DATA / 30;
+    cluster.start(1 - leader);
+    cluster.wait_for("half a copy", |cluster| fetched(cluster, 1 - leader) > DATA / 2);
+    let why = cluster.nodes[leader].waiting();
+    assert!(why.contains("to fetch a copy") && !why.contains("force-recover"), "{why}");
+
+    cluster.kill(1 - leader);
+    cluster.wait_for("advice", |cluster| cluster.nodes[leader].waiting().contains("force-recover"));
+    (0..3).for_each(|node| cluster.start(node));
+    assert_healed(&mut cluster);
+}
+
+#[test]
+fn a_manifest_that_is_damaged_under_a_running_node_is_replaced_once_it_is_found() {
+    let mut cluster = with_a_laggard(10, DATA * 4);
+    cluster.start(2);
+    let leader = cluster.await_health();
+    cluster.run_for(ms(5000));
+    let machine = cluster.nodes[leader].machine.clone();
+    cluster.damage_file(leader, manifest(&cluster, leader));
+    let look = || Snapshot::checkpointed(machine.process().read_only_env(), Default::default());
+    let request = Request::repairing(&look().err().unwrap()).unwrap();
+    assert_eq!(cluster.request(leader, request), Ok(()));
+    cluster.wait_for("a repair", |cluster| cluster.counts["images installed"] == 2);
+    assert_healed(&mut cluster);
+    assert!(look().is_ok());
 }
 
 /// A fault comes with each third of the data, so a fetch that started again would never end.

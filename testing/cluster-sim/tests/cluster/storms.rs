@@ -9,9 +9,13 @@ fn every_promise_holds() {
         std::panic::catch_unwind(|| storm(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"))
     };
     let runs: Vec<_> = (0..600).into_par_iter().map(run).collect();
-    for what in
-        ["images installed", "restarts after a disk error", "nodes that learned of their removal"]
-    {
+    for what in [
+        "images installed",
+        "starts with a damaged store",
+        "starts with a dismantled store",
+        "restarts after a disk error",
+        "nodes that learned of their removal",
+    ] {
         assert!(
             runs.iter().filter(|counts| counts.contains_key(what)).count() > 10,
             "too few {what}"
