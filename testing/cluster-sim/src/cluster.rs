@@ -186,8 +186,9 @@ impl Cluster {
         let answer = Arc::new(Mutex::new(None));
         let slot = answer.clone();
         self.deliver(node, input(Box::new(move |result| *slot.lock() = Some(result))));
-        self.wait_for("a reply", |_| answer.lock().is_some());
-        answer.lock().take().expect("it has come")
+        self.wait_for("a reply", |_| Arc::strong_count(&answer) == 1);
+        let closed = || Err(Refusal::Unavailable("the store was closed".into()));
+        answer.lock().take().unwrap_or_else(closed)
     }
 
     /// Makes an operator's request, and waits for the reply.

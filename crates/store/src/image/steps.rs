@@ -7,7 +7,7 @@
 //! When the disk cannot hold two copies, the old store is *dismantled*: it is marked so that it
 //! never opens again, and from then on loses each shard's files once that shard's replacements are
 //! durable here. That is allowed only if two other nodes have saved all that it has. A shard that
-//! does not fit beside its own replacement goes sooner, but only while both of those are healthy.
+//! does not fit beside the old ones makes some go sooner, but only while both of those are healthy.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -151,10 +151,14 @@ impl Steps {
             return Err(no_room(all, available, "free some space, or give the node a larger disk"));
         }
         self.dismantle()?;
-        if self.is_replicated && !self.space.look().for_tables().covers(need) {
-            let wants = self.staging.unstaged_in(shard);
+        // Its own old files go first, then those of the shards whose turn is next.
+        for &other in self.waiting.iter().take_while(|_| self.is_replicated) {
+            if self.space.look().for_tables().covers(need) {
+                break;
+            }
+            let wants = self.staging.unstaged_in(other);
             let read: BTreeSet<Name> = wants.flat_map(|it| &it.own_log).map(|it| it.file).collect();
-            self.release(shard, |name| !read.contains(&name))?;
+            self.release(other, |name| !read.contains(&name))?;
         }
         let available = self.space.look().for_tables();
         if available.covers(need) {

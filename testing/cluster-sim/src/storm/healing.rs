@@ -31,8 +31,8 @@ impl Storm {
         self.wreck(node);
     }
 
-    /// Has a node fetch all of its shards again with no room for a second copy, and may cut its
-    /// power while it does.
+    /// Has a node fetch all of its shards again with no room for a second copy, and has its
+    /// power or its disk fail while it does.
     pub(super) fn squeeze(&mut self, node: usize) {
         for shard in 0..SHARDS {
             self.cluster.deliver(node, Input::Request(Request::Repair(shard), Box::new(drop)));
@@ -41,10 +41,14 @@ impl Storm {
         let disk = self.cluster.nodes[node].machine.disk();
         disk.set_free(self.cluster.rng.u64(..100_000));
         let dismantled = |_: &_| disk.size(Name::Dismantled.path()).is_some();
-        if self.cluster.run_until(ms(100), dismantled) && self.cluster.rng.bool() {
-            let span = ms(self.cluster.rng.u64(..10));
+        if self.cluster.run_until(ms(300), dismantled) {
+            let span = ms(self.cluster.rng.u64(..20) >> self.cluster.rng.u8(..5));
             self.cluster.run_for(span);
-            self.power_loss(node);
+            if self.cluster.rng.u8(..3) == 0 {
+                self.failing_disk(node)
+            } else {
+                self.power_loss(node)
+            }
         }
         self.later(move |_| disk.set_capacity(CAPACITY));
     }

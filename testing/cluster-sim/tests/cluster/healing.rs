@@ -234,7 +234,10 @@ fn a_fetch_keeps_its_progress_through_every_kind_of_interruption() {
         cluster.start(2);
         let (mut rng, mut faults) = (cluster.world.rng(), 0);
         let is_back = |it: &Cluster| it.nodes[2].status().is_some_and(|status| status.trusted);
+        let end = cluster.world.now() + ms(300_000);
         while !is_back(&cluster) {
+            let why = (&cluster.nodes[2].why_closed, cluster.nodes[2].waiting());
+            assert!(cluster.world.now() < end, "seed {seed} is stuck: {why:?}");
             put(&mut cluster, rng.u32(..KEYS), &mut rng);
             cluster.run_for(ms(300));
             assert!(fetched(&cluster, 2) < 4 * DATA, "seed {seed} starts again and again");
