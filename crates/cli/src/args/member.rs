@@ -18,7 +18,7 @@ pub struct MemberArgs {
     /// The address that others reach this node at, which is also its name [default: --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// The most to fetch from a peer each second, when far behind or damaged. A follower that
+    /// The most to gain on a peer each second, when fetching what is lacking or damaged. A follower that
     /// replays this node's history gains on it at a quarter of this. Both slow to as little as a
     /// quarter while they hold up commits [default: 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
