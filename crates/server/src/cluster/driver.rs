@@ -11,7 +11,7 @@ use shardroot_replication::life::Exit;
 use shardroot_replication::{
     Config, Input, Member, Output, Refusal, Replica, Reply, Request, Role, Status,
 };
-use shardroot_store::{Options, Result, ShardId};
+use shardroot_store::{Options, Result};
 use shardroot_wire::pb::{self, Seat};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -64,11 +64,6 @@ impl Inbox {
         self.ask(|reply| Input::Request(request, reply)).await
     }
 
-    /// Asks for `shard` to be fetched from a peer, as soon as the partition can spare this node.
-    pub fn repair(&self, shard: ShardId) {
-        self.post(Input::Request(Request::Repair(shard), Box::new(drop)));
-    }
-
     pub async fn status(&self) -> Option<Status> {
         let (sender, status) = oneshot::channel();
         self.0.send(Event::Status(sender)).ok()?;
@@ -98,7 +93,8 @@ impl Driver {
         let poster = inbox.clone();
         let post = move |input| poster.post(input);
         let replica = blocking(move || Replica::open(env, options, config, post)).await?;
-        shared.damage.lock().keys().for_each(|&shard| inbox.repair(shard));
+        // It is open again with no repair if a fetch failed, or the disk did.
+        shared.damage.lock().values().for_each(|error| replica.store().report_damage(error));
         let (links, standing_by) = (Links::new(shared.clone(), seat.clone()), shared.standing_by());
         Ok(Self { shared: shared.clone(), replica, links, inbox, events, standing_by })
     }
