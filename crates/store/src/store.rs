@@ -9,7 +9,7 @@ use futures_channel::oneshot;
 
 use crate::core::Core;
 use crate::env::Env;
-use crate::pipeline::{Lane, in_callback};
+use crate::pipeline::{Callback, Lane, Recipient, in_callback};
 use crate::tree::{Lookup, Reach};
 use crate::{
     Answer, Bytes, Cause, Commit, CommitError, Error, Event, Head, Info, Options, Outcome, Page,
@@ -105,11 +105,20 @@ impl Store {
         };
         // A simulation checks answers in its callbacks, and must see those checks fail.
         if self.core.env.scheduler.is_simulated() {
-            return self.core.admit(commit, lane, Box::new(done));
+            return self.admit(commit, lane, done);
         }
         let guarded =
             move |outcome| catch_unwind(AssertUnwindSafe(|| done(outcome))).unwrap_or(returns);
-        self.core.admit(commit, lane, Box::new(guarded));
+        self.admit(commit, lane, guarded);
+    }
+
+    fn admit(
+        &self,
+        commit: Commit,
+        lane: Option<Arc<Lane>>,
+        call: impl FnOnce(Outcome) -> bool + Send + 'static,
+    ) {
+        self.core.admit(self.core.prepare(commit, lane, Callback::Call(Box::new(call))));
     }
 
     /// A new [`Stream`].
@@ -119,7 +128,7 @@ impl Store {
 
     fn send(&self, commit: Commit, lane: Option<Arc<Lane>>) -> oneshot::Receiver<Outcome> {
         let (sender, receiver) = oneshot::channel();
-        self.core.admit(commit, lane, Box::new(|outcome| sender.send(outcome).is_ok()));
+        self.admit(commit, lane, |outcome| sender.send(outcome).is_ok());
         receiver
     }
 
@@ -281,9 +290,20 @@ impl Stream {
         self.store.submit_on(commit, Some(self.lane.clone()), true, done);
     }
 
-    /// As [`Store::forward`].
-    pub fn forward(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        self.store.submit_on(commit, Some(self.lane.clone()), false, done);
+    /// As [`Store::forward`], for commits that came together. Each one's outcome goes to
+    /// `recipient`, with its tag.
+    pub fn forward(
+        &self,
+        commits: impl IntoIterator<Item = (u64, Commit)>,
+        recipient: Arc<dyn Recipient>,
+    ) {
+        let (core, commits) = (&self.store.core, commits.into_iter());
+        let mut prepared = Vec::with_capacity(commits.size_hint().1.unwrap_or(0));
+        for (tag, commit) in commits {
+            let callback = Callback::Forward(recipient.clone(), tag);
+            prepared.extend(core.prepare(commit, Some(self.lane.clone()), callback));
+        }
+        core.admit(prepared);
     }
 
     /// As [`Store::commit_async`].

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
-use shardroot_store::{Cause, Commit, CommitError, Outcome, Receipt, Store, Stream};
+use shardroot_store::{Cause, Commit, CommitError, Outcome, Receipt, Recipient, Store, Stream};
 use shardroot_wire::{Malformed, commit_status, pb, trailers};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::timeout;
@@ -32,6 +32,22 @@ struct Taken {
 impl Drop for Taken {
     fn drop(&mut self) {
         self.service.metrics.commit_seconds.observe(self.at.elapsed().as_secs_f64());
+    }
+}
+
+/// The commits of one message on a stream.
+struct Message {
+    outbox: Arc<Outbox>,
+    _taken: Taken,
+}
+
+impl Recipient for Message {
+    fn take(&self, position: u64, outcome: Outcome) {
+        self.outbox.push(position, outcome);
+    }
+
+    fn flush(&self) {
+        self.outbox.flush();
     }
 }
 
@@ -116,16 +132,15 @@ impl Service {
             let taken = self.take(commits.iter().flatten().map(Queue::cost).sum()).await;
 
             let first = outbox.expect(commits.len());
-            let batch = Arc::new((outbox.clone(), taken));
-            for (position, commit) in (first..).zip(commits) {
-                let batch = batch.clone();
-                let reply = move |outcome| batch.0.push(position, outcome);
-                match commit {
-                    Ok(commit) => stream.forward(commit, reply),
-                    Err(malformed) => reply(Err(invalid(malformed))),
-                }
-            }
-            drop(batch);
+            let message = Arc::new(Message { outbox: outbox.clone(), _taken: taken });
+            let well_formed = (first..).zip(commits).filter_map(|(position, commit)| {
+                let commit = commit.map_err(|malformed| {
+                    outbox.push(position, Err(invalid(malformed)));
+                    outbox.flush();
+                });
+                Some((position, commit.ok()?))
+            });
+            stream.forward(well_formed, message);
             outbox.wait_for_reader().await;
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! A commit stream's replies, on their way from the store's threads to the connection.
 //!
-//! The connection takes all that are waiting as one message, and is woken only by the first.
+//! The connection takes all that are waiting as one message, and is woken once a batch has given
+//! all of its own.
 
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
@@ -64,14 +65,20 @@ impl Outbox {
         if outcome.as_ref().is_err_and(is_undecided) {
             self.halt.cancel();
         }
-        self.update(|state| {
-            state.waiting.push((position, outcome));
-            state.answered += 1;
-        });
+        let mut state = self.state.lock();
+        state.waiting.push((position, outcome));
+        state.answered += 1;
+    }
+
+    /// Has the connection take what was pushed.
+    pub fn flush(&self) {
+        let reader = self.state.lock().reader.take();
+        reader.into_iter().for_each(Waker::wake);
     }
 
     pub fn end(&self, end: Result<(), Status>) {
-        self.update(|state| state.end = Some(end));
+        self.state.lock().end = Some(end);
+        self.flush();
     }
 
     /// Ends when the stream must take no more: a commit is undecided, or the caller is gone.
@@ -83,14 +90,6 @@ impl Outbox {
         while self.state.lock().waiting.len() >= UNREAD_LIMIT {
             self.read.notified().await;
         }
-    }
-
-    fn update(&self, change: impl FnOnce(&mut State)) {
-        let mut state = self.state.lock();
-        change(&mut state);
-        let reader = state.reader.take();
-        drop(state);
-        reader.into_iter().for_each(Waker::wake);
     }
 }
 

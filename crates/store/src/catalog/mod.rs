@@ -28,6 +28,7 @@ pub(crate) use traces::Trace;
 
 use crate::env::Clock;
 use crate::format::record::{Position, Record};
+use crate::prefetch::prefetch;
 use crate::roots::HashTree;
 use crate::{Seq, ShardId};
 
@@ -154,6 +155,8 @@ impl Catalog {
     pub fn apply(&mut self, record: &Record) {
         let position = record.position();
         assert_eq!(position.index, self.position().index + 1, "records apply in order");
+        record.parts.iter().for_each(|part| prefetch(self.shard(part.shard)));
+        record.parts.iter().flat_map(|part| self.shard(part.shard).logs.last()).for_each(prefetch);
         for part in &record.parts {
             self.shard_mut(part.shard).apply(part, &position);
         }

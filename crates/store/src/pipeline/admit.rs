@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 
 use super::encoded::Encoded;
+use super::finish::as_callback;
 use super::resolve::keys_read;
 use crate::core::Core;
 use crate::format::Digest;
@@ -27,8 +28,32 @@ pub(crate) struct Lane {
     several_refused: AtomicBool,
 }
 
-/// Passes on an outcome, and says whether the commit's caller now has it.
-type Callback = Box<dyn FnOnce(Outcome) -> bool + Send>;
+/// Takes the outcomes of [forwarded](crate::Stream::forward) commits. It is called on the store's
+/// threads, so it must be quick.
+pub trait Recipient: Send + Sync {
+    /// The outcome of the commit that was forwarded with `tag`.
+    fn take(&self, tag: u64, outcome: Outcome);
+
+    /// No more outcomes are ready for now. A reader that is woken only here finds them all at once.
+    fn flush(&self);
+}
+
+/// Where an outcome goes.
+pub(crate) enum Callback {
+    /// It says whether the commit's caller now has the outcome.
+    Call(Box<dyn FnOnce(Outcome) -> bool + Send>),
+    Forward(Arc<dyn Recipient>, u64),
+}
+
+/// Recipients that were given outcomes. They are flushed when this is dropped.
+#[derive(Default)]
+pub(super) struct Unflushed(Vec<Arc<dyn Recipient>>);
+
+impl Drop for Unflushed {
+    fn drop(&mut self) {
+        as_callback(|| self.0.drain(..).for_each(|recipient| recipient.flush()));
+    }
+}
 
 /// The way back to a commit's caller.
 pub(crate) struct Reply {
@@ -71,17 +96,26 @@ impl Reply {
     /// Answers with an outcome that has no root.
     pub fn send(self, outcome: Outcome) {
         debug_assert!(outcome.is_err(), "a receipt may return its root");
-        self.deliver(outcome);
+        self.deliver(outcome, &mut Unflushed::default());
     }
 
     /// Answers, and says whether the caller now has the outcome.
-    pub(super) fn deliver(self, outcome: Outcome) -> bool {
+    pub(super) fn deliver(self, outcome: Outcome, unflushed: &mut Unflushed) -> bool {
         if let (Some(lane), Err(CommitError::Unknown(cause, _))) = (&self.lane, &outcome)
             && *cause != Cause::Forgotten
         {
             lane.broken.store(true, Ordering::SeqCst);
         }
-        super::finish::as_callback(|| (self.callback)(outcome))
+        as_callback(|| match self.callback {
+            Callback::Call(call) => call(outcome),
+            Callback::Forward(recipient, tag) => {
+                recipient.take(tag, outcome);
+                if unflushed.0.last().is_none_or(|last| !Arc::ptr_eq(last, &recipient)) {
+                    unflushed.0.push(recipient);
+                }
+                false
+            }
+        })
     }
 
     /// Answers an attempt that did not run. With an identity, an earlier attempt may have.
@@ -160,17 +194,19 @@ impl Queue {
 pub(super) const OVERLOADED: &str = "the commit queue is full; slow down and send it again";
 
 impl Core {
-    pub fn admit(
-        self: &Arc<Self>,
+    /// Checks a commit, and does all the work on it that needs no `seq`. An invalid one is answered.
+    pub fn prepare(
+        &self,
         mut commit: Commit,
         lane: Option<Arc<Lane>>,
         callback: Callback,
-    ) {
+    ) -> Option<Pending> {
         let valid = commit.validate(self.info.shards);
         let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(&commit));
         let reply = Reply { id: commit.id.take(), digest, lane, callback };
         if let Err(error) = valid {
-            return reply.send(Err(error));
+            reply.send(Err(error));
+            return None;
         }
         let weight =
             commit.bytes() + OP_OVERHEAD * (1 + commit.ops.len() + commit.conditions.len());
@@ -181,26 +217,37 @@ impl Core {
         } else {
             Body::Unresolved(commit)
         };
-        let mut pending = Pending { body, reply, weight };
-        let most_weight = (self.options.memory as usize / 8).max(2 * limits::COMMIT_BYTES);
+        Some(Pending { body, reply, weight })
+    }
 
+    /// Queues commits that came together, so that they can share a batch.
+    pub fn admit(self: &Arc<Self>, commits: impl IntoIterator<Item = Pending>) {
+        let most_weight = (self.options.memory as usize / 8).max(2 * limits::COMMIT_BYTES);
         let mut state = self.pipeline.state.lock();
-        if self.is_closing() {
-            drop(state);
-            return pending.reply.turn_away(Cause::Closed, "the store is closed");
-        }
-        let queued = state.queued();
-        if queued >= QUEUE_COMMITS
-            || state.queue.weight + state.parked.weight + weight > most_weight
-        {
-            if pending.reply.id.is_none() || queued >= QUEUE_COMMITS / 2 * 3 {
-                drop(state);
-                return pending.reply.turn_away(Cause::Overloaded, OVERLOADED);
+        for mut pending in commits {
+            let queued = state.queued();
+            let is_full = queued >= QUEUE_COMMITS
+                || state.queue.weight + state.parked.weight + pending.weight > most_weight;
+            let refusal = if self.is_closing() {
+                Some((Cause::Closed, "the store is closed"))
+            } else if is_full && (pending.reply.id.is_none() || queued >= QUEUE_COMMITS / 2 * 3) {
+                Some((Cause::Overloaded, OVERLOADED))
+            } else {
+                None
+            };
+            if let Some((cause, message)) = refusal {
+                // Answered before the next is queued, since it may break their stream.
+                self.wake(state);
+                pending.reply.turn_away(cause, message);
+                state = self.pipeline.state.lock();
+                continue;
             }
-            (pending.body, pending.weight) = (Body::Overflowed, 0);
+            if is_full {
+                (pending.body, pending.weight) = (Body::Overflowed, 0);
+            }
+            state.queue.weight += pending.weight;
+            state.queue.commits.push_back(pending);
         }
-        state.queue.weight += pending.weight;
-        state.queue.commits.push_back(pending);
         self.wake(state);
     }
 }

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use super::admit::Reply;
+use super::admit::{Reply, Unflushed};
 use super::state::{Stage, State, Task};
 use crate::core::Core;
 use crate::ledger::Ledger;
@@ -88,6 +88,7 @@ impl Core {
             std::iter::from_fn(|| state.replies.pop_front_if(|next| next.is_due(index, confirmed)))
                 .collect();
         let released = state.released.take();
+        state.is_release_due = false;
         let inherits = state.is_catching_up();
         drop(state);
 
@@ -103,12 +104,13 @@ impl Core {
         }
         drop(ledger);
 
-        let watermark = self.watermark.lock();
+        let (watermark, mut unflushed) = (self.watermark.lock(), Unflushed::default());
         for replies in due {
-            self.answer(replies, watermark.as_ref());
+            self.answer(replies, watermark.as_ref(), &mut unflushed);
         }
         self.release(released.unwrap_or(0), watermark.as_ref());
         drop(watermark);
+        drop(unflushed);
         if was_silent && self.events.is_none() {
             // The first commit after a crash makes observers fresh now, and not at the next tick.
             self.publish_time(self.now());
@@ -131,7 +133,7 @@ impl Core {
         self.proceed(state)
     }
 
-    fn answer(&self, replies: Replies, watermark: Option<&Watermark>) {
+    fn answer(&self, replies: Replies, watermark: Option<&Watermark>, unflushed: &mut Unflushed) {
         let mut ledger = self.ledger.lock();
         let head = ledger.saved_at(replies.index).head;
         let outcome = |(reply, verdict)| (outcome(&mut ledger, head, &reply, verdict), reply);
@@ -142,7 +144,7 @@ impl Core {
         for (outcome, reply) in outcomes {
             self.counters.answered(&outcome);
             let root_seq = outcome.as_ref().ok().map(|receipt| receipt.root_seq);
-            if reply.deliver(outcome) {
+            if reply.deliver(outcome, unflushed) {
                 returned = returned.max(root_seq);
             }
         }

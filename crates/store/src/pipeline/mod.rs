@@ -37,7 +37,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
-pub(crate) use admit::Lane;
+pub use admit::Recipient;
+pub(crate) use admit::{Callback, Lane};
 pub(crate) use finish::in_callback;
 pub(crate) use state::{Role, State};
 
@@ -168,13 +169,14 @@ impl Core {
         });
     }
 
-    /// Tries again a rollback that the disk would not allow.
+    /// Tries again a rollback that the disk would not allow, and ends a release's wait for a batch.
     pub fn tick_pipeline(self: &Arc<Self>) {
         let is_disturbed = self.fail_if_disturbed();
         let mut state = self.pipeline.state.lock();
         if !is_disturbed {
             state.retry_rollback();
         }
+        state.is_release_due = state.released.is_some();
         self.wake(state);
     }
 }

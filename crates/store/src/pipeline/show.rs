@@ -7,8 +7,13 @@
 use parking_lot::Mutex;
 
 use crate::core::Core;
+use crate::format::batch::{Batch, Part};
 use crate::format::entry;
+use crate::prefetch::prefetch;
 use crate::{Seq, ShardId};
+
+/// The state of this many shards fits in a core's nearest cache.
+const PREFETCHED: usize = 32;
 
 /// For each shard, the last `seq` that its tree was given in this run.
 pub(super) struct Shown(Box<[Mutex<Seq>]>);
@@ -20,6 +25,20 @@ impl Shown {
 }
 
 impl Core {
+    /// Shows some of a batch's parts.
+    pub(super) fn show_parts(&self, batch: &Batch, parts: &[Part]) {
+        for parts in parts.chunks(PREFETCHED) {
+            for part in parts {
+                prefetch(&self.pipeline.shown.0[part.shard as usize]);
+                prefetch(&self.trees[part.shard as usize]);
+            }
+            parts.iter().for_each(|part| prefetch(self.tree(part.shard)));
+            parts.iter().for_each(|part| self.tree(part.shard).prefetch_memtable());
+            parts.iter().for_each(|part| self.tree(part.shard).prefetch_end(part.range.len()));
+            parts.iter().for_each(|part| self.show(part.shard, batch.entries(part)));
+        }
+    }
+
     /// Every earlier entry of the shard must have been shown.
     pub(super) fn show(&self, shard: ShardId, entries: &[u8]) {
         let mut shown = self.pipeline.shown.0[shard as usize].lock();

@@ -102,6 +102,8 @@ pub(crate) struct State {
     pub confirmed: u64,
     /// A leader has said that more was returned.
     pub released: Option<u64>,
+    /// The release has waited for a batch for long enough.
+    pub(super) is_release_due: bool,
     pub recent: Recent,
 }
 
@@ -141,6 +143,7 @@ impl State {
             tickets: 0,
             confirmed: 0,
             released: None,
+            is_release_due: false,
             recent,
         }
     }
@@ -275,8 +278,10 @@ impl State {
     }
 
     fn can_finish(&self) -> bool {
+        // A release is not worth a thread's waking if a batch is about to take it along.
+        let is_alone = self.ordered_index == self.saved_index;
         self.savable() > self.saved_index
-            || self.released.is_some()
+            || (self.released.is_some() && (is_alone || self.is_release_due))
             || self
                 .replies
                 .front()

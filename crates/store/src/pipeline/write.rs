@@ -82,9 +82,9 @@ impl Core {
 
     fn append_parts(&self, batch: &Batch, carried: &[bool], range: Range<usize>) -> Appended {
         let seqs = batch.summary.base_seq() + 1..batch.summary.head.seq + 1;
+        self.show_parts(batch, &batch.parts[range.clone()]);
         let parts = batch.parts[range.clone()].iter().zip(&carried[range]);
         let parts = parts.map(|(part, &carried)| (part.shard, batch.entries(part), carried));
-        parts.clone().for_each(|(shard, entries, _)| self.show(shard, entries));
         self.logs.append(seqs, parts)
     }
 

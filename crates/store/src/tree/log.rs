@@ -7,6 +7,7 @@ use bytes::Bytes;
 use crate::Seq;
 use crate::commit::number_ahead;
 use crate::format::entry::{self, Entry, HEADER, LoggedOp};
+use crate::prefetch::prefetch_room;
 use crate::table::{Moment, Record};
 
 /// A log grows by about an eighth at a time, within these sizes, so a small one wastes little.
@@ -77,6 +78,12 @@ impl Log {
 
     pub fn memory(&self) -> usize {
         self.sealed_bytes + self.open.capacity() + self.sealed.capacity() * size_of::<Bytes>()
+    }
+
+    /// Prefetches where an append of `len` bytes will start.
+    pub fn prefetch_end(&self, len: usize) {
+        // The processor follows a longer copy by itself.
+        prefetch_room(&self.open, len.min(8 * CACHE_LINE));
     }
 
     pub fn append(&mut self, mut entries: &[u8]) {

@@ -43,6 +43,7 @@ pub(crate) use survey::{Survey, Unreviewed};
 pub use crate::table::{TableMeta, verify_table};
 
 use crate::format::{Extent, entry};
+use crate::prefetch::prefetch;
 use crate::table::{Access, Step, Stop};
 use crate::{Page, Result, Scan, Seq, ShardId, Versioned};
 use memtable::Memtable;
@@ -147,6 +148,18 @@ impl Tree {
         waiting.extend_from_slice(entries);
         if !state.has_waiting.swap(true, Ordering::AcqRel) {
             forest.notice(self.shard);
+        }
+    }
+
+    /// Prefetches what [`append`](Self::append) needs after the tree itself.
+    pub(crate) fn prefetch_memtable(&self) {
+        prefetch(&*self.state.read().memtable);
+    }
+
+    /// Prefetches what an append of `len` bytes needs after the memtable.
+    pub(crate) fn prefetch_end(&self, len: usize) {
+        if let Some(memtable) = self.state.read().memtable.try_read() {
+            memtable.log.prefetch_end(len);
         }
     }
 
