@@ -134,6 +134,12 @@ impl Replica {
 
         if round != Round::Poll && self.raft.vote == from {
             self.campaign_after(self.config.timing.election);
+        } else if round == Round::TakeOver
+            && (term, raft::INVALID_ID) == (self.raft.term, self.raft.leader_id)
+            && last < self.last()
+        {
+            // A failing leader had to guess who holds the most. Its heir cannot win, so this one bids.
+            self.election.take_over = Some(term);
         } else if self.raft.state == StateRole::PreCandidate
             && (last, self.me()) > (self.last(), from)
         {

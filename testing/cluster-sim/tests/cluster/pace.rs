@@ -160,6 +160,25 @@ fn a_leader_with_a_slow_full_or_failing_disk_gives_way() {
 }
 
 #[test]
+fn a_failing_leader_that_names_the_wrong_heir_costs_no_timeout() {
+    let (mut cluster, [leader, heir, other]) = loaded(2);
+    // The leader comes to think that `heir` holds more, and then only `other` gets its entries.
+    cluster.network.cuts.insert((other, leader));
+    cluster.run_for(ms(30));
+    cluster.network.starved.insert(heir);
+    cluster.nodes[leader].process.set_hook(|call| match call.kind.changes_disk() {
+        true => shardroot_sim::Fault::Fail,
+        false => shardroot_sim::Fault::None,
+    });
+    let last_index = |it: &Cluster, node: usize| it.nodes[node].status().unwrap().last_index;
+    cluster.wait_for("a longer log", |it| last_index(it, other) > last_index(it, heir));
+    cluster.wait_for("the heir's bid", |it| it.leader().is_none());
+    cluster.network.starved.clear();
+    let took = cluster.wait_for("the other to lead", |it| it.leader() == Some(other));
+    assert!(took < ms(100), "{took:?}");
+}
+
+#[test]
 fn a_leader_whose_store_hangs_gives_way() {
     let (mut cluster, [leader, ..]) = loaded(3);
     cluster.stop_clients();
