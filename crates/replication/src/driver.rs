@@ -107,16 +107,6 @@ pub enum Request {
     ForceRecover,
     /// Reports a damaged shard of this node, to be fetched from a peer. Done at once.
     Repair(ShardId),
-    /// The same for damage outside any shard: in the manifest or the commit log.
-    RepairRecords,
-}
-
-impl Request {
-    /// The request that mends what `error` reports, if that is damage.
-    pub fn repairing(error: &shardroot_store::Error) -> Option<Self> {
-        let shardroot_store::Error::Damaged { shard, .. } = error else { return None };
-        Some(shard.map_or(Self::RepairRecords, Self::Repair))
-    }
 }
 
 /// Why a read or a request was not done.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use parking_lot::Mutex;
 use shardroot_replication::life::{self, Opening, Reader};
-use shardroot_replication::{Input, Request, Status};
+use shardroot_replication::{Input, Status};
 use shardroot_sim::Process;
 use shardroot_store::{Bytes, Result};
 
@@ -81,8 +81,8 @@ async fn exchange<T: Send + 'static>(
         let status = source.status().filter(|_| process.is_none_or(|it| it == source.process));
         let Some(status) = status else { return Some(Err("its store is closed".into())) };
         let done = work(source, status);
-        if let Some(request) = done.as_ref().err().and_then(Request::repairing) {
-            cluster.deliver(peer, Input::Request(request, Box::new(drop)));
+        if let (Err(error), Some(store)) = (&done, source.store()) {
+            store.report_damage(error);
         }
         Some(done.map_err(|error| error.to_string()))
     };

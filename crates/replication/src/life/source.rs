@@ -60,7 +60,8 @@ impl<'a> Offer<'a> {
 
 impl Pins {
     /// Answers the peer at `caller`, for a node with `status` whose store is in `env`. It reads the
-    /// disk. Pass any error, here or from the reader, to [`Request::repairing`](crate::Request::repairing).
+    /// disk. Pass any error, here or from the reader, to
+    /// [`Store::report_damage`](shardroot_store::Store::report_damage).
     pub fn open(
         &self,
         env: &Env,

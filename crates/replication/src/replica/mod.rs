@@ -285,7 +285,7 @@ impl Replica {
             match event {
                 Event::Proposed(entry) => proposed.push(log::to_raft(entry)),
                 Event::Confirm(ticket) => self.confirm_for_store(ticket),
-                Event::Damaged(shard) => _ = self.damaged.insert(Some(shard)),
+                Event::Damaged(shard) => _ = self.damaged.insert(shard),
                 Event::Full => self.disk_watch.full = true,
                 Event::Failed(reason) => failure = Some(reason),
                 // The log's bounds say the same, and cannot be out of date.

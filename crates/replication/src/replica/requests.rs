@@ -50,10 +50,6 @@ impl Replica {
                     self.damaged.insert(Some(*shard));
                     done_if(true)
                 }
-                Request::RepairRecords => {
-                    self.damaged.insert(None);
-                    done_if(true)
-                }
             };
             match progress {
                 Ok(Poll::Pending) if self.now < pending.asked + TIME_LIMIT => {

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, stream};
 use shardroot_replication::life::{self, Opening};
-use shardroot_replication::{FIRST_GEAR, Input, Request};
+use shardroot_replication::{FIRST_GEAR, Input};
 use shardroot_store::Error;
 use shardroot_wire::pb::{Chunk, FetchRequest};
 use shardroot_wire::status_of;
 use tokio::sync::Semaphore;
 use tonic::{Status, Streaming};
 
-use super::driver::Inbox;
 use super::{Shared, blocking};
 
 /// How many chunks are read at once. The other cores are the commits'.
@@ -41,7 +40,7 @@ pub async fn serve(
     let caller = first.hello.as_ref().map(|hello| hello.from.clone()).unwrap_or_default();
     let (opener, name) = (shared.clone(), caller.clone());
     let opened = blocking(move || opener.pins.pins.open(&opener.env, &status, &name, opening));
-    let (reader, offer) = opened.await.map_err(|error| report(&inbox, error))?;
+    let (reader, offer) = opened.await.map_err(|error| report(shared, error))?;
 
     let start = (reader, requests, inbox, shared.clone(), caller);
     let answers =
@@ -54,16 +53,15 @@ pub async fn serve(
             let turn = shared.pins.readers.acquire().await;
             let (read, reader) = blocking(move || (reader.read(&parts), reader)).await;
             drop(turn);
-            let data = read.map_err(|error| report(&inbox, error))?.into();
+            let data = read.map_err(|error| report(&shared, error))?.into();
             Ok(Some((Chunk { data, gear }, (reader, requests, inbox, shared, caller))))
         });
     Ok(stream::iter([Ok(Chunk { data: offer.into(), gear: FIRST_GEAR })]).chain(answers))
 }
 
 /// Has any damage that `error` shows repaired, and words it for the peer.
-fn report(inbox: &Inbox, error: Error) -> Status {
-    if let Some(request) = Request::repairing(&error) {
-        inbox.post(Input::Request(request, Box::new(drop)));
-    }
+fn report(shared: &Shared, error: Error) -> Status {
+    let store = shared.view.borrow().store.clone();
+    store.inspect(|store| store.report_damage(&error));
     status_of(error)
 }

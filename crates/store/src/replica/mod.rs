@@ -57,8 +57,8 @@ pub enum Event {
     Failed(String),
     /// The disk is too full for commits that add data.
     Full,
-    /// A shard's saved bytes are wrong.
-    Damaged(ShardId),
+    /// Saved bytes are wrong: a shard's, or else the manifest's or the commit log's.
+    Damaged(Option<ShardId>),
 }
 
 /// How far the log reaches.

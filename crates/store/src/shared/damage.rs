@@ -13,15 +13,13 @@ use crate::{Error, ShardId, Store};
 pub(crate) type KnownDamage = Mutex<BTreeMap<Option<ShardId>, Error>>;
 
 impl Shared {
-    /// Notes `error` if it is damage. Replication hears of a damaged shard, which a peer can repair.
+    /// Notes `error` if it is damage. Replication hears of it, since a peer can repair it.
     pub fn report(&self, error: &Error) {
         let &Error::Damaged { shard, .. } = error else { return };
         if self.damage.lock().insert(shard, error.clone()).is_none() {
             tracing::error!(%error, "found damage");
         }
-        if let Some(shard) = shard {
-            self.emit(Event::Damaged(shard));
-        }
+        self.emit(Event::Damaged(shard));
     }
 }
 
@@ -30,7 +28,7 @@ impl Store {
     /// shard, and at most one for the files that the shards share.
     pub fn damage(&self) -> Vec<Error> {
         let mut found: Vec<Error> = self.core.damage.lock().values().cloned().collect();
-        // No repair replaces a shared file, but each expires.
+        // A shared file may expire before any repair, which a lone store never gets.
         found.retain(|error| match error {
             Error::Damaged { file, shard: None, .. } => self.env().disk.size(file).is_ok(),
             _ => true,

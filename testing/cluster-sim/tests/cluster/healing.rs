@@ -97,6 +97,20 @@ fn a_damaged_manifest_heals_after_a_restart_of_all() {
 }
 
 #[test]
+fn a_damaged_commit_log_heals_after_a_power_loss_of_all() {
+    let (mut cluster, nodes @ [leader, ..]) = loaded(23);
+    nodes.into_iter().for_each(|node| cluster.power_loss(node, Survival::Everything));
+    let disk = cluster.nodes[leader].machine.disk();
+    let segments = disk.names().into_iter().filter(|name| name.segment_number() > 0);
+    segments.for_each(|segment| disk.truncate(segment.path(), 100));
+    cluster.damage_file(leader, Name::Replica);
+    nodes.into_iter().for_each(|node| cluster.start(node));
+    assert!(cluster.nodes[leader].waiting().contains("commits is damaged"));
+    await_commit(&mut cluster);
+    cluster.finish();
+}
+
+#[test]
 fn two_damaged_copies_are_two_lost_disks_and_are_left_as_they_are() {
     let (mut cluster, nodes @ [whole, damaged @ ..]) = loaded(22);
     nodes.into_iter().for_each(|node| cluster.stop(node));
@@ -212,8 +226,7 @@ fn a_manifest_that_is_damaged_under_a_running_node_is_replaced_once_it_is_found(
     let machine = cluster.nodes[leader].machine.clone();
     cluster.damage_file(leader, manifest(&cluster, leader));
     let look = || Snapshot::checkpointed(machine.process().read_only_env(), Default::default());
-    let request = Request::repairing(&look().err().unwrap()).unwrap();
-    assert_eq!(cluster.request(leader, request), Ok(()));
+    cluster.nodes[leader].store().unwrap().report_damage(&look().err().unwrap());
     cluster.wait_for("a repair", |cluster| cluster.counts["images installed"] == 2);
     assert_healed(&mut cluster);
     assert!(look().is_ok());
