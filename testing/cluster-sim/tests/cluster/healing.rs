@@ -1,11 +1,16 @@
 //! A copy that is damaged or far behind heals with no operator, and in the room that it has.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
+
 use rayon::prelude::*;
 use shardroot_cluster_sim::{Cluster, SHARDS, ms};
 use shardroot_replication::{Input, Request};
-use shardroot_sim::{Rng, Survival};
+use shardroot_sim::{Fault, Rng, Survival};
 use shardroot_store::format::Name;
-use shardroot_store::observer::Snapshot;
+use shardroot_store::image::{Source, Staging, Steps};
+use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{Commit, Error, Store};
 
 use crate::{assert_stopped, await_commit, loaded};
@@ -160,6 +165,56 @@ fn a_node_that_gave_up_its_old_copy_is_no_lost_disk() {
     cluster.empty_disk(0);
     (0..3).for_each(|node| cluster.start(node));
     assert_healed(&mut cluster);
+}
+
+#[test]
+fn a_copy_that_may_be_one_of_only_two_is_not_given_up() {
+    let mut cluster = with_a_laggard(11, DATA * 7 / 4);
+    cluster.start(2);
+    assert_healed(&mut cluster);
+    cluster.commit_nothing();
+    cluster.stop(2);
+    cluster.nodes[2].machine.disk().set_free(0);
+    let observer = Observer::open_in(cluster.nodes[0].process.read_only_env(), Default::default());
+    let image = Source::new(observer.unwrap().snapshot().unwrap()).image().clone();
+    let env = cluster.nodes[2].machine.process().env();
+    let first_step = |is_replicated| {
+        let staging = Staging::begin(&env, image.clone(), &Vec::from_iter(0..SHARDS)).unwrap();
+        Steps::new(staging, 8 << 10, is_replicated).unwrap().next_step()
+    };
+    assert!(
+        matches!(first_step(false), Err(Error::Unavailable(why)) if why.contains("copy stays"))
+    );
+    assert!(!is_dismantled(&cluster, 2));
+    assert!(first_step(true).is_ok() && is_dismantled(&cluster, 2));
+}
+
+/// Each start gets only a few disk calls further before it is struck.
+#[test]
+fn a_fetch_with_no_room_for_two_copies_survives_a_fault_at_any_step() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let mut cluster = with_a_laggard(seed, DATA * 7 / 4);
+        cluster.fetching.request_bytes = 256 << 10;
+        for _ in 0..20 {
+            cluster.start(2);
+            let (process, mut rng) = (cluster.nodes[2].process.clone(), cluster.world.rng());
+            let fault = [Fault::Kill, Fault::Fail, Fault::FailAfter, Fault::Full][rng.usize(..4)];
+            let calls_left = AtomicI64::new(rng.i64(0..60));
+            let has_struck = Arc::new(AtomicBool::new(false));
+            let struck = has_struck.clone();
+            process.set_hook(move |call| {
+                let is_due = call.kind.changes_disk() && calls_left.fetch_sub(1, Relaxed) == 0;
+                struck.fetch_or(is_due, Relaxed);
+                if is_due { fault } else { Fault::None }
+            });
+            cluster.run_until(ms(3000), |_| has_struck.load(Relaxed));
+            cluster.run_for(ms(rng.u64(..3)));
+            if rng.bool() { cluster.power_loss(2, Survival::Random) } else { cluster.kill(2) }
+        }
+        assert!(cluster.counts.contains_key("starts with a dismantled store"), "seed {seed}");
+        cluster.start(2);
+        assert_healed(&mut cluster);
+    });
 }
 
 #[test]
