@@ -44,7 +44,7 @@ Real processes, with pins held to 15% of the data and history to 3%, a fetch rat
 | | Result |
 |---|---|
 | 0.1.0, as it was reported | Never ended, and started again 13 times |
-| Undisturbed, 690 MiB | 178 s |
+| Undisturbed, two runs | 690 MiB in 178 s, and 611 MiB in 69 s |
 | 624 MiB growing to 748, on disks of 1,400 MiB. The fetching node killed twice, the leader restarted twice and paused for 8 s, and `compact` on both peers | 255 s |
 
 In the last run, what was still lacking at the start of each round was 612, 466, 427, 392, **647**, 671, 481, 358 and 97 MB.
