@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use shardroot_wire::Malformed;
@@ -12,10 +11,9 @@ use tokio::sync::oneshot;
 use crate::commits::Commits;
 use crate::fleet::Fleet;
 use crate::lane::Lane;
-use crate::reads::Queries;
+use crate::readers::Readers;
 use crate::route::Route;
 use crate::search::Want;
-use crate::spread::{REPLICAS, Spread};
 use crate::{
     Answer, Bytes, Cause, Commit, CommitError, Config, Error, Outcome, Page, Read, Reads, Result,
     Scan, ShardId, Versioned,
@@ -37,8 +35,7 @@ type Sessions = Arc<Mutex<HashMap<Option<u32>, Arc<Session>>>>;
 struct Session {
     route: Arc<Route>,
     commits: OnceLock<Lane<Commits>>,
-    queries: [OnceLock<Lane<Queries>>; REPLICAS],
-    spread: Arc<Spread>,
+    readers: Arc<Readers>,
 }
 
 impl Client {
@@ -108,19 +105,7 @@ impl Client {
 
     /// Like [`read`](Self::read), with a callback. It must be quick, and must not block.
     pub fn submit_read(&self, reads: Vec<Read>, done: impl FnOnce(Result<Reads>) + Send + 'static) {
-        let Session { route, queries, spread, .. } = &*self.session;
-        if !route.fleet.config.follower_reads {
-            return self.queries(0).query(reads, done);
-        }
-        let backlogs = queries.each_ref().map(|lane| lane.get().map_or(0, Lane::cost));
-        let (replica, is_timed) = spread.choose(reads.first().map_or(0, Read::shard), backlogs);
-        let timing = is_timed.then(|| (spread.clone(), Instant::now()));
-        self.queries(replica).query(reads, move |answers| {
-            if let Some((spread, sent)) = timing {
-                spread.note(replica, sent.elapsed());
-            }
-            done(answers);
-        });
+        self.session.readers.submit(reads, done);
     }
 
     /// Reads one key.
@@ -157,19 +142,15 @@ impl Client {
         &self.session.route
     }
 
-    fn queries(&self, replica: usize) -> &Lane<Queries> {
-        let Session { route, queries, .. } = &*self.session;
-        queries[replica].get_or_init(|| Lane::start(route, route.reader(replica), Queries))
-    }
-
     fn commits(&self) -> &Lane<Commits> {
         self.session.commits.get_or_init(|| Lane::start(self.route(), Want::LEADER, Commits::new()))
     }
 
     fn open(fleet: Arc<Fleet>, sessions: Sessions, partition: Option<u32>) -> Self {
         let new = || {
-            let (commits, queries, spread) = Default::default();
-            Arc::new(Session { route: Route::new(fleet, partition), commits, queries, spread })
+            let route = Route::new(fleet, partition);
+            let readers = Readers::new(route.clone());
+            Arc::new(Session { route, commits: OnceLock::new(), readers })
         };
         let session = sessions.lock().entry(partition).or_insert_with(new).clone();
         Self { session, sessions }

@@ -119,6 +119,7 @@ impl Traffic for Commits {
     }
 
     fn settle(
+        &mut self,
         answers: pb::OutcomeBatch,
         window: &mut Window<Request>,
         route: &Route,

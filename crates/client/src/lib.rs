@@ -20,6 +20,7 @@ mod fleet;
 mod history;
 mod inspect;
 mod lane;
+mod readers;
 mod reads;
 mod route;
 mod search;
@@ -53,6 +54,7 @@ pub struct Config {
     /// How long a request may take, over all of its retries.
     pub timeout: Duration,
     /// Spreads reads over all replicas, by shard and by how busy each is. They stay linearizable.
+    /// A read that one replica is slow to answer goes to a second as well.
     pub follower_reads: bool,
     /// How many bytes of unanswered commits to hold for a partition, and separately of reads.
     pub queue_bytes: usize,

@@ -1,31 +1,93 @@
 //! Reads, batched on a stream. They change nothing, so they are safe to send again.
+//!
+//! With follower reads, one that is late is hedged: it goes to a second replica too, and the first
+//! answer counts. So a replica that is cut off, paused or catching up costs a read little.
 
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use shardroot_store::limits;
 use shardroot_wire::{pb, repeated};
+use tokio::time::Instant;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Response, Status, Streaming};
 
-use crate::lane::{Lane, Traffic};
+use crate::lane::{Lane, TICK, Traffic};
+use crate::readers::Readers;
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
 use crate::{Error, Read, Reads, Result};
 
 /// Roughly what a query and each of its reads hold besides keys.
 const OVERHEAD: usize = 100;
+/// How often a lane looks for reads to hedge.
+const HEDGE_TICK: Duration = Duration::from_millis(3);
 
-pub(crate) struct Queries;
+type Done = Box<dyn FnOnce(Result<Reads>) + Send>;
+
+pub(crate) struct Queries {
+    /// All the lanes, if there are others.
+    readers: Option<Weak<Readers>>,
+    /// This one's place among them.
+    replica: usize,
+    /// The index of the first request that has not been considered for a hedge.
+    unhedged: u64,
+}
 
 pub(crate) struct Request {
     reads: Vec<pb::Read>,
-    done: Box<dyn FnOnce(Result<Reads>) + Send>,
+    done: Done,
+    queued: Instant,
+    /// Whether its wait counts toward its replica's speed.
+    is_timed: bool,
+    /// Whether another lane has the same request.
+    is_hedge: bool,
+}
+
+impl Request {
+    /// A second request for the same caller, who gets the first answer. Only this one can fail.
+    fn hedge(&mut self) -> Request {
+        let done = std::mem::replace(&mut self.done, Box::new(drop));
+        let done = Arc::new(Mutex::new(Some(done)));
+        let finish = move |result| {
+            let Some(done) = done.lock().take() else { return };
+            done(result);
+        };
+        self.done = Box::new(finish.clone());
+        let done = Box::new(move |result: Result<Reads>| {
+            if result.is_ok() {
+                finish(result);
+            }
+        });
+        let (reads, queued) = (self.reads.clone(), Instant::now());
+        Request { reads, done, queued, is_timed: self.is_timed, is_hedge: true }
+    }
+}
+
+impl Queries {
+    pub fn new(readers: Option<Weak<Readers>>, replica: usize) -> Self {
+        Self { readers, replica, unhedged: 0 }
+    }
+
+    fn readers(&self) -> Option<Arc<Readers>> {
+        self.readers.as_ref()?.upgrade()
+    }
 }
 
 impl Lane<Queries> {
-    pub fn query(&self, reads: Vec<Read>, done: impl FnOnce(Result<Reads>) + Send + 'static) {
-        match self.admit(&reads) {
-            Ok(cost) => self.push(Request { reads: repeated(reads), done: Box::new(done) }, cost),
-            Err(error) => done(Err(error)),
-        }
+    pub fn query(
+        &self,
+        reads: Vec<Read>,
+        is_timed: bool,
+        done: impl FnOnce(Result<Reads>) + Send + 'static,
+    ) {
+        let cost = match self.admit(&reads) {
+            Ok(cost) => cost,
+            Err(error) => return done(Err(error)),
+        };
+        let (reads, done, queued) = (repeated(reads), Box::new(done), Instant::now());
+        self.push(Request { reads, done, queued, is_timed, is_hedge: false }, cost);
     }
 
     /// What `reads` cost the queue, if it can take them.
@@ -67,6 +129,28 @@ impl Traffic for Queries {
         node.rpc().read_stream(batches).await
     }
 
+    fn tick(&self) -> Duration {
+        if self.readers.is_some() { HEDGE_TICK } else { TICK }
+    }
+
+    fn hedge(&mut self, window: &mut Window<Request>) {
+        let Some(readers) = self.readers() else { return };
+        let ((stand_in, patience), now) = (readers.stand_in(self.replica), Instant::now());
+        let mut longest = None;
+        for (index, Slot { request, cost, .. }) in window.waiting_from(self.unhedged) {
+            if now < request.queued + patience {
+                break;
+            }
+            longest.get_or_insert(now - request.queued);
+            self.unhedged = index + 1;
+            if !request.is_hedge {
+                readers.hedge(stand_in, request.hedge(), *cost);
+            }
+        }
+        // A replica that has stopped gives no answer to time.
+        longest.inspect(|&wait| readers.spread.note(self.replica, wait));
+    }
+
     fn new_batch(route: &Route, _: &Node) -> pb::ReadBatch {
         pb::ReadBatch { header: route.header(), queries: Vec::new() }
     }
@@ -77,7 +161,12 @@ impl Traffic for Queries {
         }
     }
 
-    fn settle(answers: pb::AnswerBatch, window: &mut Window<Request>, route: &Route) -> Result<()> {
+    fn settle(
+        &mut self,
+        answers: pb::AnswerBatch,
+        window: &mut Window<Request>,
+        route: &Route,
+    ) -> Result<()> {
         let mut result = Ok(());
         for pb::Reply { tag, result: reply } in answers.replies {
             let reads = match reply {
@@ -94,6 +183,9 @@ impl Traffic for Queries {
                 Err(_) => {}
             }
             if let Some(slot) = window.take(tag) {
+                if let Some(readers) = slot.request.is_timed.then(|| self.readers()).flatten() {
+                    readers.spread.note(self.replica, slot.request.queued.elapsed());
+                }
                 (slot.request.done)(reads.map_err(Error::from));
             }
         }

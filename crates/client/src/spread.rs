@@ -33,7 +33,7 @@ impl Spread {
         let waits = self.waits.each_ref().map(|wait| wait.load(Relaxed));
         let quickest = waits.into_iter().min().unwrap_or(0);
         let is_quick = |&at: &usize| {
-            waits[at] <= 2 * quickest + WAIT_SLACK.as_micros() as u64
+            Duration::from_micros(waits[at]) <= slow_beside(quickest)
                 || count.is_multiple_of(PROBE_EVERY)
         };
         // The second choice differs by shard too, so that two replicas share a third's load.
@@ -44,10 +44,23 @@ impl Spread {
         (chosen.unwrap_or(usual), count.is_multiple_of(TIME_EVERY))
     }
 
+    /// The best replica other than `replica`, and the wait that is slow beside that one's.
+    pub fn stand_in(&self, replica: usize, backlogs: [usize; REPLICAS]) -> (usize, Duration) {
+        let wait = |at: usize| self.waits[at].load(Relaxed);
+        // One that has just stopped still seems quick, but its backlog shows it.
+        let others = (1..REPLICAS).map(|step| (replica + step) % REPLICAS);
+        let best = others.min_by_key(|&at| (backlogs[at] / BACKLOG_SLACK, wait(at)));
+        best.map(|at| (at, slow_beside(wait(at)))).expect("there are several replicas")
+    }
+
     pub fn note(&self, replica: usize, wait: Duration) {
         let lately = &self.waits[replica];
         lately.store((3 * lately.load(Relaxed) + wait.as_micros() as u64) / 4, Relaxed);
     }
+}
+
+fn slow_beside(micros: u64) -> Duration {
+    2 * Duration::from_micros(micros) + WAIT_SLACK
 }
 
 #[cfg(test)]

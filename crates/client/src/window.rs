@@ -57,6 +57,13 @@ impl<T> Window<T> {
         self.slots.push_back(Some(slot));
     }
 
+    /// The unanswered requests from `index` on, each with its index.
+    pub fn waiting_from(&mut self, index: u64) -> impl Iterator<Item = (u64, &mut Slot<T>)> {
+        let first = index.max(self.first_index);
+        let slots = self.slots.iter_mut().skip((first - self.first_index) as usize);
+        (first..).zip(slots).filter_map(|(index, slot)| Some((index, slot.as_mut()?)))
+    }
+
     /// Starts a new stream, on which every unanswered request is to be sent.
     pub fn rewind(&mut self) {
         (self.next_index, self.first_position) = (self.first_index, 0);

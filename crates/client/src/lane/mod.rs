@@ -33,7 +33,7 @@ const BATCH_COST: usize = 256 << 10;
 /// flight, until an answer comes, or until the timer's next millisecond.
 const MESSAGES: usize = 16;
 /// How often deadlines and silence are checked.
-const TICK: Duration = Duration::from_millis(25);
+pub(crate) const TICK: Duration = Duration::from_millis(25);
 
 /// What differs between commits and reads.
 pub(crate) trait Traffic: Send + 'static {
@@ -51,6 +51,14 @@ pub(crate) trait Traffic: Send + 'static {
         true
     }
 
+    /// How often deadlines are checked, and [`hedge`](Self::hedge) is called.
+    fn tick(&self) -> Duration {
+        TICK
+    }
+
+    /// Gives late requests to another node as well, if they may go there.
+    fn hedge(&mut self, _window: &mut Window<Self::Request>) {}
+
     /// Called when the window has been rewound.
     fn restart(&mut self) {}
 
@@ -61,6 +69,7 @@ pub(crate) trait Traffic: Send + 'static {
 
     /// Hands answers to their callers. An error means that the rest need a new stream.
     fn settle(
+        &mut self,
         answers: Self::Answers,
         window: &mut Window<Self::Request>,
         route: &Route,
@@ -190,7 +199,7 @@ impl<T: Traffic> Pump<T> {
     async fn find(&mut self, route: &Route, pause: &mut Backoff) -> Option<Node> {
         let want = self.want;
         let mut search = pin!(pause.wait().then(|()| route.find(want)));
-        let mut tick = pin!(sleep(TICK));
+        let mut tick = pin!(sleep(self.traffic.tick()));
         while !self.window.is_empty() {
             tokio::select! {
                 found = &mut search => {
@@ -199,7 +208,8 @@ impl<T: Traffic> Pump<T> {
                 _ = self.receive(1), if self.has_callers => {}
                 () = &mut tick => {
                     self.expire(route);
-                    tick.set(sleep(TICK));
+                    self.traffic.hedge(&mut self.window);
+                    tick.set(sleep(self.traffic.tick()));
                 }
             }
         }
@@ -215,7 +225,7 @@ impl<T: Traffic> Pump<T> {
         // After a fault nothing more is sent. The node answers what it took, and ends the stream.
         let mut sender = Ok(sender);
         let mut gathering = pin!(Fuse::terminated());
-        let mut watch = Watch::new(route, node, self.want);
+        let mut watch = Watch::new(route, node, self.want, self.traffic.tick());
 
         while self.has_callers || !self.window.is_empty() {
             let share = self.window.in_flight() / MESSAGES;
@@ -229,7 +239,7 @@ impl<T: Traffic> Pump<T> {
                     };
                     watch.note_answer();
                     gathering.set(Fuse::terminated());
-                    match T::settle(answer, &mut self.window, route) {
+                    match self.traffic.settle(answer, &mut self.window, route) {
                         Ok(()) if sender.is_ok() => *pause = Backoff::default(),
                         settled => sender = sender.and_then(|sender| settled.map(|()| sender)),
                     }
@@ -246,6 +256,9 @@ impl<T: Traffic> Pump<T> {
                 alarm = watch.alarm() => match alarm {
                     Alarm::Tick => {
                         self.expire(route);
+                        if node.info.members.len() > 1 {
+                            self.traffic.hedge(&mut self.window);
+                        }
                         watch.rearm(self.window.is_empty());
                     }
                     Alarm::LeaseEnded => break,

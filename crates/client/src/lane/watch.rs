@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, OptionFuture};
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::TICK;
 use crate::Result;
 use crate::route::{Node, Route, SUSPECT_AFTER};
 use crate::search::Want;
@@ -21,6 +20,7 @@ pub(super) struct Watch<'a> {
     opened: Instant,
     heard: Instant,
     idle: bool,
+    period: Duration,
     tick: Pin<Box<Sleep>>,
     /// The search for a node that has succeeded this one, while it is silent.
     rival: Option<BoxFuture<'a, Result<Node>>>,
@@ -34,9 +34,9 @@ pub(super) enum Alarm {
 }
 
 impl<'a> Watch<'a> {
-    pub fn new(route: &'a Route, node: &'a Node, want: Want) -> Self {
-        let (now, tick) = (Instant::now(), Box::pin(sleep(TICK)));
-        Self { route, node, want, opened: now, heard: now, idle: false, tick, rival: None }
+    pub fn new(route: &'a Route, node: &'a Node, want: Want, period: Duration) -> Self {
+        let (now, tick) = (Instant::now(), Box::pin(sleep(period)));
+        Self { route, node, want, opened: now, heard: now, idle: false, period, tick, rival: None }
     }
 
     pub async fn alarm(&mut self) -> Alarm {
@@ -57,7 +57,7 @@ impl<'a> Watch<'a> {
         } else if self.heard.elapsed() >= SUSPECT_AFTER && self.rival.is_none() {
             self.rival = Some(Box::pin(self.route.rival(self.node, self.want)));
         }
-        self.tick.set(sleep(if idle { LEASE } else { TICK }));
+        self.tick.set(sleep(if idle { LEASE } else { self.period }));
     }
 
     pub fn note_answer(&mut self) {

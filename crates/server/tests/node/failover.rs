@@ -24,6 +24,8 @@ struct Puppet {
     standing: Arc<Mutex<Standing>>,
     map: Arc<Mutex<pb::PartitionMap>>,
     barriers: Arc<AtomicUsize>,
+    /// No barrier ends while this is held for writing.
+    behind: Arc<tokio::sync::RwLock<()>>,
     /// Counts the requests of any kind.
     asked: Arc<AtomicUsize>,
 }
@@ -41,6 +43,7 @@ impl Replica for Puppet {
 
     async fn read_barrier(&self) -> Result<(), String> {
         self.barriers.fetch_add(1, SeqCst);
+        drop(self.behind.read().await);
         Ok(())
     }
 
@@ -72,8 +75,8 @@ impl Trio {
             let standing =
                 Standing { partition, addr, members: addrs.clone(), ..Default::default() };
             let (standing, map) = (Arc::new(Mutex::new(standing)), map.clone());
-            let (barriers, asked) = Default::default();
-            let puppet = Puppet { store: store.clone(), standing, map, barriers, asked };
+            let (barriers, behind, asked) = Default::default();
+            let puppet = Puppet { store: store.clone(), standing, map, barriers, behind, asked };
             let node = serve(loopback(), puppet.clone()).await;
             proxy.point_at(Some(node.addr()));
             members.push((puppet, proxy, node));
@@ -209,17 +212,39 @@ async fn reads_spread_over_followers_only_on_request() {
 
     // A shard keeps to one replica, until that one has a backlog.
     let get = || client.read(vec![Read::Get { shard: 4, key: "k".into() }]);
-    for _ in 0..6 {
-        get().await.unwrap();
-    }
-    assert_eq!(barriers(), [0, 6, 0]);
+    eventually("no read is late enough to be hedged", async || {
+        for _ in 0..6 {
+            get().await.unwrap();
+        }
+        barriers() == [0, 6, 0]
+    })
+    .await;
     try_join_all(Vec::from_iter((0..1000).map(|_| get()))).await.unwrap();
     assert!(barriers().iter().all(|&count| count > 0));
 
     trio.proxy(2).set(Flow::Frozen);
     trio.members[1].0.standing.lock().role = Role::Recovering;
-    try_join_all((0..6).map(|shard| client.get(shard, "k"))).await.unwrap();
-    assert_eq!(barriers()[1..], [0, 0]);
+    eventually("the last hedges have passed", async || {
+        try_join_all((0..6).map(|shard| client.get(shard, "k"))).await.unwrap();
+        barriers()[1..] == [0, 0]
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_read_does_not_wait_for_a_follower_that_is_up_but_behind() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    trio.store.commit(Commit::new().put(1, "k", "v")).unwrap();
+    let client = trio.client(0, Config { follower_reads: true, ..Config::default() });
+    let follower = &trio.members[1].0;
+    let _behind = follower.behind.write().await;
+    eventually("the follower has been asked", async || {
+        assert_eq!(client.get(1, "k").await.unwrap().unwrap().value, "v");
+        follower.barriers.load(SeqCst) > 0
+    })
+    .await;
+    let gets = (0..1000).map(|_| client.get(1, "k"));
+    assert!(try_join_all(gets).await.unwrap().iter().all(Option::is_some));
 }
 
 #[tokio::test]
@@ -303,7 +328,8 @@ async fn a_client_that_was_never_used_follows_the_members() {
     let trio = Trio::start(0, &Arc::default()).await;
     let client = trio.client(0, Config::default());
     let asked = || trio.members[0].0.asked.load(SeqCst);
-    eventually("the client has asked, and asks again", async || asked() >= 2).await;
+    // Its first look takes two calls, since it names no partition.
+    eventually("the client has looked, and looks again", async || asked() >= 3).await;
     trio.proxy(0).kill();
     trio.elect(2, 2, &[1, 2]);
     client.commit(numbered(0)).await.unwrap();

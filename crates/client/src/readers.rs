@@ -1,0 +1,59 @@
+//! A partition's lanes for reads: one to the leader, or with follower reads one to each replica.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use crate::lane::Lane;
+use crate::reads::{Queries, Request};
+use crate::route::Route;
+use crate::spread::{REPLICAS, Spread};
+use crate::{Read, Reads, Result};
+
+pub(crate) struct Readers {
+    route: Arc<Route>,
+    lanes: [OnceLock<Lane<Queries>>; REPLICAS],
+    pub spread: Spread,
+}
+
+impl Readers {
+    pub fn new(route: Arc<Route>) -> Arc<Self> {
+        Arc::new(Self { route, lanes: Default::default(), spread: Spread::default() })
+    }
+
+    pub fn submit(
+        self: &Arc<Self>,
+        reads: Vec<Read>,
+        done: impl FnOnce(Result<Reads>) + Send + 'static,
+    ) {
+        let shard = reads.first().map_or(0, Read::shard);
+        let (replica, is_timed) = match self.route.fleet.config.follower_reads {
+            true => self.spread.choose(shard, self.backlogs()),
+            false => (0, false),
+        };
+        self.lane(replica).query(reads, is_timed, done);
+    }
+
+    /// The lane that should take over the late reads of `replica`, and the age at which they are.
+    pub fn stand_in(&self, replica: usize) -> (usize, Duration) {
+        self.spread.stand_in(replica, self.backlogs())
+    }
+
+    /// Asks `replica` as well, unless its lane is full.
+    pub fn hedge(self: &Arc<Self>, replica: usize, request: Request, cost: usize) {
+        if self.lane(replica).has_room() {
+            self.lane(replica).push(request, cost);
+        }
+    }
+
+    fn backlogs(&self) -> [usize; REPLICAS] {
+        self.lanes.each_ref().map(|lane| lane.get().map_or(0, Lane::cost))
+    }
+
+    fn lane(self: &Arc<Self>, replica: usize) -> &Lane<Queries> {
+        self.lanes[replica].get_or_init(|| {
+            let is_one_of_several = self.route.fleet.config.follower_reads;
+            let queries = Queries::new(is_one_of_several.then(|| Arc::downgrade(self)), replica);
+            Lane::start(&self.route, self.route.reader(replica), queries)
+        })
+    }
+}
