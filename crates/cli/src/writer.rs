@@ -86,6 +86,20 @@ impl Writer {
         }
     }
 
+    /// Like [`read`](Self::read), with a callback that gets the answers as soon as they come.
+    pub fn submit_read(
+        &self,
+        reads: Vec<Read>,
+        done: impl FnOnce(Result<Reads, Failure>) + Send + 'static,
+    ) {
+        match self {
+            Self::Store(store, _) => done(store.read(&reads).map_err(failure)),
+            Self::Client { client, .. } => {
+                client.submit_read(reads, |it| done(it.map_err(failure)))
+            }
+        }
+    }
+
     /// One read. A scan runs to its limit, even if that is more than fits in one reply.
     pub fn answer(&self, read: Read) -> BoxFuture<'static, Result<Answer, Failure>> {
         match (self.clone(), read) {

@@ -4,6 +4,8 @@
 //! order. A run of commits overlaps, and so does a run of reads, but neither overtakes the other:
 //! a read sees every earlier line and no later one. An empty commit counts as a read of the root.
 
+mod unprinted;
+
 use std::io::stdin;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -11,15 +13,17 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, ready};
+use futures_util::future::ready;
 use tokio::sync::Semaphore;
 
+use self::unprinted::{Pending, Unprinted, line};
 use crate::json::{Asked, Failure, Input, ResultLine};
 use crate::output::Output;
 use crate::runtime;
 use crate::writer::{Writer, WriterArgs};
 
 /// Bytes of commits in flight, so that large ones do not fill the store's queue and get refused.
+/// It is the same for the answers that reads are expected to bring.
 const WINDOW_BYTES: usize = 8 << 20;
 const INTERRUPTED: &str = "interrupted: later lines were not applied";
 
@@ -34,7 +38,7 @@ pub struct Args {
 
 enum Event {
     /// A request's result, and its share of the window.
-    Started(BoxFuture<'static, ResultLine>, u32),
+    Started(Pending, u32),
     Ended(Result<()>),
 }
 
@@ -44,6 +48,7 @@ struct Starter {
     window: Arc<Semaphore>,
     size: u32,
     reading: bool,
+    unprinted: Arc<Unprinted>,
     events: Sender<Event>,
 }
 
@@ -53,7 +58,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let window = Arc::new(Semaphore::new(args.in_flight as usize));
         let (stop, stopped) = (runtime::stop_signal()?, events.clone());
         let (writer, size) = (writer.clone(), args.in_flight);
-        let mut starter = Starter { writer, window: window.clone(), size, reading: false, events };
+        let mut starter = Starter {
+            writer,
+            window: window.clone(),
+            size,
+            reading: false,
+            unprinted: Unprinted::new(),
+            events,
+        };
 
         let stopping = window.clone();
         runtime::get().spawn(async move {
@@ -135,7 +147,7 @@ impl Starter {
             Some(Asked::Commit(commit)) => {
                 (commit.ops.is_empty(), commit.bytes() + 64 * commit.ops.len())
             }
-            Some(_) => (true, 0),
+            Some(_) => (true, self.unprinted.expected()),
             None => (self.reading, 0),
         };
         let size = self.size as usize;
@@ -151,22 +163,14 @@ impl Starter {
         Ok(share)
     }
 
-    fn start(&self, asked: Asked) -> BoxFuture<'static, ResultLine> {
-        let line = |result: Result<ResultLine, Failure>| result.unwrap_or_else(ResultLine::Failed);
+    fn start(&self, asked: Asked) -> Pending {
         match asked {
             Asked::Commit(commit) => {
                 let outcome = self.writer.commit(commit);
-                async move { line(outcome.await.map(ResultLine::Saved).map_err(Into::into)) }
-                    .boxed()
+                line(async { outcome.await.map(ResultLine::Saved).map_err(Into::into) })
             }
-            Asked::Read(read) => {
-                let answer = self.writer.answer(read);
-                async move { line(answer.await.map(ResultLine::Answer)) }.boxed()
-            }
-            Asked::Reads(reads) => {
-                let reads = self.writer.read(reads);
-                async move { line(reads.await.map(ResultLine::Reads)) }.boxed()
-            }
+            Asked::Read(read) => self.unprinted.answer(&self.writer, read),
+            Asked::Reads(reads) => self.unprinted.read(&self.writer, reads),
         }
     }
 }
