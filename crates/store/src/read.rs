@@ -27,7 +27,7 @@ pub enum Read {
 }
 
 /// A range of one shard's keys.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Scan {
     /// The shard.
     pub shard: ShardId,

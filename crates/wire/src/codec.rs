@@ -61,17 +61,28 @@ impl<U: Message + Default + 'static> codec::Decoder for Decoder<U> {
 
 /// Decodes a message that lies in one piece.
 pub fn decode<U: Message + Default + 'static>(message: impl Buf) -> Result<U, Status> {
-    let malformed = |error| Status::invalid_argument(format!("malformed message: {error}"));
-    if has_parts::<U>() && message.remaining() > 2 * MAX_PARTS {
-        let parts = count_parts(message.chunk(), true).map_err(malformed)?;
+    if has_parts::<U>() {
+        check_parts(message.chunk())?;
+    }
+    U::decode(message).map_err(malformed)
+}
+
+pub(crate) fn malformed(error: prost::DecodeError) -> Status {
+    Status::invalid_argument(format!("malformed message: {error}"))
+}
+
+/// Refuses a request that has too many parts.
+pub(crate) fn check_parts(request: &[u8]) -> Result<(), Status> {
+    if request.len() > 2 * MAX_PARTS {
+        let parts = count_parts(request, true).map_err(malformed)?;
         if parts > MAX_PARTS {
             return Err(Status::invalid_argument(format!(
                 "request too large: {parts} parts, and a commit's limit is {COMMIT_OPS} \
-                     operations; split it"
+                 operations; split it"
             )));
         }
     }
-    U::decode(message).map_err(malformed)
+    Ok(())
 }
 
 /// Every call allocates both of its buffers, so they start small.

@@ -8,6 +8,7 @@ mod commit_stream;
 mod dial;
 mod history;
 mod read;
+pub mod read_stream;
 mod status;
 mod tls;
 

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
-use futures_util::future::{Either, TryFutureExt, ready};
+use futures_util::future::{Either, FutureExt, TryFutureExt, ready};
 use hyper::body::Incoming;
 use hyper::{Request, service::service_fn};
 use hyper_util::rt::TokioIo;
@@ -32,13 +32,12 @@ use tower::Service as _;
 
 pub use access::Access;
 pub(crate) use outgoing::{Carried, Label};
-pub(crate) use streams::{Requests, frame};
+pub(crate) use streams::{Framed, Requests, frame};
 
 use crate::service::Service;
 use caller::Caller;
 use greeting::Greeting;
 use intake::Meter;
-use outflow::Outflow;
 use outgoing::Outgoing;
 use room::Rooms;
 
@@ -57,7 +56,6 @@ pub(crate) struct Front {
     routes: Routes,
     rooms: Arc<Rooms>,
     single_calls: Arc<Semaphore>,
-    outflow: Outflow,
     cut: CancellationToken,
 }
 
@@ -69,7 +67,6 @@ impl Front {
             routes,
             rooms: Rooms::new(),
             single_calls: Arc::new(Semaphore::new(MAX_SINGLE_CALLS)),
-            outflow: Outflow::new(outflow::NODE_ROOM),
             cut,
         })
     }
@@ -175,11 +172,21 @@ impl Front {
                 response.extensions_mut().insert(label);
                 response
             }
-            "/shardroot.v1.Store/ReadStream" => {
-                streams::respond(self.service.read_stream(streams::requests(meter(request))))
+            "/shardroot.v1.Store/ReadStream" => streams::respond(
+                self.service.read_stream(streams::encoded_requests(meter(request))),
+            ),
+            "/shardroot.v1.Store/Watch" => {
+                let service = self.service.clone();
+                let open = |request| async move { service.watch(request).await }.boxed();
+                return Either::Right(Either::Left(streams::serve(meter(request), open)));
+            }
+            "/shardroot.v1.Store/Dump" => {
+                let service = self.service.clone();
+                let open = |request| async move { service.dump(request).await }.boxed();
+                return Either::Right(Either::Left(streams::serve(meter(request), open)));
             }
             _ => match self.route(request, caller) {
-                Ok(answer) => return Either::Right(answer),
+                Ok(answer) => return Either::Right(Either::Right(answer)),
                 Err(refusal) => refusal.into_http(),
             },
         })))
@@ -194,9 +201,10 @@ impl Front {
     {
         let path = request.uri().path();
         let call = path.strip_prefix("/shardroot.v1.Store/");
-        let outflow = matches!(call, Some("Get" | "Scan" | "Read")).then(|| self.outflow.clone());
+        let is_read = matches!(call, Some("Get" | "Scan" | "Read"));
+        let service = is_read.then(|| self.service.clone());
         // Before the request is read, so that a refusal costs as little as it can.
-        let is_single = outflow.is_some() || call == Some("Commit");
+        let is_single = is_read || call == Some("Commit");
         let turn = is_single.then(|| self.single_calls.clone().try_acquire_owned()).transpose();
         let turn =
             turn.map_err(|_| Status::unavailable("overloaded: too many calls; slow down"))?;
@@ -207,8 +215,8 @@ impl Front {
         };
         Ok(self.routes.clone().call(request).map_ok(|response| {
             drop(turn);
-            match outflow {
-                Some(outflow) => response.map(|body| outflow.meter(body)),
+            match service.and_then(|service| service.replica.store()) {
+                Some(store) => response.map(|body| outflow::charged(body, store.memory().clone())),
                 None => response,
             }
         }))

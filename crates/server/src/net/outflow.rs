@@ -1,26 +1,35 @@
-//! A bound on the memory of large answers, until their callers have them.
+//! Charges answers to the memory account, until their callers have them.
 //!
 //! A thousand gets of an 8 MiB value cost their caller a few kilobytes, and it need not read them.
+//! So a large answer must fit in the readers' share. A small one is charged whether or not it fits,
+//! and callers that stop reading therefore cannot block it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use http_body_util::BodyExt;
 use hyper::body::{Bytes, Frame};
+use shardroot_store::{Charge, Memory, Use};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use tonic::{Status, body::Body};
 
 use super::streams::trailers;
 
-/// What a node's single calls may hold, and its read streams as much again.
-pub(crate) const NODE_ROOM: usize = 256 << 20;
-/// An answer up to this size needs no room, so callers that stop reading cannot block it.
 pub(crate) const SMALL_ANSWER: usize = 64 << 10;
+/// How long a stream's large answer waits while other callers' fill the share.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// While the share is full, a stream has one part in this many of its allowance.
+const SQUEEZE: usize = 32;
 
-#[derive(Clone)]
-pub(crate) struct Outflow {
-    room: Arc<Semaphore>,
+/// What one stream may hold, so that it cannot take the whole share.
+pub(crate) struct Allowance {
+    left: Arc<Semaphore>,
     size: usize,
 }
+
+/// Bytes that count against a stream's allowance and the readers' share, until this is dropped.
+pub(crate) type Room = (OwnedSemaphorePermit, Charge);
 
 struct Held<R> {
     answer: Bytes,
@@ -38,39 +47,70 @@ pub(crate) fn holding(answer: Bytes, room: impl Send + 'static) -> Bytes {
     Bytes::from_owner(Held { answer, _room: room })
 }
 
-pub(crate) fn no_room() -> Status {
+fn no_room() -> Status {
     Status::resource_exhausted(
         "overloaded: too many large answers are on their way; read fewer at once",
     )
 }
 
-impl Outflow {
+/// What must be free for a large answer. One that is larger than the share cannot ask for all of
+/// it, since there are nearly always some small ones on their way.
+fn deposit(memory: &Memory, bytes: usize) -> u64 {
+    (bytes as u64).min(memory.limit(Use::Readers) / 2)
+}
+
+fn try_charge_large(memory: &Memory, bytes: usize) -> Option<Charge> {
+    let mut charge = memory.try_charge(Use::Readers, deposit(memory, bytes))?;
+    charge.resize(bytes as u64);
+    Some(charge)
+}
+
+impl Allowance {
     pub fn new(size: usize) -> Self {
-        Self { room: Arc::new(Semaphore::new(size)), size }
+        Self { left: Arc::new(Semaphore::new(size)), size }
     }
 
-    pub fn try_take(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.room.clone().try_acquire_many_owned(bytes.min(self.size) as u32).ok()
-    }
-
-    pub async fn take(&self, bytes: usize) -> OwnedSemaphorePermit {
-        let room = self.room.clone().acquire_many_owned(bytes.min(self.size) as u32).await;
-        room.expect("it is never closed")
-    }
-
-    /// Sends `body`, which is one message in one frame, or an error if there is no room for it.
-    pub fn meter(self, body: Body) -> Body {
-        Body::new(body.map_frame(move |frame| match frame.into_data() {
-            Ok(answer) if answer.len() > SMALL_ANSWER => self.hold(answer),
-            Ok(answer) => Frame::data(answer),
-            Err(trailers) => trailers,
-        }))
-    }
-
-    fn hold(&self, answer: Bytes) -> Frame<Bytes> {
-        match self.try_take(answer.len()) {
-            Some(room) => Frame::data(holding(answer, room)),
-            None => trailers(&no_room()),
+    /// Waits only for this stream's own caller.
+    pub async fn take_small(&self, memory: &Memory, bytes: usize) -> Room {
+        match memory.try_charge(Use::Readers, bytes as u64) {
+            Some(charge) => (self.take(bytes).await, charge),
+            None => {
+                let charge = memory.force(Use::Readers, bytes as u64);
+                (self.take(bytes * SQUEEZE).await, charge)
+            }
         }
     }
+
+    pub fn try_take_large(&self, memory: &Memory, bytes: usize) -> Option<Room> {
+        let own = self.left.clone().try_acquire_many_owned(bytes.min(self.size) as u32).ok()?;
+        Some((own, try_charge_large(memory, bytes)?))
+    }
+
+    pub async fn take_large(&self, memory: &Memory, bytes: usize) -> Result<Room, Status> {
+        let own = self.take(bytes).await;
+        let charging = memory.charge(Use::Readers, deposit(memory, bytes));
+        let mut charge = timeout(PATIENCE, charging).await.map_err(|_| no_room())?;
+        charge.resize(bytes as u64);
+        Ok((own, charge))
+    }
+
+    async fn take(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let own = self.left.clone().acquire_many_owned(bytes.min(self.size) as u32).await;
+        own.expect("it is never closed")
+    }
+}
+
+/// Sends `body`, which is one message in one frame, or an error if there is no room for it.
+pub(super) fn charged(body: Body, memory: Memory) -> Body {
+    Body::new(body.map_frame(move |frame| {
+        let answer = match frame.into_data() {
+            Ok(answer) => answer,
+            Err(trailers) => return trailers,
+        };
+        let charge = match answer.len() {
+            small @ ..=SMALL_ANSWER => Some(memory.force(Use::Readers, small as u64)),
+            large => try_charge_large(&memory, large),
+        };
+        charge.map_or_else(|| trailers(&no_room()), |charge| Frame::data(holding(answer, charge)))
+    }))
 }

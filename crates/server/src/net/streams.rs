@@ -1,4 +1,4 @@
-//! gRPC's framing, for the two streams that carry the load.
+//! gRPC's framing, for the streams that clients open.
 //!
 //! tonic keeps one buffer for each direction of a stream, and never shrinks it: a thousand streams
 //! that had each carried one 8 MiB value would hold 8 GiB until they closed. Here each message has a
@@ -6,12 +6,14 @@
 
 use std::convert::Infallible;
 
+use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use http_body_util::StreamBody;
 use hyper::body::{Bytes, Frame};
 use hyper::header::CONTENT_TYPE;
 use hyper::{HeaderMap, Response};
 use prost::Message;
+use shardroot_wire::Malformed;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 use tonic::{Status, body::Body};
 
@@ -20,11 +22,31 @@ use super::intake::{Meter, PREFIX};
 /// A caller's messages. Waiting for the next can be cancelled without losing any.
 pub(crate) type Requests<T> = BoxStream<'static, Result<T, Status>>;
 
-pub(super) fn requests<T: Message + Default + 'static>(meter: Meter) -> Requests<T> {
+pub(super) fn encoded_requests(meter: Meter) -> Requests<Bytes> {
     Box::pin(stream::try_unfold(meter, |mut meter| async {
-        let Some(message) = meter.message().await? else { return Ok(None) };
-        Ok(Some((shardroot_wire::decode(message)?, meter)))
+        Ok(meter.message().await?.map(|message| (message, meter)))
     }))
+}
+
+pub(super) fn requests<T: Message + Default + 'static>(meter: Meter) -> Requests<T> {
+    Box::pin(encoded_requests(meter).map(|message| shardroot_wire::decode(message?)))
+}
+
+/// Answers a call that has one request with the framed replies that `open` gives for it.
+pub(super) fn serve<T: Message + Default + 'static, R>(
+    meter: Meter,
+    open: impl FnOnce(T) -> BoxFuture<'static, Result<R, Status>> + Send + 'static,
+) -> BoxFuture<'static, Result<Response<Body>, Infallible>>
+where
+    R: Stream<Item = Result<Bytes, Status>> + Send + Unpin + 'static,
+{
+    Box::pin(async {
+        let opened = async {
+            let request = requests(meter).next().await;
+            open(request.ok_or(Malformed("the call has no request"))??).await
+        };
+        Ok(opened.await.map_or_else(Status::into_http, respond))
+    })
 }
 
 /// Sends framed `replies` up to the first error, which becomes the call's status.
@@ -44,13 +66,36 @@ pub(super) fn respond(
     response
 }
 
+/// A message that is being written behind its prefix.
+pub(crate) struct Framed(Vec<u8>);
+
+impl Framed {
+    pub fn with_capacity(capacity: usize) -> Self {
+        let mut frame = Vec::with_capacity(PREFIX + capacity);
+        frame.extend([0; PREFIX]);
+        Self(frame)
+    }
+
+    /// Where to append the message's fields.
+    pub fn buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.0
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len() - PREFIX
+    }
+
+    pub fn finish(mut self) -> Bytes {
+        let length = (self.len() as u32).to_be_bytes();
+        self.0[1..PREFIX].copy_from_slice(&length);
+        self.0.into()
+    }
+}
+
 pub(crate) fn frame(message: &impl Message) -> Bytes {
-    let length = message.encoded_len();
-    let mut frame = Vec::with_capacity(PREFIX + length);
-    frame.push(0);
-    frame.extend((length as u32).to_be_bytes());
-    message.encode_raw(&mut frame);
-    frame.into()
+    let mut frame = Framed::with_capacity(message.encoded_len());
+    message.encode_raw(frame.buffer());
+    frame.finish()
 }
 
 pub(super) fn trailers(status: &Status) -> Frame<Bytes> {

@@ -7,21 +7,26 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions, Snapshot};
-use shardroot_store::{Error, Scan, Seq, ShardId, Store};
+use shardroot_store::{Bytes, Error, Memory, Scan, Seq, ShardId, Store, Use};
 use shardroot_wire::{pb, repeated, status_of};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
+use super::parcel::Parcel;
 use super::relay::{Copy, is_damage, pass_on};
 use super::{Sender, Service, blocking, blocking_in_turn};
+use crate::net::frame;
 
 /// The size of a dump's chunks and of the feed's batches.
 const CHUNK_BYTES: usize = 512 << 10;
 const MEMORY: u64 = 64 << 20;
 /// The most dumps, proofs and feeds that may be reading at one moment.
 const READERS: usize = 8;
+/// The most of those that may be building a message. Its size is known only then, so each may take
+/// the watchers' share past its limit by one commit.
+const BUILDERS: usize = 4;
 /// How long the observer may take to show what the store already does.
 const CATCH_UP: Duration = Duration::from_secs(2);
 /// A feed that is caught up looks again after the first of these, slowing to the second.
@@ -32,6 +37,7 @@ pub(super) struct History {
     /// The observer that calls share, for as long as any is using it.
     shared: Mutex<Weak<View>>,
     readers: Arc<Semaphore>,
+    builders: Semaphore,
 }
 
 struct View {
@@ -48,7 +54,8 @@ impl View {
 
 impl History {
     pub fn new() -> Self {
-        Self { shared: Mutex::default(), readers: Arc::new(Semaphore::new(READERS)) }
+        let (readers, builders) = (Arc::new(Semaphore::new(READERS)), Semaphore::new(BUILDERS));
+        Self { shared: Mutex::default(), readers, builders }
     }
 
     async fn view(&self, store: &Store) -> Result<Arc<View>, Status> {
@@ -69,11 +76,12 @@ impl History {
 }
 
 impl Service {
-    pub(super) async fn dump(
+    pub async fn dump(
         self: &Arc<Self>,
         pb::DumpRequest { header }: pb::DumpRequest,
-    ) -> Result<ReceiverStream<Result<pb::DumpChunk, Status>>, Status> {
+    ) -> Result<ReceiverStream<Result<Bytes, Status>>, Status> {
         let header = header.unwrap_or_default();
+        let memory = self.serving(&header)?.memory().clone();
         let is_replicated = self.replica.standing().members.len() > 1;
         let snapshot = async {
             // A dump cannot change copies half way, so it does not start on one that would fail it.
@@ -90,15 +98,18 @@ impl Service {
                     copy.dump(pb::DumpRequest { header }).await
                 };
                 let chunks = self.relay(&self.for_reads(&header).await?, damage, ask).await?;
-                return Ok(self.spawn_stream(async |_, sender| pass_on(chunks, &sender).await));
+                return Ok(self
+                    .spawn_stream(async move |_, sender| pass_on(chunks, &memory, &sender).await));
             }
             snapshot => snapshot?,
         };
         Ok(self.spawn_stream(async move |service, sender| {
             let head = Some(snapshot.head().into());
-            sender.send(Ok(pb::DumpChunk { head, ..Default::default() })).await.ok();
+            Parcel::of(&pb::DumpChunk { head, ..Default::default() }, &memory)
+                .send(&sender)
+                .await?;
             for shard in snapshot.written_shards() {
-                match service.dump_shard(&snapshot, shard, &sender).await {
+                match service.dump_shard(&snapshot, shard, &memory, &sender).await {
                     Err(damage) if is_damage(&damage) && is_replicated => {
                         let why = format!("{}; another copy will serve the next", damage.message());
                         return Err(Status::unavailable(why));
@@ -106,8 +117,8 @@ impl Service {
                     dumped => dumped?,
                 }
             }
-            sender.send(Ok(pb::DumpChunk { last: true, ..Default::default() })).await.ok();
-            Ok(())
+            let last = pb::DumpChunk { last: true, ..Default::default() };
+            Parcel::of(&last, &memory).send(&sender).await
         }))
     }
 
@@ -131,10 +142,10 @@ impl Service {
         }
     }
 
-    pub(super) async fn watch(
+    pub async fn watch(
         self: &Arc<Self>,
         pb::WatchRequest { header, cursor, shards }: pb::WatchRequest,
-    ) -> Result<ReceiverStream<Result<pb::ChangeBatch, Status>>, Status> {
+    ) -> Result<ReceiverStream<Result<Bytes, Status>>, Status> {
         let mut from = shardroot_wire::parse_cursor(&cursor)?;
         let header = header.unwrap_or_default();
         let opened = async {
@@ -162,8 +173,11 @@ impl Service {
                 let (cursor, shards) = (from.to_string(), shards.clone());
                 async move { copy.watch(pb::WatchRequest { header, cursor, shards }).await }
             };
-            let batches = service.relay(&service.for_reads(&header).await?, ended, ask).await?;
-            pass_on(batches, &sender).await
+            let store = service.for_reads(&header).await?;
+            let (batches, memory) =
+                (service.relay(&store, ended, ask).await?, store.memory().clone());
+            drop(store);
+            pass_on(batches, &memory, &sender).await
         }))
     }
 
@@ -174,6 +188,18 @@ impl Service {
     ) -> Result<T, Status> {
         let done = blocking_in_turn(&self.history.readers, || Ok(work())).await?;
         done.inspect_err(|error| self.report_damage(error)).map_err(status_of)
+    }
+
+    /// Runs `work`, which gives a framed message, once there is room for a usual one.
+    async fn build<T: Send + 'static>(
+        &self,
+        memory: &Memory,
+        work: impl FnOnce() -> shardroot_store::Result<(Bytes, T)> + Send + 'static,
+    ) -> Result<(Parcel, T), Status> {
+        let _turn = self.history.builders.acquire().await;
+        let charge = memory.charge(Use::Watchers, 2 * CHUNK_BYTES as u64).await;
+        let (framed, rest) = self.read_history(work).await?;
+        Ok((Parcel::new(framed, memory, charge), rest))
     }
 
     /// An observer, and the `seq` that it must reach to show everything saved before this call.
@@ -204,17 +230,22 @@ impl Service {
         &self,
         snapshot: &Snapshot,
         shard: ShardId,
-        sender: &Sender<pb::DumpChunk>,
+        memory: &Memory,
+        sender: &Sender<Bytes>,
     ) -> Result<(), Status> {
         // The limit keeps a page of tiny entries, with their framing, near the chunk's size too.
         let all = Scan { max_bytes: CHUNK_BYTES, limit: CHUNK_BYTES / 32, ..Scan::all(shard) };
         let mut next = Some(all.clone());
         while let Some(scan) = next {
             let snapshot = snapshot.clone();
-            let page = self.read_history(move || snapshot.scan(scan)).await?;
-            next = page.cursor.map(|cursor| all.clone().resume(cursor));
-            let entries = repeated(page.entries);
-            sender.send(Ok(pb::DumpChunk { shard, entries, ..Default::default() })).await.ok();
+            let read = move || {
+                let page = snapshot.scan(scan)?;
+                let entries = repeated(page.entries);
+                Ok((frame(&pb::DumpChunk { shard, entries, ..Default::default() }), page.cursor))
+            };
+            let (chunk, cursor) = self.build(memory, read).await?;
+            next = cursor.map(|cursor| all.clone().resume(cursor));
+            chunk.send(sender).await?;
         }
         Ok(())
     }
@@ -226,7 +257,7 @@ impl Service {
         mut feed: Feed,
         sent: &mut Cursor,
         header: &pb::Header,
-        sender: &Sender<pb::ChangeBatch>,
+        sender: &Sender<Bytes>,
     ) -> Result<Infallible, Status> {
         let (mut pause, mut heartbeat) = (POLL.0, Instant::now());
         loop {
@@ -234,16 +265,22 @@ impl Service {
             if !view.is_of(&store) {
                 return Err(Status::unavailable("the leader has changed: resume from the cursor"));
             }
-            let mut changes = Vec::new();
-            if store.head().seq > feed.cursor().seq {
-                let next = move || Ok((feed.next(CHUNK_BYTES)?, feed));
-                (changes, feed) = self.read_history(next).await?;
+            let (memory, head, mut news) = (store.memory().clone(), store.head().seq, None);
+            drop(store);
+            if head > feed.cursor().seq {
+                let next = move || {
+                    let changes = repeated(feed.next(CHUNK_BYTES)?);
+                    let batch = pb::ChangeBatch { changes, cursor: feed.cursor().to_string() };
+                    Ok((frame(&batch), (!batch.changes.is_empty(), feed)))
+                };
+                let (batch, has_changes);
+                (batch, (has_changes, feed)) = self.build(&memory, next).await?;
+                news = has_changes.then_some(batch);
             }
-            let caught_up = changes.is_empty();
+            let caught_up = news.is_none();
             if !caught_up || Instant::now() >= heartbeat {
-                let cursor = feed.cursor().to_string();
-                let batch = pb::ChangeBatch { changes: repeated(changes), cursor };
-                sender.send(Ok(batch)).await.ok();
+                let empty = pb::ChangeBatch { changes: vec![], cursor: feed.cursor().to_string() };
+                news.unwrap_or_else(|| Parcel::of(&empty, &memory)).send(sender).await?;
                 *sent = feed.cursor();
                 heartbeat = Instant::now() + HEARTBEAT;
             }

@@ -5,8 +5,10 @@ mod commits;
 mod health;
 mod history;
 mod outbox;
+mod parcel;
 mod queue;
 mod read_stream;
+mod read_threads;
 mod reads;
 mod relay;
 mod rpc;
@@ -25,7 +27,6 @@ use tonic_health::pb::health_server::HealthServer;
 
 use crate::Replica;
 use crate::monitor::Metrics;
-use crate::net::outflow::{NODE_ROOM, Outflow};
 use history::History;
 use queue::Queue;
 
@@ -45,11 +46,10 @@ pub(crate) struct Service {
     pub stopping: CancellationToken,
     pub queue: Queue,
     history: History,
+    read_threads: read_threads::ReadThreads,
     cold_threads: reads::ColdThreads,
     /// One permit for each thread that may be compacting, which can take hours.
     compactions: Arc<Semaphore>,
-    /// Room for the large answers of all read streams.
-    streamed: Outflow,
     relay: relay::Relay,
 }
 
@@ -63,9 +63,9 @@ impl Service {
             stopping: CancellationToken::new(),
             queue: Queue::new(memory),
             history: History::new(),
+            read_threads: read_threads::ReadThreads::start(),
             cold_threads: reads::ColdThreads::new(memory),
             compactions: Arc::new(Semaphore::new(COMPACTIONS)),
-            streamed: Outflow::new(NODE_ROOM),
             relay: relay::Relay::new(),
         })
     }

@@ -1,23 +1,27 @@
-//! A stream of reads. Those that need the disk step aside, and the rest are answered in batches.
+//! A stream of reads. The network's thread only gathers its queries and waits for their barrier.
+//! The read threads decode and answer them in batches, and those that need the disk step aside.
 
+use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use futures_util::future::join;
+use futures_util::future::{join, try_join_all};
 use futures_util::{FutureExt, TryStreamExt};
-use prost::Message;
 use shardroot_store::{Bytes, Read, Reads, Scan, Store};
 use shardroot_wire::pb;
+use shardroot_wire::read_stream::{
+    EncodedQueries, put_failure, put_response, response_len, split_read_batch, start_reply,
+};
 use tokio::sync::Semaphore;
-use tokio::task::{JoinSet, yield_now};
-use tokio::time::timeout;
+use tokio::task::coop::consume_budget;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use super::Service;
 use super::reads::parse;
-use crate::net::outflow::{Outflow, SMALL_ANSWER, holding, no_room};
-use crate::net::{Requests, frame};
+use crate::net::outflow::{Allowance, Room, SMALL_ANSWER, holding};
+use crate::net::{Framed, Requests};
 
 /// The most of one stream's reads that may wait for the disk at once.
 const COLD_PER_STREAM: usize = 32;
@@ -26,39 +30,42 @@ const COLD_PER_STREAM: usize = 32;
 const COLD_BACKLOG: usize = 4 << 20;
 /// About what a query in that line takes, besides its reads.
 const COLD_OVERHEAD: usize = 2 << 10;
-/// The size at which a stream stops gathering queries for one barrier. Decoded, they take eight times that.
+/// The size at which a stream stops gathering queries for one barrier.
 const BATCH_BYTES: usize = 64 << 10;
-/// The size at which it stops gathering replies for one message.
-const GATHER_BYTES: usize = 256 << 10;
-/// Commits and replication share these threads, and get a turn after this many queries.
-const TURN_QUERIES: usize = 32;
-/// Another task is worth waking for this many queries.
+/// Another thread is worth waking for this many queries.
 const SHARE_QUERIES: usize = 64;
-const MOST_SHARES: usize = 8;
-/// The most bytes of large answers that one stream's caller may leave unread.
-const UNREAD_PER_STREAM: usize = 32 << 20;
-/// How long a large answer waits while other streams' fill the node.
-const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+/// The bytes of answers that one stream's caller may leave unread, or one larger answer.
+const UNREAD_PER_STREAM: usize = 8 << 20;
+/// About what a reply to a get takes.
+const USUAL_REPLY: usize = 512;
 
 /// Where a stream's replies go, and what those on their way may hold.
 struct Outlet {
     sender: super::Sender<Bytes>,
-    unread: Outflow,
-    backlog: Outflow,
+    unread: Allowance,
+    backlog: Allowance,
     cold_turns: Semaphore,
 }
 
 /// Queries that `store` may answer: it shows all that was saved before they came.
 struct Cleared {
     store: Store,
-    queries: Vec<pb::Query>,
+    groups: Vec<EncodedQueries>,
     since: Instant,
+}
+
+/// Replies to queries of one barrier, on their way into one message.
+struct Replies {
+    message: Framed,
+    /// Where the response to each lone scan lies in it. All the queries came before the barrier, so
+    /// it answers any other that asks the same, as the readers of a busy conversation do.
+    scans: HashMap<Scan, Range<usize>>,
 }
 
 impl Service {
     pub fn read_stream(
         self: &Arc<Self>,
-        batches: Requests<pb::ReadBatch>,
+        batches: Requests<Bytes>,
     ) -> ReceiverStream<Result<Bytes, Status>> {
         self.spawn_stream(async |service, sender| {
             service.answer_all(batches, &Arc::new(Outlet::new(sender))).await
@@ -67,93 +74,93 @@ impl Service {
 
     async fn answer_all(
         self: Arc<Self>,
-        mut batches: Requests<pb::ReadBatch>,
+        mut batches: Requests<Bytes>,
         outlet: &Arc<Outlet>,
     ) -> Result<(), Status> {
         let mut next = self.next_batch(&mut batches).await;
-        while let Some(Cleared { store, queries, since }) = next? {
-            let answering = async {
-                self.answer_in_shares(&store, queries, outlet).await;
-                drop(store);
-                self.metrics.read_seconds.observe(since.elapsed().as_secs_f64());
-            };
+        while let Some(cleared) = next? {
             // A barrier is a wait for other nodes, so the next one starts meanwhile.
-            (next, ()) = join(self.next_batch(&mut batches), answering).await;
+            let answered;
+            (answered, next) =
+                join(self.answer_in_shares(cleared, outlet), self.next_batch(&mut batches)).await;
+            answered?;
         }
         Ok(())
     }
 
     /// Takes whatever has come, which shares one barrier.
-    async fn next_batch(
-        &self,
-        batches: &mut Requests<pb::ReadBatch>,
-    ) -> Result<Option<Cleared>, Status> {
-        let Some(mut batch) = batches.try_next().await? else { return Ok(None) };
-        let (since, mut bytes) = (Instant::now(), batch.encoded_len());
+    async fn next_batch(&self, batches: &mut Requests<Bytes>) -> Result<Option<Cleared>, Status> {
+        let Some(batch) = batches.try_next().await? else { return Ok(None) };
+        let (since, mut bytes, mut groups) = (Instant::now(), batch.len(), Vec::new());
+        let mut header = split_read_batch(&batch, SHARE_QUERIES, &mut groups)?;
         while bytes < BATCH_BYTES
             && let Some(Some(more)) = batches.try_next().now_or_never().transpose()?
         {
-            bytes += more.encoded_len();
-            self.serving(&batch.header.unwrap_or_default())?;
-            batch.header = more.header;
-            batch.queries.extend(more.queries);
+            bytes += more.len();
+            self.serving(&header)?;
+            header = split_read_batch(&more, SHARE_QUERIES, &mut groups)?;
         }
-        let store = self.for_reads(&batch.header.unwrap_or_default()).await?;
-        Ok(Some(Cleared { store, queries: batch.queries, since }))
+        Ok(Some(Cleared { store: self.for_reads(&header).await?, groups, since }))
     }
 
-    /// Spreads a long batch over several tasks, so that one stream is not held to one core.
+    /// Spreads a long batch over the read threads, so that one stream is not held to one core.
     async fn answer_in_shares(
         self: &Arc<Self>,
-        store: &Store,
-        mut queries: Vec<pb::Query>,
+        Cleared { store, groups, since }: Cleared,
         outlet: &Arc<Outlet>,
-    ) {
-        let share = SHARE_QUERIES.max(queries.len().div_ceil(MOST_SHARES));
-        let mut others = JoinSet::new();
-        while queries.len() > share {
-            let queries = queries.split_off(queries.len() - share);
+    ) -> Result<(), Status> {
+        let count: usize = groups.iter().map(EncodedQueries::count).sum();
+        let each = SHARE_QUERIES.max(count.div_ceil(self.read_threads.count()));
+        let (mut groups, mut shares) = (groups.into_iter().peekable(), Vec::new());
+        while groups.peek().is_some() {
+            let (mut share, mut taken) = (Vec::new(), 0);
+            while let Some(group) = groups.next_if(|_| taken < each) {
+                taken += group.count();
+                share.push(group);
+            }
             let (service, store, outlet) = (self.clone(), store.clone(), outlet.clone());
-            others.spawn(async move { service.answer_batch(&store, queries, &outlet).await });
+            let answering = async move { service.answer_share(&store, share, &outlet).await };
+            shares.push(self.read_threads.run(answering));
         }
-        self.answer_batch(store, queries, outlet).await;
-        others.join_all().await;
+        try_join_all(shares).await?;
+        self.metrics.read_seconds.observe(since.elapsed().as_secs_f64());
+        Ok(())
     }
 
-    async fn answer_batch(
+    async fn answer_share(
         self: &Arc<Self>,
         store: &Store,
-        queries: Vec<pb::Query>,
+        groups: Vec<EncodedQueries>,
         outlet: &Arc<Outlet>,
-    ) {
-        let (mut replies, mut bytes) = (Vec::with_capacity(queries.len()), 0);
-        for (count, pb::Query { tag, reads }) in (1usize..).zip(queries) {
-            if count.is_multiple_of(TURN_QUERIES) {
-                yield_now().await;
-            }
-            let tried =
-                parse(reads).and_then(|reads| Ok((self.read_cached(store, &reads)?, reads)));
-            let (answer, reads) = match tried {
-                Ok((Some(answers), reads)) => (reply(tag, Ok(answers)), reads),
-                Err(status) => (reply(tag, Err(status)), Vec::new()),
-                Ok((None, reads)) => {
-                    self.answer_later(store, tag, reads, outlet).await;
-                    continue;
+    ) -> Result<(), Status> {
+        let count: usize = groups.iter().map(EncodedQueries::count).sum();
+        self.metrics.reads.inc_by(count as u64);
+        let capacity = SMALL_ANSWER.min(count * USUAL_REPLY);
+        let (mut replies, mut query, mut reads) = (Replies::new(capacity), <_>::default(), vec![]);
+        for mut group in groups {
+            while group.next_into(&mut query)? {
+                consume_budget().await;
+                let pb::Query { tag, reads: asked } = &mut query;
+                let found = match parse(asked.drain(..), &mut reads) {
+                    Ok(()) if replies.repeat(*tag, &reads) => None,
+                    parsed => Some(parsed.and_then(|()| self.read_cached(store, &reads))),
+                };
+                match found.map(Result::transpose) {
+                    None => {}
+                    Some(None) => self.answer_later(store, *tag, &reads, outlet).await,
+                    Some(Some(answer)) => match size_of_reply(&answer) {
+                        len @ ..=SMALL_ANSWER => replies.add(*tag, &reads, answer, len),
+                        _ => self.send_alone(store, *tag, &reads[..].into(), answer, outlet).await,
+                    },
                 }
-            };
-            let size = answer.encoded_len();
-            if size > SMALL_ANSWER {
-                self.send_alone(store, reads.into(), answer, outlet).await;
-                continue;
-            }
-            replies.push(answer);
-            bytes += size;
-            if bytes >= GATHER_BYTES {
-                outlet.send(std::mem::take(&mut replies), ()).await;
-                bytes = 0;
+                if replies.message.len() >= SMALL_ANSWER {
+                    outlet.send_small(store, replies).await;
+                    replies = Replies::new(capacity);
+                }
             }
         }
-        outlet.send(replies, ()).await;
+        outlet.send_small(store, replies).await;
+        Ok(())
     }
 
     /// Leaves a query that needs the disk to a task of its own.
@@ -161,24 +168,24 @@ impl Service {
         self: &Arc<Self>,
         store: &Store,
         tag: u64,
-        reads: Vec<Read>,
+        reads: &[Read],
         outlet: &Arc<Outlet>,
     ) {
-        let (reads, bytes) = detach(reads);
-        let place = outlet.backlog.take(COLD_OVERHEAD + bytes).await;
+        let (reads, bytes) = detach(reads.to_vec());
+        let place = outlet.backlog.take_small(store.memory(), COLD_OVERHEAD + bytes).await;
         let (service, store, outlet) = (self.clone(), store.clone(), outlet.clone());
         tokio::spawn(async move {
             let _held = (place, outlet.cold_turns.acquire().await);
             if !outlet.sender.is_closed() {
-                let answer = service.reply_cold(tag, &store, &reads).await;
-                service.send_alone(&store, reads, answer, &outlet).await;
+                let answer = service.answer_cold(&store, &reads).await;
+                service.send_alone(&store, tag, &reads, answer, &outlet).await;
             }
         });
     }
 
     /// No node relays on a stream, so its queries may all be passed on.
-    async fn reply_cold(&self, tag: u64, store: &Store, reads: &Arc<[Read]>) -> pb::Reply {
-        reply(tag, self.read_cold(store.clone(), reads.clone(), &pb::Header::default()).await)
+    async fn answer_cold(&self, store: &Store, reads: &Arc<[Read]>) -> Result<Reads, Status> {
+        self.read_cold(store.clone(), reads.clone(), &pb::Header::default()).await
     }
 
     /// Sends one reply. A large one needs room, in its stream and in the node. Nothing waits for
@@ -186,30 +193,41 @@ impl Service {
     async fn send_alone(
         &self,
         store: &Store,
-        reads: Arc<[Read]>,
-        mut answer: pb::Reply,
+        tag: u64,
+        reads: &Arc<[Read]>,
+        mut answer: Result<Reads, Status>,
         outlet: &Outlet,
     ) {
-        let (tag, mut room, mut room_for) = (answer.tag, None, SMALL_ANSWER);
-        while let size = answer.encoded_len()
-            && size > room_for
+        let (mut room, mut room_for) = (None, SMALL_ANSWER);
+        while let len = size_of_reply(&answer)
+            && len > room_for
         {
             drop(room);
-            room = outlet.unread.try_take(size).zip(self.streamed.try_take(size));
-            room_for = size;
+            (room, room_for) = (outlet.unread.try_take_large(store.memory(), len), len);
             if room.is_none() {
                 drop(answer);
-                let own = outlet.unread.take(size).await;
-                let shared = timeout(ROOM_PATIENCE, self.streamed.take(size)).await;
-                room = shared.ok().map(|shared| (own, shared));
-                answer = match room {
-                    Some(_) => self.reply_cold(tag, store, &reads).await,
-                    None => reply(tag, Err(no_room())),
+                (room, answer) = match outlet.unread.take_large(store.memory(), len).await {
+                    Ok(room) => (Some(room), self.answer_cold(store, reads).await),
+                    Err(no_room) => (None, Err(no_room)),
                 };
             }
         }
-        outlet.send(vec![answer], room).await;
+        let len = size_of_reply(&answer);
+        let mut replies = Replies::new(len + REPLY_OVERHEAD);
+        replies.add(tag, &[], answer, len);
+        match room {
+            Some(room) => outlet.send(replies, room).await,
+            None => outlet.send_small(store, replies).await,
+        }
     }
+}
+
+/// The most that a reply adds to its response: a tag and two lengths, each with its key.
+const REPLY_OVERHEAD: usize = 33;
+
+/// The size of a reply's response. A failure has none.
+fn size_of_reply(answer: &Result<Reads, Status>) -> usize {
+    answer.as_ref().map_or(0, response_len)
 }
 
 /// `reads` with keys of their own, which do not keep a whole message in memory; and their size.
@@ -228,25 +246,50 @@ fn detach(mut reads: Vec<Read>) -> (Arc<[Read]>, usize) {
     (reads.into(), bytes)
 }
 
-fn reply(tag: u64, answered: Result<Reads, Status>) -> pb::Reply {
-    let result = match answered {
-        Ok(answers) => pb::reply::Result::Response(answers.into()),
-        Err(status) => pb::reply::Result::Failure(status.into()),
-    };
-    pb::Reply { tag, result: Some(result) }
+impl Replies {
+    fn new(capacity: usize) -> Self {
+        Self { message: Framed::with_capacity(capacity), scans: HashMap::new() }
+    }
+
+    /// Adds the `answer` to `reads`, whose [`size_of_reply`] is `len`.
+    fn add(&mut self, tag: u64, reads: &[Read], answer: Result<Reads, Status>, len: usize) {
+        let out = self.message.buffer();
+        let answer = match answer {
+            Ok(answer) => answer,
+            Err(status) => return put_failure(out, tag, status),
+        };
+        start_reply(out, tag, len);
+        put_response(out, &answer);
+        if let [Read::Scan(scan)] = reads {
+            self.scans.insert(scan.clone(), out.len() - len..out.len());
+        }
+    }
+
+    /// Answers `reads` with a copy of an earlier response, if there is one.
+    fn repeat(&mut self, tag: u64, reads: &[Read]) -> bool {
+        let [Read::Scan(scan)] = reads else { return false };
+        let Some(response) = self.scans.get(scan) else { return false };
+        start_reply(self.message.buffer(), tag, response.len());
+        self.message.buffer().extend_from_within(response.clone());
+        true
+    }
 }
 
 impl Outlet {
     fn new(sender: super::Sender<Bytes>) -> Self {
-        let (unread, backlog) = (Outflow::new(UNREAD_PER_STREAM), Outflow::new(COLD_BACKLOG));
+        let (unread, backlog) = (Allowance::new(UNREAD_PER_STREAM), Allowance::new(COLD_BACKLOG));
         Self { sender, unread, backlog, cold_turns: Semaphore::new(COLD_PER_STREAM) }
     }
 
-    /// Sends `replies` as one message, which holds `room` until the caller has it.
-    async fn send(&self, replies: Vec<pb::Reply>, room: impl Send + 'static) {
-        if !replies.is_empty() {
-            let message = holding(frame(&pb::AnswerBatch { replies }), room);
-            self.sender.send(Ok(message)).await.ok();
+    async fn send_small(&self, store: &Store, mut replies: Replies) {
+        if replies.message.len() > 0 {
+            let room = self.unread.take_small(store.memory(), replies.message.buffer().capacity());
+            self.send(replies, room.await).await;
         }
+    }
+
+    /// Sends `replies` as one message, which holds `room` until the caller has it.
+    async fn send(&self, replies: Replies, room: Room) {
+        self.sender.send(Ok(holding(replies.message.finish(), room))).await.ok();
     }
 }

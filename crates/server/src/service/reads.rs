@@ -1,17 +1,18 @@
-//! Reads. One that memory can answer runs where it arrived, and any other on a blocking thread.
+//! Reads. One that memory can answer runs on a read thread, and any other on a blocking thread.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shardroot_store::{Error, Read, Reads, Store, limits};
-use shardroot_wire::{parse_all, pb, repeated, status_of};
+use shardroot_wire::{pb, repeated, status_of};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tonic::Status;
 
+use super::Service;
 use super::relay::{Copy, is_damage};
-use super::{Service, blocking};
 
 /// The most reads that may wait for the disk at once, each holding little memory. With what the
 /// allocator keeps for a thread that is still about a megabyte, so a small budget has fewer.
@@ -30,6 +31,8 @@ const SCAN_ENTRIES: usize = 1 << 20;
 pub(super) struct ColdThreads {
     light: Arc<Semaphore>,
     heavy: Arc<Semaphore>,
+    /// The node's runtime, whose blocking threads they are.
+    runtime: Handle,
 }
 
 impl ColdThreads {
@@ -38,23 +41,30 @@ impl ColdThreads {
         let light = ((memory / MEMORY_PER_THREAD) as usize).min(cores * THREADS_PER_CORE);
         let light = light.clamp(*LIGHT_THREADS.start(), *LIGHT_THREADS.end());
         let [light, heavy] = [light, HEAVY_THREADS].map(Semaphore::new).map(Arc::new);
-        Self { light, heavy }
+        Self { light, heavy, runtime: Handle::current() }
     }
 }
 
 impl Service {
     pub(super) async fn read(
-        &self,
+        self: &Arc<Self>,
         header: Option<pb::Header>,
-        reads: Vec<pb::Read>,
+        asked: Vec<pb::Read>,
     ) -> Result<pb::ReadResponse, Status> {
-        let (started, reads) = (Instant::now(), parse(reads)?);
-        let header = header.unwrap_or_default();
-        let store = self.for_reads(&header).await?;
-        let answers = match self.read_cached(&store, &reads)? {
-            Some(answers) => answers,
-            None => self.read_cold(store, reads.into(), &header).await?,
+        let (started, header, mut reads) = (Instant::now(), header.unwrap_or_default(), Vec::new());
+        parse(asked, &mut reads)?;
+        let (service, store) = (self.clone(), self.for_reads(&header).await?);
+        self.metrics.reads.inc();
+        // One get is less work than a change of thread.
+        let is_quick = matches!(reads[..], [Read::Get { .. }]);
+        let answering = async move {
+            match service.read_cached(&store, &reads)? {
+                Some(answers) => Ok(answers),
+                None => service.read_cold(store, reads.into(), &header).await,
+            }
         };
+        let answers =
+            if is_quick { answering.await } else { self.read_threads.run(answering).await }?;
         self.metrics.read_seconds.observe(started.elapsed().as_secs_f64());
         Ok(answers.into())
     }
@@ -65,7 +75,6 @@ impl Service {
         store: &Store,
         reads: &[Read],
     ) -> Result<Option<Reads>, Status> {
-        self.metrics.reads.inc();
         match store.read_cached(reads) {
             Err(Error::Damaged { .. }) => Ok(None),
             found => found.map_err(status_of),
@@ -95,34 +104,44 @@ impl Service {
     /// a few threads.
     async fn read_disk(&self, store: Store, reads: Arc<[Read]>) -> Result<Reads, Status> {
         self.metrics.cold_reads.inc();
-        let ColdThreads { light, heavy } = &self.cold_threads;
+        let threads = &self.cold_threads;
         let first = (store.clone(), reads.clone());
-        match on_one_of(light, move || first.0.read_light(&first.1)).await? {
+        match threads.run(&threads.light, move || first.0.read_light(&first.1)).await? {
             Some(answers) => Ok(answers),
-            None => on_one_of(heavy, move || store.read(&reads)).await,
+            None => threads.run(&threads.heavy, move || store.read(&reads)).await,
         }
     }
 }
 
-async fn on_one_of<T: Send + 'static>(
-    threads: &Arc<Semaphore>,
-    read: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
-) -> Result<T, Status> {
-    let Ok(thread) = timeout(PATIENCE, threads.clone().acquire_owned()).await else {
-        return Err(Status::resource_exhausted("overloaded: the disk is behind on reads"));
-    };
-    blocking(move || (read(), thread).0).await
+impl ColdThreads {
+    async fn run<T: Send + 'static>(
+        &self,
+        permits: &Arc<Semaphore>,
+        read: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
+    ) -> Result<T, Status> {
+        let Ok(thread) = timeout(PATIENCE, permits.clone().acquire_owned()).await else {
+            return Err(Status::resource_exhausted("overloaded: the disk is behind on reads"));
+        };
+        let done = self.runtime.spawn_blocking(move || (read(), thread).0).await;
+        done.map_err(|error| Status::internal(error.to_string()))?.map_err(status_of)
+    }
 }
 
-/// Parses reads, and shares the largest answer's size among their scans.
-pub(super) fn parse(reads: Vec<pb::Read>) -> Result<Vec<Read>, Status> {
-    let mut reads: Vec<Read> = parse_all(reads)?;
+/// Parses `asked` over `reads`, and shares the largest answer's size among their scans.
+pub(super) fn parse(
+    asked: impl IntoIterator<Item = pb::Read>,
+    reads: &mut Vec<Read>,
+) -> Result<(), Status> {
+    reads.clear();
+    for read in asked {
+        reads.push(read.try_into()?);
+    }
     let scans = reads.iter().filter(|read| matches!(read, Read::Scan(_))).count();
-    for read in &mut reads {
+    for read in reads {
         if let Read::Scan(scan) = read {
             scan.max_bytes = scan.max_bytes.min(limits::COMMIT_BYTES / scans);
             scan.limit = scan.limit.min(SCAN_ENTRIES / scans);
         }
     }
-    Ok(reads)
+    Ok(())
 }

@@ -8,7 +8,8 @@ use std::collections::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use shardroot_store::Store;
+use prost::Message;
+use shardroot_store::{Bytes, Memory, Store};
 use shardroot_wire::pb::store_client::StoreClient;
 use shardroot_wire::{MAX_MESSAGE_BYTES, PROTOCOL_VERSION, pb};
 use tokio::sync::Semaphore;
@@ -16,6 +17,7 @@ use tonic::transport::Channel;
 use tonic::{Code, Response, Status, Streaming};
 
 use super::admit::id_text;
+use super::parcel::Parcel;
 use super::{Sender, Service};
 
 /// The most calls that wait for other copies at once. An answer can be 32 MiB.
@@ -104,7 +106,11 @@ impl Service {
 }
 
 /// Passes another copy's stream on, no faster than the caller reads it.
-pub(super) async fn pass_on<T>(mut stream: Streaming<T>, sender: &Sender<T>) -> Result<(), Status> {
+pub(super) async fn pass_on(
+    mut stream: Streaming<impl Message>,
+    memory: &Memory,
+    sender: &Sender<Bytes>,
+) -> Result<(), Status> {
     // A broken connection can have any code, and to the caller it means "try again".
     let cut = |status: Status| match std::error::Error::source(&status) {
         Some(_) => {
@@ -113,7 +119,9 @@ pub(super) async fn pass_on<T>(mut stream: Streaming<T>, sender: &Sender<T>) -> 
         None => status,
     };
     while let Some(message) = stream.message().await.map_err(cut)? {
-        sender.send(Ok(message)).await.ok();
+        let parcel = Parcel::of(&message, memory);
+        drop(message);
+        parcel.send(sender).await?;
     }
     Ok(())
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures_util::stream::Empty;
 use shardroot_store::Compacted;
 use shardroot_wire::pb::{self, answer, read, store_server};
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Result, Status, Streaming};
 
 use super::{Service, blocking_in_turn};
@@ -17,8 +16,8 @@ pub(super) struct Rpc(pub Arc<Service>);
 impl store_server::Store for Rpc {
     type CommitStreamStream = Empty<Result<pb::OutcomeBatch>>;
     type ReadStreamStream = Empty<Result<pb::AnswerBatch>>;
-    type DumpStream = ReceiverStream<Result<pb::DumpChunk>>;
-    type WatchStream = ReceiverStream<Result<pb::ChangeBatch>>;
+    type DumpStream = Empty<Result<pb::DumpChunk>>;
+    type WatchStream = Empty<Result<pb::ChangeBatch>>;
 
     async fn commit(&self, request: Request<pb::CommitRequest>) -> Result<Response<pb::Receipt>> {
         self.0.commit(request.into_inner()).await
@@ -63,15 +62,12 @@ impl store_server::Store for Rpc {
         Err(misrouted())
     }
 
-    async fn dump(&self, request: Request<pb::DumpRequest>) -> Result<Response<Self::DumpStream>> {
-        self.0.dump(request.into_inner()).await.map(Response::new)
+    async fn dump(&self, _: Request<pb::DumpRequest>) -> Result<Response<Self::DumpStream>> {
+        Err(misrouted())
     }
 
-    async fn watch(
-        &self,
-        request: Request<pb::WatchRequest>,
-    ) -> Result<Response<Self::WatchStream>> {
-        self.0.watch(request.into_inner()).await.map(Response::new)
+    async fn watch(&self, _: Request<pb::WatchRequest>) -> Result<Response<Self::WatchStream>> {
+        Err(misrouted())
     }
 
     async fn prove(&self, request: Request<pb::ProveRequest>) -> Result<Response<pb::Proof>> {
@@ -116,7 +112,7 @@ impl store_server::Store for Rpc {
     }
 }
 
-/// `net::streams` serves the commit and read streams, before a call gets here.
+/// `net::streams` serves every stream, before a call gets here.
 fn misrouted() -> Status {
     Status::internal("a stream was routed to the wrong handler")
 }

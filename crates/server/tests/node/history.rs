@@ -1,8 +1,10 @@
 //! Dumps, the change feed and proofs.
 
 use shardroot_client::{Commit, Cursor, Error, Op, Scan};
+use shardroot_store::{Use, limits};
+use shardroot_wire::pb;
 
-use crate::support::{Rig, SHARDS, assert_says, numbered};
+use crate::support::{Rig, SHARDS, assert_says, eventually, numbered};
 
 #[tokio::test]
 async fn a_dump_stays_at_its_root_while_commits_go_on() {
@@ -85,4 +87,34 @@ async fn a_proof_leads_to_the_root_that_a_commit_returned() {
     assert_eq!((written.head.root, empty.head.root), (receipt.root, receipt.root));
     assert_ne!(written.shard_root, empty.shard_root);
     assert_says(client.prove(SHARDS).await, "Invalid");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_watchers_and_dumps_keep_to_their_share_and_give_way_to_one_that_reads() {
+    let rig = Rig::start().await;
+    let (memory, large) = (rig.store.memory(), limits::VALUE_BYTES as u64);
+    for key in 0..3 {
+        rig.store.commit(Commit::new().put(0, vec![key], vec![key; large as usize])).unwrap();
+    }
+    let most = memory.limit(Use::Watchers) + 5 * large;
+    let (mut watches, mut dumps) = (Vec::new(), Vec::new());
+    for _ in 0..most / large {
+        let rpc = || rig.rpc().max_decoding_message_size(usize::MAX);
+        let request = pb::WatchRequest { cursor: "0".into(), ..Default::default() };
+        watches.push(rpc().watch(request).await.unwrap().into_inner());
+        dumps.push(rpc().dump(pb::DumpRequest::default()).await.unwrap().into_inner());
+    }
+    eventually("they have filled the share", async || memory.is_wanted(Use::Watchers)).await;
+
+    let (mut watch, mut seen) = (rig.client().watch(Cursor::after(0), vec![]), 0);
+    while seen < 3 {
+        assert!(memory.held(Use::Watchers) <= most);
+        seen += watch.next().await.unwrap().0.len();
+    }
+    while let Ok(batch) = watches[0].message().await {
+        assert!(batch.unwrap().changes.iter().all(|change| change.seq < 3), "it was never cut");
+    }
+
+    drop((watches, dumps, watch));
+    eventually("all is given back", async || memory.held(Use::Watchers) == 0).await;
 }

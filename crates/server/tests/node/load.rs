@@ -12,7 +12,7 @@ use hyper::body::Frame;
 use prost::Message;
 use shardroot_client::{Bytes, Cause, Client, Commit, CommitError, Config, Error, Expect};
 use shardroot_server::{Listener, Lone};
-use shardroot_store::{Answer, Page, Read, Scan, limits};
+use shardroot_store::{Answer, Page, Read, Scan, Use, limits};
 use shardroot_wire::pb::store_client::StoreClient;
 use shardroot_wire::{pb, trailers};
 use tokio::time::{sleep, timeout};
@@ -191,9 +191,30 @@ async fn unread_streams_share_one_bound_and_a_reader_gets_all_it_asks_for() {
     let is_crowded = |error: Error| error.to_string().contains("too many large answers");
     eventually("the node is full", async || large().await.is_err_and(is_crowded)).await;
     client.get(0, "small").await.unwrap();
+    let memory = rig.store.memory();
+    assert!(memory.held(Use::Readers).abs_diff(memory.limit(Use::Readers)) <= 9 << 20);
 
     drop(unread);
     eventually("there is room again", async || large().await.is_ok()).await;
+    eventually("all is given back", async || memory.held(Use::Readers) == 0).await;
+}
+
+#[tokio::test]
+async fn queries_that_repeat_a_scan_share_its_answer_and_no_others_do() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    for round in 0..3 {
+        // The answers fill several messages.
+        let put = |commit: Commit, key: u8| commit.put(key.into(), vec![round], vec![key; 3000]);
+        rig.store.commit((0..2).fold(Commit::new(), put)).unwrap();
+        let all = Scan::all(0);
+        let scans = [all.clone().limit(1), all.clone().limit(1).reverse(), all, Scan::all(1)];
+        let asked = Vec::from_iter(scans.into_iter().cycle().take(200).map(Read::Scan));
+        let found = try_join_all(asked.iter().map(|read| client.read(vec![read.clone()]))).await;
+        for (read, found) in asked.into_iter().zip(found.unwrap()) {
+            assert!(found == rig.store.read(&[read]).unwrap());
+        }
+    }
 }
 
 #[tokio::test]

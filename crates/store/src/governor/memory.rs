@@ -19,7 +19,7 @@ pub enum Use {
     Peers,
     /// Reads, and their answers until those are sent.
     Readers,
-    /// Changes that wait to be sent to watchers.
+    /// Changes that wait to be sent to watchers, and the chunks of dumps.
     Watchers,
     /// The ends of busy shard logs, which are mapped.
     Windows,
@@ -98,6 +98,11 @@ impl Memory {
     /// The bytes that are charged to `what`.
     pub fn held(&self, what: Use) -> u64 {
         self.0[what as usize].state.lock().held
+    }
+
+    /// Whether a [`charge`](Self::charge) to `what` is waiting for room.
+    pub fn is_wanted(&self, what: Use) -> bool {
+        self.0[what as usize].state.lock().waiting.iter().any(|(_, sender)| !sender.is_canceled())
     }
 
     /// The bytes that `what` may hold.

@@ -1,0 +1,59 @@
+//! The messages of dumps and feeds, which are charged to the watchers' share until they have left.
+//!
+//! What HTTP/2 has been given cannot be taken back, so it gets a message a piece at a time. A caller
+//! that stops reading may then keep its room for as long as nobody else wants it, and no longer.
+
+use std::time::Duration;
+
+use prost::Message;
+use shardroot_store::{Bytes, Charge, Memory, Use};
+use tokio::time::timeout;
+use tonic::Status;
+
+use super::Sender;
+use crate::net::frame;
+
+const PIECE_BYTES: usize = 32 << 10;
+/// A caller that takes no piece for this long has stalled.
+const STALL: Duration = Duration::from_secs(1);
+
+/// A framed message, and its charge.
+pub(super) struct Parcel {
+    framed: Bytes,
+    memory: Memory,
+    _charge: Charge,
+}
+
+impl Parcel {
+    /// `charge` was an estimate, taken before the message was built.
+    pub fn new(framed: Bytes, memory: &Memory, mut charge: Charge) -> Self {
+        charge.resize(framed.len() as u64);
+        Self { framed, memory: memory.clone(), _charge: charge }
+    }
+
+    /// For a message that is in memory already.
+    pub fn of(message: &impl Message, memory: &Memory) -> Self {
+        Self::new(frame(message), memory, memory.force(Use::Watchers, 0))
+    }
+
+    /// After an error the message may be cut short, so the stream must end.
+    pub async fn send(self, sender: &Sender<Bytes>) -> Result<(), Status> {
+        for piece in self.framed.chunks(PIECE_BYTES) {
+            let place = loop {
+                match timeout(STALL, sender.reserve()).await {
+                    Ok(place) => break place.map_err(|_| Status::cancelled("the caller left"))?,
+                    Err(_) if self.memory.is_wanted(Use::Watchers) => {
+                        return Err(Status::unavailable(
+                            "this stream was not being read while others waited for its memory: \
+                             open it again",
+                        ));
+                    }
+                    Err(_) => {}
+                }
+            };
+            // A slice would keep the whole message.
+            place.send(Ok(Bytes::copy_from_slice(piece)));
+        }
+        Ok(())
+    }
+}

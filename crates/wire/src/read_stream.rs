@@ -1,0 +1,226 @@
+//! The messages of a stream of reads, as a node takes and gives them.
+//!
+//! The generated types would build a tree of small allocations for each query and each answer, and
+//! measure every entry once for each level above it. These read and write the same bytes directly.
+
+use prost::Message;
+use prost::encoding::{
+    DecodeContext, WireType, decode_key, encode_key, encode_varint, encoded_len_varint, message,
+    skip_field,
+};
+use shardroot_store::{Answer, Bytes, Head, Item, Page, Reads, Versioned};
+use tonic::Status;
+
+use crate::codec::{check_parts, malformed};
+use crate::pb;
+
+const HEADER_FIELD: u32 = 1;
+const QUERIES_FIELD: u32 = 2;
+
+/// Some of a [`pb::ReadBatch`]'s queries, still encoded.
+pub struct EncodedQueries {
+    /// Whole fields of the batch.
+    fields: Bytes,
+    count: usize,
+}
+
+/// The header of an encoded [`pb::ReadBatch`]. Its queries go to `groups`, at most `most` in each.
+pub fn split_read_batch(
+    batch: &Bytes,
+    most: usize,
+    groups: &mut Vec<EncodedQueries>,
+) -> Result<pb::Header, Status> {
+    check_parts(batch)?;
+    let (mut header, mut rest) = (pb::Header::default(), &batch[..]);
+    while !rest.is_empty() {
+        let (start, mut count) = (batch.len() - rest.len(), 0);
+        while count < most && !rest.is_empty() {
+            let (field, kind) = decode_key(&mut rest).map_err(malformed)?;
+            count += usize::from(field == QUERIES_FIELD);
+            match field {
+                HEADER_FIELD => message::merge(kind, &mut header, &mut rest, <_>::default()),
+                _ => skip_field(kind, field, &mut rest, DecodeContext::default()),
+            }
+            .map_err(malformed)?;
+        }
+        groups.push(EncodedQueries { fields: batch.slice(start..batch.len() - rest.len()), count });
+    }
+    Ok(header)
+}
+
+impl EncodedQueries {
+    /// How many queries it began with.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Decodes the next query over `query`, whose allocation is used again. False at the end.
+    pub fn next_into(&mut self, query: &mut pb::Query) -> Result<bool, Status> {
+        while !self.fields.is_empty() {
+            let (field, kind) = decode_key(&mut self.fields).map_err(malformed)?;
+            if field == QUERIES_FIELD {
+                query.clear();
+                message::merge(kind, query, &mut self.fields, <_>::default()).map_err(malformed)?;
+                return Ok(true);
+            }
+            skip_field(kind, field, &mut self.fields, <_>::default()).map_err(malformed)?;
+        }
+        Ok(false)
+    }
+}
+
+/// The size of the [`pb::ReadResponse`] that [`put_response`] writes.
+pub fn response_len(reads: &Reads) -> usize {
+    let answers = reads.answers.iter().map(|answer| nested_len(nested_len(answer_len(answer))));
+    nested_len(head_len(&reads.head)) + answers.sum::<usize>()
+}
+
+/// Starts a reply of a [`pb::AnswerBatch`]. A response of `response_len` bytes must follow.
+pub fn start_reply(out: &mut Vec<u8>, tag: u64, response_len: usize) {
+    start_nested(out, 1, number_len(tag) + nested_len(response_len));
+    put_number(out, 1, tag);
+    start_nested(out, 2, response_len);
+}
+
+/// Appends a whole reply that says why query `tag` failed.
+pub fn put_failure(out: &mut Vec<u8>, tag: u64, status: Status) {
+    let result = Some(pb::reply::Result::Failure(status.into()));
+    message::encode(1, &pb::Reply { tag, result }, out);
+}
+
+/// Appends `reads` as a [`pb::ReadResponse`].
+pub fn put_response(out: &mut Vec<u8>, Reads { head, answers }: &Reads) {
+    start_nested(out, 1, head_len(head));
+    put_number(out, 1, head.seq);
+    put_bytes(out, 2, &head.root.0);
+    for answer in answers {
+        let len = answer_len(answer);
+        start_nested(out, 2, nested_len(len));
+        match answer {
+            Answer::Value(found) => {
+                start_nested(out, 1, len);
+                if let Some(Versioned { value, version }) = found {
+                    put_bytes(out, 1, value);
+                    put_number(out, 2, *version);
+                }
+            }
+            Answer::Page(Page { entries, cursor }) => {
+                start_nested(out, 2, len);
+                for item in entries {
+                    start_nested(out, 1, item_len(item));
+                    put_bytes(out, 1, &item.key);
+                    put_bytes(out, 2, &item.value);
+                    put_number(out, 3, item.version);
+                }
+                cursor.iter().for_each(|cursor| put_bytes(out, 2, cursor));
+            }
+        }
+    }
+}
+
+fn head_len(head: &Head) -> usize {
+    number_len(head.seq) + nested_len(head.root.0.len())
+}
+
+/// The size of a [`pb::Value`] or a [`pb::Page`].
+fn answer_len(answer: &Answer) -> usize {
+    match answer {
+        Answer::Value(None) => 0,
+        Answer::Value(Some(found)) => nested_len(found.value.len()) + number_len(found.version),
+        Answer::Page(Page { entries, cursor }) => {
+            let cursor = cursor.as_ref().map_or(0, |cursor| nested_len(cursor.len()));
+            entries.iter().map(|item| nested_len(item_len(item))).sum::<usize>() + cursor
+        }
+    }
+}
+
+fn item_len(item: &Item) -> usize {
+    nested_len(item.key.len()) + nested_len(item.value.len()) + number_len(item.version)
+}
+
+/// Every field here has a number below 16, and so a key of one byte.
+fn number_len(number: u64) -> usize {
+    1 + encoded_len_varint(number)
+}
+
+fn nested_len(len: usize) -> usize {
+    number_len(len as u64) + len
+}
+
+fn put_number(out: &mut Vec<u8>, field: u32, number: u64) {
+    encode_key(field, WireType::Varint, out);
+    encode_varint(number, out);
+}
+
+fn start_nested(out: &mut Vec<u8>, field: u32, len: usize) {
+    encode_key(field, WireType::LengthDelimited, out);
+    encode_varint(len as u64, out);
+}
+
+fn put_bytes(out: &mut Vec<u8>, field: u32, bytes: &[u8]) {
+    start_nested(out, field, bytes.len());
+    out.extend_from_slice(bytes);
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_store::{Read, Root, Scan};
+
+    use super::*;
+
+    /// On both sides of each length of varint.
+    const SIZES: [usize; 6] = [0, 1, 127, 128, 16_383, 16_384];
+
+    #[test]
+    fn the_generated_code_reads_what_is_written_here() {
+        let bytes = |len| Bytes::from(vec![7; len]);
+        let item = |len| Item { key: bytes(len % 200), value: bytes(len), version: len as u64 };
+        let mut answers = vec![Answer::Value(None), Answer::Page(Page::default())];
+        for len in SIZES {
+            answers.push(Answer::Value(Some(Versioned { value: bytes(len), version: u64::MAX })));
+            let (entries, cursor) = (SIZES.map(item).into(), Some(bytes(len)));
+            answers.push(Answer::Page(Page { entries, cursor }));
+        }
+
+        let (mut out, mut replies) = (Vec::new(), Vec::new());
+        for count in 0..=answers.len() {
+            let tag = (count as u64) << (4 * count);
+            let head = Head { seq: tag, root: Root([count as u8; 32]) };
+            let reads = Reads { head, answers: answers[..count].to_vec() };
+            start_reply(&mut out, tag, response_len(&reads));
+            put_response(&mut out, &reads);
+            replies.push((tag, pb::reply::Result::Response(reads.into())));
+        }
+        put_failure(&mut out, 9, Status::not_found("why"));
+        replies.push((9, pb::reply::Result::Failure(Status::not_found("why").into())));
+
+        let decoded = pb::AnswerBatch::decode(&out[..]).unwrap().replies;
+        assert!(decoded.into_iter().map(|it| (it.tag, it.result.unwrap())).eq(replies));
+    }
+
+    #[test]
+    fn a_batch_splits_into_its_queries_wherever_its_header_is() {
+        let reads = [Read::Get { shard: 3, key: "k".into() }, Read::Scan(Scan::prefix(1, "p"))];
+        let query =
+            |tag| pb::Query { tag, reads: crate::repeated(reads[..tag as usize % 3].into()) };
+        let queries = Vec::from_iter((0..10).map(query));
+        let header = pb::Header { seen_seq: 5, ..Default::default() };
+        let halves = [
+            pb::ReadBatch { header: None, queries: queries[..5].into() },
+            pb::ReadBatch { header: Some(header.clone()), queries: queries[5..].into() },
+        ];
+        let batch = Bytes::from(halves.map(|half| half.encode_to_vec()).concat());
+
+        let mut groups = Vec::new();
+        assert_eq!(split_read_batch(&batch, 4, &mut groups).unwrap(), header);
+        assert!(groups.iter().map(EncodedQueries::count).eq([4, 4, 2]));
+        let (mut query, mut decoded) = (pb::Query::default(), Vec::new());
+        for group in &mut groups {
+            while group.next_into(&mut query).unwrap() {
+                decoded.push(query.clone());
+            }
+        }
+        assert_eq!(decoded, queries);
+        assert!(split_read_batch(&batch.slice(..batch.len() - 1), 4, &mut groups).is_err());
+    }
+}
