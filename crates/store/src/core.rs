@@ -14,7 +14,7 @@ use crate::disk::Handle;
 use crate::env::Pool;
 use crate::format::record::Place;
 use crate::maintenance::Maintenance;
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Pipeline, Role};
 use crate::reclaim::Reclaimer;
 pub(crate) use crate::shared::Events;
 use crate::shared::{Part, Shared};
@@ -69,14 +69,16 @@ impl Core {
     /// Runs after batches are saved. It must be quick.
     pub fn after_batches(self: &Arc<Self>) {
         self.governor.note_batch(self.now());
-        self.hold_commits(self.checkpointer.after_batches());
+        self.checkpointer.after_batches();
+        self.maintenance.after_batches();
         self.hold_commits(self.push_back());
-        self.maintenance.poke();
     }
 
     /// How long commits must wait for background work, before this is asked again.
     pub fn push_back(&self) -> Duration {
-        self.maintenance.push_back()
+        self.maintenance.report_logs();
+        let may_refuse = || self.pipeline.state.lock().role != Role::Following;
+        self.governor.hold(self.forest.log_growth(), may_refuse, self.now())
     }
 
     /// Has the spare segments made, now that the log has moved on from the one that ends at `end`.

@@ -30,9 +30,9 @@ pub struct Options {
     /// The most bytes of such copies in one record. Parts beyond it are synced. It is at
     /// least 4 MiB, so that a full batch fits.
     pub carry_cap: u64,
-    /// The most commit-log bytes between checkpoints, which bounds what a restart replays. Above
-    /// 16 MiB, it is also held to half of `memory`. A quarter of it starts a checkpoint if the
-    /// last was some seconds ago.
+    /// The most commit-log bytes between checkpoints. Above 16 MiB, it is also held to half of
+    /// `memory`. A quarter of it starts a checkpoint if the last was some seconds ago. If checkpoints
+    /// fall behind, commits stop at 3.5 times this, or times 1 MiB, which bounds what a restart replays.
     pub checkpoint_bytes: u64,
     /// How long after the last commit a checkpoint starts.
     pub idle_checkpoint: Duration,

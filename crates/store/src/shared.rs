@@ -2,6 +2,8 @@
 
 mod damage;
 
+mod pacer;
+
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -166,9 +168,8 @@ impl Shared {
         self.published.lock().clone()
     }
 
-    /// Whether commits have stopped for long enough to checkpoint.
     pub fn is_idle(&self) -> bool {
-        self.governor.quiet(self.now()) >= self.options.idle_checkpoint
+        self.governor.is_idle(self.now())
     }
 }
 

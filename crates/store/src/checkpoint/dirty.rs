@@ -22,13 +22,13 @@ use crate::shared::Part;
 /// Each dirty log gets a turn this often. A page that is not used for a second or two can be
 /// next in line for reclaim.
 const ROUND: Duration = Duration::from_millis(500);
-/// A round is made in this many slices.
-const SLICES: u32 = 20;
+/// A round is made in slices of this many shards, which take a few hundred microseconds.
+const SLICE_SHARDS: usize = 64;
+/// The gap between slices. Its least bounds what a round costs in a large store.
+const GAP: RangeInclusive<Duration> = Duration::from_millis(6)..=Duration::from_millis(25);
 /// A log that is still growing is sent in multiples of this, so its last page stays.
 const SEND_BYTES: u64 = 64 << 10;
-/// A slice ends after this many shards or bytes, which bounds what a round costs in a large or a
-/// very busy store.
-const SLICE_SHARDS: usize = 256;
+/// A slice also ends after this many bytes.
 const SLICE_BYTES: u64 = 4 * STEP_BYTES;
 /// A log that outgrows its space books eight times its size, but no less or more than this ahead.
 const BOOK_BYTES: RangeInclusive<u64> = 256 << 10..=4 << 20;
@@ -38,8 +38,11 @@ const MANY_LOGS: u64 = 256;
 impl Checkpointer {
     /// Goes round the dirty logs for as long as there are any.
     pub(super) fn tend_logs_soon(self: &Arc<Self>) {
-        self.spawn_after(ROUND / SLICES, Pool::Checkpoint, |this| {
-            this.tend_logs();
+        let logs = self.shared.logs.dirty_shards().max(1) as f64;
+        let gap = ROUND.mul_f64(SLICE_SHARDS as f64 / logs).clamp(*GAP.start(), *GAP.end());
+        let shards = (logs * gap.div_duration_f64(ROUND)).ceil() as usize;
+        self.spawn_after(gap, Pool::Checkpoint, move |this| {
+            this.tend_logs(shards.min(SLICE_SHARDS));
             if this.shared.logs.dirty_shards() > 0 {
                 this.tend_logs_soon();
             } else {
@@ -48,9 +51,9 @@ impl Checkpointer {
         });
     }
 
-    fn tend_logs(&self) {
+    fn tend_logs(&self, shards: usize) {
         let (mut room, books) = (SLICE_BYTES, self.should_book());
-        for _ in 0..self.shared.logs.dirty_shards().div_ceil(SLICES as usize).min(SLICE_SHARDS) {
+        for _ in 0..shards {
             for mut log in self.shared.logs.next_dirty() {
                 let size = log.range.end;
                 if books && log.is_growing && size > log.booked {
@@ -70,8 +73,8 @@ impl Checkpointer {
     fn should_book(&self) -> bool {
         let logs = self.shared.logs.dirty_shards() as u64;
         logs >= MANY_LOGS
-            && !self.reclaimer.spread().is_zero()
-            && self.shared.space.look().spare().bytes / 4 > logs * BOOK_BYTES.start()
+            && self.schedule.lock().was_busy
+            && self.shared.space.level().spare().bytes / 4 > logs * BOOK_BYTES.start()
     }
 
     /// Sends up to `room` bytes that need wait no longer, and says how many.

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 
 use self::run::Run;
 use crate::env::Pool;
-use crate::governor::Retry;
-use crate::reclaim::{RECLAIM_GAP, Reclaimer};
+use crate::governor::{Backlog, Behind, Retry, ramp};
+use crate::reclaim::Reclaimer;
 use crate::shared::{Part, Shared};
 use crate::{Error, Result};
 
@@ -22,8 +22,10 @@ const LONGEST_GAP: Duration = Duration::from_secs(60);
 /// A checkpoint costs a sync for each dirty shard, however little it covers. One that comes sooner
 /// than this must be forced by the full `checkpoint_bytes`.
 const SHORTEST_EASY_GAP: Duration = Duration::from_secs(15);
-/// The longest that one checkpoint's syncs are spread over.
-const LONGEST_SPREAD: Duration = Duration::from_secs(10);
+/// The longest that a checkpoint under load should take.
+const LONGEST_RUN: Duration = Duration::from_secs(10);
+/// How often pins and history are looked at.
+const RECLAIM_GAP: Duration = Duration::from_secs(1);
 
 type Done = Box<dyn FnOnce(Result<()>) + Send>;
 
@@ -44,6 +46,8 @@ struct Schedule {
     requests: Vec<Done>,
     next_generation: u64,
     last_start: Duration,
+    /// Commits were going on when the last checkpoint started by itself.
+    was_busy: bool,
     checkpoints: Retry,
     last_reclaim: Duration,
 }
@@ -77,14 +81,23 @@ impl Checkpointer {
         ledger.version != published.version || ledger.saved().index > published.manifest.vouched
     }
 
-    /// Gives how long commits must wait for checkpoints.
-    pub fn after_batches(self: &Arc<Self>) -> Duration {
-        let backlog = self.shared.replay_bytes() as f64 / self.shared.checkpoint_bytes() as f64;
-        if backlog >= 1.0 {
+    /// Runs after batches are saved. It must be quick.
+    pub fn after_batches(self: &Arc<Self>) {
+        if self.report_backlog() >= self.shared.checkpoint_bytes() {
             self.tick();
         }
-        // Restart time is bounded only if commits cannot outrun checkpoints.
-        Duration::from_millis(2).mul_f64((backlog - 3.0).clamp(0.0, 25.0))
+    }
+
+    /// Tells the governor how much a restart would replay, and gives that.
+    fn report_backlog(&self) -> u64 {
+        // Locked so that a stale figure cannot replace a newer one, and stop commits for good.
+        let _schedule = self.schedule.lock();
+        let replay = self.shared.replay_bytes();
+        let quarter = self.shared.checkpoint_bytes().max(1 << 20) / 4;
+        let lag = ramp(replay, 7 * quarter..9 * quarter);
+        let pressure = ramp(replay, 10 * quarter..14 * quarter);
+        self.shared.governor.report(Backlog::Replay, Behind { lag, pressure });
+        replay
     }
 
     /// Ages the commits, and starts a checkpoint, a reclaim or the care of dirty logs if one is due.
@@ -123,8 +136,7 @@ impl Checkpointer {
             (schedule.running, schedule.last_reclaim) = (true, now);
             let this = self.clone();
             self.shared.env.spawn(Pool::Checkpoint, move || {
-                let spread = this.reclaimer.removal_spread();
-                this.reclaimer.run(if this.shared.is_idle() { Duration::ZERO } else { spread });
+                this.reclaimer.run(this.shared.is_idle());
                 this.schedule.lock().running = false;
             });
         }
@@ -153,13 +165,10 @@ impl Checkpointer {
         let mut schedule = self.schedule.lock();
         let requests = std::mem::take(&mut schedule.requests);
         let gap = now.saturating_sub(std::mem::replace(&mut schedule.last_start, now));
-        let spread = if requests.is_empty() && self.shared.governor.quiet(now) < RECLAIM_GAP {
-            gap.mul_f64(0.7).min(LONGEST_SPREAD)
-        } else {
-            Duration::ZERO
-        };
+        schedule.was_busy = requests.is_empty() && !self.shared.is_idle();
+        // It should end well before the next one is due.
+        let deadline = schedule.was_busy.then(|| now + gap.mul_f64(0.7).min(LONGEST_RUN));
         drop(schedule);
-        self.reclaimer.set_spread(spread);
-        Run::start(self.clone(), closed, requests, spread);
+        Run::start(self.clone(), closed, requests, deadline);
     }
 }

@@ -11,18 +11,9 @@ use crate::catalog::Catalog;
 use crate::env::Pool;
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
+use crate::governor::{Backlog, Slice, lag_to_finish, requests_at_once};
 use crate::reclaim::Garbage;
 use crate::shared::Published;
-
-/// Shard logs are stepped in groups, and a record's sync may queue behind a whole one. So groups
-/// are as small as they can be if one starts this often.
-const GROUP_GAP: Duration = Duration::from_millis(4);
-/// The smallest group once the disk has proved too slow for that.
-const OVERDUE_GROUP: usize = 8;
-/// The group when commits have stopped, or the checkpoint is in someone's way.
-const HURRIED_GROUP: usize = 64;
-/// A checkpoint of a few logs gains nothing by taking all its time.
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Run {
     checkpointer: Arc<Checkpointer>,
@@ -37,12 +28,10 @@ pub(super) struct Run {
     mender: Arc<Mender>,
     /// The logs that are not yet durable. Those at the end are next.
     unsynced: Vec<Progress>,
-    /// The steps that were counted, and those taken. Logs grow meanwhile, so these may be more.
-    steps: u64,
-    taken: u64,
-    started: Duration,
-    /// The time to spread the syncs over; zero to hurry.
-    spread: Duration,
+    /// About how many steps those need. Logs grow meanwhile, so it may be too few.
+    steps: usize,
+    /// When it should end; `None` to hurry.
+    deadline: Option<Duration>,
 }
 
 impl Run {
@@ -51,7 +40,7 @@ impl Run {
         checkpointer: Arc<Checkpointer>,
         closed: bool,
         requests: Vec<Done>,
-        spread: Duration,
+        deadline: Option<Duration>,
     ) {
         let shared = checkpointer.shared.clone();
         let base = shared.published();
@@ -66,7 +55,6 @@ impl Run {
 
         let mender = Arc::new(Mender::new(shared.clone(), &base.catalog, &catalog));
         let run = Self {
-            started: shared.now(),
             checkpointer,
             base,
             catalog,
@@ -77,10 +65,9 @@ impl Run {
             retired,
             requests,
             unsynced: mender.starts(),
-            steps: mender.steps(),
-            taken: 0,
+            steps: mender.steps() as usize,
             mender,
-            spread,
+            deadline,
         };
         run.sync_group();
     }
@@ -88,16 +75,15 @@ impl Run {
     /// Takes a group of logs one step on, and then pauses, so that the disk has room for records.
     fn sync_group(mut self) {
         let shared = self.checkpointer.shared.clone();
-        let hurry = self.must_hurry();
-        let size = if hurry { HURRIED_GROUP } else { self.paced_group() };
+        let (began, lag) = (shared.now(), self.lag());
+        let size = requests_at_once(shared.governor.lag(Backlog::Replay, lag, began));
         let group = self.unsynced.split_off(self.unsynced.len().saturating_sub(size));
         if group.is_empty() {
             let result = self.publish();
             return self.end(result);
         }
-        self.taken += group.len() as u64;
-        let share = if hurry { 0.0 } else { (self.taken as f64 / self.steps as f64).min(1.0) };
-        let (mender, until) = (self.mender.clone(), self.started + self.spread.mul_f64(share));
+        self.steps = self.steps.saturating_sub(group.len());
+        let mender = self.mender.clone();
         let (count, work) = (group.len(), move |at| mender.step(group[at]));
         shared.env.fan_out(Pool::Checkpoint, shared.sync_width, count, work, move |results| {
             match results.into_iter().collect::<Result<Vec<_>>>() {
@@ -105,28 +91,19 @@ impl Run {
                 Err(error) => return self.end(Err(error)),
             }
             let shared = self.checkpointer.shared.clone();
-            let pause = until.saturating_sub(shared.now()).min(LONGEST_PAUSE);
-            let pause = if hurry {
-                pause
-            } else {
-                pause.max(shared.governor.congestion.left(shared.now()))
-            };
-            shared.env.spawn_after(pause, Pool::Checkpoint, move || self.sync_group());
+            let slice = Slice { began, requests: count, ..Slice::default() };
+            let rest = shared.governor.rest(Backlog::Replay, lag, slice, shared.now());
+            shared.env.spawn_after(rest, Pool::Checkpoint, move || self.sync_group());
         });
     }
 
-    fn must_hurry(&self) -> bool {
+    fn lag(&self) -> f64 {
         let shared = &self.checkpointer.shared;
-        let is_late = shared.replay_bytes() > 2 * shared.checkpoint_bytes()
-            || shared.needs_checkpoint_for_room();
-        let is_awaited = !self.checkpointer.schedule.lock().requests.is_empty();
-        self.spread.is_zero() || is_late || is_awaited || shared.is_idle() || shared.is_closing()
-    }
-
-    fn paced_group(&self) -> usize {
-        let size = (self.steps as f64 * GROUP_GAP.div_duration_f64(self.spread)).ceil() as usize;
-        let is_overdue = self.checkpointer.shared.now() > self.started + self.spread;
-        size.max(if is_overdue { OVERDUE_GROUP } else { 1 })
+        let is_awaited = !self.checkpointer.schedule.lock().requests.is_empty()
+            || shared.needs_checkpoint_for_room()
+            || shared.is_closing();
+        let left = self.deadline.filter(|_| !is_awaited).map(|it| it.saturating_sub(shared.now()));
+        left.map_or(1.0, |left| lag_to_finish(self.steps.max(self.unsynced.len()), left))
     }
 
     fn publish(&self) -> Result<Option<Manifest>> {
@@ -164,14 +141,14 @@ impl Run {
     }
 
     fn end(mut self, result: Result<Option<Manifest>>) {
-        let (checkpointer, spread) = (self.checkpointer.clone(), self.spread);
+        let (checkpointer, hurry) = (self.checkpointer.clone(), self.deadline.is_none());
         let (shared, reclaimer) = (&checkpointer.shared, &checkpointer.reclaimer);
         let failure = match result {
             Ok(None) => None,
             Ok(Some(manifest)) => {
                 let Run { catalog, version, log_bytes, retired, .. } = self;
                 let published = Published { manifest, catalog, version, log_bytes };
-                checkpointer.put_in_force(published, &self.base, retired);
+                checkpointer.put_in_force(published, &self.base, retired, hurry);
                 None
             }
             Err(error) => {
@@ -185,7 +162,8 @@ impl Run {
                 Some(error)
             }
         };
-        reclaimer.run(spread);
+        shared.governor.note_checkpoint(failure.is_none());
+        reclaimer.run(hurry);
         let mut schedule = checkpointer.schedule.lock();
         schedule.running = false;
         schedule.checkpoints.ended(failure.is_none(), shared.now());
@@ -205,7 +183,13 @@ impl Run {
 
 impl Checkpointer {
     /// Moves on from `base` to a manifest that is now durable.
-    fn put_in_force(&self, published: Published, base: &Published, retired: Vec<Garbage>) {
+    fn put_in_force(
+        &self,
+        published: Published,
+        base: &Published,
+        retired: Vec<Garbage>,
+        hurry: bool,
+    ) {
         let position = *published.catalog.position();
         self.shared.counters.checkpointed();
         self.shared.space.keep_for_checkpoint(published.manifest.page_bytes());
@@ -216,8 +200,12 @@ impl Checkpointer {
                 self.shared.logs.retire(shard, first_seq);
             }
         }
-        self.shared.segments.uncache(base.catalog.position().end.segment..position.end.segment);
+        let covered = base.catalog.position().end.segment..position.end.segment;
         self.reclaimer.publish(published, retired);
         self.shared.space.mend_reserve();
+        self.report_backlog();
+        let pacer = self.shared.pacer(Backlog::Replay);
+        pacer.lag.set(if hurry { 1.0 } else { 0.0 });
+        self.shared.segments.uncache(covered, || pacer.step(0));
     }
 }

@@ -38,6 +38,10 @@ pub trait Clock: Send + Sync {
     fn monotonic(&self) -> Duration;
     /// Microseconds since 1970. It may jump either way.
     fn wall_micros(&self) -> u64;
+    /// The processor time that the calling thread has used. Where work takes no time, it is zero.
+    fn thread_cpu(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// A piece of work.

@@ -25,6 +25,10 @@ impl Clock for OsClock {
     fn wall_micros(&self) -> u64 {
         read(ClockId::Realtime).as_micros() as u64
     }
+
+    fn thread_cpu(&self) -> Duration {
+        read(ClockId::ThreadCPUTime)
+    }
 }
 
 pub(super) fn random() -> u64 {

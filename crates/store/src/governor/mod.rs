@@ -1,30 +1,86 @@
 //! Decides how fast things go, and how much memory they may hold. Nothing here does I/O, or knows
 //! of the parts that it paces.
+//!
+//! Each part says how far [`Behind`] it is. Falling behind first gives that work more of the
+//! machine ([`background`]). Only when it has all of it do commits slow down ([`throttle`]), and
+//! only when their queue is then full are they refused ([`memory`]).
 
+mod background;
 mod congestion;
 mod memory;
 mod retry;
+mod throttle;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
+pub(crate) use background::{Slice, lag_to_finish, requests_at_once};
 pub use memory::{Charge, Memory, Use};
 pub(crate) use retry::{Backoff, Retry};
 
+use self::background::Background;
 use self::congestion::Congestion;
+use self::throttle::Throttle;
+
+/// With no commit for this long, the store is idle, and background work need not hold back.
+const IDLE: Duration = Duration::from_secs(1);
+
+/// What commits leave for background work to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Backlog {
+    /// Logs in memory, for flushes.
+    Logs,
+    /// Runs, for merges.
+    Merges,
+    /// Commit log that a restart would replay, for checkpoints.
+    Replay,
+    /// Garbage on a disk that is low, for all of them.
+    Space,
+}
+
+/// How far behind the work on a [`Backlog`] is.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Behind {
+    /// From 0, when the work keeps to its share of the machine, to 1, when it takes all that it can.
+    pub lag: f64,
+    /// From 0, when commits run freely, to 1, when they crawl.
+    pub pressure: f64,
+}
+
+/// How far `level` is through `range`, from 0 to 1.
+pub(crate) fn ramp(level: u64, range: Range<u64>) -> f64 {
+    let length = range.end.saturating_sub(range.start).max(1);
+    (level.saturating_sub(range.start) as f64 / length as f64).min(1.0)
+}
 
 pub(crate) struct Governor {
     pub memory: Memory,
     pub congestion: Congestion,
+    /// By [`Backlog`].
+    behind: Mutex<[Behind; 4]>,
+    checkpoints_fail: AtomicBool,
+    throttle: Mutex<Throttle>,
+    background: Mutex<Background>,
     opened: Duration,
     /// When the last batch was saved, in microseconds; 0 before the first.
     last_batch: AtomicU64,
 }
 
 impl Governor {
-    pub fn new(budget: u64, now: Duration) -> Self {
-        let (memory, congestion) = (Memory::new(budget), Congestion::default());
-        Self { memory, congestion, opened: now, last_batch: AtomicU64::new(0) }
+    pub fn new(budget: u64, cores: usize, now: Duration) -> Self {
+        Self {
+            memory: Memory::new(budget),
+            congestion: Congestion::default(),
+            behind: Mutex::default(),
+            checkpoints_fail: AtomicBool::new(false),
+            throttle: Mutex::default(),
+            background: Mutex::new(Background::new(cores)),
+            opened: now,
+            last_batch: AtomicU64::new(0),
+        }
     }
 
     pub fn note_batch(&self, now: Duration) {
@@ -40,5 +96,99 @@ impl Governor {
     pub fn quiet(&self, now: Duration) -> Duration {
         let last_batch = Duration::from_micros(self.last_batch.load(Ordering::Relaxed));
         now.saturating_sub(last_batch.max(self.opened))
+    }
+
+    pub fn is_idle(&self, now: Duration) -> bool {
+        self.quiet(now) >= IDLE
+    }
+
+    pub fn report(&self, backlog: Backlog, behind: Behind) {
+        debug_assert!([behind.lag, behind.pressure].iter().all(|it| (0.0..=1.0).contains(it)));
+        self.behind.lock()[backlog as usize] = behind;
+    }
+
+    pub fn behind(&self, backlog: Backlog) -> Behind {
+        self.behind.lock()[backlog as usize]
+    }
+
+    pub fn note_checkpoint(&self, succeeded: bool) {
+        self.checkpoints_fail.store(!succeeded, Ordering::Relaxed);
+    }
+
+    /// The highest pressure of any backlog.
+    pub fn pressure(&self) -> f64 {
+        self.behind.lock().iter().map(|behind| behind.pressure).fold(0.0, f64::max)
+    }
+
+    /// How long commits have waited in all.
+    pub fn held(&self) -> Duration {
+        self.throttle.lock().held
+    }
+
+    /// Whether commits that add data are refused: a restart has all that it may replay, and waiting
+    /// for a checkpoint is no use.
+    pub fn refuses(&self) -> bool {
+        self.checkpoints_fail.load(Ordering::Relaxed) && self.is_at_replay_limit()
+    }
+
+    fn is_at_replay_limit(&self) -> bool {
+        self.behind(Backlog::Replay).pressure >= 1.0
+    }
+
+    /// How long commits must wait before this is asked again, now that they have added `grown`
+    /// bytes in all. A follower cannot refuse its leader's entries, so it waits instead.
+    pub fn hold(&self, grown: u64, may_refuse: impl Fn() -> bool, now: Duration) -> Duration {
+        // A crawl would still pass any bound in the end.
+        let stops = self.is_at_replay_limit() && !(self.refuses() && may_refuse());
+        self.throttle.lock().wait(self.pressure(), stops, grown, now)
+    }
+
+    /// The lag that work on `backlog` runs at, if it has `own` lag apart from the backlog's.
+    pub fn lag(&self, backlog: Backlog, own: f64, now: Duration) -> f64 {
+        let behind = *self.behind.lock();
+        let lag = behind[backlog as usize].lag.max(behind[Backlog::Space as usize].lag);
+        if self.is_idle(now) { 1.0 } else { lag.max(own) }
+    }
+
+    /// Charges for a slice of work on `backlog`, and gives how long to rest before the next.
+    pub fn rest(&self, backlog: Backlog, own_lag: f64, slice: Slice, now: Duration) -> Duration {
+        let lag = self.lag(backlog, own_lag, now);
+        // Flushes do not give way to a congested disk, since commits would soon wait for them.
+        let given =
+            if backlog == Backlog::Logs { Duration::ZERO } else { self.congestion.left(now) };
+        self.background.lock().spend(slice, lag, now).max(given.mul_f64(1.0 - lag))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn at_the_replay_limit_commits_wait_for_a_checkpoint_unless_that_is_no_use() {
+        let governor = Governor::new(1 << 30, 1, Duration::ZERO);
+        let waits = |may_refuse, now| !governor.hold(0, || may_refuse, now).is_zero();
+        governor.report(Backlog::Replay, Behind { lag: 1.0, pressure: 1.0 });
+        assert!(waits(true, SECOND) && waits(true, 60 * SECOND) && !governor.refuses());
+        governor.note_checkpoint(false);
+        assert!(governor.refuses() && !waits(true, 61 * SECOND) && waits(false, 61 * SECOND));
+        governor.report(Backlog::Replay, Behind::default());
+        assert!(!governor.refuses() && !waits(false, 62 * SECOND));
+    }
+
+    #[test]
+    fn work_rests_only_while_commits_go_on_and_the_disk_is_not_low() {
+        let governor = Governor::new(1 << 30, 1, Duration::ZERO);
+        let rests = |now| {
+            let slice = Slice { began: now, requests: 1, ..Slice::default() };
+            !governor.rest(Backlog::Merges, 0.0, slice, now).is_zero()
+        };
+        governor.note_batch(SECOND);
+        assert!(rests(SECOND) && !rests(3 * SECOND));
+        governor.note_batch(4 * SECOND);
+        governor.report(Backlog::Space, Behind { lag: 1.0, pressure: 0.0 });
+        assert!(!rests(4 * SECOND));
     }
 }

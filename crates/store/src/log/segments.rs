@@ -20,6 +20,8 @@ use crate::format::{Dir, Name};
 const SMALL: u64 = 1 << 20;
 /// Above this many bytes a second, writing a segment twice costs more than its syncs save.
 const PREWRITE_RATE: u64 = 64 << 20;
+/// Pages are dropped from the cache this many bytes at a time, which is a whole large folio.
+const UNCACHE_BYTES: u64 = 2 << 20;
 /// Unused segments to keep: one to move to, and the one that must always follow it.
 const SPARES: u64 = 2;
 
@@ -59,6 +61,9 @@ fn create(files: &Files, name: Name, prewrite: impl Fn() -> bool) -> Result<()> 
         let end = size.min(offset + STEP_BYTES);
         file.write(&zeros[..(end - offset) as usize], offset)?;
         file.write_back(offset..end)?;
+        if end.is_multiple_of(UNCACHE_BYTES) {
+            file.uncache();
+        }
     }
     file.sync()?;
     file.uncache();
@@ -101,11 +106,12 @@ impl Segments {
     }
 
     /// Leaves the page cache to the tables, now that these segments are only history.
-    pub fn uncache(&self, numbers: Range<u64>) {
-        self.within(numbers)
-            .into_iter()
-            .filter_map(|name| self.files.open(name, Mode::Read).ok())
-            .for_each(|file| file.uncache());
+    pub fn uncache(&self, numbers: Range<u64>, pause: impl Fn()) {
+        for name in self.within(numbers) {
+            let Ok(file) = self.files.open(name, Mode::Read) else { continue };
+            file.uncache();
+            pause();
+        }
     }
 
     /// Makes sure that a segment follows `number`, so that `number` may be used.
@@ -120,18 +126,26 @@ impl Segments {
         // The log has outrun its spares, so the next must last longer.
         let size = self.name(number).map_or(SMALL, |last| 4 * last.segment_size());
         self.is_awaited.store(true, Ordering::Relaxed);
-        let made = self.extend(number + 1, size, false);
+        let made = self.extend(number + 1, size, || false);
         self.is_awaited.store(false, Ordering::Relaxed);
         made
     }
 
     /// Makes the spares after `current`, large enough for `bytes_per_second`.
-    pub fn prepare(&self, current: u64, bytes_per_second: u64) -> Result<()> {
+    /// `has_time` is asked before each step of filling one with zeros, and may pause.
+    pub fn prepare(
+        &self,
+        current: u64,
+        bytes_per_second: u64,
+        has_time: impl Fn() -> bool,
+    ) -> Result<()> {
         let size = bytes_per_second.min(self.largest).next_power_of_two() * 2;
-        self.extend(current + SPARES, size.max(SMALL), bytes_per_second < PREWRITE_RATE)
+        self.extend(current + SPARES, size.max(SMALL), || {
+            bytes_per_second < PREWRITE_RATE && has_time()
+        })
     }
 
-    fn extend(&self, through: u64, size: u64, prewrite: bool) -> Result<()> {
+    fn extend(&self, through: u64, size: u64, prewrite: impl Fn() -> bool) -> Result<()> {
         let size = size.min(self.largest).next_multiple_of(ALIGN).max(ALIGN);
         let mut reusable = self.making.lock();
         loop {
@@ -148,7 +162,7 @@ impl Segments {
                 match old {
                     Some(old) => self.files.rename(old, new)?,
                     None => create(&self.files, new, || {
-                        prewrite && !self.is_awaited.load(Ordering::Relaxed)
+                        !self.is_awaited.load(Ordering::Relaxed) && prewrite()
                     })?,
                 }
                 name = Some(new);

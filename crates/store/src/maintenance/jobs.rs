@@ -1,23 +1,19 @@
 //! Does the planner's jobs. Each works with no lock held, and takes the planner's to report.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::MutexGuard;
 
 use super::Maintenance;
 use super::compact::Progress;
-use super::pace::Rest;
 use super::planner::{Job, Planner};
 use super::policy::Budget;
 use super::reviews::{self, Findings, Tolerance};
+use crate::governor::Backlog;
 use crate::space::{Booking, NoRoom, Room};
 use crate::tree::{Merge, Output, TableMeta, TableSet, Unreviewed};
 use crate::{Error, Result, Seq, ShardId};
-
-/// A stretch of work that took longer than this was held up, and has rested already.
-const LONGEST_STRETCH: Duration = Duration::from_millis(5);
 
 type Locked<'a> = MutexGuard<'a, Planner>;
 
@@ -25,7 +21,7 @@ impl Maintenance {
     pub(super) fn run_job(self: &Arc<Self>, mut job: Job) {
         let mut planner = match &mut job {
             Job::Flush(shard, seq, booking) => self.flush(*shard, *seq, booking),
-            Job::Merge(shard, merge, rest) => self.merge(*shard, merge.clone(), *rest),
+            Job::Merge(shard, merge) => self.merge(*shard, merge.clone()),
             Job::Review(shard, flushed) => self.review(*shard, *flushed),
         };
         planner.job_ended(job);
@@ -34,7 +30,7 @@ impl Maintenance {
 
     fn flush(&self, shard: ShardId, seq: Seq, booking: &mut Booking) -> Locked<'_> {
         let tree = self.shared.tree(shard);
-        let flushed = self.write_tables(shard, false, Rest::default(), Some(booking), |output| {
+        let flushed = self.write_tables(shard, false, Backlog::Logs, Some(booking), |output| {
             tree.flush(&self.shared.forest, seq, output)
         });
         let mut planner = self.planner.lock();
@@ -77,11 +73,11 @@ impl Maintenance {
         }
     }
 
-    fn merge(&self, shard: ShardId, mut merge: Merge, rest: Rest) -> Locked<'_> {
+    fn merge(&self, shard: ShardId, mut merge: Merge) -> Locked<'_> {
         let tree = self.shared.tree(shard);
         let holds_most = merge.takes_oldest(&tree.tables().0);
         // Its booking is not spent: the inputs that it frees make that room good again.
-        let step = self.write_tables(shard, holds_most, rest, None, |output| {
+        let step = self.write_tables(shard, holds_most, Backlog::Merges, None, |output| {
             tree.merge_step(&self.shared.forest, &merge, output)
         });
         let mut planner = self.planner.lock();
@@ -120,8 +116,9 @@ impl Maintenance {
             (self.shared.now(), Budget(self.shared.options.memory).least_garbage());
         let tolerance = Tolerance::of(self.shared.space.level());
         let enough = |bytes: u64| least.max(tolerance.unnoticed(bytes));
+        let pacer = self.shared.pacer(Backlog::Space);
         let survey = self.attempt(shard, || {
-            self.shared.tree(shard).survey(&self.shared.forest, flushed, enough)
+            self.shared.tree(shard).survey(&self.shared.forest, flushed, enough, &|| pacer.step(0))
         });
         let (mut planner, now) = (self.planner.lock(), self.shared.now());
         if !matches!(survey, Ok(Some(_))) {
@@ -130,13 +127,13 @@ impl Maintenance {
         if matches!(survey, Err(Error::Io { .. })) {
             planner.reviews.defer(shard, now + reviews::DELAY);
         }
-        let is_idle = self.has_rested(now);
+        let is_idle = self.shared.governor.is_idle(now);
         let tables = self.shared.tree(shard).tables().0;
         // The shard's log counts as one file, which no merge saves.
         let spare_files =
             tables.depth().saturating_sub(1) as f64 / (tables.tables().count() + 1) as f64;
         let findings = Findings { survey: survey.unwrap_or(None), spare_files, tolerance };
-        planner.reviewed(shard, findings, (started, now), is_idle);
+        planner.reviewed(shard, findings, (started + pacer.rested(), now), is_idle);
         planner
     }
 
@@ -150,12 +147,12 @@ impl Maintenance {
         }
     }
 
-    /// Each stretch of the work is followed by a `rest`, and each table is taken from `booking`.
+    /// The work is paced as `backlog` allows, and each table is taken from `booking`.
     fn write_tables<T>(
         &self,
         shard: ShardId,
         holds_most: bool,
-        rest: Rest,
+        backlog: Backlog,
         booking: Option<&mut Booking>,
         work: impl Fn(&Output<'_>) -> Result<T>,
     ) -> Result<T> {
@@ -170,28 +167,18 @@ impl Maintenance {
             booking.borrow_mut().iter_mut().for_each(|it| it.spend(Room::file(size)));
             if is_over { Err(NoRoom::AtAll.into()) } else { Ok(()) }
         };
-        let resumed = Cell::new(self.shared.now());
-        let pause = || {
-            let now = self.shared.now();
-            let earned = (now - resumed.get()).min(LONGEST_STRETCH).mul_f64(rest.share);
-            let given = self
-                .shared
-                .governor
-                .congestion
-                .left(now)
-                .min(rest.gives_way_until.saturating_sub(now));
-            self.shared.env.scheduler.rest(earned.max(given));
-            resumed.set(self.shared.now());
-        };
+        let pacer = self.shared.pacer(backlog);
         let output = Output {
-            pause: &pause,
+            pause: &|bytes| pacer.step(bytes),
             wrote: &wrote,
             next_id: &|| self.shared.new_table_id(),
             table_bytes: usual.min(room.max(usual / 64)),
             block_bytes: budget.block(holds_most),
             cancelled: &self.shared.closing,
         };
-        self.attempt(shard, || work(&output))
+        let written = self.attempt(shard, || work(&output));
+        pacer.rest();
+        written
     }
 
     /// Does `work` on a shard's tables, and reports its failure. If the tables changed meanwhile,

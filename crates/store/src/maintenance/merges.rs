@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::policy::{self, Budget};
 use crate::governor::Backoff;
-use crate::space::{Booking, NoRoom};
+use crate::space::{Booking, NoRoom, Room};
 use crate::tree::{Merge, Run, TableSet};
 use crate::{Map, Seq, ShardId};
 
@@ -30,6 +30,8 @@ pub(super) struct Merges {
     depths: BTreeSet<(usize, ShardId)>,
     /// Keys in all tables.
     records: u64,
+    /// What all tables take.
+    pub room: Room,
     /// Bytes that the merges which are due or begun have yet to read.
     pub debt: u64,
 }
@@ -52,6 +54,7 @@ struct Shard {
 #[derive(Clone, Copy, Default)]
 struct Counted {
     records: u64,
+    room: Room,
     debt: u64,
     /// Its rank and its depth, if it is in the queue.
     queued: Option<(i128, usize)>,
@@ -151,6 +154,7 @@ impl Shard {
         let merges = self.claims.iter().chain(&proposal);
         Counted {
             records: self.tables.tables().map(|table| table.records).sum(),
+            room: self.tables.tables().map(|table| Room::file(table.size)).sum(),
             debt: merges.map(|claim| claim.merge.bytes_left(&self.tables)).sum(),
             queued: self.queued_at.map(|queued_at| (Self::rank(queued_at, depth), depth)),
         }
@@ -191,7 +195,17 @@ impl Shard {
 impl Merges {
     pub fn new(budget: Budget) -> Self {
         let (shards, queue, roomless, failed, depths) = Default::default();
-        Self { budget, shards, queue, roomless, failed, depths, records: 0, debt: 0 }
+        Self {
+            budget,
+            shards,
+            queue,
+            roomless,
+            failed,
+            depths,
+            records: 0,
+            room: Room::NONE,
+            debt: 0,
+        }
     }
 
     /// Notes a shard's new tables.
@@ -210,6 +224,10 @@ impl Merges {
         self.shards
             .get(&shard)
             .is_some_and(|it| it.claims.iter().any(|claim| claim.whole.is_some()))
+    }
+
+    pub fn table_bytes(&self, shard: ShardId) -> u64 {
+        self.shards.get(&shard).map_or(0, |state| state.tables.bytes())
     }
 
     /// The `seq` up to which a shard's tables hold everything.
@@ -339,6 +357,7 @@ impl Merges {
             state.count(policy::stagger(self.budget.upper_share(self.records), shard, oldest), now);
         let old = std::mem::replace(&mut state.counted, new);
         self.records = self.records - old.records + new.records;
+        self.room = self.room - old.room + new.room;
         self.debt = self.debt - old.debt + new.debt;
         if let Some((rank, depth)) = old.queued {
             self.queue.remove(&(rank, shard));

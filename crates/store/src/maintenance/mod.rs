@@ -10,7 +10,6 @@ mod compact;
 mod flushes;
 mod jobs;
 mod merges;
-mod pace;
 mod planner;
 mod policy;
 mod resident;
@@ -27,23 +26,26 @@ use parking_lot::{Mutex, MutexGuard};
 pub use compact::Compacted;
 pub use stats::{ShardStats, StorageStats};
 
-use self::pace::Throttle;
 use self::planner::Planner;
+use self::policy::Budget;
 use crate::ShardId;
 use crate::checkpoint::Checkpointer;
 use crate::env::Pool;
+use crate::governor::{Backlog, Behind, ramp};
 use crate::shared::{Part, Shared};
 
-/// With no commit for this long, the store is idle, and background work need not hold back.
-const IDLE: Duration = Duration::from_secs(1);
+/// After a batch, the planner runs within this time, or at once if the logs have grown by this part
+/// of the budget or of the disk's spare room. After every batch, it would cost a wake-up each time.
+const PLAN_GAP: Duration = Duration::from_millis(25);
+const PLAN_GROWTH: u64 = 256;
 
 pub(crate) struct Maintenance {
     shared: Arc<Shared>,
     checkpointer: Arc<Checkpointer>,
     /// Also held while a shard's tables change, so that changes apply one at a time.
     planner: Mutex<Planner>,
-    /// Apart from the planner, so that commits slow down even if no background job gets to run.
-    throttle: Mutex<Throttle>,
+    /// What the planner last found. Apart from it, so that commits slow down even if it cannot run.
+    planned: Mutex<Planned>,
     /// Shards whose commits are refused, since their damaged logs can only grow.
     overfull: Mutex<BTreeSet<ShardId>>,
     /// A job is on its way to the planner.
@@ -54,6 +56,19 @@ pub(crate) struct Maintenance {
     resident_peak: AtomicU64,
     /// How many shards the planner has heard of.
     written_shards: AtomicU64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Planned {
+    /// The planner must run again once the logs have grown by this much in all.
+    due_at: u64,
+    /// Bytes of log that no flush can free.
+    stuck: u64,
+    /// Flushes keep the logs under this.
+    limit: u64,
+    least_lag: f64,
+    /// A timer will run the planner again.
+    is_timed: bool,
 }
 
 impl Part for Maintenance {
@@ -70,7 +85,7 @@ impl Maintenance {
             shared,
             checkpointer,
             planner,
-            throttle: Mutex::default(),
+            planned: Mutex::default(),
             overfull: Mutex::default(),
             is_poked: AtomicBool::new(false),
             last_trim: AtomicU64::new(0),
@@ -87,22 +102,39 @@ impl Maintenance {
         self.overfull.lock().clone()
     }
 
-    fn has_rested(&self, now: Duration) -> bool {
-        self.shared.governor.is_untouched() || self.shared.governor.quiet(now) >= IDLE
+    /// Runs after batches are saved. It must be quick.
+    pub fn after_batches(self: &Arc<Self>) {
+        let (forest, mut planned) = (&self.shared.forest, self.planned.lock());
+        if forest.log_growth() >= planned.due_at {
+            self.poke();
+        } else if !std::mem::replace(&mut planned.is_timed, true) {
+            self.spawn_after(PLAN_GAP, Pool::Background, |this| {
+                this.planned.lock().is_timed = false;
+                this.plan(this.planner.lock());
+            });
+        }
     }
 
-    /// How long commits must wait for background work, before this is asked again.
-    pub fn push_back(&self) -> Duration {
-        self.throttle.lock().wait(&self.shared.forest, self.shared.now())
+    /// Tells the governor how far flushes are behind.
+    pub fn report_logs(&self) {
+        let (forest, planned) = (&self.shared.forest, self.planned.lock());
+        let logs = forest.log_memory().saturating_sub(planned.stuck);
+        let push_back = Budget(forest.memory()).push_back(forest.withheld());
+        // Flushes have the whole machine well before commits must wait for them.
+        let lag = ramp(logs, planned.limit..planned.limit.midpoint(push_back.start));
+        let behind = Behind { lag: lag.max(planned.least_lag), pressure: ramp(logs, push_back) };
+        self.shared.governor.report(Backlog::Logs, behind);
     }
 
     /// Looks at the process's memory, and starts whatever was waiting only for time to pass.
     pub fn tick(self: &Arc<Self>) {
         let now = self.shared.now();
         self.watch_resident(now);
+        self.shared.forest.lend(self.shared.governor.memory.total());
+        self.report_logs();
         let planner = self.planner.try_lock();
         let is_due = |planner: MutexGuard<'_, Planner>| {
-            planner.is_due(now, self.has_rested(now))
+            planner.is_due(now, self.shared.governor.is_idle(now))
                 || (planner.adopt_at.is_none() && self.has_news_of_space(&planner))
         };
         if planner.is_some_and(is_due) {
@@ -115,7 +147,7 @@ impl Maintenance {
         let level = self.shared.space.level();
         (level.is_low() && !planner.level.is_low())
             || (level.is_short() && !(planner.level.is_short() && self.shared.space.is_exhausted()))
-            || self.throttle.lock().space > 0.0
+            || self.shared.governor.behind(Backlog::Space).lag > 0.0
     }
 
     pub fn poke(self: &Arc<Self>) {
@@ -131,7 +163,8 @@ impl Maintenance {
     /// Tells the planner what has changed, and starts the jobs that it asks for.
     fn plan(self: &Arc<Self>, mut planner: MutexGuard<'_, Planner>) {
         let now = self.shared.now();
-        let is_idle = self.has_rested(now);
+        let is_idle = self.shared.governor.is_idle(now);
+        self.shared.space.note_data(planner.data());
         planner.saw(self.shared.space.look(), now);
         self.adopt_shards(&mut planner, now);
 
@@ -154,10 +187,17 @@ impl Maintenance {
         let needs_checkpoint = self.shared.needs_checkpoint_for_room();
         let space_pressure = self.judge_space(&planner, needs_checkpoint, now);
         *self.overfull.lock() = planner.flushes.overfull(planner.budget);
-        let mut throttle = self.throttle.lock();
-        (throttle.merges, throttle.stuck) = (planner.merge_pressure(now), planner.flushes.damaged);
-        throttle.space = space_pressure;
-        drop((throttle, planner));
+        let (governor, lag) =
+            (&self.shared.governor, if planner.level.is_low() { 1.0 } else { 0.0 });
+        governor.report(Backlog::Space, Behind { lag, pressure: space_pressure });
+        governor.report(Backlog::Merges, planner.merges_behind(now));
+        let mut planned = self.planned.lock();
+        let room = self.shared.forest.memory().min(planner.level.spare().bytes);
+        let (due_at, stuck) =
+            (self.shared.forest.log_growth() + room / PLAN_GROWTH, planner.flushes.damaged);
+        *planned = Planned { due_at, stuck, limit, least_lag: planner.least_lag(), ..*planned };
+        drop((planned, planner));
+        self.report_logs();
 
         if needs_checkpoint {
             self.checkpointer.tick();
@@ -165,12 +205,7 @@ impl Maintenance {
         for job in jobs {
             self.spawn(Pool::Background, move |this| this.run_job(job));
         }
-        self.rebalance();
-    }
-
-    /// Gives the cache what the logs and the memory account leave of the budget.
-    fn rebalance(&self) {
-        self.shared.forest.rebalance_beside(self.shared.governor.memory.total());
+        self.shared.forest.rebalance();
     }
 
     /// Gives the pressure that a low disk puts on commits. They slow down while there is work that

@@ -7,10 +7,10 @@ use std::time::Duration;
 use super::compact::{Compaction, Progress};
 use super::flushes::Flushes;
 use super::merges::Merges;
-use super::pace::{Rest, pressure};
 use super::policy::Budget;
 use super::reviews::{self, Findings, Reviews, Tolerance, Verdict};
 use super::stats::Tally;
+use crate::governor::{Behind, ramp};
 use crate::space::{Booking, Level, NoRoom, Room, SpaceGuard};
 use crate::tree::{Merge, Status, TableSet, Unreviewed};
 use crate::{Error, Seq, ShardId};
@@ -21,16 +21,15 @@ const LONGEST_CLOSING: Duration = Duration::from_secs(10);
 /// Merges get one more worker for each such time that the next of them has waited.
 const WAIT_PER_WORKER: Duration = Duration::from_millis(500);
 
-/// A merge that is on time rests this many times as long as it works, so that it takes a steady
-/// share of the disk and not all of it in bursts. The rest is gone once four workers have joined.
-const MERGE_REST: f64 = 2.0;
-
-/// Merges give way to a congested disk until they are this late, which is short of [`TOO_LATE_MS`].
-const MOST_GIVEN_WAY: Duration = Duration::from_secs(7);
-
-/// Commits slow down as merges fall behind: by a shard's runs, and by seconds of waiting.
+/// Merges fall behind by a shard's runs, and by their wait. They speed up through the first range of
+/// each, and then commits slow down through the second.
+const DEEP: Range<u64> = 18..26;
+const LATE_MS: Range<u64> = 0..8_000;
 const TOO_DEEP: Range<u64> = 26..52;
 const TOO_LATE_MS: Range<u64> = 10_000..40_000;
+
+/// The least lag of flushes and merges while a caller waits for a compaction.
+const COMPACTION_LAG: f64 = 0.5;
 
 /// Under load, a review is followed by this many times its length of rest.
 const REVIEW_REST: u32 = 30;
@@ -76,7 +75,7 @@ pub(super) struct Closing {
 
 pub(super) enum Job {
     Flush(ShardId, Seq, Booking),
-    Merge(ShardId, Merge, Rest),
+    Merge(ShardId, Merge),
     Review(ShardId, Unreviewed),
 }
 
@@ -133,6 +132,12 @@ impl Planner {
             || self.merges.has_waiting()
     }
 
+    /// About what the tables and logs take on the disk.
+    pub fn data(&self) -> Room {
+        self.merges.room
+            + Room { bytes: self.flushes.backlog(), files: self.reviews.shards() as u64 }
+    }
+
     /// Takes in a new look at the disk.
     pub fn saw(&mut self, level: Level, now: Duration) {
         self.level = level;
@@ -181,10 +186,17 @@ impl Planner {
         self.tally.grew(shard, grown, now);
     }
 
-    /// From 0 to 1: how far merges are behind.
-    pub fn merge_pressure(&self, now: Duration) -> f64 {
+    pub fn merges_behind(&self, now: Duration) -> Behind {
         let late_ms = self.merges.lateness(now).unwrap_or_default().as_millis() as u64;
-        pressure(self.merges.deepest() as u64, TOO_DEEP).max(pressure(late_ms, TOO_LATE_MS))
+        let deepest = self.merges.deepest() as u64;
+        Behind {
+            lag: ramp(deepest, DEEP).max(ramp(late_ms, LATE_MS)).max(self.least_lag()),
+            pressure: ramp(deepest, TOO_DEEP).max(ramp(late_ms, TOO_LATE_MS)),
+        }
+    }
+
+    pub fn least_lag(&self) -> f64 {
+        if self.compactions.is_empty() { 0.0 } else { COMPACTION_LAG }
     }
 
     /// Chooses logs to flush, until the rest weigh at most `limit`.
@@ -233,7 +245,7 @@ impl Planner {
         hurry: bool,
         now: Duration,
     ) -> Result<Option<Job>, NoRoom> {
-        let behind = pressure(self.flushes.backlog(), late);
+        let behind = ramp(self.flushes.backlog(), late);
         let flushers =
             if hurry { usize::MAX } else { 4 + (behind * self.most.flushes as f64) as usize };
         while self.running.flushes < flushers.min(self.most.flushes)
@@ -286,11 +298,7 @@ impl Planner {
                 continue;
             };
             self.running.merges += 1;
-            let rest = (!hurry && !is_deep).then(|| Rest {
-                share: (MERGE_REST - late / 2.0).max(0.0),
-                gives_way_until: now + MOST_GIVEN_WAY.saturating_sub(lateness),
-            });
-            return Some(Job::Merge(shard, merge, rest.unwrap_or_default()));
+            return Some(Job::Merge(shard, merge));
         }
         None
     }
@@ -301,7 +309,19 @@ impl Planner {
         if self.running.reviews >= reviewers {
             return None;
         }
-        let (shard, flushed) = self.reviews.next(now, is_urgent)?;
+        let (shard, flushed) = loop {
+            let (shard, flushed) = self.reviews.next(now, is_urgent)?;
+            if is_urgent
+                || reviews::is_worth_it_under_load(
+                    self.merges.table_bytes(shard),
+                    self.flushes.weight(shard),
+                )
+            {
+                break (shard, flushed);
+            }
+            self.reviews.give_back(shard, flushed);
+            self.reviews.changed(shard, now);
+        };
         self.running.reviews += 1;
         Some(Job::Review(shard, flushed))
     }
@@ -336,7 +356,7 @@ impl Planner {
         (started, now): (Duration, Duration),
         is_idle: bool,
     ) {
-        self.next_review = now + (now - started) * REVIEW_REST;
+        self.next_review = now + now.saturating_sub(started) * REVIEW_REST;
         match self.reviews.judge(shard, findings, self.budget.least_garbage(), is_idle) {
             Verdict::Leave => {}
             Verdict::Flush => {

@@ -59,7 +59,7 @@ impl Maintenance {
         {
             last_trim.store(now.as_micros() as u64, Ordering::Relaxed);
             self.spawn(Pool::Background, |this| {
-                this.rebalance();
+                this.shared.forest.rebalance();
                 trim_heap();
             });
         }

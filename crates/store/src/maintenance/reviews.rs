@@ -22,6 +22,12 @@ const GARBAGE_UNDER_LOAD: f64 = 0.42;
 /// On a tight disk the share falls, but no further than this. Less would cost too many writes.
 const LEAST_GARBAGE: f64 = 1.0 / 32.0;
 
+/// Whether a shard's tables are enough of it to hold what is acted on under load. Garbage in its log
+/// goes with the next flush anyway, and finding it would take an index of the whole log.
+pub(super) fn is_worth_it_under_load(table_bytes: u64, log_bytes: u64) -> bool {
+    table_bytes as f64 > GARBAGE_UNDER_LOAD * (table_bytes + log_bytes) as f64
+}
+
 /// How much waste a shard may keep, as shares of its bytes and of its files.
 #[derive(Clone, Copy)]
 pub(super) struct Tolerance {

@@ -100,7 +100,6 @@ impl Store {
     pub fn storage_stats(&self) -> StorageStats {
         let (core, forest) = (&self.core, &self.core.forest);
         let (planner, now) = (core.maintenance.planner.lock(), core.now());
-        let throttle = core.maintenance.throttle.lock();
         let tally = planner.tally.clone();
         let mut stats = StorageStats {
             log_memory: forest.log_memory(),
@@ -113,11 +112,11 @@ impl Store {
             expired_bytes: tally.expired_bytes,
             failures: tally.failures,
             debt_bytes: planner.merges.debt,
-            pressure: throttle.pressure(forest),
-            held: throttle.held,
+            pressure: core.governor.pressure(),
+            held: core.governor.held(),
             ..StorageStats::default()
         };
-        drop((throttle, planner));
+        drop(planner);
 
         let catalog = core.ledger.lock().catalog.clone();
         let mut shards = Vec::new();

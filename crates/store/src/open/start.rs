@@ -36,7 +36,7 @@ impl Opening {
         let Layout { manifest, checkpointed, catalog, unreturned, .. } = layout;
         let info = tail.saved.overview.info;
         let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes);
-        let governor = Governor::new(options.memory, started);
+        let governor = Governor::new(options.memory, env.scheduler.cores(), started);
         let logs = ShardLogs::new(
             files.clone(),
             info.shards,

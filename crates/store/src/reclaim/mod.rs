@@ -13,16 +13,14 @@ use parking_lot::Mutex;
 pub(crate) use retained::{Garbage, Held, Retained};
 
 use self::removals::Removals;
+use crate::disk::STEP_BYTES;
 use crate::env::Pool;
-use crate::format::Extent;
 use crate::format::manifest::Manifest;
 use crate::format::record::Place;
-use crate::governor::Retry;
+use crate::format::{Extent, Name};
+use crate::governor::{Backlog, Retry};
 use crate::shared::{Part, Published, Shared};
 use crate::{Result, ShardId};
-
-/// How often pins and history are looked at.
-pub(crate) const RECLAIM_GAP: Duration = Duration::from_secs(1);
 
 /// Trees that recovery pointed at copies in the commit log, and where the same bytes are once a
 /// checkpoint has reached the index given.
@@ -39,8 +37,6 @@ pub(crate) struct Reclaimer {
 
 #[derive(Default)]
 struct Schedule {
-    /// What the last checkpoint's syncs were spread over.
-    spread: Duration,
     retry: Retry,
     last_roll: Duration,
 }
@@ -54,7 +50,8 @@ impl Part for Reclaimer {
 impl Reclaimer {
     pub fn new(shared: Arc<Shared>, retained: Retained, relocations: Relocations) -> Arc<Self> {
         let (retained, relocations) = (Mutex::new(retained), Mutex::new(relocations));
-        let (removals, schedule) = Default::default();
+        let schedule = Mutex::new(Schedule { last_roll: shared.now(), ..Schedule::default() });
+        let removals = Mutex::default();
         Arc::new(Self { shared, retained, removals, relocations, schedule })
     }
 
@@ -81,34 +78,32 @@ impl Reclaimer {
         Some(now) >= self.schedule.lock().retry.due
     }
 
-    pub fn spread(&self) -> Duration {
-        self.schedule.lock().spread
-    }
-
-    pub fn set_spread(&self, spread: Duration) {
-        self.schedule.lock().spread = spread;
-    }
-
-    /// A reader that ends frees as many files as a checkpoint does, so they get as long to go.
-    pub fn removal_spread(&self) -> Duration {
-        self.spread().max(RECLAIM_GAP)
-    }
-
     /// Has the spare segments made, now that the log has moved on from the one that ends at `end`.
     pub fn prepare_segments(self: &Arc<Self>, end: Place) {
         let now = self.shared.now();
         let took = now.saturating_sub(std::mem::replace(&mut self.schedule.lock().last_roll, now));
         let rate = (end.offset as f64 / took.as_secs_f64().max(0.001)) as u64;
         self.spawn(Pool::Checkpoint, move |this| {
+            // The segment in use lasts about this long, and then a record needs the new one. So
+            // the zeros are unpaced by a third of that time, and the rest is left a hole at two thirds.
+            let in_use = this.shared.segments.name(end.segment + 1).map_or(0, Name::segment_size);
+            let (life, pacer) =
+                (in_use as f64 / rate.max(1) as f64, this.shared.pacer(Backlog::Replay));
+            let has_time = || {
+                let thirds = 3.0 * (this.shared.now() - now).as_secs_f64() / life.max(0.001);
+                pacer.lag.set(thirds.min(1.0));
+                pacer.step(STEP_BYTES);
+                thirds < 2.0
+            };
             // Without it, the record that needs the segment makes a plain one.
             if !this.shared.space.look().is_short()
-                && let Err(error) = this.shared.segments.prepare(end.segment + 1, rate)
+                && let Err(error) = this.shared.segments.prepare(end.segment + 1, rate, has_time)
             {
                 tracing::warn!(%error, "could not prepare the next commit-log segment");
             }
             // The oldest segment may expire now, and be the next spare.
             if !this.retained.is_locked() {
-                this.run(this.removal_spread());
+                this.run(false);
             }
         });
     }
@@ -121,11 +116,11 @@ impl Reclaimer {
         while is_due() && self.shared.logs.cancel_a_booking() {}
     }
 
-    /// The files that this frees go within `spread`, or at once on a low disk.
-    pub fn run(self: &Arc<Self>, spread: Duration) {
+    /// The files that this frees go soon, or at once in a `hurry` or on a low disk.
+    pub fn run(self: &Arc<Self>, hurry: bool) {
         // First, since it may leave the disk no longer full, and so save the history and the pins.
         self.cancel_bookings();
-        let result = self.try_reclaim(spread);
+        let result = self.try_reclaim(hurry);
         self.retained.lock().garbage.iter_mut().for_each(|held| held.uncount(&self.shared.space));
         self.schedule.lock().retry.ended(result.is_ok(), self.shared.now());
         if let Err(error) = result {
@@ -133,15 +128,18 @@ impl Reclaimer {
         }
     }
 
-    fn try_reclaim(self: &Arc<Self>, spread: Duration) -> Result<()> {
+    fn try_reclaim(self: &Arc<Self>, hurry: bool) -> Result<()> {
         let mut retained = self.retained.lock();
         let total = self.shared.files.space()?.total;
-        let (history_cap, pin_cap, spread) = match self.shared.space.is_full() {
-            true => (0, 0, Duration::ZERO),
+        let (history_cap, pin_cap, hurry) = match self.shared.space.is_full() {
+            true => (0, 0, true),
             false => (
-                self.shared.options.history_bytes(total),
+                self.shared
+                    .space
+                    .level()
+                    .affordable_history(self.shared.options.history_bytes(total)),
                 self.shared.options.pin_cap.unwrap_or(total / 10),
-                if self.shared.space.level().is_low() { Duration::ZERO } else { spread },
+                hurry || self.shared.space.level().is_low(),
             ),
         };
         let mut force = false;
@@ -150,7 +148,7 @@ impl Reclaimer {
             let mut held = self.expire_history(&mut retained, history_cap)?;
             let dead = retained
                 .take_dead(&self.shared.files, self.shared.first_index.load(Ordering::SeqCst))?;
-            self.remove(dead, spread)?;
+            self.remove(dead, hurry)?;
             held.pins = retained.manifests.range(..retained.current).count();
             let pinned = retained.garbage.iter().filter(|file| retained.is_pinned(file));
             held.pinned_bytes += manifest_bytes + pinned.map(|file| file.size).sum::<u64>();

@@ -24,6 +24,8 @@ pub(crate) struct Level {
     pub(super) dead: Room,
     /// What the next checkpoint may write.
     pub(super) checkpoint: Room,
+    /// The store's own tables and logs. The disk may hold much else.
+    pub(super) data: Room,
 }
 
 /// What to do about a request for room.
@@ -103,12 +105,18 @@ impl Level {
         (1.0 - bytes.min(files)).max(0.0)
     }
 
-    /// The share of the bytes in use, and of the files, that the disk can afford as garbage.
+    /// The share of the store's bytes, and of its files, that the disk can afford as garbage.
     ///
     /// It is twice the spare room, since the average shard is halfway to its next merge. If all
     /// reach it together, the spare room falls as their garbage grows, and a third is left.
     pub fn affordable_garbage(&self) -> [f64; 2] {
-        ((self.settled() - self.floor()) * 2).shares_of(self.total() - self.free())
+        ((self.settled() - self.floor()) * 2).shares_of(self.data)
+    }
+
+    /// What history may take of its `cap`. It gives way over the last half floor, before puts do.
+    pub fn affordable_history(&self, cap: u64) -> u64 {
+        let [share, _] = ((self.settled() - self.floor()) * 2).shares_of(self.floor());
+        if share >= 1.0 { cap } else { (cap as f64 * share) as u64 }
     }
 
     /// Whether a checkpoint should free `commit_log` bytes and the dead files without delay.
@@ -174,5 +182,20 @@ impl Level {
         } else {
             Answer::Wait
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_data_on_the_disk_counts_only_by_the_room_that_it_takes() {
+        let space = Space { total: 1000 << 30, free: 12 << 30, ..Space::default() };
+        let affordable = |bytes| {
+            let data = Room { bytes, files: 1 };
+            Level { space, has_reserve: true, data, ..Level::default() }.affordable_garbage()[0]
+        };
+        assert_eq!([affordable(10 << 30), affordable(800 << 30)], [2.0, 0.025]);
     }
 }

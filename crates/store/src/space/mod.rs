@@ -162,6 +162,11 @@ impl SpaceGuard {
         self.level.lock().checkpoint = Room::file(2 * page_bytes) + Room::file(1);
     }
 
+    /// Says how much the store's tables and logs take.
+    pub fn note_data(&self, data: Room) {
+        self.level.lock().data = data;
+    }
+
     /// Says that reclaiming cannot lift the disk above the floor. It holds until the disk is.
     pub fn note_exhausted(&self) {
         self.is_exhausted.store(true, Ordering::Relaxed);

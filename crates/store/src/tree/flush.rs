@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::cover::Cover;
 use super::merged::{Merged, Source};
-use super::output::{Input, discard};
+use super::output::{Input, Ticker, discard};
 use super::sorted::Sorted;
 use super::{Forest, Output, TableSet, Tree};
 use crate::table::{Direction, Span, TableMeta};
@@ -30,7 +30,7 @@ impl Tree {
     pub(crate) fn flush(&self, forest: &Forest, seq: Seq, output: &Output<'_>) -> Result<Flushed> {
         let view = self.bulk_view(forest)?;
         let log = view.memtable.read().log.slice(0..=seq);
-        let (sorted, ranges) = Sorted::of(&log);
+        let (sorted, ranges) = Sorted::of(&log, &Ticker::new(&|| (output.pause)(0)));
         let sorted: Box<dyn Source> = Box::new(sorted);
         let is_oldest = view.tables.depth() == 0;
         let mut input = Input {

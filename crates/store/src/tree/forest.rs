@@ -17,6 +17,8 @@ pub struct Forest {
     memory: u64,
     /// The part of `memory` that is left unspent, for what the process takes uncounted.
     withheld: AtomicU64,
+    /// The part that is held elsewhere, and comes out of the cache.
+    lent: AtomicU64,
     cache: Cache,
     recall: Recall,
     /// Bytes in all memtables. The cache has the rest of the budget.
@@ -42,6 +44,7 @@ impl Forest {
             files,
             memory,
             withheld: 0.into(),
+            lent: 0.into(),
             cache,
             recall: Recall::new(memory / 6),
             logs: Arc::default(),
@@ -79,6 +82,11 @@ impl Forest {
         self.withheld.store(bytes, Ordering::Relaxed);
     }
 
+    /// Likewise.
+    pub(crate) fn lend(&self, bytes: u64) {
+        self.lent.store(bytes, Ordering::Relaxed);
+    }
+
     pub(crate) fn log_growth(&self) -> u64 {
         self.growth.load(Ordering::Relaxed)
     }
@@ -93,13 +101,11 @@ impl Forest {
 
     /// Gives the cache what the logs leave of the budget. It may evict, so `append` never calls it.
     pub(crate) fn rebalance(&self) {
-        self.rebalance_beside(0);
-    }
-
-    /// The same, when `others` bytes of the budget are held elsewhere.
-    pub(crate) fn rebalance_beside(&self, others: u64) {
         let slack = self.memory / 64;
-        let taken = self.log_memory() + self.recall.memory() + self.withheld() + others;
+        let taken = self.log_memory()
+            + self.recall.memory()
+            + self.withheld()
+            + self.lent.load(Ordering::Relaxed);
         let left = self.memory.saturating_sub(taken + slack);
         self.cache.resize(left.max(self.memory / 8), slack);
     }

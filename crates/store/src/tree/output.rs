@@ -1,5 +1,6 @@
 //! Writes merged keys and range deletes out as tables, for both flushes and merges.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::Forest;
@@ -10,7 +11,7 @@ use crate::table::{Edge, Span, Step, TableMeta, Writer};
 use crate::{Error, Result, ShardId};
 
 /// Bytes of input from one pause to the next.
-const STRETCH: u64 = 256 << 10;
+const STRETCH: u64 = 32 << 10;
 
 /// How to write tables.
 pub(crate) struct Output<'a> {
@@ -20,12 +21,31 @@ pub(crate) struct Output<'a> {
     pub table_bytes: u64,
     /// The size at which a data block ends.
     pub block_bytes: usize,
-    /// Called after each stretch of work, so that its caller can pace it.
-    pub pause: &'a dyn Fn(),
+    /// Hears of the bytes of each stretch of work, so that its caller can pace it.
+    pub pause: &'a dyn Fn(u64),
     /// Hears the size of each finished table. An error abandons the work.
     pub wrote: &'a dyn Fn(u64) -> Result<()>,
     /// Set from outside to abandon the work.
     pub cancelled: &'a AtomicBool,
+}
+
+/// Calls a pause once in many small steps, each of a cache miss or less.
+pub(super) struct Ticker<'a> {
+    pause: &'a dyn Fn(),
+    steps: Cell<u32>,
+}
+
+impl<'a> Ticker<'a> {
+    pub fn new(pause: &'a dyn Fn()) -> Self {
+        Self { pause, steps: Cell::new(0) }
+    }
+
+    pub fn tick(&self) {
+        self.steps.set(self.steps.get().wrapping_add(1));
+        if self.steps.get().is_multiple_of(2048) {
+            (self.pause)();
+        }
+    }
 }
 
 /// What a flush or a merge reads.
@@ -94,7 +114,7 @@ impl Output<'_> {
             }
             let size = (key.len() + record.value.map_or(0, <[u8]>::len)) as u64;
             if taken % STRETCH + size >= STRETCH {
-                (self.pause)();
+                (self.pause)(size.max(STRETCH));
             }
             taken += size;
             input.keys.advance(piece)?;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use super::log::{Log, Place};
 use super::merged::Source;
 use super::order;
+use super::output::Ticker;
 use crate::format::entry::LoggedOp;
 use crate::table::{Edge, Moment, Ranges, Record, Step, shared_prefix};
 
@@ -40,10 +41,11 @@ fn digest(key: &[u8], shared: usize) -> [u64; 3] {
 
 impl<'a> Sorted<'a> {
     /// Also gives all the log's range deletes.
-    pub fn of(log: &'a Log) -> (Self, Ranges) {
-        let (mut slots, ranges) = gather(log);
+    pub fn of(log: &'a Log, ticker: &Ticker<'_>) -> (Self, Ranges) {
+        let (mut slots, ranges) = gather(log, ticker);
         let key = |slot: &Slot| log.key(slot.place);
         slots.sort_unstable_by(|left, right| {
+            ticker.tick();
             let by_key = left.digest.cmp(&right.digest).then_with(|| key(left).cmp(key(right)));
             by_key.then_with(|| right.place.cmp(&left.place))
         });
@@ -53,11 +55,12 @@ impl<'a> Sorted<'a> {
     }
 }
 
-fn gather(log: &Log) -> (Vec<Slot>, Ranges) {
+fn gather(log: &Log, ticker: &Ticker<'_>) -> (Vec<Slot>, Ranges) {
     let (mut slots, mut ranges) = (Vec::new(), Vec::new());
     // The slots before `stale` were made while the shared prefix seemed longer.
     let (mut shared, mut stale): (Option<&[u8]>, usize) = (None, 0);
     for logged in log.all_ops() {
+        ticker.tick();
         let (key, value) = match logged.op {
             LoggedOp::Put { key, value } => (key, value),
             LoggedOp::Delete { key } => (key, &[][..]),

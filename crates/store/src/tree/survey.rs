@@ -4,11 +4,14 @@
 //! overwrite leaves no tombstone at all. So the survey picks bytes of the shard at even steps, and
 //! asks of each whether the version that it belongs to is still the current one.
 
+use super::index::Need;
 use super::log::Place;
+use super::memtable::indexed;
+use super::output::Ticker;
 use super::read::View;
 use super::{Forest, Tree};
 use crate::format::entry::LoggedOp;
-use crate::table::{Step, TableMeta, key_hash};
+use crate::table::{Access, Step, TableMeta, key_hash};
 use crate::{Result, Seq};
 
 /// Samples in a round. One round is enough to clear a shard that has next to no garbage.
@@ -61,18 +64,21 @@ impl Unreviewed {
 
 impl Tree {
     /// Surveys the shard, unless its log and the `flushed` history cannot have turned `enough`
-    /// bytes of it into garbage. `enough` is given the shard's size.
+    /// bytes of it into garbage. `enough` is given the shard's size, and `pause` paces the work.
     pub(crate) fn survey(
         &self,
         forest: &Forest,
         flushed: Unreviewed,
         enough: impl Fn(u64) -> u64,
+        pause: &dyn Fn(),
     ) -> Result<Option<Survey>> {
         self.state.read().memtable.write().is_changed = false;
         let view = self.bulk_view(forest)?;
         let log = view.memtable.read().log.slice(0..=Seq::MAX);
         let (mut changes, mut log_bytes) = (flushed, 0);
+        let ticker = Ticker::new(pause);
         for logged in log.all_ops() {
+            ticker.tick();
             let size = op_bytes(logged.op);
             log_bytes += size;
             let has_ranges = matches!(logged.op, LoggedOp::DeleteRange { .. });
@@ -86,6 +92,11 @@ impl Tree {
             return Ok(None);
         }
 
+        // The first read would index the whole log at once.
+        let quick = (self.shard, Access::Memory);
+        while indexed(&view.memtable, forest, quick, log.last_seq(), Need::Points).is_err() {
+            pause();
+        }
         let (mut dead, mut taken) = (0, 0);
         let first = ROUND * (bytes / 10 / enough(bytes).max(1)).clamp(1, FINEST);
         while taken < first * ROUNDS && (taken != first || dead > 0) {
@@ -102,6 +113,7 @@ impl Tree {
                     Some(offset) => {
                         while let Some(early) = ops.next_if(|it| passed + op_bytes(it.op) <= offset)
                         {
+                            ticker.tick();
                             passed += op_bytes(early.op);
                         }
                         match ops.peek().map(|logged| (logged.op, logged.moment.seq)) {
@@ -113,6 +125,7 @@ impl Tree {
                     }
                 };
                 dead += u64::from(!is_live);
+                pause();
             }
             taken += ROUND;
         }

@@ -137,7 +137,7 @@ impl Rig {
             next_id: &|| self.ids.replace(self.ids.get() + 1),
             table_bytes: self.table_bytes,
             block_bytes: 128,
-            pause: &|| {},
+            pause: &|_| {},
             wrote: &|_| Ok(()),
             cancelled: &AtomicBool::new(false),
         })
@@ -581,7 +581,8 @@ fn a_survey_finds_garbage_of_every_kind() {
         rig.commit(&put(0..2000));
         rig.flush(1);
         rig.commit(&[change]);
-        let survey = rig.tree.survey(&rig.forest, Unreviewed::default(), |_| 0).unwrap().unwrap();
+        let survey =
+            rig.tree.survey(&rig.forest, Unreviewed::default(), |_| 0, &|| {}).unwrap().unwrap();
         survey.garbage as f64 / rig.tree.tables().0.bytes() as f64
     };
     let range = |age| Change::DeleteRange { start: 0, end: Some(1000), age };

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use shardroot_sim::{Call, CallKind, Fault, Rig, Survival};
 use shardroot_store::format::Name;
 use shardroot_store::observer::Observer;
-use shardroot_store::{Commit, Options};
+use shardroot_store::{Cause, Commit, CommitError, Options};
 
 use crate::{on_commit_log, on_log, roomy_options, strike_once};
 
@@ -139,4 +139,25 @@ fn a_log_that_could_not_be_sent_early_is_written_again() {
     rig.power_loss(Survival::Nothing);
     rig.recover();
     assert_eq!(rig.store().head().seq, 500);
+}
+
+#[test]
+fn while_checkpoints_fail_commits_stop_at_a_bound_on_replay_and_then_resume() {
+    const BOUND: u64 = 1 << 20;
+    let options = Options { checkpoint_bytes: BOUND, ..roomy_options(4, 1 << 20) };
+    let rig = Rig::opened(1, options);
+    rig.process.set_hook(|call| match (call.kind, call.name()) {
+        (CallKind::Write, Some(Name::Pages(_))) => Fault::Fail,
+        _ => Fault::None,
+    });
+    let put = |key: u32| rig.store().commit(Commit::new().put(0, key.to_string(), vec![0; 50_000]));
+    let refusal = (0..200).find_map(|key| put(key).err());
+    assert!(matches!(refusal, Some(CommitError::Refused(Cause::Overloaded, _))), "{refusal:?}");
+    let replay = rig.store().stats().replay_bytes;
+    assert!((3 * BOUND..4 * BOUND).contains(&replay), "{replay}");
+    rig.store().commit(Commit::new().delete(0, "0")).unwrap();
+
+    rig.process.set_hook(|_| Fault::None);
+    rig.world.run_for(Duration::from_secs(31));
+    put(0).unwrap();
 }

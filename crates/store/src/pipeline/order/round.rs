@@ -189,6 +189,12 @@ impl<'a> Round<'a> {
                 "the disk is full; delete data or free space, and commits resume",
             );
         }
+        if !encoded.only_deletes && core.governor.refuses() {
+            core.emit(Event::Full);
+            let message = "checkpoints keep failing, and a restart could not replay more; \
+                           the node's log says why, and commits resume once one succeeds";
+            return refuse(Cause::Overloaded, message);
+        }
         if let Some(shard) =
             self.overfull.iter().find(|&&shard| encoded.shards().any(|it| it == shard))
         {
