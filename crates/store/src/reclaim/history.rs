@@ -80,15 +80,12 @@ impl Reclaimer {
             overdue.drain(..).for_each(|name| retained.keep_for_readers(name));
         }
 
-        // Only commits fill a segment, so without them the last one would never expire.
+        // Only commits fill a segment, so without them the last one would never expire. Nor can a
+        // low disk wait for that, since a few records may hold large logs.
         let logs = retained.history_logs(first_index());
         let is_over = kept_bytes + logs > allowed.bytes || allowed.is_past(current.head.seq);
-        if kept.is_empty()
-            && logs > 0
-            && is_over
-            && self.shared.is_idle()
-            && !self.shared.is_closing()
-        {
+        let cannot_wait = self.shared.is_idle() || self.shared.space.level().is_low();
+        if kept.is_empty() && logs > 0 && is_over && cannot_wait && !self.shared.is_closing() {
             self.end_segment()?;
         }
         Ok(Held { history_bytes: kept_bytes + logs, pinned_bytes: size_of_all(&overdue), pins: 0 })
