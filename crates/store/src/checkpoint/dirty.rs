@@ -22,6 +22,10 @@ use crate::shared::Part;
 /// Each dirty log gets a turn this often. A page that is not used for a second or two can be
 /// next in line for reclaim.
 const ROUND: Duration = Duration::from_millis(500);
+/// Pages move toward reclaim only as the kernel scans others. So a log's turn marks its pages only
+/// if this much was scanned since they were last marked. Far more than this is scanned before a
+/// page's time comes, even in a small cache.
+const MARK_GAP: u64 = 16 << 20;
 /// A round is made in slices of this many shards, which take a few hundred microseconds.
 const SLICE_SHARDS: usize = 64;
 /// The gap between slices. Its least bounds what a round costs in a large store.
@@ -53,6 +57,7 @@ impl Checkpointer {
 
     fn tend_logs(&self, shards: usize) {
         let (mut room, books) = (SLICE_BYTES, self.should_book());
+        let scanned = self.shared.files.disk().cache_scanned();
         for _ in 0..shards {
             for mut log in self.shared.logs.next_dirty() {
                 let size = log.range.end;
@@ -61,7 +66,9 @@ impl Checkpointer {
                     self.shared.logs.book(&log, size + ahead);
                 }
                 room -= self.send_ripe(&mut log, room);
-                log.keep_cached();
+                if scanned.is_none_or(|scanned| scanned >= log.marked_at + MARK_GAP) {
+                    self.shared.logs.keep_cached(&log, scanned.unwrap_or(0));
+                }
             }
             if room == 0 {
                 break;

@@ -370,6 +370,11 @@ impl Handle {
         self.file.uncache();
     }
 
+    /// See [`File::bypass_cache`].
+    pub fn bypass_cache(&self) {
+        self.file.bypass_cache();
+    }
+
     /// See [`File::keep_cached`].
     pub fn keep_cached(&self, range: Range<u64>) {
         self.file.keep_cached(range);

@@ -58,6 +58,11 @@ pub trait Disk: Send + Sync {
     }
     /// The file system's size and free space.
     fn space(&self) -> io::Result<Space>;
+    /// How many bytes of cached files the kernel has looked at for memory to take, since it
+    /// started. `None` if it does not say.
+    fn cache_scanned(&self) -> Option<u64> {
+        None
+    }
     /// Ties this disk, for good, to the directory that is now at its location. Once the location
     /// leads elsewhere, this and every change fail. A directory that is unfit for a store, or lost
     /// in that way, gives [`InvalidInput`](io::ErrorKind::InvalidInput).
@@ -117,6 +122,9 @@ pub trait File: Send + Sync {
     fn book(&self, _size: u64) {}
     /// Hints that the file's clean pages need not stay cached.
     fn uncache(&self);
+    /// Hints that writes should go straight to the device. From then on, their offsets, lengths and
+    /// addresses must be multiples of [`PAGE`].
+    fn bypass_cache(&self) {}
     /// Hints that the pages of `range` are in use, so that memory is taken from others first.
     fn keep_cached(&self, _range: Range<u64>) {}
     /// Locks or unlocks a byte range for this handle, without waiting. False if another handle's

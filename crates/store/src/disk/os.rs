@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
@@ -225,6 +225,20 @@ impl Disk for OsDisk {
         })
     }
 
+    fn cache_scanned(&self) -> Option<u64> {
+        /// The kernel prints all its counters for each look, so an answer is kept this long.
+        const KEPT: Duration = Duration::from_millis(100);
+        static LAST: Mutex<Option<(Instant, Option<u64>)>> = Mutex::new(None);
+        let look = || {
+            let counters = fs::read_to_string("/proc/vmstat").ok()?;
+            let pages = counters.lines().find_map(|line| line.strip_prefix("pgscan_file "))?;
+            Some(pages.parse::<u64>().ok()? * rustix::param::page_size() as u64)
+        };
+        let mut last = LAST.lock();
+        last.take_if(|(at, _)| at.elapsed() > KEPT);
+        last.get_or_insert_with(|| (Instant::now(), look())).1
+    }
+
     fn claim(&self) -> io::Result<()> {
         if let Some(claim) = self.claim.get() {
             return claim.check();
@@ -328,6 +342,11 @@ impl File for OsFile {
         let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
     }
 
+    fn bypass_cache(&self) {
+        // Only a hint: nothing depends on it.
+        let _ = rustix::fs::fcntl_setfl(&self.file, OFlags::DIRECT);
+    }
+
     /// Linux counts a read as a use of a page, but not a write. Sending pages to `/dev/null` reads
     /// them without a copy.
     fn keep_cached(&self, mut range: Range<u64>) {
@@ -412,6 +431,11 @@ impl OsFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_kernel_says_how_much_it_has_scanned() {
+        assert!(OsDisk::new(".").cache_scanned().is_some());
+    }
 
     #[test]
     fn a_lock_ends_with_its_handle_even_if_a_child_has_the_descriptor() {

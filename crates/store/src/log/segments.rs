@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::reader::{list_segments, unbroken_end};
 use crate::Result;
-use crate::disk::{Files, Mode, STEP_BYTES};
+use crate::disk::{Files, Mode, PAGE, STEP_BYTES};
 use crate::format::record::ALIGN;
 use crate::format::{Dir, Name};
 
@@ -56,8 +56,10 @@ fn create(files: &Files, name: Name, prewrite: impl Fn() -> bool) -> Result<()> 
     files.remove(draft)?;
     let file = files.open(draft, Mode::Create)?;
     file.set_size(size)?;
-    let zeros = vec![0; STEP_BYTES.min(size) as usize];
-    for offset in (0..size).step_by(zeros.len()).take_while(|_| prewrite()) {
+    file.bypass_cache();
+    let room = vec![0u8; (STEP_BYTES + PAGE) as usize];
+    let zeros = &room[room.as_ptr().align_offset(PAGE as usize)..];
+    for offset in (0..size).step_by(STEP_BYTES as usize).take_while(|_| prewrite()) {
         let end = size.min(offset + STEP_BYTES);
         file.write(&zeros[..(end - offset) as usize], offset)?;
         file.write_back(offset..end)?;

@@ -81,6 +81,8 @@ struct OpenLog {
     unsent: Range<u64>,
     /// The size that space is booked for.
     booked: u64,
+    /// How much the kernel had scanned when those pages were last marked as in use.
+    marked_at: u64,
     /// Only the tail has one.
     window: Option<Arc<Window>>,
     recent: Recent,
@@ -298,6 +300,7 @@ impl ShardLogs {
             trusted_from,
             unsent: 0..0,
             booked: 0,
+            marked_at: 0,
             window: None,
             recent: Recent::default(),
             _counted: self.census.clone(),

@@ -19,14 +19,8 @@ pub(crate) struct Unsent {
     pub is_growing: bool,
     /// The size that space is booked for.
     pub booked: u64,
-}
-
-impl Unsent {
-    pub fn keep_cached(&self) {
-        if !self.range.is_empty() {
-            self.handle.keep_cached(self.range.clone());
-        }
-    }
+    /// See [`ShardLogs::keep_cached`].
+    pub marked_at: u64,
 }
 
 impl ShardLogs {
@@ -45,6 +39,7 @@ impl ShardLogs {
             handle: open.handle.clone(),
             range: open.unsent.clone(),
             booked: open.booked,
+            marked_at: open.marked_at,
             is_growing: log.tail.is_some_and(|tail| tail.first_seq == open.first_seq),
         };
         let files = log.handles.iter().filter(|open| !open.unsent.is_empty());
@@ -65,6 +60,14 @@ impl ShardLogs {
         range.start = end;
         self.note_sent(shard, first_seq, end);
         Ok(())
+    }
+
+    /// Marks a log's unsent pages as in use, now that the kernel has `scanned` so much.
+    pub fn keep_cached(&self, log: &Unsent, scanned: u64) {
+        if !log.range.is_empty() {
+            log.handle.keep_cached(log.range.clone());
+            self.if_open(log.shard, log.first_seq, |open| open.marked_at = scanned);
+        }
     }
 
     /// Notes that a log file's bytes below `end` have gone to the disk.
