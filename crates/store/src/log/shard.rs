@@ -21,6 +21,7 @@ use crate::disk::{Files, Handle, Mode};
 use crate::format::record::Placed;
 use crate::format::{Dir, Name};
 use crate::governor::Memory;
+use crate::prefetch::prefetch;
 use crate::{Result, Root, Seq, ShardId};
 
 /// Every shard's log, as far as batches have been written, saved or not.
@@ -135,8 +136,9 @@ impl ShardLogs {
     pub fn append<'a>(
         &self,
         batch: Range<Seq>,
-        parts: impl ExactSizeIterator<Item = (ShardId, &'a [u8], bool)>,
+        parts: impl ExactSizeIterator<Item = (ShardId, &'a [u8], bool)> + Clone,
     ) -> Appended {
+        prefetch_logs(parts.clone().map(|(shard, ..)| self.slot(shard)));
         let mut appended = Appended {
             placed: Vec::with_capacity(parts.len()),
             needs_names: false,
@@ -336,5 +338,15 @@ impl ShardLogs {
         }
         // Closing is a system call, so let go of the lock first.
         drop(holders);
+    }
+}
+
+/// Takes each step toward the logs' windows for all of them at once.
+fn prefetch_logs<'a>(slots: impl Iterator<Item = &'a Slot> + Clone) {
+    slots.clone().for_each(prefetch);
+    slots.clone().for_each(|slot| prefetch(slot.log.lock().handles.as_slice()));
+    for slot in slots {
+        let log = slot.log.lock();
+        log.handles.iter().filter_map(|open| open.window.as_deref()).for_each(prefetch);
     }
 }
