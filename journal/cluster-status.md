@@ -52,3 +52,11 @@ answer is right, after 5.5 to 6.4 s. Relays on machines of their own would have 
 
 Not built: asking only leaders, who know nothing of their followers' disks; and health by gossip, which is stale
 and gives each node work in proportion to the fleet.
+
+## A test that failed once on busy cores
+
+`a_large_cluster_is_surveyed_through_relays_and_dead_ones_hide_nothing` pauses a node, and at once requires that a relay does not hear
+from it. Sixty runs on four crowded cores all passed, so we looked for a race instead. `kill` only queues `SIGSTOP` for one thread, and the
+others run on until that one gets a core. On a machine with a load of 40, a node answered a request sent 1 ms after the signal in 2 of
+300 tries, and in 0 of 300 once we waited for the stop. The tests' `signal` now waits for every thread. The failed run's output was not
+kept, so this is the likely cause and not a proven one.

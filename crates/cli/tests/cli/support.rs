@@ -1,6 +1,7 @@
 //! Runs the binary: to its end, in the background, as a node or as a cluster.
 
 use std::ffi::OsStr;
+use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, ChildStdin, Command, ExitStatus, Stdio};
@@ -71,8 +72,17 @@ pub fn program(name: &str) -> Call {
 }
 
 /// Sends `signal` to a process that this test started.
+/// Sends a signal. A process goes on answering until the one thread that takes `STOP` gets a core, so
+/// after that signal this waits for all of its threads.
 pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    if signal == Signal::STOP {
+        eventually("a process stops", || {
+            let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+            let mut stats = threads.flat_map(|it| fs::read_to_string(it.path().join("stat")));
+            stats.all(|stat| stat.contains(") T ")).then_some(())
+        });
+    }
 }
 
 /// Polls until `check` gives something.
