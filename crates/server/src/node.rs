@@ -141,7 +141,7 @@ impl Node {
     pub async fn shutdown(self) {
         self.service.stopping.cancel();
         self.connections.close();
-        if timeout(DRAIN, self.service.queue.drained()).await.is_err() {
+        if timeout(DRAIN, self.service.drained()).await.is_err() {
             tracing::warn!("stopping with commits in flight: their callers will see unknown");
         }
         // Peers' streams and callers that have stopped reading never end by themselves.

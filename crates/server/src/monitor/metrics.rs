@@ -118,7 +118,7 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
         ("ready", "1 if it answers reads", flag(service.serving(&pb::Header::default()).is_ok())),
         ("leader", "1 if it takes commits", flag(info.role() == Role::Leader)),
         ("term", "Rises with each election", info.term as f64),
-        ("queue_ratio", "How full the queue of commits is", service.queue.fullness()),
+        ("queue_ratio", "How full the queue of commits is", service.queue_ratio()),
     ];
     gauges.extend(info.head.map(|head| ("seq", "The last saved commit", head.seq as f64)));
     let expiry = service.tls.as_ref().and_then(expiry);

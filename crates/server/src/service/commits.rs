@@ -7,15 +7,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
-use shardroot_store::{Cause, Commit, CommitError, Outcome, Receipt, Recipient, Store, Stream};
+use shardroot_store::{
+    Cause, Charge, Commit, CommitError, Outcome, Receipt, Recipient, Store, Stream, Use,
+};
 use shardroot_wire::{Malformed, commit_status, pb, trailers};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Response, Status};
 
 use super::outbox::{Outbox, Replies};
-use super::queue::Queue;
+use super::queue;
 use super::{Service, stopped};
 use crate::net::{Carried, Label, Requests};
 
@@ -26,7 +28,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 struct Taken {
     service: Arc<Service>,
     at: Instant,
-    _room: OwnedSemaphorePermit,
+    _room: Charge,
 }
 
 impl Drop for Taken {
@@ -84,7 +86,7 @@ impl Service {
     }
 
     async fn submit(self: &Arc<Self>, store: &Store, commit: Commit) -> Outcome {
-        let Ok(taken) = timeout(PATIENCE, self.take(Queue::cost(&commit))).await else {
+        let Ok(taken) = timeout(PATIENCE, self.take(store, queue::cost(&commit))).await else {
             return Err(not_run(&commit, Cause::Overloaded, "the node's queue is full: slow down"));
         };
         let (reply, outcome) = oneshot::channel();
@@ -129,7 +131,7 @@ impl Service {
             let fence = fence.or(Some(*first_fence));
             let commits: Vec<Result<Commit, Malformed>> =
                 commits.into_iter().map(|commit| commit.attempt(fence)).collect();
-            let taken = self.take(commits.iter().flatten().map(Queue::cost).sum()).await;
+            let taken = self.take(&store, commits.iter().flatten().map(queue::cost).sum()).await;
 
             let first = outbox.expect(commits.len());
             let message = Arc::new(Message { outbox: outbox.clone(), _taken: taken });
@@ -146,9 +148,9 @@ impl Service {
         Ok(())
     }
 
-    async fn take(self: &Arc<Self>, cost: usize) -> Taken {
+    async fn take(self: &Arc<Self>, store: &Store, cost: u64) -> Taken {
         let at = Instant::now();
-        Taken { _room: self.queue.reserve(cost).await, service: self.clone(), at }
+        Taken { _room: store.memory().charge(Use::Commits, cost).await, service: self.clone(), at }
     }
 }
 

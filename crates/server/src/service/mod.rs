@@ -28,7 +28,6 @@ use tonic_health::pb::health_server::HealthServer;
 use crate::Replica;
 use crate::monitor::Metrics;
 use history::History;
-use queue::Queue;
 
 /// The most requested compactions that run at once.
 const COMPACTIONS: usize = 4;
@@ -44,7 +43,6 @@ pub(crate) struct Service {
     pub metrics: Metrics,
     /// Cancelled when the node starts to shut down.
     pub stopping: CancellationToken,
-    pub queue: Queue,
     history: History,
     read_threads: read_threads::ReadThreads,
     cold_threads: reads::ColdThreads,
@@ -61,7 +59,6 @@ impl Service {
             memory,
             metrics: Metrics::default(),
             stopping: CancellationToken::new(),
-            queue: Queue::new(memory),
             history: History::new(),
             read_threads: read_threads::ReadThreads::start(),
             cold_threads: reads::ColdThreads::new(memory),

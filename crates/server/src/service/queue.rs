@@ -1,49 +1,34 @@
-//! A bound on the commits that the node has taken and not yet answered.
+//! The commits that the node has taken and not yet answered. They are charged to the store's memory
+//! account, where callers get room in the order that they asked, so a large commit cannot starve.
 
-use std::sync::Arc;
+use shardroot_store::{Commit, Use};
 
-use shardroot_store::{Commit, limits};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use super::Service;
 
-/// The room is an eighth of the memory budget, within these. With the most, the largest commit fits
-/// with as much again beside it. A commit that does not fit has the queue to itself.
-const LEAST_ROOM: usize = 8 << 20;
-const MOST_ROOM: usize = 2 * limits::COMMIT_BYTES;
 /// What a commit costs besides its parts. It keeps the count within the store's own queue, which
 /// would refuse where a stream should push back.
 const COMMIT_COST: usize = 1 << 10;
 /// Roughly what an operation or a condition holds besides its key and value.
 const PART_COST: usize = 200;
 
-/// Callers get room in the order that they asked, so a large commit cannot starve.
-pub(crate) struct Queue {
-    free: Arc<Semaphore>,
-    room: usize,
+pub(super) fn cost(commit: &Commit) -> u64 {
+    (commit.bytes() + COMMIT_COST + PART_COST * (commit.ops.len() + commit.conditions.len())) as u64
 }
 
-impl Queue {
-    pub fn new(memory: u64) -> Self {
-        let room = (memory as usize / 8).clamp(LEAST_ROOM, MOST_ROOM);
-        Self { free: Arc::new(Semaphore::new(room)), room }
-    }
-
-    pub fn cost(commit: &Commit) -> usize {
-        commit.bytes() + COMMIT_COST + PART_COST * (commit.ops.len() + commit.conditions.len())
-    }
-
-    /// Waits for room, which is given back when the permit is dropped.
-    pub async fn reserve(&self, cost: usize) -> OwnedSemaphorePermit {
-        let permit = self.free.clone().acquire_many_owned(cost.min(self.room) as u32).await;
-        permit.expect("the queue is never closed")
-    }
-
-    /// Waits until every commit taken so far has been answered.
+impl Service {
+    /// Waits until every commit taken so far has been answered. A store that closed has done that.
     pub async fn drained(&self) {
-        drop(self.reserve(self.room).await);
+        if let Some(store) = self.replica.store() {
+            drop(store.memory().charge(Use::Commits, store.memory().limit(Use::Commits)).await);
+        }
     }
 
-    /// The share of the room that is in use.
-    pub fn fullness(&self) -> f64 {
-        1.0 - self.free.available_permits() as f64 / self.room as f64
+    /// The share of the queue's room that is in use.
+    pub fn queue_ratio(&self) -> f64 {
+        self.replica.store().map_or(0.0, |store| {
+            let (held, limit) =
+                (store.memory().held(Use::Commits), store.memory().limit(Use::Commits));
+            (held as f64 / limit as f64).min(1.0)
+        })
     }
 }

@@ -9,11 +9,13 @@ use std::sync::Arc;
 use futures_channel::oneshot;
 use parking_lot::Mutex;
 
+use crate::limits;
+
 /// What memory is held for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum Use {
-    /// Commits that wait to be ordered.
+    /// Commits that a server has taken and not yet answered.
     Commits,
     /// Entries on their way to or from peers.
     Peers,
@@ -31,11 +33,12 @@ impl Use {
 
     /// Its share of `budget`. Even a tiny budget leaves room for ordinary traffic.
     fn share(self, budget: u64) -> u64 {
-        let part = match self {
-            Self::Commits | Self::Peers => 8,
-            Self::Readers | Self::Watchers | Self::Windows => 16,
-        };
-        (budget / part).max(4 << 20)
+        match self {
+            // With the most, the largest commit fits with as much again beside it.
+            Self::Commits => (budget / 8).clamp(8 << 20, 2 * limits::COMMIT_BYTES as u64),
+            Self::Peers => (budget / 8).max(4 << 20),
+            Self::Readers | Self::Watchers | Self::Windows => (budget / 16).max(4 << 20),
+        }
     }
 }
 
