@@ -51,3 +51,38 @@ polls, so the target never pays to wake the generator.
 The test of the load's shape found the hottest shard in 35.1% of commits, where Zipf(0.99) gives 33%. A
 conversation's home shard and its first step's other shards were drawn from the same seed, so the draws were
 correlated. The test's bound looked too tight, and was right.
+
+## Traffic that mixes traits
+
+Workloads that tried one trait at a time hid what real chat traffic does to small nodes. A workload is now a set of traits,
+and five of them mix several with reads. Two traits did not fit a pure function of a count as it stood:
+
+- **One room with many writers.** The store decides the order, so a page has no one right answer. Each post begins with the
+  seed and step that made it, so any lane can check its bytes; and a page must be no older than the lane's last saved post,
+  and hold each of that lane's posts within its span.
+- **Ids that do not rise.** With hashed ids, checking a page would sort the whole conversation. An id is the step's bits
+  reversed, so a page's steps can be counted off in order from any point.
+
+Release 0.1.0, 4 cores a copy, 25,000/s, follower reads, four clients, on a quiet 32-core VM; one run of 20 s each. The last
+column is that release on recorded traffic of the same kind, which these workloads were not adjusted to match.
+
+| Workload | Commit p99 / read p99, ms | Leader, followers: µs a commit | Generator late, p99 ms | Recorded traffic |
+|---|---|---|---|---|
+| `customer` | 9.0 / 3.8 | 99, 72 | 0.63 | 9–13 / 5–8 |
+| `customer`, 32 clients | 12.5 / 9.2 | 112, 80 | 0.62 | |
+| `history` | 11.6 / 8.4 | 100, 76 | 0.63 | 9–14 / 4–5 |
+| `crowd` | 127 / 65 | 91, 52 | 2.7 | 73–86 / 274–308 |
+| `crowd`, ten clients and threads, 15 s | 142 / 102 | 95, 45 | 1.01 | |
+| `fanout` | 20.0 / 5.0 | 97, 71 | 0.66 | 23–43 / 11–15 |
+| `edits-scattered` | 9.2 / 3.6 | 97, 70 | 0.59 | |
+
+`crowd` asks for 600,000 requests a second in a burst, and is at the edge of what 20 cores send on time. Lateness ends when
+a request is handed to the client, so a client that is short of CPU shows in the waits but not there.
+
+With `customer`, in 9 s runs, a killed leader made commits wait up to 770 ms, and a paused follower made reads wait up to 383.
+
+## A trace that measured its replay
+
+The first 100,000 requests were parsed before the start, but the parser stood still while they were sent, and was then only
+4,096 ahead: a fraction of one burst. One lane also sent and judged everything. Now the parser stays 512 MiB ahead, reads have
+lanes of their own, and a lane judges at most 64 answers before it sends again. This was found by reading, and not timed.

@@ -53,6 +53,52 @@ again: single runs of 60 s at 150,000 a second, on an 8-core VM whose host was o
 The host's noise is larger than most of these differences. We took the best run's settings, with the cap in proportion to
 the rate. On 32 cores its p99 is now 6, 9.5 and 14 ms at those three rates.
 
+### Near its limit
+
+Single runs of the standard load on a quiet 32-core EPYC VM, each a change from the settings above.
+
+| Commits/s, length | Change | p99 ms |
+|---|---|---|
+| 150,000, 35 s | None (12 writers) | 7.6 |
+| | Four writers | 67 |
+| | `manual_wal_flush` | 7.6 |
+| | 900 background bytes a commit, not 1,400 | 7.7 |
+| | Direct I/O for flushes and compaction | 9.1 |
+| | Memtables of 32 MiB | 8.3 |
+| | No recycled logs | 16 |
+| 200,000, 60 s | None (16 writers) | 8.6 |
+| | 1,000 background bytes a commit, and later stalls | 8.7 |
+| | **32 writers, twelve memtables of 64 MiB, 16 files in level 0** | 7.5 |
+| 250,000, 60 s | None (20 writers) | 9.4 |
+
+The row in bold is now the default, on the strength of that one run. Its limit was not found: on this machine RocksDB
+holds at least 250,000 a second, where the same settings gave 14 ms at 200,000 on another. The machine matters more than
+any setting tried, so a ratio means something only when both sides alternate on one machine.
+
+## PostgreSQL 18
+
+The customer load on a primary and two standbys with quorum commit, each held to its own cores, on that VM. Single runs;
+every answer was right.
+
+| 4 cores, 20,000/s, 8 s | p50 / p99 ms |
+|---|---|
+| Eight writers, four readers | 7.6 / 13.4 |
+| Four writers; sixteen | 7.7 / 14.1; 7.6 / 15.0 |
+| Two writers, two readers | 10.3 / 25.3 |
+| **Eight writers, two readers** | 7.8 / 12.9 |
+| `commit_delay` of 200 µs | 8.9 / 17.2 |
+| No statistics or full-page writes, and a slow WAL writer | 8.3 / 14.0 |
+| Reads on the standbys, which needs `remote_apply` on both | 13.3 / 28.0 |
+
+| 60 s | Holds: p99 / read p99 ms | Does not |
+|---|---|---|
+| 4 cores | 12,500/s: 9.5 / 1.7 | 15,000/s: 10.2 / 1.9 |
+| 2 cores, four writers | 7,500/s: 9.1 / 1.7 | 10,000/s: 11.2 / 2.3 |
+
+So take its limits as just under 15,000 and 10,000 a second. It keeps up with 30,000 on 4 cores for 8 s, at a p99 of
+26 ms: what ends the rate that holds is latency. The primary syncs before it sends, so the two syncs are in series, and the
+median is already 5.6 ms at 10,000 a second. Its three servers spend about 200 µs a commit together.
+
 ## Valkey 9.1
 
 The last `WAITAOF` of every run took a second. A replica seems to report a sync only when it is next asked,

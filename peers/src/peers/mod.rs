@@ -66,7 +66,7 @@ impl Peer {
         Ok(match self {
             Self::Rocksdb => {
                 let db = rocks::open(dir, rocks::Use::Commits { rate, tuning })?;
-                Box::new(rocks::start(db, tuning.or(writers_for(rate, 8), 64), 8))
+                Box::new(rocks::start(db, tuning.or(writers_for(2.0 * rate, 8), 64), 8))
             }
             Self::Postgres => Box::new(postgres::start(dir, tuning, rate)?),
             Self::Valkey => Box::new(valkey::start(dir, tuning.or(writers_for(rate, 16), 2048))?),

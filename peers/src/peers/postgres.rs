@@ -95,7 +95,7 @@ pub fn start(dir: &Path, tuning: &Tuning, rate: f64) -> Result<Grouped> {
         grouped.add_writer(move |commits, replies| answer(replies, connection.write(&commits)));
     }
     let readable = if tuning.standby_reads { &addrs[1..] } else { &addrs[..1] };
-    for &addr in readable.iter().cycle().take(tuning.readers.unwrap_or(4)) {
+    for &addr in readable.iter().cycle().take(tuning.readers.unwrap_or(2)) {
         let mut connection = Connection::open(addr)?;
         grouped.add_reader(move |reads| connection.read(reads));
     }

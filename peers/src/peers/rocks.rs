@@ -46,7 +46,11 @@ pub fn open(dir: &Path, tuned_for: Use) -> Result<Arc<DB>> {
     options.set_compression_type(DBCompressionType::None);
     if let Use::Commits { rate, tuning } = tuned_for {
         // Few, small and steady background writes keep the log's syncs from queueing behind them.
-        options.set_level_zero_file_num_compaction_trigger(8);
+        options.set_write_buffer_size(64 << 20);
+        options.set_max_write_buffer_number(12);
+        options.set_level_zero_file_num_compaction_trigger(16);
+        options.set_level_zero_slowdown_writes_trigger(40);
+        options.set_level_zero_stop_writes_trigger(72);
         options.set_max_bytes_for_level_base(1 << 30);
         options.set_target_file_size_base(16 << 20);
         options.set_bytes_per_sync(256 << 10);
