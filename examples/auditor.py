@@ -13,7 +13,7 @@ from pathlib import Path
 from blake3 import blake3
 
 import shardroot
-from shardroot import Change, Client, Delete, DeleteRange, Put, Tls
+from shardroot import Change, Client, Delete, DeleteRange, Expire, Put, SetRetention, Tls
 
 ZERO = bytes(32)
 
@@ -30,11 +30,15 @@ def string(data: bytes) -> bytes:
     return varint(len(data)) + data
 
 
-def encode(op: Put | Delete | DeleteRange) -> bytes:
+def encode(op: Put | Delete | DeleteRange | Expire | SetRetention) -> bytes:
     if isinstance(op, Put):
         return b"\1" + string(op.key) + string(op.value)
     if isinstance(op, Delete):
         return b"\2" + string(op.key)
+    if isinstance(op, Expire):
+        return b"\5" + string(op.pattern) + varint(op.before_seq)
+    if isinstance(op, SetRetention):
+        return b"\6" + string(op.pattern) + varint(op.after_micros or 0)
     before_seq = varint(2**64 - 1 if op.before_seq is None else op.before_seq)
     if op.end is None:
         return b"\4" + string(op.start) + before_seq

@@ -42,6 +42,16 @@ def test_it_agrees_with_the_node_from_one_run_to_the_next(processes, tmp_path, s
     assert head.seq > 250
 
 
+def test_it_follows_an_expiry(processes, tmp_path):
+    node = Node(processes, tmp_path / "store")
+    client = processes.enter_context(Client(node.addr))
+    client.commit(Commit().put(0, "a", "").set_retention("c/*/m/", 0.1).put(0, "c/9/m/1", "hi"))
+    next(batch for batch in client.watch(1) if batch.changes)
+    assert client.get(0, "c/9/m/1") is None
+    audited = json.loads(run(*example("auditor.py", "--addr", node.addr)))
+    assert audited == {"seq": 2, "root": client.info().head.root.hex()}
+
+
 def test_it_catches_a_rewritten_history(processes, tmp_path):
     def audit(name, values):
         node = Node(processes, tmp_path / name)

@@ -111,6 +111,17 @@ impl Client {
         route.retry(route.reader(0), call).await
     }
 
+    /// The retention rules, by pattern. [`Commit::set_retention`](crate::Commit::set_retention) makes one.
+    pub async fn retention(&self) -> Result<Vec<crate::Retention>> {
+        let route = self.route();
+        let call = |node: Node| async move {
+            let request = pb::ListRetentionRequest { header: route.header() };
+            let rules = node.rpc().list_retention(request).await?.into_inner().rules;
+            Ok(shardroot_wire::parse_all(rules)?)
+        };
+        route.retry(route.reader(0), call).await
+    }
+
     /// Starts to list everything, at a root that holds every commit saved before this call.
     pub async fn dump(&self) -> Result<Dump> {
         let route = self.route();

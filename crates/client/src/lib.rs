@@ -34,7 +34,7 @@ pub use shardroot_store::audit::Proof;
 pub use shardroot_store::observer::{Change, Cursor};
 pub use shardroot_store::{
     Answer, Bytes, Cause, Commit, CommitError, Condition, Expect, Head, Identity, Item, Op,
-    Outcome, Page, Read, Reads, Receipt, Root, Scan, Seq, ShardId, Versioned,
+    Outcome, Page, Read, Reads, Receipt, Retention, Root, Scan, Seq, ShardId, Versioned,
 };
 pub use shardroot_wire::{Tls, TlsFiles, pb};
 

@@ -162,11 +162,13 @@ impl Memory {
                     }
                     sent.last_keys.push_back((*shard, key.clone()));
                 }
-                Op::Delete { shard, .. } | Op::DeleteRange { shard, .. } => {
+                Op::Delete { shard, .. }
+                | Op::DeleteRange { shard, .. }
+                | Op::Expire { shard, .. } => {
                     sent.last_delete.insert(*shard, sent.commits);
                 }
                 Op::Add { shard, key, .. } => puts.retain(|put| put.key != self.hash(*shard, key)),
-                Op::Append { .. } => {}
+                Op::Append { .. } | Op::SetRetention { .. } => {}
             }
         }
         // Such a commit may leave a key at its old version, or be a retry that applies nothing.

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::retention::{self, RULES_SHARD, pattern};
 use crate::{CommitError, Root, Seq, ShardId};
 
 /// The largest requests that a store accepts.
@@ -84,6 +86,12 @@ pub enum Op {
     /// number is the commit's `seq`, as in [`appended_key`], unless such a key already has that
     /// number or a higher one. Then it is one more than the highest.
     Append { shard: ShardId, prefix: Bytes, value: Bytes },
+    /// Removes the keys that begin with `pattern` and that an earlier commit, below `before_seq`,
+    /// last wrote. In a pattern, `*` stands for one part between separators, as in `c/*/m/`.
+    Expire { shard: ShardId, pattern: Bytes, before_seq: Seq },
+    /// Makes, replaces or, with no `after`, removes a [`Retention`](crate::Retention) rule. A rule
+    /// holds for all shards, and is logged in shard 0.
+    SetRetention { pattern: Bytes, after: Option<Duration> },
 }
 
 /// Something that must hold of one key for a commit to apply.
@@ -169,7 +177,9 @@ impl Op {
             | Op::Delete { shard, .. }
             | Op::DeleteRange { shard, .. }
             | Op::Add { shard, .. }
-            | Op::Append { shard, .. } => shard,
+            | Op::Append { shard, .. }
+            | Op::Expire { shard, .. } => shard,
+            Op::SetRetention { .. } => RULES_SHARD,
         }
     }
 
@@ -187,6 +197,7 @@ impl Op {
                 [start.len(), end.as_ref().map_or(0, Bytes::len), 0]
             }
             Op::Append { prefix, value, .. } => [prefix.len() + NUMBER_DIGITS, 0, value.len()],
+            Op::Expire { pattern, .. } | Op::SetRetention { pattern, .. } => [pattern.len(), 0, 0],
         }
     }
 }
@@ -299,6 +310,11 @@ impl Commit {
                          use two commits or two prefixes",
                         prefix.escape_ascii()
                     ));
+                }
+                Op::Expire { pattern, .. } => pattern::check(pattern)?,
+                Op::SetRetention { pattern, after } => {
+                    pattern::check(pattern)?;
+                    after.map_or(Ok(()), retention::check_age)?;
                 }
                 _ => {}
             }

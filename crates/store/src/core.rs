@@ -16,6 +16,7 @@ use crate::format::record::Place;
 use crate::maintenance::Maintenance;
 use crate::pipeline::{Pipeline, Role};
 use crate::reclaim::Reclaimer;
+use crate::retention::Expirer;
 pub(crate) use crate::shared::Events;
 use crate::shared::{Part, Shared};
 use crate::watermark::Watermark;
@@ -31,6 +32,7 @@ pub(crate) struct Core {
     pub checkpointer: Arc<Checkpointer>,
     pub reclaimer: Arc<Reclaimer>,
     pub maintenance: Arc<Maintenance>,
+    pub expirer: Expirer,
     /// Held while commits are returned, so that no time is published between a reply and the
     /// raising of the watermark. `None` once the store is closed.
     pub watermark: Mutex<Option<Watermark>>,
@@ -63,6 +65,7 @@ impl Core {
         self.tick_pipeline();
         self.checkpointer.tick();
         self.maintenance.tick();
+        self.tick_retention();
         self.spawn_after(TICK, Pool::Commit, |core| core.tick());
     }
 

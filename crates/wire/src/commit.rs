@@ -1,6 +1,10 @@
 //! Commits and their outcomes, to and from the wire.
 
-use shardroot_store::{Cause, Commit, CommitError, Condition, Expect, Identity, Op, Receipt};
+use std::time::Duration;
+
+use shardroot_store::{
+    Cause, Commit, CommitError, Condition, Expect, Identity, Op, Receipt, Retention,
+};
 
 use crate::pb::{self, condition, op::Kind};
 use crate::{Malformed, parse_all, repeated, root_bytes};
@@ -49,6 +53,12 @@ impl From<Op> for pb::Op {
             Op::Append { shard, prefix, value } => {
                 Kind::Append(pb::Append { shard, prefix, value })
             }
+            Op::Expire { shard, pattern, before_seq } => {
+                Kind::Expire(pb::Expire { shard, pattern, before_seq })
+            }
+            Op::SetRetention { pattern, after } => {
+                Kind::SetRetention(pb::SetRetention { pattern, after_micros: after.map(micros) })
+            }
         };
         Self { kind: Some(kind) }
     }
@@ -58,7 +68,9 @@ impl TryFrom<pb::Op> for Op {
     type Error = Malformed;
 
     fn try_from(op: pb::Op) -> Result<Self, Malformed> {
-        let missing = Malformed("an op needs one of put, delete, delete_range, add and append");
+        let missing = Malformed(
+            "an op needs one of put, delete, delete_range, add, append, expire and set_retention",
+        );
         Ok(match op.kind.ok_or(missing)? {
             Kind::Put(pb::Put { shard, key, value }) => Op::Put { shard, key, value },
             Kind::Delete(pb::Delete { shard, key }) => Op::Delete { shard, key },
@@ -69,8 +81,33 @@ impl TryFrom<pb::Op> for Op {
             Kind::Append(pb::Append { shard, prefix, value }) => {
                 Op::Append { shard, prefix, value }
             }
+            Kind::Expire(pb::Expire { shard, pattern, before_seq }) => {
+                Op::Expire { shard, pattern, before_seq }
+            }
+            Kind::SetRetention(pb::SetRetention { pattern, after_micros }) => {
+                Op::SetRetention { pattern, after: after_micros.map(Duration::from_micros) }
+            }
         })
     }
+}
+
+impl From<Retention> for pb::SetRetention {
+    fn from(Retention { pattern, after }: Retention) -> Self {
+        Self { pattern, after_micros: Some(micros(after)) }
+    }
+}
+
+impl TryFrom<pb::SetRetention> for Retention {
+    type Error = Malformed;
+
+    fn try_from(rule: pb::SetRetention) -> Result<Self, Malformed> {
+        let micros = rule.after_micros.ok_or(Malformed("a listed rule needs an age"))?;
+        Ok(Self { pattern: rule.pattern, after: Duration::from_micros(micros) })
+    }
+}
+
+fn micros(age: Duration) -> u64 {
+    age.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
 impl From<Condition> for pb::Condition {

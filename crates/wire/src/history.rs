@@ -1,9 +1,10 @@
 //! Changes and proofs, to and from the wire.
 
+use shardroot_store::Op;
 use shardroot_store::audit::Proof;
 use shardroot_store::observer::{Change, Cursor};
 
-use crate::{Malformed, parse_all, parse_head, parse_root, pb, repeated, root_bytes};
+use crate::{Malformed, parse_all, parse_head, parse_root, pb, root_bytes};
 
 /// The cursor in `text`.
 pub fn parse_cursor(text: &str) -> Result<Cursor, Malformed> {
@@ -12,14 +13,29 @@ pub fn parse_cursor(text: &str) -> Result<Cursor, Malformed> {
 
 impl From<Change> for pb::Change {
     fn from(Change { seq, wall_micros, ops }: Change) -> Self {
-        Self { seq, time_micros: wall_micros, ops: repeated(ops) }
+        let mut change = Self { seq, time_micros: wall_micros, ..Self::default() };
+        change.ops.reserve(ops.len());
+        for (position, op) in (0..).zip(ops) {
+            match op {
+                Op::Put { .. } | Op::Delete { .. } | Op::DeleteRange { .. } => {
+                    change.ops.push(op.into())
+                }
+                _ => change.other_ops.push(pb::PlacedOp { position, op: Some(op.into()) }),
+            }
+        }
+        change
     }
 }
 
 impl TryFrom<pb::Change> for Change {
     type Error = Malformed;
 
-    fn try_from(pb::Change { seq, time_micros, ops }: pb::Change) -> Result<Self, Malformed> {
+    fn try_from(change: pb::Change) -> Result<Self, Malformed> {
+        let pb::Change { seq, time_micros, mut ops, other_ops } = change;
+        for pb::PlacedOp { position, op } in other_ops {
+            let op = op.filter(|_| position as usize <= ops.len());
+            ops.insert(position as usize, op.ok_or(Malformed("a change has a misplaced op"))?);
+        }
         Ok(Self { seq, wall_micros: time_micros, ops: parse_all(ops)? })
     }
 }

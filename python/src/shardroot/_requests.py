@@ -83,6 +83,13 @@ class Commit:
         self.message.ops.add(append=op)
         return self
 
+    def set_retention(self, pattern: Data, seconds: float | None) -> Self:
+        """Has the store expire keys that begin with `pattern` at that age. `None` stops that."""
+        after = None if seconds is None else round(seconds * 1e6)
+        rule = commit_pb2.SetRetention(pattern=encode(pattern), after_micros=after)
+        self.message.ops.add(set_retention=rule)
+        return self
+
     def if_absent(self, shard: int, key: Data) -> Self:
         """Requires that `key` has no value."""
         self.message.conditions.add(shard=index(shard), key=encode(key), absent=True)

@@ -99,12 +99,33 @@ class DeleteRange:
 
 
 @dataclass(frozen=True)
+class Expire:
+    """In the change feed: the keys that begin with `pattern` and are older than `before_seq` go."""
+
+    shard: int
+    pattern: bytes
+    before_seq: int
+
+
+@dataclass(frozen=True)
+class SetRetention:
+    """A change of a retention rule in the change feed. With no age, the rule is removed."""
+
+    shard: int
+    pattern: bytes
+    after_micros: int | None
+
+
+Op = Put | Delete | DeleteRange | Expire | SetRetention
+
+
+@dataclass(frozen=True)
 class Change:
     """One saved commit. `time` is the leader's clock, in seconds since 1970."""
 
     seq: int
     time: float
-    ops: list[Put | Delete | DeleteRange]
+    ops: list[Op]
 
 
 @dataclass(frozen=True)
@@ -125,14 +146,17 @@ def page(message: read_pb2.Page) -> Page:
 
 
 def changes(batch: store_pb2.ChangeBatch) -> Changes:
-    listed = [
-        Change(change.seq, change.time_micros / 1e6, [_op(op) for op in change.ops])
-        for change in batch.changes
-    ]
-    return Changes(listed, batch.cursor)
+    return Changes([_change(change) for change in batch.changes], batch.cursor)
 
 
-def _op(op: commit_pb2.Op) -> Put | Delete | DeleteRange:
+def _change(change: store_pb2.Change) -> Change:
+    ops = [_op(op) for op in change.ops]
+    for placed in change.other_ops:
+        ops.insert(placed.position, _op(placed.op))
+    return Change(change.seq, change.time_micros / 1e6, ops)
+
+
+def _op(op: commit_pb2.Op) -> Op:
     match op.WhichOneof("kind"):
         case "put":
             return Put(op.put.shard, op.put.key, op.put.value)
@@ -143,5 +167,11 @@ def _op(op: commit_pb2.Op) -> Put | Delete | DeleteRange:
             end = span.end if span.HasField("end") else None
             before_seq = span.before_seq if span.HasField("before_seq") else None
             return DeleteRange(span.shard, span.start, end, before_seq)
+        case "expire":
+            return Expire(op.expire.shard, op.expire.pattern, op.expire.before_seq)
+        case "set_retention":
+            rule = op.set_retention
+            after = rule.after_micros if rule.HasField("after_micros") else None
+            return SetRetention(0, rule.pattern, after)
         case kind:
             raise ValueError(f"the feed has an operation of kind {kind}: use a newer client")

@@ -4,11 +4,12 @@
 //! outsider would.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use imbl::OrdMap;
 use shardroot_store::{
-    Answer, Bytes, Commit, Condition, Expect, Head, Item, Op, Page, Read, Root, Scan, Seq, ShardId,
-    Versioned,
+    Answer, Bytes, Commit, Condition, Expect, Head, Item, Op, Page, Read, Retention, Root, Scan,
+    Seq, ShardId, Versioned,
 };
 
 /// A store's contents and roots after some commits. It ignores identities. A clone is cheap, so
@@ -19,6 +20,7 @@ pub struct Model {
     seq: Seq,
     keys: OrdMap<(ShardId, Bytes), Versioned>,
     roots: OrdMap<ShardId, Root>,
+    rules: OrdMap<Bytes, Duration>,
 }
 
 /// What a commit does to a [`Model`].
@@ -35,7 +37,7 @@ pub enum Verdict {
 impl Model {
     /// A new store of `shards` shards.
     pub fn new(shards: u32) -> Self {
-        Self { shards, seq: 0, keys: OrdMap::new(), roots: OrdMap::new() }
+        Self { shards, seq: 0, keys: OrdMap::new(), roots: OrdMap::new(), rules: OrdMap::new() }
     }
 
     /// The shard count.
@@ -174,8 +176,32 @@ impl Model {
                     }
                 }
             }
+            Op::Expire { shard, pattern, before_seq } => {
+                encode(log, 5, [&pattern]);
+                varint(log, before_seq);
+                for item in self.scan(&Scan::all(shard)).entries {
+                    if item.version < before_seq.min(self.seq) && begins(&item.key, &pattern, None)
+                    {
+                        self.keys.remove(&(shard, item.key));
+                    }
+                }
+            }
+            Op::SetRetention { pattern, after } => {
+                encode(log, 6, [&pattern]);
+                varint(log, after.unwrap_or_default().as_micros() as u64);
+                self.rules = self.rules.alter(|_| after, pattern);
+            }
             Op::Add { .. } | Op::Append { .. } => unreachable!("resolved into puts"),
         }
+    }
+
+    /// The retention rules. The model does not carry them out: apply the commits that do.
+    pub fn retention(&self) -> Vec<Retention> {
+        self.rules
+            .clone()
+            .into_iter()
+            .map(|(pattern, after)| Retention { pattern, after })
+            .collect()
     }
 
     /// One key's value.
@@ -211,6 +237,18 @@ impl Model {
             Read::Get { shard, key } => Answer::Value(self.get(*shard, key)),
             Read::Scan(scan) => Answer::Page(self.scan(scan)),
         }
+    }
+}
+
+/// Whether `key` begins with `pattern`, which follows the byte `before`. It tries every length of part.
+fn begins(key: &[u8], pattern: &[u8], before: Option<&u8>) -> bool {
+    match pattern {
+        [] => true,
+        [b'*', rest @ ..] => (0..=key.len()).any(|len| {
+            let is_inside = |byte| Some(byte) != before && Some(byte) != rest.first();
+            key[..len].iter().all(is_inside) && begins(&key[len..], rest, None)
+        }),
+        [byte, rest @ ..] => key.first() == Some(byte) && begins(&key[1..], rest, Some(byte)),
     }
 }
 

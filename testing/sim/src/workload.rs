@@ -1,7 +1,13 @@
 //! Seeded commits and reads over so few keys that they keep meeting one another.
 
+use std::time::Duration;
+
 use fastrand::Rng;
 use shardroot_store::{Bytes, Commit, Expect, Op, Read, Scan, Seq, ShardId};
+
+const PATTERNS: [&str; 5] = ["*/1", "log/*/", "key/*", "*", "*/*/0"];
+/// An age that no run reaches, so that the store makes no commit of its own.
+const NEVER: Duration = Duration::from_secs(1 << 40);
 
 /// Draws valid commits and reads. Set its fields to change the mix.
 #[derive(Clone, Debug)]
@@ -67,7 +73,12 @@ impl Workload {
             29..31 => {
                 let (start, end) = self.range();
                 let before_seq = self.rng.bool().then(|| self.version(near));
-                Op::DeleteRange { shard, start, end, before_seq }
+                let pattern = PATTERNS[self.drawn as usize / 4 % PATTERNS.len()].into();
+                match (self.drawn % 4, before_seq) {
+                    (0 | 1, Some(before_seq)) => Op::Expire { shard, pattern, before_seq },
+                    (0, None) => Op::SetRetention { pattern, after: end.and(Some(NEVER)) },
+                    _ => Op::DeleteRange { shard, start, end, before_seq },
+                }
             }
             31..35 => {
                 let key = format!("count/{}", self.rng.u8(..2)).into();

@@ -14,6 +14,7 @@ mod observe;
 mod prove;
 mod put;
 mod restore;
+mod retention;
 mod serve;
 mod status;
 mod verify;
@@ -51,6 +52,9 @@ pub enum Command {
     Dump(dump::Args),
     /// Show the root, and how each node is doing
     Status(status::Args),
+    /// Have the store delete keys of a kind once they are old
+    #[command(subcommand)]
+    Retention(retention::Command),
     /// Remove deleted values from disk now, and name whatever still holds them
     Compact(compact::Args),
 
@@ -93,6 +97,7 @@ impl Command {
             Self::Get(args) => get::get(args, out),
             Self::Scan(args) => get::scan(args, out),
             Self::Dump(args) => dump::run(args, out),
+            Self::Retention(command) => retention::run(command, out),
             Self::Compact(args) => compact::run(args, out),
             Self::Status(args) => status::run(args, out),
 

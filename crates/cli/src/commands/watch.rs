@@ -9,7 +9,7 @@ use serde::Serialize;
 use shardroot_store::observer::{Change, Cursor, Feed, Observer, POLL_INTERVAL, Stale};
 use shardroot_store::{Op, Seq, ShardId};
 
-use crate::args::{Place, Remote, Target};
+use crate::args::{Place, Remote, Span, Target};
 use crate::json::Field;
 use crate::output::{Lines, Output};
 use crate::runtime::block_on;
@@ -63,6 +63,9 @@ struct OpLine<'a> {
     end: Option<()>,
     #[serde(skip_serializing_if = "Option::is_none")]
     before_seq: Option<Seq>,
+    /// A rule's age, or `null` where it is removed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    after: Option<Option<String>>,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -176,6 +179,7 @@ impl<'a> From<&'a Op> for OpLine<'a> {
             second,
             end: None,
             before_seq: None,
+            after: None,
         };
         match op {
             Op::Put { key, value, .. } => line("put", Field::Key(key), Some(Field::Value(value))),
@@ -184,6 +188,14 @@ impl<'a> From<&'a Op> for OpLine<'a> {
                 let bound = end.as_deref().map(Field::End);
                 let range = line("delete_range", Field::Start(start), bound);
                 OpLine { end: end.is_none().then_some(()), before_seq: *before_seq, ..range }
+            }
+            Op::Expire { pattern, before_seq, .. } => OpLine {
+                before_seq: Some(*before_seq),
+                ..line("expire", Field::Keys(pattern), None)
+            },
+            Op::SetRetention { pattern, after } => {
+                let after = Some(after.map(|after| Span(after).to_string()));
+                OpLine { after, ..line("set_retention", Field::Keys(pattern), None) }
             }
             Op::Add { .. } | Op::Append { .. } => unreachable!("these are logged as puts"),
         }

@@ -53,6 +53,8 @@ enum Kind {
     DeleteRange,
     Add,
     Append,
+    Expire,
+    SetRetention,
 }
 
 #[derive(Deserialize)]
@@ -73,6 +75,10 @@ struct RawOp {
     prefix_base64: Option<String>,
     before_seq: Option<Seq>,
     by: Option<i64>,
+    keys: Option<String>,
+    keys_base64: Option<String>,
+    #[serde(default, deserialize_with = "given")]
+    after: Option<Option<String>>,
 }
 
 #[derive(Deserialize)]
@@ -234,6 +240,7 @@ impl RawOp {
         let open_ended = matches!(self.end, Some(None));
         let mut end = Spelled::new("end", self.end.flatten(), self.end_base64)?;
         let mut prefix = Spelled::new("prefix", self.prefix, self.prefix_base64)?;
+        let mut keys = Spelled::new("keys", self.keys, self.keys_base64)?;
         let op = match self.op {
             Kind::Put => Op::Put { shard, key: key.take()?, value: value.take()? },
             Kind::Delete => Op::Delete { shard, key: key.take()? },
@@ -249,9 +256,26 @@ impl RawOp {
                 Op::Add { shard, key: key.take()?, by: self.by.take().ok_or("missing field `by`")? }
             }
             Kind::Append => Op::Append { shard, prefix: prefix.take()?, value: value.take()? },
+            Kind::Expire => {
+                let before_seq = self.before_seq.take().ok_or("missing field `before_seq`")?;
+                Op::Expire { shard, pattern: keys.take()?, before_seq }
+            }
+            Kind::SetRetention if shard != 0 => {
+                return Err("a rule holds for all shards, and is logged in shard 0".into());
+            }
+            Kind::SetRetention => {
+                let after =
+                    self.after.take().ok_or("missing field `after`; null removes the rule")?;
+                let after = after.map(|text| text.parse().map(|crate::args::Span(after)| after));
+                Op::SetRetention { pattern: keys.take()?, after: after.transpose()? }
+            }
         };
-        let bytes = [key, value, start, end, prefix].map(|field| field.1.and(Some(field.0)));
-        let numbers = [self.before_seq.and(Some("before_seq")), self.by.and(Some("by"))];
+        let bytes = [key, value, start, end, prefix, keys].map(|field| field.1.and(Some(field.0)));
+        let numbers = [
+            self.before_seq.and(Some("before_seq")),
+            self.by.and(Some("by")),
+            self.after.and(Some("after")),
+        ];
         match bytes.into_iter().chain(numbers).flatten().next() {
             Some(unused) => Err(format!("this operation takes no `{unused}`")),
             None => Ok(op),

@@ -18,6 +18,8 @@ pub enum Field<'a> {
     Start(&'a [u8]),
     /// `end`
     End(&'a [u8]),
+    /// `keys`
+    Keys(&'a [u8]),
     /// `cursor`
     Cursor(&'a [u8]),
 }
@@ -77,6 +79,7 @@ impl Field<'_> {
             Field::Value(bytes) => ("value", "value_base64", bytes),
             Field::Start(bytes) => ("start", "start_base64", bytes),
             Field::End(bytes) => ("end", "end_base64", bytes),
+            Field::Keys(bytes) => ("keys", "keys_base64", bytes),
             Field::Cursor(bytes) => ("cursor", "cursor_base64", bytes),
         };
         match str::from_utf8(bytes) {

@@ -11,6 +11,7 @@ mod local_cluster;
 mod logs;
 mod observe;
 mod requests;
+mod retention;
 mod returned;
 mod serve;
 mod upgrade;

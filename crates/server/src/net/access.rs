@@ -41,7 +41,7 @@ impl Access {
             (
                 "/shardroot.v1.Store",
                 "/Get" | "/Scan" | "/Read" | "/ReadStream" | "/Dump" | "/Watch" | "/Prove"
-                | "/SeqAt" | "/Locate" | "/Map" | "/Status",
+                | "/SeqAt" | "/ListRetention" | "/Locate" | "/Map" | "/Status",
             ) => Access::Read,
             (
                 "/grpc.health.v1.Health"

@@ -6,9 +6,10 @@ use std::time::Duration;
 use futures_util::stream::Empty;
 use shardroot_store::Compacted;
 use shardroot_wire::pb::{self, answer, read, store_server};
+use shardroot_wire::repeated;
 use tonic::{Request, Response, Result, Status, Streaming};
 
-use super::{Service, blocking_in_turn};
+use super::{Service, blocking, blocking_in_turn};
 
 pub(super) struct Rpc(pub Arc<Service>);
 
@@ -85,6 +86,15 @@ impl store_server::Store for Rpc {
             None => store.seq_at(time_micros),
         };
         Ok(Response::new(pb::SeqAtResponse { seq }))
+    }
+
+    async fn list_retention(
+        &self,
+        request: Request<pb::ListRetentionRequest>,
+    ) -> Result<Response<pb::ListRetentionResponse>> {
+        let store = self.0.for_reads(&request.into_inner().header.unwrap_or_default()).await?;
+        let rules = repeated(blocking(move || store.retention()).await?);
+        Ok(Response::new(pb::ListRetentionResponse { rules }))
     }
 
     async fn locate(&self, _: Request<pb::LocateRequest>) -> Result<Response<pb::NodeInfo>> {

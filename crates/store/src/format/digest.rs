@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::retention::micros;
 use crate::{Commit, Expect, Op, ShardId};
 
 /// It guards against a caller's mistake, not against a caller who looks for two equal digests.
@@ -39,6 +40,10 @@ impl Digest {
                 }
                 Op::Add { shard, key, by } => chain.item(9, *shard, by.cast_unsigned(), [key]),
                 Op::Append { shard, prefix, value } => chain.item(10, *shard, 0, [prefix, value]),
+                Op::Expire { shard, pattern, before_seq } => {
+                    chain.item(11, *shard, *before_seq, [pattern]);
+                }
+                Op::SetRetention { pattern, after } => chain.item(12, 0, micros(*after), [pattern]),
             }
         }
         Digest(chain.0.max(1).to_le_bytes())

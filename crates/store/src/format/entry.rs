@@ -3,10 +3,13 @@
 //! ```text
 //! entry = checksum:u32  length:u32  seq:u64  ops[length]
 //! op    = 1 key value | 2 key | 3 start end before_seq | 4 start before_seq
+//!       | 5 pattern before_seq | 6 pattern after_micros
 //! ```
 //!
 //! Keys and values are a varint length, then bytes. An entry says nothing of its batch, so a
 //! shard's log has the same bytes on every replica, and `ops` is what its root hashes.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -30,6 +33,10 @@ pub enum LoggedOp<'a> {
     Delete { key: &'a [u8] },
     /// See [`Op::DeleteRange`]. With no bound on versions, `before_seq` is `Seq::MAX`.
     DeleteRange { start: &'a [u8], end: Option<&'a [u8]>, before_seq: Seq },
+    /// See [`Op::Expire`].
+    Expire { pattern: &'a [u8], before_seq: Seq },
+    /// See [`Op::SetRetention`]. An age of 0 removes the rule.
+    SetRetention { pattern: &'a [u8], after_micros: u64 },
 }
 
 /// One commit's operations on one shard.
@@ -62,6 +69,16 @@ impl<'a> LoggedOp<'a> {
                 }
                 put_varint(out, before_seq);
             }
+            LoggedOp::Expire { pattern, before_seq } => {
+                out.push(5);
+                put_bytes(out, pattern);
+                put_varint(out, before_seq);
+            }
+            LoggedOp::SetRetention { pattern, after_micros } => {
+                out.push(6);
+                put_bytes(out, pattern);
+                put_varint(out, after_micros);
+            }
         }
     }
 
@@ -76,6 +93,8 @@ impl<'a> LoggedOp<'a> {
                 let end = if tag == 3 { Some(take_bytes(input)?) } else { None };
                 LoggedOp::DeleteRange { start: key, end, before_seq: take_varint(input)? }
             }
+            5 => LoggedOp::Expire { pattern: key, before_seq: take_varint(input)? },
+            6 => LoggedOp::SetRetention { pattern: key, after_micros: take_varint(input)? },
             _ => return None,
         })
     }
@@ -91,6 +110,13 @@ impl<'a> LoggedOp<'a> {
                 start: own(start),
                 end: end.map(own),
                 before_seq: (before_seq != Seq::MAX).then_some(before_seq),
+            },
+            LoggedOp::Expire { pattern, before_seq } => {
+                Op::Expire { shard, pattern: own(pattern), before_seq }
+            }
+            LoggedOp::SetRetention { pattern, after_micros } => Op::SetRetention {
+                pattern: own(pattern),
+                after: (after_micros > 0).then(|| Duration::from_micros(after_micros)),
             },
         }
     }

@@ -40,6 +40,9 @@ impl Maintenance {
                 planner.tally.flushed_bytes +=
                     run.tables.iter().map(|table| table.size).sum::<u64>();
                 planner.reviews.flushed(shard, run.tables.iter());
+                if run.has_expiry {
+                    planner.reviews.give_back(shard, Unreviewed::ANYTHING);
+                }
                 let has_ranges = run.tables.iter().any(|table| table.has_ranges);
                 self.install(&mut planner, shard, run.onto(&tree.tables().0), seq);
                 if has_ranges {

@@ -20,6 +20,7 @@ use crate::maintenance::Maintenance;
 use crate::pipeline::{Pipeline, Role, State};
 use crate::reclaim::{Garbage, Reclaimer, Retained};
 use crate::replica::Recent;
+use crate::retention::Expirer;
 use crate::shared::{Published, Shared};
 use crate::stats::Counters;
 use crate::tree::Forest;
@@ -89,6 +90,7 @@ impl Opening {
             shared,
             recovery,
             deliveries: Default::default(),
+            expirer: Expirer::new(started),
             pipeline,
             checkpointer,
             reclaimer,

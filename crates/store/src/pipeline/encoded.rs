@@ -9,6 +9,7 @@ use std::ops::Range;
 use crate::commit::number_ahead;
 use crate::format::batch::put_op_order;
 use crate::format::entry::{self, LoggedOp};
+use crate::retention::micros;
 use crate::{Op, Seq, ShardId};
 
 /// Before each entry: its shard and its length.
@@ -48,8 +49,7 @@ impl Encoded {
                 [run[0].shard(), (bytes.len() - start - LABEL) as u32].map(u32::to_le_bytes);
             bytes[start..start + LABEL].copy_from_slice(label.as_flattened());
         }
-        let only_deletes =
-            ops.iter().all(|op| matches!(op, Op::Delete { .. } | Op::DeleteRange { .. }));
+        let only_deletes = !ops.iter().any(|op| matches!(op, Op::Put { .. }));
         let number = |op: &Op| if let Op::Put { key, .. } = op { number_ahead(key, 0) } else { 0 };
         let highest_number = ops.iter().map(number).max().unwrap_or(0);
         Self { bytes, entries_at, only_deletes, highest_number }
@@ -105,6 +105,12 @@ fn encode(op: &Op, out: &mut Vec<u8>) {
                 before_seq: before_seq.unwrap_or(Seq::MAX),
             }
             .encode(out);
+        }
+        Op::Expire { pattern, before_seq, .. } => {
+            LoggedOp::Expire { pattern, before_seq: *before_seq }.encode(out);
+        }
+        Op::SetRetention { pattern, after } => {
+            LoggedOp::SetRetention { pattern, after_micros: micros(*after) }.encode(out);
         }
         Op::Add { .. } | Op::Append { .. } => unreachable!("resolve turns these into puts"),
     }

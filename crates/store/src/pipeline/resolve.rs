@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::commit::{NUMBER_DIGITS, Number, numbered_key, split_number};
 use crate::table::Moment;
-use crate::tree::Deletes;
+use crate::tree::{Deletes, LogFloors};
 use crate::{
     Cause, Commit, CommitError, Condition, Error, Expect, Op, Seq, ShardId, Versioned, limits,
 };
@@ -172,11 +172,12 @@ fn add(shard: ShardId, key: &[u8], counter: Option<&[u8]>, by: i64) -> Result<By
 struct OwnWrites {
     seq: Seq,
     ops: Vec<Op>,
-    /// How many of `ops` are in the two indexes below.
+    /// How many of `ops` are in the indexes below.
     indexed: usize,
     /// Places in `ops`.
     last_write: BTreeMap<(ShardId, Bytes), usize>,
     range_deletes: BTreeMap<ShardId, Deletes>,
+    floors: BTreeMap<ShardId, LogFloors>,
 }
 
 impl OwnWrites {
@@ -194,7 +195,8 @@ impl OwnWrites {
             None => stored(shard, key)?.map(|found| (Moment::of(found.version), found.value)),
         };
         let below = self.range_deletes.get(&shard).map(|deletes| deletes.below(key, self.seq));
-        Ok(found.filter(|&(moment, _)| Some(moment) >= below).map(|(_, value)| value))
+        let floor = self.floors.get(&shard).map(|floors| Moment::of(floors.below(key, self.seq)));
+        Ok(found.filter(|&(moment, _)| Some(moment) >= below.max(floor)).map(|(_, value)| value))
     }
 
     fn index(&mut self) {
@@ -209,6 +211,10 @@ impl OwnWrites {
                     let deletes = self.range_deletes.entry(*shard).or_default();
                     deletes.push(moment, start, end.as_deref(), before_seq);
                 }
+                Op::Expire { shard, pattern, before_seq } => {
+                    self.floors.entry(*shard).or_default().push(pattern, *before_seq, self.seq);
+                }
+                Op::SetRetention { .. } => {}
                 Op::Add { .. } | Op::Append { .. } => unreachable!("these have become puts"),
             }
         }

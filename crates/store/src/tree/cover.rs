@@ -1,7 +1,8 @@
-//! What the range deletes of a log and of several runs say, together, about keys met in order.
+//! What the range deletes and floors of a log and several runs say about keys met in order.
 
 use std::sync::Arc;
 
+use super::expiry::Expiry;
 use super::set::Run;
 use crate::table::{Moment, Ranges, Reader, Span, Step, overlapping};
 
@@ -10,6 +11,9 @@ pub(super) struct Cover<'a> {
     layers: Vec<Layer<'a>>,
     /// The answer for the last key, and where it holds.
     last: Option<Piece>,
+    expiry: Expiry,
+    /// The stretch of the last key that had expired.
+    expired: Option<Piece>,
 }
 
 enum Layer<'a> {
@@ -30,7 +34,16 @@ pub(super) struct Piece {
 impl<'a> Cover<'a> {
     pub fn new(reader: Reader<'a>, log: Vec<Arc<Ranges>>, runs: &'a [Run]) -> Self {
         let runs = runs.iter().filter(|run| run.has_ranges()).map(Layer::Run);
-        Self { reader, layers: log.into_iter().map(Layer::Log).chain(runs).collect(), last: None }
+        Self::of(reader, log.into_iter().map(Layer::Log).chain(runs).collect())
+    }
+
+    fn of(reader: Reader<'a>, layers: Vec<Layer<'a>>) -> Self {
+        Self { reader, layers, last: None, expiry: Expiry::default(), expired: None }
+    }
+
+    /// The same, with floors that [`hiding`](Self::hiding) tests too.
+    pub fn with(self, expiry: Expiry) -> Self {
+        Self { expiry, ..self }
     }
 
     /// As [`new`](Self::new), but right only for keys in `span`. Most layers say nothing of those.
@@ -50,10 +63,22 @@ impl<'a> Cover<'a> {
                 }
             }
         }
-        Ok(Self { reader, layers, last: None })
+        Ok(Self::of(reader, layers))
     }
 
-    /// The piece that holds `key`.
+    /// A piece that deletes the version of `key` that was written at `moment`, if any does.
+    pub fn hiding(&mut self, key: &[u8], moment: Moment) -> Step<Option<&Piece>> {
+        let hides = |piece: &Piece| moment < piece.below && piece.span.contains(key);
+        if !self.expired.as_ref().is_some_and(hides) {
+            let Some((below, span)) = self.expiry.hiding(key, moment.seq) else {
+                return Ok(Some(self.at(key)?).filter(|piece| moment < piece.below));
+            };
+            self.expired = Some(Piece { below: Moment::of(below), reach: span.clone(), span });
+        }
+        Ok(self.expired.as_ref())
+    }
+
+    /// The piece of the range deletes that holds `key`.
     pub fn at(&mut self, key: &[u8]) -> Step<&Piece> {
         if !self
             .last

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::cover::Cover;
+use super::expiry::Expiry;
 use super::merged::{Merged, Source};
 use super::output::{Input, Ticker, discard};
 use super::sorted::Sorted;
@@ -15,13 +16,16 @@ pub(crate) struct Flushed {
     /// The end of the stretch.
     pub seq: Seq,
     pub tables: Vec<TableMeta>,
+    /// Whether the stretch raised a floor or changed a rule.
+    pub has_expiry: bool,
+    expiry: Expiry,
     is_oldest: bool,
 }
 
 impl Flushed {
     /// `tables` with these on top.
     pub fn onto(self, tables: &TableSet) -> TableSet {
-        tables.with(self.seq, self.tables, self.is_oldest)
+        TableSet { expiry: self.expiry, ..tables.with(self.seq, self.tables, self.is_oldest) }
     }
 }
 
@@ -30,12 +34,13 @@ impl Tree {
     pub(crate) fn flush(&self, forest: &Forest, seq: Seq, output: &Output<'_>) -> Result<Flushed> {
         let view = self.bulk_view(forest)?;
         let log = view.memtable.read().log.slice(0..=seq);
-        let (sorted, ranges) = Sorted::of(&log, &Ticker::new(&|| (output.pause)(0)));
+        let mut expiry = view.tables.expiry.clone();
+        let (sorted, ranges) = Sorted::of(&log, &mut expiry, &Ticker::new(&|| (output.pause)(0)));
         let sorted: Box<dyn Source> = Box::new(sorted);
         let is_oldest = view.tables.depth() == 0;
         let mut input = Input {
             keys: Merged::new(vec![sorted], view.reader, &[], &Span::ALL, Direction::Forward, 0)?,
-            cover: Cover::new(view.reader, vec![Arc::new(ranges)], &[]),
+            cover: Cover::new(view.reader, vec![Arc::new(ranges)], &[]).with(expiry.clone()),
             is_oldest,
         };
 
@@ -48,6 +53,7 @@ impl Tree {
             tables.extend(table);
             rest.start = end;
         }
-        Ok(Flushed { seq, tables, is_oldest })
+        let has_expiry = expiry != view.tables.expiry;
+        Ok(Flushed { seq, tables, has_expiry, expiry, is_oldest })
     }
 }

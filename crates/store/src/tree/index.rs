@@ -8,6 +8,7 @@ use std::ops::Range;
 use hashbrown::HashTable;
 
 use super::deletes::Deletes;
+use super::expiry::LogFloors;
 use super::gaps::Gaps;
 use super::log::{Log, Place};
 use super::order::Order;
@@ -33,6 +34,7 @@ pub(super) struct Index {
     histories: Vec<Vec<Place>>,
     history_bytes: usize,
     pub deletes: Deletes,
+    pub floors: LogFloors,
     pub gaps: Gaps,
 }
 
@@ -64,6 +66,7 @@ impl Index {
             + self.histories.capacity() * size_of::<Vec<Place>>()
             + self.history_bytes
             + self.deletes.memory()
+            + self.floors.memory()
     }
 
     /// Whether it has what `need` asks for, as of `at`.
@@ -109,6 +112,10 @@ impl Index {
                 LoggedOp::DeleteRange { start, end, before_seq } => {
                     self.deletes.push(logged.moment, start, end, before_seq);
                 }
+                LoggedOp::Expire { pattern, before_seq } => {
+                    self.floors.push(pattern, before_seq, logged.moment.seq);
+                }
+                LoggedOp::SetRetention { .. } => {}
             }
             self.next = logged.next;
         }

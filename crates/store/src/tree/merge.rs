@@ -8,6 +8,7 @@
 use std::ops::RangeInclusive;
 
 use super::cover::Cover;
+use super::expiry::Expiry;
 use super::merged::Merged;
 use super::output::{Input, discard};
 use super::set::Run;
@@ -22,6 +23,8 @@ pub(crate) struct Merge {
     pub runs: RangeInclusive<Seq>,
     /// The keys below this are done.
     from: Edge,
+    /// The floors that will have nothing left to hide once it is done.
+    sweeps: Expiry,
 }
 
 /// One step of a merge, not yet part of the tree.
@@ -29,6 +32,8 @@ pub(crate) struct Stretch {
     span: Span,
     tables: Vec<TableMeta>,
     is_oldest: bool,
+    /// See [`Merge::sweeps`].
+    sweeps: Expiry,
     /// How many tables the merge had left when the step began.
     inputs: usize,
     /// Bytes of new tables. The others were moved as they are.
@@ -47,7 +52,11 @@ impl Stretch {
 impl Merge {
     /// A merge of `runs`, which are neighbours, newest first.
     pub fn of(runs: &[Run]) -> Self {
-        Self { runs: runs[runs.len() - 1].seq..=runs[0].seq, from: Edge::START }
+        Self {
+            runs: runs[runs.len() - 1].seq..=runs[0].seq,
+            from: Edge::START,
+            sweeps: Expiry::default(),
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -81,8 +90,9 @@ impl Merge {
     /// `tables` after the step that made `stretch`, which it must accept.
     pub fn apply(&mut self, stretch: Stretch, tables: &TableSet) -> TableSet {
         let rest = tables.without(&self.runs, &stretch.span);
-        self.from = stretch.span.end;
-        rest.with(*self.runs.end(), stretch.tables, stretch.is_oldest)
+        (self.from, self.sweeps) = (stretch.span.end, stretch.sweeps);
+        let next = rest.with(*self.runs.end(), stretch.tables, stretch.is_oldest);
+        if self.is_done() { next.forgetting(&self.sweeps) } else { next }
     }
 
     fn remaining<'a>(&self, runs: &'a [Run]) -> impl Iterator<Item = &'a TableMeta> {
@@ -102,6 +112,9 @@ impl Tree {
         let (runs, is_oldest) = set.window(&merge.runs);
         let mut remaining: Vec<&TableMeta> = merge.remaining(runs).collect();
         remaining.sort_by(|left, right| left.span.start.cmp(&right.span.start));
+        // Runs that are flushed after the first step have no version under its floors.
+        let begins_whole = merge.from == Edge::START && runs.len() == set.depth();
+        let sweeps = if begins_whole { &set.expiry } else { &merge.sweeps }.clone();
 
         // A table that overlaps no other has nothing to gain from being written again.
         let mut reached = &Edge::START;
@@ -111,7 +124,8 @@ impl Tree {
             reached = reached.max(&table.span.end);
             let is_large =
                 table.size >= output.table_bytes / 2 || runs.len() == 1 || remaining.len() == 1;
-            alone && is_large && !table.clipped && !(is_oldest && table.has_deletes())
+            let has_garbage = table.has_deletes() || sweeps.touches(&table.span);
+            alone && is_large && !table.clipped && !(is_oldest && has_garbage)
         });
         let stays: Vec<bool> = stays.collect();
         let moves = stays.first().is_none_or(|&stays| stays);
@@ -121,18 +135,20 @@ impl Tree {
         let inputs = remaining.len();
         if moves {
             let tables = remaining[..count].iter().map(|&table| table.clone()).collect();
-            return Ok(Stretch { span, tables, is_oldest: false, inputs, written: 0 });
+            return Ok(Stretch { span, tables, is_oldest: false, sweeps, inputs, written: 0 });
         }
 
         let reader = forest.reader(self.shard, Access::Once);
         let keys = Merged::new(Vec::new(), reader, runs, &span, Direction::Forward, usize::MAX)?;
-        let mut input = Input { keys, cover: Cover::new(reader, Vec::new(), runs), is_oldest };
+        let cover = Cover::new(reader, Vec::new(), runs).with(set.expiry.clone());
+        let mut input = Input { keys, cover, is_oldest };
         let (table, end) = output.write_table(forest, self.shard, &mut input, &span)?;
         let written = table.as_ref().map_or(0, |table| table.size);
         Ok(Stretch {
             span: Span { end, ..span },
             tables: Vec::from_iter(table),
             is_oldest,
+            sweeps,
             inputs,
             written,
         })

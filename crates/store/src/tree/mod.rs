@@ -7,6 +7,7 @@ mod ahead;
 mod copies;
 mod cover;
 mod deletes;
+mod expiry;
 mod flush;
 mod forest;
 mod gaps;
@@ -33,6 +34,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 
 pub(crate) use deletes::Deletes;
+pub(crate) use expiry::LogFloors;
 pub use forest::Forest;
 pub(crate) use merge::Merge;
 pub(crate) use output::Output;

@@ -108,7 +108,7 @@ impl Output<'_> {
                 return Ok(Edge::before(key));
             }
             let (moment, record) = source.record()?;
-            let piece = Some(input.cover.at(key)?).filter(|piece| moment < piece.below);
+            let piece = input.cover.hiding(key, moment)?;
             if piece.is_none() && (record.value.is_some() || !input.is_oldest) {
                 writer.add(key, record)?;
             }

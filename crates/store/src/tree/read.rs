@@ -26,11 +26,12 @@ impl View<'_> {
 
     pub fn get(&self, key: &[u8], at: Seq) -> Step<Option<Versioned>> {
         let hash = key_hash(key);
-        let mut below = Moment::default();
+        let mut below = Moment::of(self.tables.expiry.below(key));
         let memtable = self.indexed(at, Need::Points)?;
         if let Some(index) = memtable.index() {
             let log = &memtable.log;
-            below = index.deletes.below(key, at);
+            let floor = Moment::of(index.floors.below(key, at));
+            below = below.max(floor).max(index.deletes.below(key, at));
             if let Some(place) =
                 index.find(log, key, hash).and_then(|id| index.version(log, id, at))
             {

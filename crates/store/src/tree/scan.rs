@@ -66,9 +66,11 @@ impl View<'_> {
         let memtable = self.indexed(at, Need::Order(0))?;
         let layers = memtable.index().map_or(Vec::new(), |index| index.deletes.touching(&span, at));
         let known = memtable.index().map(|index| index.gaps.list());
+        let mut expiry = self.tables.expiry.clone();
+        memtable.index().inspect(|index| index.floors.raise(&mut expiry, at));
         drop(memtable);
 
-        let cover = Cover::within(self.reader, layers, runs, &span)?;
+        let cover = Cover::within(self.reader, layers, runs, &span)?.with(expiry);
         let log = self.log_cursors(at, &span, direction, scan.limit)?;
         let keys = Merged::new(log, self.reader, runs, &span, direction, scan.limit)?;
         let dead = DeadKeys { direction, at, streak: None, found: Vec::new() };
@@ -88,7 +90,7 @@ fn take_page(
     let (mut bytes, mut oldest, mut copies) = (0, None, Copies::default());
     while let Some((key, source)) = keys.peek() {
         let (moment, record) = source.record()?;
-        let piece = Some(cover.at(key)?).filter(|piece| moment < piece.below);
+        let piece = cover.hiding(key, moment)?;
         if let (Some(value), None) = (record.value, piece) {
             dead.end_streak();
             oldest = Some(record.seq.min(oldest.unwrap_or(Seq::MAX)));

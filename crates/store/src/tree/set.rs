@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::expiry::Expiry;
 use crate::Seq;
 use crate::table::{Edge, Span, TableMeta};
 
@@ -16,6 +17,8 @@ pub struct TableSet {
     pub(crate) runs: Arc<[Run]>,
     /// Deletes up to this `seq` may have been forgotten, once nothing older was left to hide.
     pub(crate) settled: Seq,
+    /// The floors that still hide keys in these tables, and in one shard the retention rules.
+    pub(crate) expiry: Expiry,
 }
 
 /// Tables in key order, with disjoint spans. A run's range deletes never hide its own keys.
@@ -52,7 +55,8 @@ impl TableSet {
     pub fn overlaid(&self, flushed: Seq, theirs: &TableSet) -> Option<TableSet> {
         let newer = theirs.runs.iter().take_while(|run| run.seq > flushed);
         let runs = newer.chain(self.runs.iter()).cloned().collect();
-        (theirs.settled <= flushed).then_some(TableSet { runs, settled: self.settled })
+        let expiry = theirs.expiry.clone().over(&self.expiry);
+        (theirs.settled <= flushed).then_some(TableSet { runs, settled: self.settled, expiry })
     }
 
     pub(crate) fn runs(&self) -> &[Run] {
@@ -85,7 +89,14 @@ impl TableSet {
         if !tables.is_empty() {
             runs.insert(at, Run { seq, tables: tables.into() });
         }
-        TableSet { runs: runs.into(), settled: self.settled.max(if settled { seq } else { 0 }) }
+        let settled = self.settled.max(if settled { seq } else { 0 });
+        TableSet { runs: runs.into(), settled, expiry: self.expiry.clone() }
+    }
+
+    /// Without those of its floors that are in `swept`, under which no table has a key left.
+    pub(super) fn forgetting(mut self, swept: &Expiry) -> TableSet {
+        self.settled = self.settled.max(self.expiry.forget(swept));
+        self
     }
 
     /// Without what the runs `seqs` say of the keys in `span`. No table may lie across its start.
@@ -110,7 +121,7 @@ impl TableSet {
             seq: run.seq,
             tables: run.tables.iter().filter_map(|table| change(run, table)).collect(),
         });
-        TableSet { runs: runs.filter(|run| !run.tables.is_empty()).collect(), ..*self }
+        TableSet { runs: runs.filter(|run| !run.tables.is_empty()).collect(), ..self.clone() }
     }
 }
 

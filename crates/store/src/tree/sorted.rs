@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::expiry::Expiry;
 use super::log::{Log, Place};
 use super::merged::Source;
 use super::order;
@@ -40,9 +41,9 @@ fn digest(key: &[u8], shared: usize) -> [u64; 3] {
 }
 
 impl<'a> Sorted<'a> {
-    /// Also gives all the log's range deletes.
-    pub fn of(log: &'a Log, ticker: &Ticker<'_>) -> (Self, Ranges) {
-        let (mut slots, ranges) = gather(log, ticker);
+    /// Also gives all the log's range deletes, and brings `expiry` up to the log's end.
+    pub fn of(log: &'a Log, expiry: &mut Expiry, ticker: &Ticker<'_>) -> (Self, Ranges) {
+        let (mut slots, ranges) = gather(log, expiry, ticker);
         let key = |slot: &Slot| log.key(slot.place);
         slots.sort_unstable_by(|left, right| {
             ticker.tick();
@@ -55,7 +56,7 @@ impl<'a> Sorted<'a> {
     }
 }
 
-fn gather(log: &Log, ticker: &Ticker<'_>) -> (Vec<Slot>, Ranges) {
+fn gather(log: &Log, expiry: &mut Expiry, ticker: &Ticker<'_>) -> (Vec<Slot>, Ranges) {
     let (mut slots, mut ranges) = (Vec::new(), Vec::new());
     // The slots before `stale` were made while the shared prefix seemed longer.
     let (mut shared, mut stale): (Option<&[u8]>, usize) = (None, 0);
@@ -66,6 +67,10 @@ fn gather(log: &Log, ticker: &Ticker<'_>) -> (Vec<Slot>, Ranges) {
             LoggedOp::Delete { key } => (key, &[][..]),
             LoggedOp::DeleteRange { start, end, before_seq } => {
                 ranges.push(Arc::new(Ranges::one(start, end, logged.moment, before_seq)));
+                continue;
+            }
+            LoggedOp::Expire { .. } | LoggedOp::SetRetention { .. } => {
+                expiry.apply(logged.op, logged.moment.seq);
                 continue;
             }
         };

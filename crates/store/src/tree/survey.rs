@@ -27,7 +27,7 @@ pub(crate) struct Unreviewed {
     pub ops: u64,
     /// The largest key and value among them.
     pub largest: u64,
-    /// Whether there was a range delete, which can end any number.
+    /// Whether there was a range delete or an expiry, which can end any number.
     pub has_ranges: bool,
 }
 
@@ -81,7 +81,8 @@ impl Tree {
             ticker.tick();
             let size = op_bytes(logged.op);
             log_bytes += size;
-            let has_ranges = matches!(logged.op, LoggedOp::DeleteRange { .. });
+            let has_ranges =
+                matches!(logged.op, LoggedOp::DeleteRange { .. } | LoggedOp::Expire { .. });
             changes.join(Unreviewed { ops: 1, largest: size, has_ranges });
         }
         let bytes = view.tables.bytes() + log_bytes;
@@ -137,6 +138,7 @@ fn op_bytes(op: LoggedOp<'_>) -> u64 {
     (match op {
         LoggedOp::Put { key, value } => key.len() + value.len(),
         LoggedOp::Delete { key } | LoggedOp::DeleteRange { start: key, .. } => key.len(),
+        LoggedOp::Expire { pattern, .. } | LoggedOp::SetRetention { pattern, .. } => pattern.len(),
     }) as u64
 }
 

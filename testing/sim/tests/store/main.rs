@@ -11,6 +11,7 @@ mod full_disk;
 mod identities;
 mod model;
 mod overlapping_syncs;
+mod retention;
 mod steady;
 mod storms;
 mod stress;

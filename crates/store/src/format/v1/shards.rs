@@ -40,7 +40,7 @@ impl ShardState {
             seq,
             tables: tables.into_iter().map(TableMeta::upgrade).collect(),
         });
-        let tables = tree::TableSet { runs: runs.collect(), settled };
+        let tables = tree::TableSet { runs: runs.collect(), settled, ..Default::default() };
         catalog::ShardState { root, flushed_seq, flushed_root, tables, logs }
     }
 }

@@ -1,0 +1,72 @@
+//! Patterns of keys: a prefix in which `*` stands for one part between separators.
+//!
+//! A separator is any byte but an ASCII letter or digit. A part holds neither of the separators
+//! that stand beside its `*`, and may hold others, so `c/*/m/` matches `c/ann+bob/m/1` and not
+//! `c/1/draft/m/1`. That leaves one way to match, which is found without going back.
+
+const STAR: u8 = b'*';
+
+/// The start of `key` that `pattern` stands for, if any. Every key with that start matches too.
+pub fn matched<'a>(pattern: &[u8], key: &'a [u8]) -> Option<&'a [u8]> {
+    let mut rest = key;
+    for (at, &byte) in pattern.iter().enumerate() {
+        if byte == STAR {
+            let (before, after) = (pattern[..at].last(), pattern.get(at + 1));
+            let is_inside = |it: &&u8| Some(*it) != before && Some(*it) != after;
+            rest = &rest[rest.iter().take_while(is_inside).count()..];
+        } else if rest.split_off_first() != Some(&byte) {
+            return None;
+        }
+    }
+    Some(&key[..key.len() - rest.len()])
+}
+
+/// What every key that matches begins with.
+pub fn prefix(pattern: &[u8]) -> &[u8] {
+    pattern.split(|&byte| byte == STAR).next().unwrap_or_default()
+}
+
+/// Refuses a pattern whose reach its author may have mistaken.
+pub fn check(pattern: &[u8]) -> Result<(), String> {
+    if pattern.is_empty() {
+        return Err("the pattern is empty; write `*` if every key is meant".into());
+    }
+    let is_separator = |byte: u8| !byte.is_ascii_alphanumeric() && byte != STAR;
+    let touches = |pair: &[u8]| pair.contains(&STAR) && !pair.iter().copied().any(is_separator);
+    if pattern.windows(2).any(touches) {
+        return Err(format!(
+            "in pattern \"{}\", `*` must be a whole part between separators, as in c/*/m/",
+            pattern.escape_ascii()
+        ));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_star_is_one_part() {
+        for (pattern, key, expected) in [
+            ("c/*/m/", "c/9/m/1", true),
+            ("c/*/m/", "c/ann+bob/m/", true),
+            ("c/*/m/", "c//m/1", true),
+            ("c/*/m/", "c/9/members/ann", false),
+            ("c/*/m/", "c/9/draft/m/1", false),
+            ("c/*/m/", "c/9/m", false),
+            ("c/*:m", "c/9/x:m", false),
+            ("*:*:seen", "ann:a/b:seen", true),
+            ("outbox/", "outbox/1", true),
+            ("c/*", "c/9/m/1", true),
+            ("*", "", true),
+        ] {
+            assert_eq!(check(pattern.as_bytes()), Ok(()));
+            let found = matched(pattern.as_bytes(), key.as_bytes());
+            assert_eq!(found.is_some(), expected, "{pattern} {key}");
+        }
+        for pattern in ["", "c*/m/", "c/*m/", "c/**/m/"] {
+            assert!(check(pattern.as_bytes()).is_err(), "{pattern}");
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! What expiry leaves in a shard: floors, and in one shard the retention rules.
+//!
+//! An expiry is not turned into deletes. It raises a *floor*: keys that match its pattern and have
+//! a lower version are gone. Reads and merges test the floor against each key that they meet, so
+//! one expiry costs the same whether it covers one conversation or millions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Forest, Tree};
+use crate::format::entry::LoggedOp;
+use crate::retention::pattern;
+use crate::table::{Edge, Span};
+use crate::{Result, Retention, Seq};
+
+/// The floors and rules of a stretch of a shard's history. Most shards have neither, and pay nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Expiry(Option<Arc<ByPattern>>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct ByPattern {
+    floors: BTreeMap<Bytes, Floor>,
+    /// Each rule's age in microseconds.
+    rules: BTreeMap<Bytes, u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Floor {
+    /// Versions below this are deleted.
+    below: Seq,
+    /// The commit that raised it. It is at least `below`, so no later write lies under a floor.
+    since: Seq,
+}
+
+impl Expiry {
+    /// Versions of `key` below this have expired.
+    pub fn below(&self, key: &[u8]) -> Seq {
+        highest(self.floors().map(|(pattern, floor)| (pattern, floor.below)), key)
+    }
+
+    /// A floor above `version` of `key`, and the keys around it that are under the same floor.
+    pub(super) fn hiding(&self, key: &[u8], version: Seq) -> Option<(Seq, Span)> {
+        self.floors().filter(|(_, floor)| version < floor.below).find_map(|(pattern, floor)| {
+            Some((floor.below, beginning_with(pattern::matched(pattern, key)?)))
+        })
+    }
+
+    /// Whether a floor may hide a key in `span`.
+    pub(super) fn touches(&self, span: &Span) -> bool {
+        self.floors().any(|(pattern, _)| beginning_with(pattern::prefix(pattern)).overlaps(span))
+    }
+
+    /// Takes in an operation of commit `seq`. Only two kinds change anything.
+    pub fn apply(&mut self, op: LoggedOp<'_>, seq: Seq) {
+        match op {
+            LoggedOp::Expire { pattern, before_seq } => {
+                self.raise(Bytes::copy_from_slice(pattern), Floor::new(before_seq, seq));
+            }
+            LoggedOp::SetRetention { pattern, after_micros: 0 } => {
+                self.change().rules.remove(pattern);
+            }
+            LoggedOp::SetRetention { pattern, after_micros } => {
+                self.change().rules.insert(Bytes::copy_from_slice(pattern), after_micros);
+            }
+            _ => {}
+        }
+    }
+
+    /// This, with the floors of `earlier` that it has forgotten.
+    pub(super) fn over(mut self, earlier: &Expiry) -> Self {
+        earlier.floors().for_each(|(pattern, &floor)| self.raise(pattern.clone(), floor));
+        self
+    }
+
+    /// Forgets the floors that `swept` has too, and gives the last commit that raised one.
+    pub(super) fn forget(&mut self, swept: &Expiry) -> Seq {
+        let mut since = 0;
+        for (pattern, floor) in swept.floors() {
+            let floors = &mut self.change().floors;
+            if floors.get(pattern) == Some(floor) {
+                floors.remove(pattern);
+                since = since.max(floor.since);
+            }
+        }
+        self.0.take_if(|all| all.floors.is_empty() && all.rules.is_empty());
+        since
+    }
+
+    fn floors(&self) -> impl Iterator<Item = (&Bytes, &Floor)> {
+        self.0.iter().flat_map(|all| &all.floors)
+    }
+
+    fn raise(&mut self, pattern: Bytes, to: Floor) {
+        let floor = self.change().floors.entry(pattern).or_default();
+        *floor = to.max(*floor);
+    }
+
+    fn change(&mut self) -> &mut ByPattern {
+        Arc::make_mut(self.0.get_or_insert_default())
+    }
+}
+
+impl Floor {
+    fn new(before_seq: Seq, seq: Seq) -> Self {
+        Self { below: before_seq.min(seq), since: seq }
+    }
+}
+
+/// The floors of a log, readable as of any `seq`.
+#[derive(Default)]
+pub(crate) struct LogFloors {
+    /// Each pattern's floors, rising.
+    rises: BTreeMap<Bytes, Vec<Floor>>,
+    memory: usize,
+}
+
+impl LogFloors {
+    pub fn memory(&self) -> usize {
+        self.memory
+    }
+
+    /// Adds the expiry that commit `seq` logged.
+    pub fn push(&mut self, pattern: &[u8], before_seq: Seq, seq: Seq) {
+        let rises = self.rises.entry(Bytes::copy_from_slice(pattern)).or_default();
+        let floor = Floor::new(before_seq, seq);
+        if rises.last().is_none_or(|last| last.below < floor.below) {
+            self.memory +=
+                2 * size_of::<Floor>() + if rises.is_empty() { pattern.len() + 128 } else { 0 };
+            rises.push(floor);
+        }
+    }
+
+    /// As of `at`, versions of `key` below this have expired.
+    pub fn below(&self, key: &[u8], at: Seq) -> Seq {
+        highest(self.as_of(at).map(|(pattern, floor)| (pattern, floor.below)), key)
+    }
+
+    /// Raises the floors of `earlier` to these, as of `at`.
+    pub(super) fn raise(&self, earlier: &mut Expiry, at: Seq) {
+        self.as_of(at).for_each(|(pattern, floor)| earlier.raise(pattern.clone(), floor));
+    }
+
+    fn as_of(&self, at: Seq) -> impl Iterator<Item = (&Bytes, Floor)> {
+        self.rises.iter().filter_map(move |(pattern, rises)| {
+            Some((pattern, *rises[..rises.partition_point(|floor| floor.since <= at)].last()?))
+        })
+    }
+}
+
+fn beginning_with(prefix: &[u8]) -> Span {
+    Span { start: Edge::before(prefix), end: Edge::after_prefix(prefix.to_vec()) }
+}
+
+fn highest<'a>(floors: impl Iterator<Item = (&'a Bytes, Seq)>, key: &[u8]) -> Seq {
+    let matching = floors.filter(|(pattern, _)| pattern::matched(pattern, key).is_some());
+    matching.map(|(_, below)| below).max().unwrap_or(0)
+}
+
+impl Tree {
+    /// The retention rules as of `at`, or of the last flush if that is later.
+    pub(crate) fn rules(&self, forest: &Forest, at: Seq) -> Result<Vec<Retention>> {
+        let view = self.bulk_view(forest)?;
+        let log = view.memtable.read().log.slice(0..=at);
+        let mut expiry = view.tables.expiry.clone();
+        log.all_ops().for_each(|logged| expiry.apply(logged.op, logged.moment.seq));
+        let rules = expiry.0.iter().flat_map(|all| &all.rules);
+        let rule = |(pattern, &micros): (&Bytes, &u64)| Retention {
+            pattern: pattern.clone(),
+            after: Duration::from_micros(micros),
+        };
+        Ok(rules.map(rule).collect())
+    }
+}
