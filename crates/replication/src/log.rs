@@ -9,9 +9,10 @@ use std::collections::VecDeque;
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
-use shardroot_store::{Bytes, LogEntry, ReplicaLog, Result};
+use shardroot_store::{Bytes, Charge, LogEntry, ReplicaLog, Result, Use};
 
-/// How much of the saved log stays in memory, for followers that are a little behind.
+/// How much of the saved log stays in memory, for followers that are a little behind. A small
+/// budget keeps less.
 const RECENT_BYTES: usize = 16 << 20;
 
 /// An entry's place. Of two logs, the one that ends at the greater is more complete.
@@ -27,6 +28,8 @@ pub(crate) struct Log {
     base: Position,
     recent: VecDeque<Entry>,
     recent_bytes: usize,
+    /// For `recent`, as of the last [`trim`](Self::trim).
+    charge: Charge,
     /// The weight of all entries that were taken in since the start.
     pub grown: usize,
     /// Where the store's history started at the last [`trim`](Self::trim). It moves in the
@@ -59,6 +62,7 @@ impl Log {
         let term = store.term(bounds.saved_index).expect("a log knows its last saved term");
         let unsaved = store.entries(bounds.saved_index + 1..bounds.last_index + 1, usize::MAX)?;
         let mut log = Self {
+            charge: store.memory().force(Use::Peers, 0),
             store,
             base: Position { term, index: bounds.saved_index },
             recent: VecDeque::new(),
@@ -102,12 +106,14 @@ impl Log {
     /// Lets go of the oldest saved entries.
     pub fn trim(&mut self, saved_index: u64, history_start: u64) {
         self.history_start = history_start;
-        while self.recent_bytes > RECENT_BYTES
+        let most = RECENT_BYTES.min(self.store.memory().limit(Use::Peers) as usize);
+        while self.recent_bytes > most
             && let Some(entry) = self.recent.pop_front_if(|entry| entry.index <= saved_index)
         {
             self.recent_bytes -= weight(&entry);
             self.base = Position { term: entry.term, index: entry.index };
         }
+        self.charge.resize(self.recent_bytes as u64);
     }
 }
 

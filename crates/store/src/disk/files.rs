@@ -375,6 +375,11 @@ impl Handle {
         self.file.bypass_cache();
     }
 
+    /// See [`File::uncache_range`].
+    pub fn uncache_range(&self, range: Range<u64>) {
+        self.file.uncache_range(range);
+    }
+
     /// See [`File::keep_cached`].
     pub fn keep_cached(&self, range: Range<u64>) {
         self.file.keep_cached(range);

@@ -122,6 +122,8 @@ pub trait File: Send + Sync {
     fn book(&self, _size: u64) {}
     /// Hints that the file's clean pages need not stay cached.
     fn uncache(&self);
+    /// The same for `range` alone, which takes time in proportion.
+    fn uncache_range(&self, _range: Range<u64>) {}
     /// Hints that writes should go straight to the device. From then on, their offsets, lengths and
     /// addresses must be multiples of [`PAGE`].
     fn bypass_cache(&self) {}

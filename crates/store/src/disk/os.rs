@@ -347,6 +347,13 @@ impl File for OsFile {
         let _ = rustix::fs::fcntl_setfl(&self.file, OFlags::DIRECT);
     }
 
+    fn uncache_range(&self, range: Range<u64>) {
+        if let Some(len) = NonZeroU64::new(range.end - range.start) {
+            // Only a hint: nothing depends on it.
+            let _ = rustix::fs::fadvise(&self.file, range.start, Some(len), Advice::DontNeed);
+        }
+    }
+
     /// Linux counts a read as a use of a page, but not a write. Sending pages to `/dev/null` reads
     /// them without a copy.
     fn keep_cached(&self, mut range: Range<u64>) {

@@ -63,9 +63,6 @@ fn create(files: &Files, name: Name, prewrite: impl Fn() -> bool) -> Result<()> 
         let end = size.min(offset + STEP_BYTES);
         file.write(&zeros[..(end - offset) as usize], offset)?;
         file.write_back(offset..end)?;
-        if end.is_multiple_of(UNCACHE_BYTES) {
-            file.uncache();
-        }
     }
     file.sync()?;
     file.uncache();
@@ -111,8 +108,10 @@ impl Segments {
     pub fn uncache(&self, numbers: Range<u64>, pause: impl Fn()) {
         for name in self.within(numbers) {
             let Ok(file) = self.files.open(name, Mode::Read) else { continue };
-            file.uncache();
-            pause();
+            for offset in (0..name.segment_size()).step_by(UNCACHE_BYTES as usize) {
+                file.uncache_range(offset..offset + UNCACHE_BYTES);
+                pause();
+            }
         }
     }
 

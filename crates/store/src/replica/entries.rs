@@ -10,6 +10,11 @@ use crate::log::{Reader, batch_of};
 use crate::{Error, Result};
 
 impl ReplicaLog {
+    /// The store's memory account, which entries that are kept for peers are charged to.
+    pub fn memory(&self) -> &crate::Memory {
+        &self.0.governor.memory
+    }
+
     /// The first entries of `range`: at least one, and more until they pass `max_bytes`. Below
     /// [`Bounds::memory_index`](super::Bounds::memory_index) this reads the disk.
     pub fn entries(&self, range: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>> {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_sim::{Call, CallKind, Fault, Rig, Survival};
+use shardroot_store::env::{Job, Pool, Scheduler};
 use shardroot_store::format::Name;
 use shardroot_store::observer::Observer;
-use shardroot_store::{Cause, Commit, CommitError, Options};
+use shardroot_store::{Cause, Commit, CommitError, Options, Store};
 
 use crate::{on_commit_log, on_log, roomy_options, strike_once};
 
@@ -160,4 +161,54 @@ fn while_checkpoints_fail_commits_stop_at_a_bound_on_replay_and_then_resume() {
     rig.process.set_hook(|_| Fault::None);
     rig.world.run_for(Duration::from_secs(31));
     put(0).unwrap();
+}
+
+/// Notes the bytes of tables that were written before each rest.
+struct Resting(Arc<dyn Scheduler>, Arc<Mutex<Vec<u64>>>);
+
+impl Scheduler for Resting {
+    fn spawn(&self, pool: Pool, job: Job) {
+        self.0.spawn(pool, job);
+    }
+
+    fn spawn_after(&self, delay: Duration, pool: Pool, job: Job) {
+        self.0.spawn_after(delay, pool, job);
+    }
+
+    fn cores(&self) -> usize {
+        1
+    }
+
+    fn rest(&self, _: Duration) {
+        self.1.lock().push(0);
+    }
+
+    fn run_one(&self) -> bool {
+        self.0.run_one()
+    }
+}
+
+#[test]
+fn while_commits_go_on_a_large_flush_is_written_in_slices_with_rests_between() {
+    let options = Options { shards: Some(4), memory: 32 << 20, ..Options::creating() };
+    let (rig, slices) = (Rig::new(1, options.clone()), Arc::new(Mutex::new(vec![0])));
+    let mut env = rig.process.env();
+    env.scheduler = Arc::new(Resting(env.scheduler, slices.clone()));
+    let store = Store::open_in(env, options).unwrap();
+    let written = slices.clone();
+    rig.process.set_hook(move |call| {
+        if let (CallKind::Write, Some(Name::Table { .. })) = (call.kind, call.name()) {
+            *written.lock().last_mut().unwrap() += call.range.end - call.range.start;
+        }
+        Fault::None
+    });
+    let mut rng = rig.world.rng();
+    for key in 0..300 {
+        let value = Vec::from_iter(std::iter::repeat_with(|| rng.u8(..)).take(16_000));
+        store.commit(Commit::new().put(0, key.to_string(), value)).unwrap();
+        rig.world.run_for(Duration::from_millis(10));
+    }
+    let slices = slices.lock();
+    assert!(slices.iter().sum::<u64>() > 3 << 20, "the log was flushed: {slices:?}");
+    assert!(slices.iter().all(|&bytes| bytes <= 512 << 10), "{slices:?}");
 }
