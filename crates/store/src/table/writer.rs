@@ -11,7 +11,7 @@ use super::{Edge, Moment, Ranges, Record, Span, TableMeta, key_hash};
 use crate::commit::number_ahead;
 use crate::disk::{Files, Handle, Mode, STEP_BYTES};
 use crate::format::{Name, VERSION};
-use crate::{Result, Root, ShardId};
+use crate::{Result, Root, ShardId, limits};
 
 /// Ends every table.
 const MAGIC: &[u8; 8] = b"srtable\n";
@@ -20,6 +20,11 @@ const MAGIC: &[u8; 8] = b"srtable\n";
 const WRITE_BYTES: usize = 128 << 10;
 
 const PAGE: usize = 4 << 10;
+
+/// A bound up to this length is too short to matter to the size of a block. See [`least_size`].
+const SHORT_BOUND: usize = 128;
+const LEAST_FAN_OUT: usize = 12;
+const _: () = assert!(LEAST_FAN_OUT * (limits::KEY_BYTES + 1) <= block::LIMIT);
 
 /// After a block that would not compress, this many are stored without trying.
 const PLAIN_STREAK: u32 = 7;
@@ -113,7 +118,9 @@ impl<'a> Writer<'a> {
     pub fn add(&mut self, key: &[u8], record: Record<'_>) -> Result<()> {
         let size = key.len() + record.value.map_or(0, <[u8]>::len);
         // A large value gets a block of its own, so that reading its neighbours stays cheap.
-        if self.data.size() >= self.block_bytes || size >= self.block_bytes {
+        if (self.data.size() >= self.block_bytes || size >= self.block_bytes)
+            && self.data.size() + size >= least_size(bound(&self.last_key, key))
+        {
             self.finish_data(Some(key))?;
         }
         if !self.hashes.is_empty() {
@@ -176,9 +183,10 @@ impl<'a> Writer<'a> {
 
     /// An index should about fill a page, which is what the kernel reads and caches. Large blocks
     /// take many keys to fill one, and their large filter is seldom read.
-    fn is_partition_full(&self) -> bool {
+    fn is_partition_full(&self, bound: &[u8]) -> bool {
         let keys = if self.block_bytes > PAGE { 2 * self.block_bytes } else { self.block_bytes };
-        self.hashes.len() >= keys || self.index.size() >= self.block_bytes.min(PAGE)
+        let index_bytes = self.block_bytes.min(PAGE).max(least_size(bound));
+        self.hashes.len() >= keys || self.index.size() >= index_bytes
     }
 
     /// Ends the data block before the `next` key, and its partition too if that is full.
@@ -191,7 +199,7 @@ impl<'a> Writer<'a> {
         let bound = next.map_or(&self.last_key[..], |next| bound(&self.last_key, next));
         self.index.add(bound, |out| location.encode(out));
 
-        if next.is_none() || self.is_partition_full() {
+        if next.is_none() || self.is_partition_full(bound) {
             encode_filter(&mut self.hashes, &mut self.body);
             let filter = self.output.frame(&mut self.body, false)?;
             self.index.finish(&mut self.body);
@@ -204,6 +212,12 @@ impl<'a> Writer<'a> {
         }
         Ok(())
     }
+}
+
+/// The size below which a block must not end, if its parent would then keep `bound` for it. Long keys
+/// that differ only at their ends would otherwise fill each block alone, and a table with a few.
+fn least_size(bound: &[u8]) -> usize {
+    LEAST_FAN_OUT * bound.len().saturating_sub(SHORT_BOUND)
 }
 
 /// A short key that is at or above `last` and below `next`.
