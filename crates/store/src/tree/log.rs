@@ -28,6 +28,7 @@ pub(super) struct Log {
     /// Bytes that the sealed chunks take.
     sealed_bytes: usize,
     sealed: Vec<Bytes>,
+    range_deletes: usize,
 }
 
 /// The puts whose keys were [ahead](super::ahead) of their `seq`.
@@ -80,6 +81,16 @@ impl Log {
         self.sealed_bytes + self.open.capacity() + self.sealed.capacity() * size_of::<Bytes>()
     }
 
+    /// How many range deletes it has. A [`slice`](Self::slice) knows only after a recount.
+    pub fn range_deletes(&self) -> usize {
+        self.range_deletes
+    }
+
+    pub fn recounted(self) -> Log {
+        let is_range = |logged: &Logged<'_>| matches!(logged.op, LoggedOp::DeleteRange { .. });
+        Log { range_deletes: self.all_ops().filter(is_range).count(), ..self }
+    }
+
     /// Prefetches where an append of `len` bytes will start.
     pub fn prefetch_end(&self, len: usize) {
         // The processor follows a longer copy by itself.
@@ -95,6 +106,7 @@ impl Log {
             self.open.extend_from_slice(bytes);
             self.last_seq = entry.seq;
             for op in entry.decoded() {
+                self.range_deletes += usize::from(matches!(op, LoggedOp::DeleteRange { .. }));
                 if let LoggedOp::Put { key, .. } = op
                     && let number @ 1.. = number_ahead(key, entry.seq)
                 {
@@ -159,6 +171,7 @@ impl Log {
         earlier.seal();
         self.sealed.splice(..0, earlier.sealed);
         self.sealed_bytes += earlier.sealed_bytes;
+        self.range_deletes += earlier.range_deletes;
         self.last_seq = self.last_seq.max(earlier.last_seq);
         self.ahead.add(earlier.ahead);
     }

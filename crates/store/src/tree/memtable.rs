@@ -16,6 +16,10 @@ use crate::{Seq, ShardId};
 /// The slices that a read may index when it must be quick: a few hundred microseconds of work.
 const QUICK_SLICES: usize = 16;
 
+/// What a range delete takes once a read has indexed it, or while a flush sorts it. That is many
+/// times its size in the log, so it is charged from the start.
+const RANGE_DELETE_BYTES: usize = 1 << 10;
+
 #[derive(Default)]
 pub(super) struct Memtable {
     pub log: Log,
@@ -32,10 +36,11 @@ impl Memtable {
     }
 
     pub fn append(&mut self, forest: &Forest, shard: ShardId, entries: &[u8]) {
-        let before = self.log.memory();
+        let (before, ranges) = (self.log.memory(), self.log.range_deletes());
         self.log.append(entries);
-        if self.log.memory() != before {
-            forest.add_growth(self.log.memory().saturating_sub(before) as u64);
+        let reserved = (self.log.range_deletes() - ranges) * RANGE_DELETE_BYTES;
+        if self.log.memory() != before || reserved > 0 {
+            forest.add_growth((self.log.memory().saturating_sub(before) + reserved) as u64);
             self.recharge(forest, shard);
         }
         if !std::mem::replace(&mut self.is_changed, true) {
@@ -67,7 +72,9 @@ impl Memtable {
     }
 
     fn slice(&self, seqs: RangeInclusive<Seq>) -> Memtable {
-        Memtable { log: self.log.slice(seqs), is_changed: self.is_changed, ..Memtable::default() }
+        let log = self.log.slice(seqs);
+        let log = if self.log.range_deletes() > 0 { log.recounted() } else { log };
+        Memtable { log, is_changed: self.is_changed, ..Memtable::default() }
     }
 
     pub fn share(mut self, forest: &Forest, shard: ShardId) -> Arc<RwLock<Memtable>> {
@@ -92,7 +99,9 @@ impl Memtable {
 
     fn recharge(&mut self, forest: &Forest, shard: ShardId) {
         let index = self.index().map_or(0, Index::memory);
-        self.charge.set(forest, shard, (self.log.memory() + index) as u64);
+        let indexed = self.index().map_or(0, |index| index.deletes.memory());
+        let reserved = (self.log.range_deletes() * RANGE_DELETE_BYTES).saturating_sub(indexed);
+        self.charge.set(forest, shard, (self.log.memory() + index + reserved) as u64);
     }
 }
 

@@ -682,3 +682,34 @@ fn memory_is_given_back() {
     assert_eq!(rig.forest.log_memory(), 0);
     assert_eq!(rig.tree.get(&rig.forest, b"", 0, Reach::Disk).unwrap(), Lookup::Gone);
 }
+
+#[test]
+fn range_deletes_are_charged_before_a_read_makes_them_large() {
+    let mut rig = Rig::new(1 << 24, 1000);
+    rig.commit(&put(0..1));
+    for start in (1..5000).map(|number| number % 500 * 6) {
+        rig.commit(&[Change::DeleteRange { start, end: Some(start + 3), age: None }]);
+    }
+    for flushed in [1, 2500] {
+        rig.flush(flushed);
+        let charged = rig.forest.log_memory();
+        rig.tree.get(&rig.forest, b"", rig.last(), Reach::Disk).unwrap();
+        assert!(rig.forest.log_memory() < charged + charged / 8, "{charged}");
+    }
+}
+
+#[test]
+fn long_keys_that_differ_only_at_their_ends_fill_their_tables() {
+    let (rig, mut log) = (Rig::new(1 << 24, 64 << 20), Vec::new());
+    let key = |number| format!("{number:0len$}", len = crate::limits::KEY_BYTES).into_bytes();
+    entry::begin(&mut log, 1);
+    (0..2000).for_each(|number| LoggedOp::Put { key: &key(number), value: b"v" }.encode(&mut log));
+    entry::finish(&mut log, SHARD);
+    rig.tree.append(&rig.forest, &log);
+    rig.flush(1);
+    assert!(rig.tree.tables().0.tables().count() <= 3);
+    for number in 0..2000 {
+        let found = rig.tree.get(&rig.forest, &key(number), 1, Reach::Disk).unwrap();
+        assert_eq!(found, Lookup::Found(Some(Versioned { value: "v".into(), version: 1 })));
+    }
+}
