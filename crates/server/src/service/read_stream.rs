@@ -4,17 +4,18 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{join, try_join_all};
 use futures_util::{FutureExt, TryStreamExt};
-use shardroot_store::{Bytes, Read, Reads, Scan, Store};
+use shardroot_store::{Bytes, Read, Reads, Scan, Seq, Store};
 use shardroot_wire::pb;
 use shardroot_wire::read_stream::{
     EncodedQueries, put_failure, put_response, response_len, split_read_batch, start_reply,
 };
 use tokio::sync::Semaphore;
 use tokio::task::coop::consume_budget;
+use tokio::time::sleep;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
@@ -38,6 +39,19 @@ const SHARE_QUERIES: usize = 64;
 const UNREAD_PER_STREAM: usize = 8 << 20;
 /// About what a reply to a get takes.
 const USUAL_REPLY: usize = 512;
+
+/// From this many reads a second, a node that is also committing takes them once a millisecond.
+const BUSY_READS_PER_S: f64 = 16_000.0;
+
+/// How far the node had come when a stream's last barrier ended.
+#[derive(Clone, Copy)]
+struct Progress {
+    at: Instant,
+    reads: u64,
+    seq: Seq,
+    /// Whether it was busy from the barrier before until then.
+    is_busy: bool,
+}
 
 /// Where a stream's replies go, and what those on their way may hold.
 struct Outlet {
@@ -77,22 +91,50 @@ impl Service {
         mut batches: Requests<Bytes>,
         outlet: &Arc<Outlet>,
     ) -> Result<(), Status> {
-        let mut next = self.next_batch(&mut batches).await;
+        let (mut next, mut progress) = (self.next_batch(&mut batches, false).await, None);
         while let Some(cleared) = next? {
+            let is_busy = progress.insert(self.progress(&cleared.store, progress)).is_busy;
             // A barrier is a wait for other nodes, so the next one starts meanwhile.
             let answered;
-            (answered, next) =
-                join(self.answer_in_shares(cleared, outlet), self.next_batch(&mut batches)).await;
+            (answered, next) = join(
+                self.answer_in_shares(cleared, outlet),
+                self.next_batch(&mut batches, is_busy),
+            )
+            .await;
             answered?;
         }
         Ok(())
     }
 
+    fn progress(&self, store: &Store, last: Option<Progress>) -> Progress {
+        let (at, reads, seq) = (Instant::now(), self.metrics.reads.get(), store.head().seq);
+        match last {
+            // Too short a time to tell.
+            Some(last) if at - last.at < Duration::from_millis(20) => last,
+            Some(last) => {
+                let rate = (reads - last.reads) as f64 / (at - last.at).as_secs_f64();
+                Progress { at, reads, seq, is_busy: rate >= BUSY_READS_PER_S && seq > last.seq }
+            }
+            None => Progress { at, reads, seq, is_busy: false },
+        }
+    }
+
     /// Takes whatever has come, which shares one barrier.
-    async fn next_batch(&self, batches: &mut Requests<Bytes>) -> Result<Option<Cleared>, Status> {
+    ///
+    /// A barrier, a change of thread and a reply cost the same for one query as for many, and all
+    /// run on the thread that commits need. So on a busy node it first waits for the timer's next
+    /// millisecond, when all streams wake together.
+    async fn next_batch(
+        &self,
+        batches: &mut Requests<Bytes>,
+        is_busy: bool,
+    ) -> Result<Option<Cleared>, Status> {
         let Some(batch) = batches.try_next().await? else { return Ok(None) };
         let (since, mut bytes, mut groups) = (Instant::now(), batch.len(), Vec::new());
         let mut header = split_read_batch(&batch, SHARE_QUERIES, &mut groups)?;
+        if is_busy && bytes < BATCH_BYTES / 4 {
+            sleep(Duration::from_micros(1)).await;
+        }
         while bytes < BATCH_BYTES
             && let Some(Some(more)) = batches.try_next().now_or_never().transpose()?
         {
