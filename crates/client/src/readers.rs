@@ -1,7 +1,8 @@
 //! A partition's lanes for reads: one to the leader, or with follower reads one to each replica.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+
+use tokio::time::Instant;
 
 use crate::lane::Lane;
 use crate::reads::{Queries, Request};
@@ -27,15 +28,15 @@ impl Readers {
     ) {
         let shard = reads.first().map_or(0, Read::shard);
         let (replica, is_timed) = match self.route.fleet.config.follower_reads {
-            true => self.spread.choose(shard, self.backlogs()),
+            true => self.spread.choose(shard, self.route.leaders_turn(), self.backlogs()),
             false => (0, false),
         };
         self.lane(replica).query(reads, is_timed, done);
     }
 
-    /// The lane that should take over the late reads of `replica`, and the age at which they are.
-    pub fn stand_in(&self, replica: usize) -> (usize, Duration) {
-        self.spread.stand_in(replica, self.backlogs())
+    /// See [`Spread::stand_in`].
+    pub fn stand_in(&self, replica: usize, now: Instant) -> Option<(usize, Instant)> {
+        self.spread.stand_in(replica, self.backlogs(), now)
     }
 
     /// Asks `replica` as well, unless its lane is full.

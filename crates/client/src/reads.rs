@@ -135,10 +135,11 @@ impl Traffic for Queries {
 
     fn hedge(&mut self, window: &mut Window<Request>) {
         let Some(readers) = self.readers() else { return };
-        let ((stand_in, patience), now) = (readers.stand_in(self.replica), Instant::now());
+        let now = Instant::now();
+        let Some((stand_in, before)) = readers.stand_in(self.replica, now) else { return };
         let mut longest = None;
         for (index, Slot { request, cost, .. }) in window.waiting_from(self.unhedged) {
-            if now < request.queued + patience {
+            if request.queued >= before {
                 break;
             }
             longest.get_or_insert(now - request.queued);
@@ -167,7 +168,7 @@ impl Traffic for Queries {
         window: &mut Window<Request>,
         route: &Route,
     ) -> Result<()> {
-        let mut result = Ok(());
+        let (mut result, readers, mut reached) = (Ok(()), self.readers(), None);
         for pb::Reply { tag, result: reply } in answers.replies {
             let reads = match reply {
                 Some(pb::reply::Result::Response(response)) => Ok(Reads::try_from(response)?),
@@ -183,11 +184,15 @@ impl Traffic for Queries {
                 Err(_) => {}
             }
             if let Some(slot) = window.take(tag) {
-                if let Some(readers) = slot.request.is_timed.then(|| self.readers()).flatten() {
+                if let Some(readers) = readers.as_ref().filter(|_| slot.request.is_timed) {
                     readers.spread.note(self.replica, slot.request.queued.elapsed());
                 }
+                reached = reached.max(Some(slot.request.queued));
                 (slot.request.done)(reads.map_err(Error::from));
             }
+        }
+        if let Some((readers, queued)) = readers.zip(reached) {
+            readers.spread.reach(self.replica, queued);
         }
         result
     }

@@ -1,7 +1,7 @@
 //! What a client knows of one partition, and how a request reaches it.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ pub(crate) struct Route {
     pub unnamed: Option<Unnamed>,
     /// Addresses worth asking, the likeliest leader first.
     known: Mutex<Vec<String>>,
+    /// The leader's place among the members, or too high for one.
+    leader: AtomicUsize,
     /// The id and epoch of the store that first answered. Any other is an error.
     origin: OnceLock<(String, u64)>,
     /// The highest `seq` in any answer.
@@ -54,7 +56,9 @@ impl Route {
     pub fn new(fleet: Arc<Fleet>, named: Option<u32>) -> Arc<Self> {
         let (partition, unnamed) = (named.unwrap_or(0), named.is_none().then(Unnamed::default));
         let (known, origin, seen, trouble) = Default::default();
-        let route = Arc::new(Self { fleet, partition, unnamed, known, origin, seen, trouble });
+        let leader = usize::MAX.into();
+        let route =
+            Arc::new(Self { fleet, partition, unnamed, known, leader, origin, seen, trouble });
         route.fleet.runtime.spawn(follow_members(Arc::downgrade(&route)));
         route
     }
@@ -118,6 +122,9 @@ impl Route {
         let leader = if info.role() == pb::Role::Leader { addr } else { &info.leader };
         let known = std::iter::once(leader).chain(&info.members).filter(|addr| !addr.is_empty());
         *self.known.lock() = known.cloned().collect();
+        let leader = if info.role() == pb::Role::Leader { &info.addr } else { &info.leader };
+        let place = info.members.iter().position(|member| member == leader);
+        self.leader.store(place.unwrap_or(usize::MAX), Ordering::Relaxed);
         self.fleet.note_members(&info.members);
     }
 
@@ -209,6 +216,11 @@ impl Route {
             }
         };
         timeout(self.fleet.config.timeout, attempts).await.map_err(|_| self.timed_out())?
+    }
+
+    /// The turn for which [`reader`](Self::reader) means the leader, as far as is known.
+    pub fn leaders_turn(&self) -> usize {
+        self.leader.load(Ordering::Relaxed)
     }
 
     /// Where a read that needs no leader goes.

@@ -1,10 +1,14 @@
 //! Which replica a read goes to, when any may answer.
 //!
-//! Each shard has its usual replica, so that three caches hold three different thirds of the data.
-//! One that is slow, or has a backlog, loses its shards to the others for as long as that lasts.
+//! Each shard has its usual follower, so that two caches hold different halves of the data, and the
+//! leader is left to commit. One that is slow, or has a backlog, loses its shards to the others for
+//! as long as that lasts.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::ShardId;
 
@@ -14,21 +18,29 @@ pub(crate) const REPLICAS: usize = 3;
 const WAIT_SLACK: Duration = Duration::from_millis(10);
 /// The same for the cost of its unanswered reads: about 150 gets.
 const BACKLOG_SLACK: usize = 32 << 10;
-/// One read in this many is timed.
-const TIME_EVERY: usize = 16;
+/// One read in this many is timed. It is a prime, so that reads of shards in turn time each replica.
+const TIME_EVERY: usize = 17;
 /// One in this many goes to its usual replica even if that was slow, to see whether it still is.
-const PROBE_EVERY: usize = 16 * TIME_EVERY;
+const PROBE_EVERY: usize = TIME_EVERY * TIME_EVERY;
 
 #[derive(Default)]
 pub(crate) struct Spread {
     reads: AtomicUsize,
     /// How long each replica has lately taken, in microseconds.
     waits: [AtomicU64; REPLICAS],
+    /// When the read that each answered last was queued.
+    reached: Mutex<[Option<Instant>; REPLICAS]>,
 }
 
 impl Spread {
     /// The replica for a read of `shard`, and whether to [`note`](Self::note) how long it takes.
-    pub fn choose(&self, shard: ShardId, backlogs: [usize; REPLICAS]) -> (usize, bool) {
+    /// `leader` is too high for a replica if it is not known.
+    pub fn choose(
+        &self,
+        shard: ShardId,
+        leader: usize,
+        backlogs: [usize; REPLICAS],
+    ) -> (usize, bool) {
         let count = self.reads.fetch_add(1, Relaxed);
         let waits = self.waits.each_ref().map(|wait| wait.load(Relaxed));
         let quickest = waits.into_iter().min().unwrap_or(0);
@@ -36,21 +48,41 @@ impl Spread {
             Duration::from_micros(waits[at]) <= slow_beside(quickest)
                 || count.is_multiple_of(PROBE_EVERY)
         };
-        // The second choice differs by shard too, so that two replicas share a third's load.
-        let (usual, step) = (shard as usize % REPLICAS, 1 + shard as usize / REPLICAS % 2);
-        let quick = (0..REPLICAS).map(|rank| (usual + rank * step) % REPLICAS).filter(is_quick);
+        let choices = match leader {
+            0..REPLICAS => {
+                let step = 1 + shard as usize % 2;
+                [step, REPLICAS - step, 0].map(|step| (leader + step) % REPLICAS)
+            }
+            _ => [0, 1, 2].map(|step| (shard as usize + step) % REPLICAS),
+        };
+        let quick = choices.into_iter().filter(is_quick);
         let least = quick.clone().map(|at| backlogs[at]).min().unwrap_or(0);
         let chosen = quick.into_iter().find(|&at| backlogs[at] <= 2 * least + BACKLOG_SLACK);
-        (chosen.unwrap_or(usual), count.is_multiple_of(TIME_EVERY))
+        (chosen.unwrap_or(choices[0]), count.is_multiple_of(TIME_EVERY))
     }
 
-    /// The best replica other than `replica`, and the wait that is slow beside that one's.
-    pub fn stand_in(&self, replica: usize, backlogs: [usize; REPLICAS]) -> (usize, Duration) {
-        let wait = |at: usize| self.waits[at].load(Relaxed);
-        // One that has just stopped still seems quick, but its backlog shows it.
+    /// The best replica other than `replica`, and the time before which a read was queued if it is
+    /// late. That is also before one that this other has answered, or a stall of them all would
+    /// double their load.
+    pub fn stand_in(
+        &self,
+        replica: usize,
+        backlogs: [usize; REPLICAS],
+        now: Instant,
+    ) -> Option<(usize, Instant)> {
+        let reached = *self.reached.lock();
         let others = (1..REPLICAS).map(|step| (replica + step) % REPLICAS);
-        let best = others.min_by_key(|&at| (backlogs[at] / BACKLOG_SLACK, wait(at)));
-        best.map(|at| (at, slow_beside(wait(at)))).expect("there are several replicas")
+        let offers = others.filter_map(|at| {
+            let reached = if backlogs[at] == 0 { now } else { reached[at]? };
+            let slow = now.checked_sub(slow_beside(self.waits[at].load(Relaxed)))?;
+            Some((at, reached.min(slow)))
+        });
+        offers.max_by_key(|&(_, before)| before)
+    }
+
+    /// Notes that `replica` has answered a read that was `queued` then.
+    pub fn reach(&self, replica: usize, queued: Instant) {
+        self.reached.lock()[replica] = Some(queued);
     }
 
     pub fn note(&self, replica: usize, wait: Duration) {
@@ -71,7 +103,7 @@ mod tests {
     fn shares(spread: &Spread, millis: [u64; REPLICAS]) -> [usize; REPLICAS] {
         let mut shares = [0; REPLICAS];
         for shard in 0..6000 {
-            let (replica, is_timed) = spread.choose(shard, [0; REPLICAS]);
+            let (replica, is_timed) = spread.choose(shard, 0, [0; REPLICAS]);
             shares[replica] += 1;
             if is_timed {
                 spread.note(replica, Duration::from_millis(millis[replica]));
@@ -83,12 +115,30 @@ mod tests {
     #[test]
     fn a_slow_replica_gets_under_one_read_in_a_hundred_until_it_recovers() {
         let spread = Spread::default();
-        assert_eq!(shares(&spread, [1, 4, 4]), [2000; 3]);
-        let [first, second, slow] = shares(&spread, [1, 4, 100]);
-        assert!(slow < 60 && first.abs_diff(second) < 60, "{first} {second} {slow}");
+        assert_eq!(shares(&spread, [1, 4, 4]), [0, 3000, 3000]);
+        let [.., slow] = shares(&spread, [1, 4, 100]);
+        assert!(slow < 60, "{slow}");
         let [.., early] = shares(&spread, [1, 4, 4]);
         let [.., late] = shares(&spread, [1, 4, 4]);
         assert!(early < late);
-        assert_eq!(shares(&spread, [1, 4, 4]), [2000; 3]);
+        assert_eq!(shares(&spread, [1, 4, 4]), [0, 3000, 3000]);
+    }
+
+    #[test]
+    fn the_leader_takes_what_both_followers_have_no_room_for() {
+        let (spread, full) = (Spread::default(), 2 * BACKLOG_SLACK);
+        let choose = |backlogs| spread.choose(0, 1, backlogs).0;
+        assert_eq!([[0; 3], [0, 0, full], [full, 0, full]].map(choose), [2, 0, 1]);
+    }
+
+    #[test]
+    fn a_read_is_late_only_beside_a_replica_that_has_got_further() {
+        let (spread, stalled) = (Spread::default(), Instant::now());
+        let now = stalled + Duration::from_secs(1);
+        (0..REPLICAS).for_each(|replica| spread.reach(replica, stalled));
+        assert_eq!(spread.stand_in(0, [1; 3], now).unwrap().1, stalled);
+        assert_eq!(spread.stand_in(0, [1, 0, 1], now), Some((1, now - WAIT_SLACK)));
+        spread.reach(2, now);
+        assert_eq!(spread.stand_in(0, [1; 3], now), Some((2, now - WAIT_SLACK)));
     }
 }

@@ -202,11 +202,11 @@ async fn reads_spread_over_followers_only_on_request() {
     assert_eq!(barriers(), [6, 0, 0]);
 
     let client = trio.client(1, Config { follower_reads: true, ..Config::default() });
-    eventually("each replica takes a third", async || {
+    eventually("each follower takes half", async || {
         for shard in 0..6 {
             client.get(shard, "k").await.unwrap();
         }
-        barriers() == [2, 2, 2]
+        barriers() == [0, 3, 3]
     })
     .await;
 
@@ -236,7 +236,7 @@ async fn a_read_does_not_wait_for_a_follower_that_is_up_but_behind() {
     let trio = Trio::start(0, &Arc::default()).await;
     trio.store.commit(Commit::new().put(1, "k", "v")).unwrap();
     let client = trio.client(0, Config { follower_reads: true, ..Config::default() });
-    let follower = &trio.members[1].0;
+    let follower = &trio.members[2].0;
     let _behind = follower.behind.write().await;
     eventually("the follower has been asked", async || {
         assert_eq!(client.get(1, "k").await.unwrap().unwrap().value, "v");
