@@ -141,15 +141,35 @@ impl Client {
         &self,
         shard: Option<ShardId>,
     ) -> Result<Vec<(String, pb::CompactResponse)>> {
-        let route = self.route();
         let calls = self.members().await?.into_iter().map(|addr| async move {
-            let request = pb::CompactRequest { header: route.header(), shard };
-            match route.fleet.rpc(&addr)?.compact(request).await {
-                Ok(response) => Ok((addr, response.into_inner())),
-                Err(status) => Err(Error::from(status).at(&addr)),
-            }
+            Ok((addr.clone(), self.compact_copy(&addr, shard, false).await?))
         });
         try_join_all(calls).await
+    }
+
+    /// As [`compact`](Self::compact), and ends every replica's history too. The values are gone
+    /// from the partition once each replica gives a report with nothing in `held_by`. One that
+    /// fails does not stop the others.
+    pub async fn purge(
+        &self,
+        shard: Option<ShardId>,
+    ) -> Result<Vec<(String, Result<pb::CompactResponse>)>> {
+        let calls =
+            self.members().await?.into_iter().map(|addr| async move {
+                (addr.clone(), self.compact_copy(&addr, shard, true).await)
+            });
+        Ok(futures_util::future::join_all(calls).await)
+    }
+
+    async fn compact_copy(
+        &self,
+        addr: &str,
+        shard: Option<ShardId>,
+        purge: bool,
+    ) -> Result<pb::CompactResponse> {
+        let request = pb::CompactRequest { header: self.route().header(), shard, purge };
+        let response = self.route().fleet.rpc(addr)?.compact(request).await;
+        Ok(response.map_err(|status| Error::from(status).at(addr))?.into_inner())
     }
 
     /// The partition's addresses, by a serving node's word if one answers promptly.

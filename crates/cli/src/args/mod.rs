@@ -10,4 +10,4 @@ pub use member::MemberArgs;
 pub use scrub::ScrubArgs;
 pub use store::{Create, StoreArgs};
 pub use target::{Place, Remote, Target, TlsArgs};
-pub use units::{Size, Span};
+pub use units::{History, Size, Span};

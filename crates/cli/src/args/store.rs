@@ -8,7 +8,7 @@ use shardroot_store::disk::OsDisk;
 use shardroot_store::env::Env;
 use shardroot_store::{Error, Options, Store, limits};
 
-use super::{Size, Span};
+use super::{History, Size, Span};
 
 /// How to run a store that this process, or a node that it starts, writes.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args)]
@@ -20,10 +20,10 @@ pub struct StoreArgs {
     /// Memory for recent writes, cached blocks and queued commits [default: 1GiB]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     pub memory: Option<Size>,
-    /// History for the change feed, backups and lagging peers [default: an hour, at most 2% of the
-    /// disk]
-    #[arg(long, value_name = "SIZE", value_parser = Size::not_a_time)]
-    pub history: Option<Size>,
+    /// History for the change feed, backups and lagging peers: a duration, a size, or both as in
+    /// 6h,20GiB [default: an hour, at most 2% of the disk]
+    #[arg(long, value_name = "LIMIT")]
+    pub history: Option<History>,
     /// A shard's part of a batch up to this size is copied into the commit record instead of being
     /// synced first; 0 syncs every dirty shard [default: 1MiB]
     #[arg(long, value_name = "SIZE")]
@@ -56,7 +56,8 @@ impl StoreArgs {
             shards: self.shards,
             memory,
             resident: Some(shardroot_store::env::resident_bytes),
-            history: self.history.map(|size| size.0),
+            history: self.history.and_then(|history| history.size).map(|size| size.0),
+            history_age: self.history.and_then(|history| history.age).map(|age| age.0),
             carry_limit: self.carry_limit.map_or(defaults.carry_limit, |size| size.0),
             pin_cap: self.pin_cap.map(|size| size.0),
             ..defaults

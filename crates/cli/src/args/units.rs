@@ -12,6 +12,15 @@ pub struct Size(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span(pub Duration);
 
+/// Limits on history, written as `30m`, `20GiB` or `6h,20GiB`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct History {
+    /// How long a commit is kept.
+    pub age: Option<Span>,
+    /// How much disk all may take.
+    pub size: Option<Size>,
+}
+
 impl Size {
     /// Parses a size that is usually megabytes or more, where `8` has surely lost its unit.
     pub fn large(text: &str) -> Result<Self, String> {
@@ -22,16 +31,37 @@ impl Size {
             _ => text.parse(),
         }
     }
+}
 
-    /// Parses a large size where people expect to give a time, so `30m` is not 30 megabytes.
-    pub fn not_a_time(text: &str) -> Result<Self, String> {
-        match text.parse() {
-            // A duration takes `M` for months, which nobody means here.
-            Ok(Span(time)) if !time.is_zero() && !text.ends_with('M') => {
-                Err("this is a size on disk, not a time: write one like 256MiB or 20GiB".into())
+impl FromStr for History {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut history = Self { age: None, size: None };
+        for part in text.split(',') {
+            let is_repeated = match part.parse() {
+                // A duration takes `M` for months, which nobody means here.
+                Ok(Span(age)) if !age.is_zero() && !part.ends_with('M') => {
+                    history.age.replace(Span(age)).is_some()
+                }
+                _ => {
+                    let size =
+                        Size::large(part).map_err(|why| format!("{why}, or a time like 30m"));
+                    history.size.replace(size?).is_some()
+                }
+            };
+            if is_repeated {
+                return Err("give at most one duration and one size, like 6h,20GiB".into());
             }
-            _ => Self::large(text),
         }
+        Ok(history)
+    }
+}
+
+impl fmt::Display for History {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let parts = [self.age.map(|age| age.to_string()), self.size.map(|size| size.to_string())];
+        formatter.write_str(&Vec::from_iter(parts.into_iter().flatten()).join(","))
     }
 }
 

@@ -1,14 +1,20 @@
 //! `shardroot compact`
 
-use anyhow::Result;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
+use shardroot_client::Client;
 use shardroot_client::pb::CompactResponse;
-use shardroot_store::{Commit, Compacted, Seq, ShardId};
+use shardroot_store::{Commit, Compacted, Seq, ShardId, Store};
 
 use crate::output::Output;
 use crate::writer::{Writer, WriterArgs};
 use crate::{progress, runtime};
+
+const RETURN_GAP: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(mut_arg("create", |create| create.hide(true)))]
@@ -16,6 +22,10 @@ pub struct Args {
     /// Only this shard
     #[arg(long, value_name = "N")]
     shard: Option<ShardId>,
+    /// End all history too, and fail unless every copy is rid of the values. Feeds that are behind
+    /// must start again
+    #[arg(long)]
+    purge: bool,
     #[command(flatten)]
     writer: WriterArgs,
 }
@@ -42,29 +52,55 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let (seq, root) = (receipt.root_seq, receipt.root.to_string());
         Ok(match writer {
             Writer::Store(store, _) => {
+                let compact = if args.purge { Store::purge } else { Store::compact };
                 let Compacted { shards, bytes_before, bytes_after, held_by, .. } =
-                    store.compact(args.shard)?;
+                    compact(store, args.shard)?;
                 vec![Line { addr: None, seq, root, shards, bytes_before, bytes_after, held_by }]
             }
             Writer::Client { client, .. } => {
                 let line = |(addr, response)| {
                     let CompactResponse { shards, bytes_before, bytes_after, held_by } = response;
-                    Line {
-                        addr: Some(addr),
-                        seq,
-                        root: root.clone(),
-                        shards,
-                        bytes_before,
-                        bytes_after,
-                        held_by,
-                    }
+                    let (addr, root) = (Some(addr), root.clone());
+                    Line { addr, seq, root, shards, bytes_before, bytes_after, held_by }
                 };
-                runtime::block_on(client.compact(args.shard))?.into_iter().map(line).collect()
+                let reports = runtime::block_on(async {
+                    tokio::select! {
+                        reports = compact_copies(client, &args) => reports,
+                        never = keep_returning(client) => match never {},
+                    }
+                });
+                reports?.into_iter().map(line).collect()
             }
         })
     })?;
     let out = out.in_partition(args.writer.target.partition());
-    lines.iter().try_for_each(|line| out.line_as(line, || line.describe()))
+    lines.iter().try_for_each(|line| out.line_as(line, || line.describe()))?;
+    if args.purge {
+        let is_done = lines.iter().all(|line| line.held_by.is_empty());
+        ensure!(is_done, "deleted values are still held: end what is named, and purge again");
+        tracing::info!("backups keep deleted values: make a new one, and prune those before it");
+    }
+    Ok(())
+}
+
+async fn compact_copies(client: &Client, args: &Args) -> Result<Vec<(String, CompactResponse)>> {
+    if !args.purge {
+        return Ok(client.compact(args.shard).await?);
+    }
+    let unpurged = |error| CompactResponse {
+        held_by: vec![format!("copy: it was not purged: {error}")],
+        ..CompactResponse::default()
+    };
+    let reports = client.purge(args.shard).await?.into_iter();
+    Ok(reports.map(|(addr, report)| (addr, report.unwrap_or_else(unpurged))).collect())
+}
+
+/// Retention's commits return no root, and a compaction would wait for one that does.
+async fn keep_returning(client: &Client) -> Infallible {
+    loop {
+        tokio::time::sleep(RETURN_GAP).await;
+        client.commit(Commit::new()).await.ok();
+    }
 }
 
 impl Line {

@@ -6,6 +6,7 @@ mod apply;
 mod backup;
 mod bench;
 mod certs;
+mod erasure;
 mod fleet;
 mod local_cluster;
 mod logs;

@@ -17,6 +17,7 @@ fn a_misspelled_command_gets_a_suggestion() {
 fn sizes_and_filters_are_taken_as_people_write_them() {
     let dir = tempfile::tempdir().unwrap();
     let flags = "--memory=512m --memory=268435456 --history=0 --history=30M --history=64KiB \
+                 --history=30m --history=6h,20GiB \
                  --log=WARN --log=warn,shardroot_store=debug";
     for flag in flags.split(' ') {
         shardroot(["apply", "--create", flag]).dir(&dir).run().success();
@@ -37,7 +38,7 @@ fn bad_flags_are_named_and_create_nothing() {
         ("apply --create --memory=big", "not a size"),
         ("apply --create --memory=8", "only 8 bytes"),
         ("apply --create --history=3600", "only 3600 bytes"),
-        ("apply --create --history=30m", "not a time"),
+        ("apply --create --history=30m,1h", "at most one duration"),
         ("apply --create --log=warning", "give error, warn"),
         ("serve --create --listen=127.0.0.1:0 --fetch-rate=1MiB", "need --cluster"),
         ("apply --create --fsync-delay=1", "not a duration"),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::Empty;
-use shardroot_store::Compacted;
+use shardroot_store::{Compacted, Store};
 use shardroot_wire::pb::{self, answer, read, store_server};
 use shardroot_wire::repeated;
 use tonic::{Request, Response, Result, Status, Streaming};
@@ -114,10 +114,11 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::CompactRequest>,
     ) -> Result<Response<pb::CompactResponse>> {
-        let pb::CompactRequest { header, shard } = request.into_inner();
+        let pb::CompactRequest { header, shard, purge } = request.into_inner();
         let store = self.0.for_reads(&header.unwrap_or_default()).await?;
+        let compact = if purge { Store::purge } else { Store::compact };
         let Compacted { shards, bytes_before, bytes_after, held_by, .. } =
-            blocking_in_turn(&self.0.compactions, move || store.compact(shard)).await?;
+            blocking_in_turn(&self.0.compactions, move || compact(&store, shard)).await?;
         Ok(Response::new(pb::CompactResponse { shards, bytes_before, bytes_after, held_by }))
     }
 }

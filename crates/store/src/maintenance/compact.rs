@@ -11,7 +11,7 @@ use super::Maintenance;
 use super::planner::Planner;
 use crate::catalog::ShardState;
 use crate::env::Pool;
-use crate::shared::Part;
+use crate::shared::{Part, Shared};
 use crate::{Error, Result, Seq, ShardId, Store};
 
 /// How long replies that are on their way get to reach their callers, and the word of that to reach
@@ -68,6 +68,9 @@ impl Store {
         if let Some(shard) = shard {
             crate::commit::check_key(shard, 0, core.info.shards).map_err(Error::Invalid)?;
         }
+        // An expiry returns no root, and would keep its shards' logs from being flushed.
+        let _hold = core.expirer.hold();
+        core.poll(RETURN_WAIT, RETURN_POLL, || Ok(core.expirer.is_at_rest()))?;
         maintenance.wait_until_returned(self.head().seq)?;
         let before = maintenance.sizes(shard);
         let (done, finished) = oneshot::channel();
@@ -95,7 +98,7 @@ impl Store {
         let stats = self.stats();
         let history = (stats.history_bytes > 0).then(|| {
             let bytes = stats.history_bytes;
-            format!("history: {bytes} bytes of past commits, until they pass its limit (--history)")
+            format!("history: {bytes} bytes of past commits, until they pass its limit (--history) or a purge")
         });
         let pins = (stats.pins > 0).then(|| {
             let (pins, bytes) = (stats.pins, stats.pinned_bytes);
@@ -107,21 +110,37 @@ impl Store {
     }
 }
 
-impl Maintenance {
-    fn wait_until_returned(&self, seq: Seq) -> Result<()> {
-        let deadline = self.shared.now() + RETURN_WAIT;
-        while self.shared.returned.load(Ordering::SeqCst) < seq {
-            if self.shared.is_closing() {
+impl Shared {
+    /// Asks `is_done` after each `gap` until it says yes, or until `patience` has passed.
+    pub fn poll(
+        &self,
+        patience: Duration,
+        gap: Duration,
+        mut is_done: impl FnMut() -> Result<bool>,
+    ) -> Result<bool> {
+        let deadline = self.now() + patience;
+        while !is_done()? {
+            if self.is_closing() {
                 return Err(Error::closed());
-            } else if self.shared.now() >= deadline {
-                return Err(Error::Unavailable(format!(
-                    "no commit is known to have returned seq {seq}, so observers still need what \
-                     it replaced: make a commit, even an empty one, and compact again"
-                )));
+            } else if self.now() >= deadline {
+                return Ok(false);
             }
             let (wake, woken) = oneshot::channel();
-            self.shared.env.spawn_after(RETURN_POLL, Pool::Wait, move || _ = wake.send(()));
-            self.shared.env.wait(woken).ok_or_else(Error::closed)?;
+            self.env.spawn_after(gap, Pool::Wait, move || _ = wake.send(()));
+            self.env.wait(woken).ok_or_else(Error::closed)?;
+        }
+        Ok(true)
+    }
+}
+
+impl Maintenance {
+    fn wait_until_returned(&self, seq: Seq) -> Result<()> {
+        let is_returned = || Ok(self.shared.returned.load(Ordering::SeqCst) >= seq);
+        if !self.shared.poll(RETURN_WAIT, RETURN_POLL, is_returned)? {
+            return Err(Error::Unavailable(format!(
+                "no commit is known to have returned seq {seq}, so observers still need what \
+                 it replaced: make a commit, even an empty one, and compact again"
+            )));
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use super::{Held, Reclaimer, Retained};
 use crate::format::Name;
@@ -13,6 +14,9 @@ use crate::format::manifest::Manifest;
 use crate::format::record::Place;
 use crate::log::Reader;
 use crate::{Error, Result, Seq};
+
+/// History with a stated age has at least this many segments in that time, however little is written.
+const SEGMENTS_PER_AGE: u32 = 4;
 
 /// What history would be if it began with some segment.
 #[derive(Clone, Copy)]
@@ -49,6 +53,7 @@ impl Reclaimer {
         let manifest = &self.shared.published().manifest;
         let current = manifest.overview.position;
         let allowed = self.allowance(cap, current.end);
+        let deadline = self.shared.options.history_age;
         let is_busy = !self.shared.is_idle() && !self.shared.is_closing();
         // Until recovery's trees have been relocated, they read copies in these segments.
         let relocating = self.relocations.lock().is_some();
@@ -64,7 +69,8 @@ impl Reclaimer {
             // An expiry that failed half way is finished, since its shard logs are about to go.
             let is_wanted =
                 |next: Start| !allowed.is_past(next.base_seq) && next.index > first_index();
-            if fits && next.is_none_or(is_wanted) {
+            let is_purged = name.segment_number() < retained.purged_below;
+            if fits && !is_purged && next.is_none_or(is_wanted) {
                 break;
             }
             kept.pop_front();
@@ -75,7 +81,9 @@ impl Reclaimer {
                 continue;
             }
             self.shared.first_index.fetch_max(next.map_or(0, |next| next.index), Ordering::SeqCst);
-            self.shared.segments.expire(name, cap > 0 && is_busy)?;
+            // A reused segment keeps its old records until new ones cover them.
+            let must_go = is_purged || retained.purges > 0 || (fits && deadline.is_some());
+            self.shared.segments.expire(name, cap > 0 && is_busy && !must_go)?;
             retained.starts.remove(&name.segment_number());
             overdue.drain(..).for_each(|name| retained.keep_for_readers(name));
         }
@@ -87,6 +95,9 @@ impl Reclaimer {
         let cannot_wait = self.shared.is_idle() || self.shared.space.level().is_low();
         if kept.is_empty() && logs > 0 && is_over && cannot_wait && !self.shared.is_closing() {
             self.end_segment()?;
+        }
+        if let Some(age) = deadline.filter(|_| !self.shared.is_closing()) {
+            self.end_old_segment(retained, manifest, age / SEGMENTS_PER_AGE)?;
         }
         Ok(Held { history_bytes: kept_bytes + logs, pinned_bytes: size_of_all(&overdue), pins: 0 })
     }
@@ -116,6 +127,23 @@ impl Reclaimer {
         if let Some(place) = writer.end_segment(index)? {
             self.shared.ledger.lock().move_end(place);
             self.prepare_segments(end);
+        }
+        Ok(())
+    }
+
+    /// Ends the segment in use if its first record is `age` old, so that later ones do not keep it.
+    fn end_old_segment(
+        self: &Arc<Self>,
+        retained: &mut Retained,
+        manifest: &Manifest,
+        age: Duration,
+    ) -> Result<()> {
+        let segment = manifest.overview.position.end.segment;
+        if self.shared.ledger.lock().catalog.position().end.segment == segment
+            && let Some(start) = self.start_of(retained, manifest, segment)?
+            && start.seq <= self.shared.seq_older_than(age)
+        {
+            self.end_segment()?;
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Gives back the space that nothing needs: old manifests, expired history and replaced files.
 
 mod history;
+mod purge;
 mod removals;
 mod retained;
 

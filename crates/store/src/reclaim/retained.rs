@@ -52,6 +52,10 @@ pub(crate) struct Retained {
     pub(super) garbage: Vec<Garbage>,
     /// Where history would start in each segment that has been looked at.
     pub(super) starts: BTreeMap<u64, Start>,
+    /// A purge has ended the history in the segments below this one.
+    pub(super) purged_below: u64,
+    /// How many purges are running.
+    pub(super) purges: usize,
 }
 
 impl Garbage {

@@ -75,6 +75,11 @@ impl Expirer {
         commit.ops.iter().any(|op| matches!(op, Op::SetRetention { .. })).then(|| self.hold())
     }
 
+    /// Whether it has no commit on its way.
+    pub fn is_at_rest(&self) -> bool {
+        !self.is_busy.load(SeqCst)
+    }
+
     /// Holds retention back. Afterward it reads the rules again.
     pub fn hold(&self) -> Hold {
         let mut changes = self.changes.lock();
