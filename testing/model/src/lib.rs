@@ -1,7 +1,7 @@
 //! A model of the rules that replication adds to Raft, checked over every order of events.
 //!
 //! It has votes, delayed and repeated messages, restarts with the same, an old or an empty disk,
-//! and changes of voters. `docs/replication.md` states the rules. Each [`Weakening`] drops one, to
+//! and changes of voters, from one voter on. `docs/replication.md` states the rules. Each [`Weakening`] drops one, to
 //! show that the rule is needed and that the checks can fail.
 
 mod rules;
@@ -54,6 +54,8 @@ pub enum Weakening {
     LearnersAskTooMuch,
     /// Not a rule but the assumption: a second disk is lost before the first has caught up.
     TwoDisksLost,
+    /// Nor this: a disk is lost, or comes back, from when its node was the only voter.
+    SoleVotersDiskLost,
 }
 
 /// One partition, to be explored from `start`.

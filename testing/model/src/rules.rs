@@ -86,7 +86,9 @@ impl Partition {
             if state.restarts < self.bounds.restarts {
                 steps.push(Step::Restart { node });
                 if state.lost & !only(node) == 0 || self.weakened(Weakening::TwoDisksLost) {
-                    steps.extend(older_logs(state, node).map(|log| Step::Lose { node, log }));
+                    let logs =
+                        older_logs(state, node).filter(|log| self.may_lose(state, node, log));
+                    steps.extend(logs.map(|log| Step::Lose { node, log }));
                 }
             }
         }
@@ -114,7 +116,14 @@ impl Partition {
         }
     }
 
-    /// The voters that a leader's next entry may name. They change by one node at a time, stay
+    /// Whether `node` may come back with only `log`. A sole voter has nobody to ask, so it must keep
+    /// its disk until a second voter is saved, and never go back to a log in which it is alone.
+    fn may_lose(&self, state: &State, node: usize, log: &Log) -> bool {
+        let alone = |log: &Log| log.voters().all() == only(node);
+        !(alone(log) || alone(&state.saved)) || self.weakened(Weakening::SoleVotersDiskLost)
+    }
+
+    /// The voters that a leader's next entry may name. They change by one node at a time, to
     /// two or three, and only once everything before is committed.
     fn proposals(&self, state: &State, reign: &Reign) -> Vec<Voters> {
         let now = reign.log.voters();
