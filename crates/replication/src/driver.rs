@@ -102,6 +102,11 @@ pub enum Request {
         /// The member that joins.
         new: Member,
     },
+    /// Gives a partition of one member two learners, which vote once both have caught up. Done
+    /// when that is recorded; the rest follows.
+    Grow(Vec<Member>),
+    /// Removes the learners of a partition in which only one node has ever voted.
+    AbandonGrowth,
     /// Has a waiting node go on with the members that it can reach. Commits that only the others
     /// held are lost.
     ForceRecover,

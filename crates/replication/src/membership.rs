@@ -89,6 +89,11 @@ impl Membership {
         Self { seats, seed_index, forming: true, ..Self::default() }
     }
 
+    /// A partition of one, which has taken commits.
+    pub fn sole(member: Member) -> Self {
+        Self { seats: vec![Seat::new(member, true)], ..Self::default() }
+    }
+
     pub fn encode(&self) -> Bytes {
         note::join(self.epoch, postcard::to_stdvec(self).expect("a membership always serializes"))
     }
@@ -159,6 +164,34 @@ impl Membership {
         next
     }
 
+    /// Whether only one node has ever voted. Voters fall to one only by force, in a new epoch.
+    pub fn is_growing(&self) -> bool {
+        self.epoch == 0 && self.voters().count() == 1
+    }
+
+    /// A partition of one, with `new` as learners.
+    pub fn growing(&self, new: &[Member]) -> Result<Self, String> {
+        let mut next = self.clone();
+        next.seats.extend(new.iter().map(|member| Seat::new(member.clone(), false)));
+        if self.seats.len() > 1 {
+            Err("the partition already has other members".into())
+        } else if next.seats.len() != VOTERS
+            || !are_distinct(next.seats.iter().map(Seat::id).chain(self.removed.iter().copied()))
+        {
+            Err("a partition grows by two members, with ids that were never used".into())
+        } else {
+            Ok(next)
+        }
+    }
+
+    /// With only the voters, none of which is being replaced.
+    pub fn without_learners(&self) -> Self {
+        let mut next = self.with(|seat| seat.leaving = false);
+        let learners = next.seats.extract_if(.., |seat| !seat.votes());
+        next.removed.extend(learners.map(|seat| seat.id()));
+        next
+    }
+
     /// With only `survivors` voting, from `position` on and with no joint step.
     pub fn forced(&self, survivors: &BTreeSet<NodeId>, position: Position) -> Self {
         self.with(|seat| {
@@ -202,7 +235,11 @@ impl Membership {
     fn to_promote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
         let ready =
             |seat: &&Seat| !seat.voter && !seat.leaving && health(seat.id()) == Health::Good;
-        self.seats.iter().find(ready).map(Seat::id).filter(|_| self.voters().count() < VOTERS)
+        // Two voters stop when either does, so a sole voter waits until it can go on to three.
+        let needed = if self.is_growing() { VOTERS - 1 } else { 1 };
+        let has_room = self.voters().count() < VOTERS;
+        let is_due = has_room && self.seats.iter().filter(ready).count() >= needed;
+        self.seats.iter().find(ready).map(Seat::id).filter(|_| is_due)
     }
 
     /// Whether commits would go on, on two copies, without `id`.

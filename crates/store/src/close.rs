@@ -27,7 +27,7 @@ impl Core {
             Closer { waiters, .. } => waiters.push(sender),
         }
         if !self.closing.swap(true, Ordering::SeqCst) {
-            if self.events.is_some() {
+            if self.is_replica() {
                 self.follow(Cause::Closed);
             }
             // One more try at voiding, if that is owed.

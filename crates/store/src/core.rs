@@ -59,7 +59,7 @@ impl Part for Core {
 impl Core {
     /// Runs for as long as the store is open. It does no disk work itself.
     pub fn tick(self: &Arc<Self>) {
-        if self.events.is_none() {
+        if !self.is_replica() {
             self.publish_time(self.now());
         }
         self.tick_pipeline();

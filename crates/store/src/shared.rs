@@ -57,8 +57,8 @@ pub(crate) struct Shared {
     pub writer: Arc<Mutex<Writer>>,
     pub governor: Governor,
 
-    /// A replica's listener.
-    pub events: Option<Events>,
+    /// A replica's listener. A lone store gets one if it becomes a replica.
+    pub events: OnceLock<Events>,
     pub counters: Counters,
     pub damage: damage::KnownDamage,
 
@@ -138,8 +138,12 @@ impl Shared {
         self.closing.load(Ordering::SeqCst)
     }
 
+    pub fn is_replica(&self) -> bool {
+        self.events.get().is_some()
+    }
+
     pub fn emit(&self, event: Event) {
-        if let Some(events) = &self.events {
+        if let Some(events) = self.events.get() {
             events(event);
         }
     }

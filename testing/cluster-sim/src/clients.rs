@@ -157,6 +157,7 @@ impl Cluster {
         };
         let leader = self.nodes[node].announced.as_ref().and_then(|status| status.leader.as_ref());
         let (fence, leader) = (store.fence(), leader.map(|leader| leader.id as usize - 1));
+        let leader = leader.or(self.nodes[node].lone.as_ref().map(|_| node));
         let saved = store.head().seq;
         self.agenda.after(delay, move |cluster| match outcome {
             _ if !cluster.is_current(at, attempt) => {}

@@ -38,8 +38,8 @@ pub(crate) struct SimHost {
 }
 
 impl Cluster {
-    /// Starts the life of the process that `node` has, and runs it up to its first wait.
-    pub(crate) fn begin_life(&mut self, node: usize) -> Result<()> {
+    /// Starts a replica's life in the process that `node` has, and runs it up to its first wait.
+    pub(crate) fn begin_replica(&mut self, node: usize) -> Result<()> {
         let (process, agenda) = (self.nodes[node].process.clone(), self.agenda.clone());
         let (stop, stopping) = oneshot::channel();
         let host =

@@ -1,8 +1,8 @@
-//! Runs a partition through seeded faults.
+//! Runs a partition through seeded faults, and then a lone node that grows into one.
 
 use std::process::ExitCode;
 
-use shardroot_cluster_sim::storm;
+use shardroot_cluster_sim::{growth_storm, storm};
 use shardroot_sim::{Tally, storm_command};
 
 fn main() -> ExitCode {
@@ -15,6 +15,10 @@ fn main() -> ExitCode {
                 .with_max_level(tracing::Level::DEBUG)
                 .init();
         }
-        Tally { counts: storm(seed), ..Tally::default() }
+        let mut counts = storm(seed);
+        for (what, count) in growth_storm(seed) {
+            *counts.entry(what).or_default() += count;
+        }
+        Tally { counts, ..Tally::default() }
     })
 }

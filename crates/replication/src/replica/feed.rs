@@ -132,7 +132,10 @@ impl Replica {
             return self.set_verdict(id, Verdict::Behind);
         } else if !holds(start) || echo.store.epoch > self.log_epoch() {
             return self.set_verdict(id, Verdict::Diverged);
-        } else if start.index < oldest || (start.index == 0 && self.is_long_to_replay()) {
+        } else if start.index < oldest
+            || self.was_made_alone(start.index + 1)
+            || (start.index == 0 && self.is_long_to_replay())
+        {
             return self.set_verdict(id, Verdict::Behind);
         }
         self.set_verdict(id, Verdict::Follow);
@@ -141,6 +144,12 @@ impl Replica {
             *progress = Progress::new(start.index + 1, MESSAGES_IN_FLIGHT);
             self.raft.send_append(id);
         }
+    }
+
+    /// Whether the entry at `index` is from a lone store. It has term 0, which Raft also takes for
+    /// the term of an entry that is missing, so it reaches a peer only in an image.
+    fn was_made_alone(&self, index: u64) -> bool {
+        self.position(index).is_some_and(|position| position.term == 0)
     }
 
     /// Whether an empty node is better off with an image, which is written once and holds no

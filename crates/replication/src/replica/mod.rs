@@ -9,6 +9,7 @@ mod feed;
 mod fetchers;
 mod follower;
 mod gear;
+mod growth;
 mod handover;
 mod leader;
 mod mail;
@@ -50,6 +51,9 @@ const FORGOTTEN_VOTE: NodeId = NodeId::MAX;
 
 /// How long a failed replica stays closed, so that a full or broken disk does not spin.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// A store, its log, and why it only stands in for the directory's, if it does.
+type Opened = (Store, ReplicaLog, Option<StandIn>);
 
 /// One copy of a partition.
 ///
@@ -110,21 +114,33 @@ impl Replica {
         post: impl Fn(Input) + Send + Sync + 'static,
     ) -> Result<Self> {
         let claim = Claim::check(&env, &config)?;
+        Self::start(env.clone(), config, post, |listener| {
+            let opened = open_store(&env, options, move |event| listener(event))?;
+            Ok((opened, claim.take()?))
+        })
+    }
+
+    /// Starts on the store and the promise that `open` gives.
+    fn start(
+        env: Env,
+        config: Config,
+        post: impl Fn(Input) + Send + Sync + 'static,
+        open: impl FnOnce(Arc<dyn Fn(Event) + Send + Sync>) -> Result<(Opened, Promise)>,
+    ) -> Result<Self> {
         let incarnation = (env.random)();
         let post = Arc::new(move |news| post(Input::Internal(Internal { incarnation, news })));
         let events = Arc::new(Events::default());
         let (queue, wake) = (events.clone(), post.clone());
-        let (store, log, stand_in) = open_store(&env, options, move |event| {
+        let ((store, log, stand_in), promise) = open(Arc::new(move |event| {
             let mut queue = queue.lock();
             queue.push(event);
             if queue.len() == 1 {
                 wake(News::Events);
             }
-        })?;
+        }))?;
         let saved_index = log.bounds().saved_index;
         let log = Log::open(log)?;
         let (membership_index, membership) = read_membership(&log)?;
-        let promise = claim.take()?;
 
         let mut raft = new_raft(config.me.id, log);
         raft.raft_log.commit_to(saved_index);

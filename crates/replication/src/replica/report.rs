@@ -25,7 +25,7 @@ impl Replica {
         }
     }
 
-    fn are_members_settled(&self) -> bool {
+    pub(super) fn are_members_settled(&self) -> bool {
         !self.membership.is_joint() && self.membership_index <= self.raft.raft_log.committed
     }
 
@@ -138,7 +138,11 @@ impl Replica {
         let is_only_fetching = others().filter(is_away).all(|member| self.is_fetching(member.id));
         let force = "`cluster force-recover` goes on without them, and may lose saved commits";
         if let Some(stand_in) = &self.stand_in {
-            format!("{}. This node waits for a leader to fetch a copy from", stand_in.why)
+            format!(
+                "{}. This node waits for a leader to fetch a copy from. If no other node has ever \
+                 voted, none will come: restore a backup",
+                stand_in.why
+            )
         } else if self.electorate().is_empty() {
             "this node is empty, and waits to be filled by its partition or for `cluster init`"
                 .into()

@@ -22,9 +22,9 @@ pub(super) struct Pending {
     begun: bool,
 }
 
-type Progress = Result<Poll<()>, Refusal>;
+pub(super) type Progress = Result<Poll<()>, Refusal>;
 
-fn done_if(done: bool) -> Progress {
+pub(super) fn done_if(done: bool) -> Progress {
     Ok(if done { Poll::Ready(()) } else { Poll::Pending })
 }
 
@@ -45,6 +45,8 @@ impl Replica {
                 Request::HandOver(to) => self.pass_on(*to, pending.asked, begun),
                 Request::Drain(id) => self.drain(*id, pending.asked, pending.round, begun),
                 Request::Replace { old, new } => self.replace(*old, new),
+                Request::Grow(new) => self.grow(new),
+                Request::AbandonGrowth => self.abandon_growth(),
                 Request::ForceRecover => self.force(begun),
                 Request::Repair(shard) => {
                     self.damaged.insert(Some(*shard));
@@ -119,7 +121,7 @@ impl Replica {
         self.leader.as_ref().map_or(self.trusted && self.known_leader().is_some(), |it| it.serving)
     }
 
-    fn must_lead(&self) -> Result<(), Refusal> {
+    pub(super) fn must_lead(&self) -> Result<(), Refusal> {
         self.leader.as_ref().map(drop).ok_or_else(|| Refusal::NotLeader(self.leading_member()))
     }
 

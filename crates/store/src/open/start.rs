@@ -74,7 +74,7 @@ impl Opening {
             published: Mutex::new(Arc::new(published)),
             writer: pipeline.writer.clone(),
             governor,
-            events,
+            events: events.map_or_else(OnceLock::new, OnceLock::from),
             counters: Counters::default(),
             damage: Mutex::default(),
             closing: AtomicBool::new(false),

@@ -111,7 +111,7 @@ impl Core {
         self.release(released.unwrap_or(0), watermark.as_ref());
         drop(watermark);
         drop(unflushed);
-        if was_silent && self.events.is_none() {
+        if was_silent && !self.is_replica() {
             // The first commit after a crash makes observers fresh now, and not at the next tick.
             self.publish_time(self.now());
         }

@@ -60,7 +60,7 @@ impl Core {
         if sealing.own && summary.commits > 0 {
             summary.returned_seq = self.returned.load(Ordering::SeqCst);
         }
-        if sealing.own && self.events.is_some() {
+        if sealing.own && self.is_replica() {
             let LogEntry { index, term, ref note, .. } = sealing.entry;
             self.propose(LogEntry::of(index, term, note.clone(), &batch));
         }

@@ -3,6 +3,7 @@
 //! The store decides nothing about leadership. It is told to lead or follow and what is committed,
 //! and it reports what it has proposed and what is durable.
 
+mod conversion;
 mod entries;
 mod recent;
 

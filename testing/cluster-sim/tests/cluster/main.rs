@@ -3,6 +3,7 @@
 mod cache;
 mod clocks;
 mod epochs;
+mod growth;
 mod healing;
 mod operations;
 mod pace;

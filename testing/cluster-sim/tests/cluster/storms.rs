@@ -1,7 +1,7 @@
 //! The quick set of storms. The binary runs any number.
 
 use rayon::prelude::*;
-use shardroot_cluster_sim::{storm, traced_storm};
+use shardroot_cluster_sim::{growth_storm, storm, traced_storm};
 
 #[test]
 fn every_promise_holds() {
@@ -20,6 +20,19 @@ fn every_promise_holds() {
             runs.iter().filter(|counts| counts.contains_key(what)).count() > 10,
             "too few {what}"
         );
+    }
+}
+
+#[test]
+fn every_promise_holds_while_a_lone_node_grows() {
+    let run = |seed| {
+        let counts = std::panic::catch_unwind(|| growth_storm(seed));
+        counts.unwrap_or_else(|_| panic!("seed {seed} failed"))
+    };
+    let runs: Vec<_> = (0..200).into_par_iter().map(run).collect();
+    for what in ["lone stores enrolled", "growths begun again", "restarts after a disk error"] {
+        let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
+        assert!(count > 10, "too few {what}");
     }
 }
 

@@ -1,0 +1,77 @@
+//! From one copy to three, while commits go on.
+//!
+//! A lone store is first [enrolled](Replica::enrol): it records a membership in which it alone
+//! votes, and the new nodes learn. A replica then [adopts](Replica::adopt) it, and elects itself.
+//! The rest is the usual work of a leader, so it goes on after any restart.
+
+use shardroot_store::disk::Files;
+use shardroot_store::env::Env;
+use shardroot_store::format::Name;
+use shardroot_store::{Commit, Error, Result, Store};
+
+use super::Replica;
+use super::requests::{Progress, done_if};
+use crate::membership::Membership;
+use crate::promise::Claim;
+use crate::{Config, Input, Member, Refusal};
+
+impl Replica {
+    /// Whether the directory of a node that began alone must now be [opened](Self::open) as a
+    /// replica. A store that is missing or damaged counts as it did when it was last opened.
+    pub fn is_enrolled(env: &Env) -> Result<bool> {
+        let has_run = Files::new(env.disk.clone(), 1).size(Name::Replica)?.is_some();
+        Ok(has_run || Store::is_replicated(env)?)
+    }
+
+    /// Records in a lone `store` that `me` is to lead it, and `new` are to copy it. It blocks for
+    /// a checkpoint, and commits go on.
+    pub fn enrol(store: &Store, me: Member, new: &[Member]) -> Result<()> {
+        let membership = Membership::sole(me).growing(new).map_err(Error::Invalid)?;
+        // An image ends at the last returned root, and a crash may have hidden later ones.
+        store.commit(Commit::new()).ok();
+        store.mark_replicated(membership.encode())
+    }
+
+    /// As [`open`](Self::open), with an enrolled store that is still open. After an error that
+    /// store is closed.
+    pub fn adopt(
+        env: Env,
+        store: Store,
+        config: Config,
+        post: impl Fn(Input) + Send + Sync + 'static,
+    ) -> Result<Self> {
+        // The promise is written first, so that commits do not wait for it.
+        let adopted = Claim::check(&env, &config).and_then(Claim::take).and_then(|promise| {
+            Self::start(env, config, post, |listener| {
+                let log = store.become_replica(move |event| listener(event))?;
+                Ok(((store.clone(), log, None), promise))
+            })
+        });
+        adopted.inspect_err(|_| drop(store.close()))
+    }
+
+    pub(super) fn grow(&mut self, new: &[Member]) -> Progress {
+        if !new.is_empty() && new.iter().all(|it| self.membership.seat(it.id).is_some()) {
+            return done_if(self.are_members_settled());
+        }
+        self.must_lead()?;
+        let grown = self.membership.growing(new).map_err(Refusal::Invalid)?;
+        if self.can_change_members() {
+            self.propose_members(&grown);
+        }
+        done_if(false)
+    }
+
+    pub(super) fn abandon_growth(&mut self) -> Progress {
+        self.must_lead()?;
+        if !self.membership.is_growing() {
+            let late = "more than one of its nodes has voted: use `cluster replace` to swap one";
+            return Err(Refusal::Invalid(late.into()));
+        } else if !self.can_change_members() {
+            return done_if(false);
+        } else if self.membership.seats.len() > 1 {
+            self.propose_members(&self.membership.without_learners());
+        }
+        done_if(self.membership.seats.len() == 1)
+    }
+}

@@ -1,0 +1,81 @@
+//! Makes an open lone store one copy of a partition, without closing it.
+//!
+//! A close must sync every dirty shard, and an open starts with cold caches, and no commit is saved
+//! meanwhile. Here the disk work comes first and runs beside the commits. They then stop only for
+//! as long as the batches in flight take.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+
+use super::{Event, ReplicaLog};
+use crate::core::{Core, Events};
+use crate::disk::Files;
+use crate::env::{Env, Pool};
+use crate::format::manifest::Manifest;
+use crate::layout::Layout;
+use crate::pipeline::Role;
+use crate::{Error, Result, Store};
+
+const POLL: Duration = Duration::from_micros(500);
+
+impl Store {
+    /// Whether the store in `env` opens only with [`open_replica`](Self::open_replica).
+    pub fn is_replicated(env: &Env) -> Result<bool> {
+        let files = Files::new(env.disk.clone(), 1);
+        Ok(Manifest::read(&files, Layout::newest_generation(&files)?)?.overview.replicated)
+    }
+
+    /// Records that this lone store is a replica from its next open on, with `note` as its latest.
+    /// One manifest holds both, so a crash leaves both or neither. Commits go on as before.
+    ///
+    /// After an error, a later checkpoint may still record it.
+    pub fn mark_replicated(&self, note: Bytes) -> Result<()> {
+        assert!(!self.core.is_replica(), "a replica's notes are entries of its log");
+        let mut ledger = self.core.ledger.lock();
+        let overview = &mut ledger.catalog.overview;
+        (overview.replicated, overview.note) = (true, Some((overview.position.index, note)));
+        ledger.version += 1;
+        drop(ledger);
+        self.checkpoint()
+    }
+
+    /// Leaves a [marked](Self::mark_replicated) store as [`open_replica`](Self::open_replica)
+    /// would. The commits that were ordered are saved first, and the rest are turned away.
+    /// After an error the store takes no commits, and must be closed.
+    pub fn become_replica(
+        &self,
+        events: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<ReplicaLog> {
+        let is_marked = self.core.published().manifest.overview.replicated;
+        assert!(is_marked, "no record is made as a replica before a manifest says so");
+        let (done, converted) = oneshot::channel();
+        self.core.pipeline.state.lock().is_winding_down = true;
+        self.core.clone().follow_once_saved(Box::new(events), done);
+        self.core.env.wait(converted).unwrap_or_else(|| Err(Error::closed()))?;
+        Ok(ReplicaLog(self.core.clone()))
+    }
+}
+
+impl Core {
+    fn follow_once_saved(self: Arc<Self>, events: Events, done: oneshot::Sender<Result<()>>) {
+        let mut state = self.pipeline.state.lock();
+        if state.is_stuck() || self.is_closing() {
+            let failed = Error::Unavailable("a write failed as the store became a replica".into());
+            return drop(done.send(Err(failed)));
+        } else if !state.owes_no_answer() || state.saved_index < state.ordered_index {
+            drop(state);
+            let env = self.env.clone();
+            return env
+                .spawn_after(POLL, Pool::Commit, move || self.follow_once_saved(events, done));
+        }
+        assert!(self.events.set(events).is_ok(), "a store becomes a replica once");
+        // A lone store keeps no entries in memory. Those that it made all have one term.
+        (state.recent.last_index, state.commit_index) = (state.saved_index, state.saved_index);
+        (state.role, state.is_winding_down) = (Role::Following, false);
+        self.wake(state);
+        drop(done.send(Ok(())));
+    }
+}

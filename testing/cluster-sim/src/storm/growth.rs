@@ -1,0 +1,56 @@
+//! A storm that strikes while a lone node grows to three.
+
+use shardroot_replication::{Request, Status};
+
+use super::{Blow, Storm};
+use crate::Cluster;
+
+/// What an operator does meanwhile.
+pub(super) const BLOWS: [(&str, Blow); 4] = [
+    ("growths asked for", Storm::grow),
+    ("growths asked for", Storm::grow),
+    ("growths on a failing disk", Storm::grow_on_a_failing_disk),
+    ("growths given up", |storm, _| storm.tell_leader(Request::AbandonGrowth)),
+];
+
+impl Storm {
+    /// Starts a growth, also after one was given up.
+    fn grow(&mut self, _: usize) {
+        let is_alone = self.cluster.status().is_some_and(|it| it.members.len() == 1);
+        if !self.cluster.enrol() && is_alone {
+            self.cluster.count("growths begun again");
+            let new = [(); 2].map(|()| self.cluster.add_node());
+            new.into_iter().for_each(|node| self.start_later(node));
+            let members = new.map(|node| self.cluster.nodes[node].config.me.clone());
+            self.tell_leader(Request::Grow(members.into()));
+        }
+    }
+
+    fn grow_on_a_failing_disk(&mut self, node: usize) {
+        self.failing_disk(0);
+        self.grow(node);
+    }
+
+    /// Lets node 0 lose its disk like any other, once that disk says that others vote.
+    pub(super) fn note_growth(&mut self) {
+        let has_grown = |it: Status| {
+            it.members.iter().filter(|member| member.voter).count() > 1
+                && it.membership_index <= it.saved_index
+        };
+        self.cluster.nodes[0].is_sole &= !self.cluster.nodes[0].status().is_some_and(has_grown);
+    }
+
+    /// Asks again until the partition has its members, as an operator would.
+    pub(super) fn finish_growth(&mut self) {
+        while self.cluster.nodes[0].is_sole {
+            self.grow(0);
+            self.cluster.wait_for("a growth to end, or be given up", |cluster: &Cluster| {
+                let voters = |it: &Status| it.members.iter().filter(|it| it.voter).count();
+                let has_ended = |it: Status| it.members.len() == 1 || voters(&it) == 3;
+                cluster.status().is_some_and(has_ended)
+            });
+            self.cluster.run_for(super::LONGEST_FAULT);
+            self.note_growth();
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! A lone node grows to three.
+
+use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_replication::Request;
+use shardroot_sim::Survival;
+
+use crate::await_commit;
+
+/// A lone node under load. The other two are not running.
+fn alone(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    cluster.create_alone();
+    cluster.watch();
+    (0..3).for_each(|_| cluster.add_client(ms(10)));
+    cluster.run_for(ms(300 + seed * 37 % 100));
+    cluster
+}
+
+fn voters(cluster: &Cluster) -> usize {
+    cluster.status().map_or(0, |it| it.members.iter().filter(|member| member.voter).count())
+}
+
+#[test]
+fn commits_hardly_pause_and_the_first_node_can_then_be_lost() {
+    for seed in 0..10 {
+        let mut cluster = alone(seed);
+        let start = cluster.world.now();
+        (1..3).for_each(|node| cluster.start(node));
+        assert!(cluster.enrol());
+        cluster.await_health();
+        cluster.wait_for("the last step", |it| it.status().is_some_and(|it| !it.changing));
+        assert!(cluster.history.longest_gap(start, cluster.world.now()) < ms(150), "seed {seed}");
+        assert_eq!(cluster.counts["images installed"], 2);
+        cluster.empty_disk(0);
+        await_commit(&mut cluster);
+        cluster.start(0);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn an_idle_store_grows_whether_it_is_empty_or_a_crash_hid_its_last_root() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(seed);
+        cluster.create_alone();
+        if seed > 0 {
+            cluster.add_client(ms(10));
+            cluster.run_for(ms(200));
+            cluster.stop_clients();
+            cluster.power_loss(0, Survival::Random);
+        }
+        (0..3).for_each(|node| cluster.start(node));
+        assert!(cluster.enrol());
+        cluster.finish();
+    }
+}
+
+#[test]
+fn one_new_node_does_not_vote_without_the_other_and_restarts_need_neither() {
+    let mut cluster = alone(1);
+    cluster.start(1);
+    assert!(cluster.enrol());
+    cluster.run_for(ms(8000));
+    assert_eq!(cluster.status().unwrap().members[1].healthy, Some(true));
+    assert_eq!(voters(&cluster), 1);
+    (0..2).for_each(|node| cluster.power_loss(node, Survival::Random));
+    cluster.start(0);
+    await_commit(&mut cluster);
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.finish();
+}
+
+#[test]
+fn a_growth_can_be_given_up_and_begun_again_until_a_second_node_votes() {
+    let mut cluster = alone(2);
+    cluster.start(1);
+    assert!(cluster.enrol());
+    cluster.run_for(ms(1000));
+    assert_eq!(cluster.request(0, Request::AbandonGrowth), Ok(()));
+    assert_eq!(cluster.member_nodes(), [0]);
+    await_commit(&mut cluster);
+
+    let used = cluster.request(0, Request::Grow(cluster.members()[1..].into()));
+    assert!(used.unwrap_err().to_string().contains("never used"));
+    let new = [(); 2].map(|()| cluster.add_node());
+    new.into_iter().for_each(|node| cluster.start(node));
+    let new = new.map(|node| cluster.nodes[node].config.me.clone());
+    assert_eq!(cluster.request(0, Request::Grow(new.into())), Ok(()));
+    let leader = cluster.await_health();
+    let late = cluster.request(leader, Request::AbandonGrowth);
+    assert!(late.unwrap_err().to_string().contains("has voted"));
+    cluster.finish();
+}
