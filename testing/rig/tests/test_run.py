@@ -80,3 +80,10 @@ def test_six_nodes_keep_every_promise_through_faults_and_a_lost_machine(tmp_path
     (tmp_path / "out/faults.jsonl").write_text(json.dumps(fault))
 
     assert len(assert_passes(tmp_path, faults=3)["seconds for cluster replace"]) == 1
+
+
+def test_a_damaged_copy_heals_while_a_lone_node_grows_to_three(tmp_path):
+    [host] = addresses(1)
+    plan = [f"--hosts={host}", "--nodes-per-host=6", "--faults=damage", "--grow-at=5"]
+    assert start(tmp_path, host, plan).wait() == 0
+    assert len(assert_passes(tmp_path, faults=2)["seconds for cluster add-replicas"]) == 1

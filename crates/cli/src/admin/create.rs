@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use shardroot_server::cluster::map;
@@ -45,6 +45,7 @@ pub async fn meet(
     let has_waited = std::sync::Once::new();
     let meet_one = async |machine: &Machine| loop {
         let why = match fleet.describe(&machine.addr, ASKING).await {
+            Ok(node) if node.cluster.is_empty() => node.detail,
             Ok(node) if node.cluster != cluster => {
                 format!("it was started with --cluster {}, not {cluster}", node.cluster)
             }
@@ -74,6 +75,19 @@ pub async fn meet(
         );
     }
     Ok(answers.into_iter().flatten().collect())
+}
+
+/// Checks that `machines` are blank nodes that no partition has, and gives them ids.
+pub async fn recruit(fleet: &Fleet, map: &ClusterMap, machines: &[Machine]) -> Result<Vec<Host>> {
+    if let Some((other, host)) = machines.iter().find_map(|it| fleet::find(map, &it.addr).ok()) {
+        bail!("{} is a node of partition {}: use another", host.addr, other.partition);
+    }
+    let name = map.cluster.clone().unwrap_or_default().name;
+    for node in meet(fleet, &name, machines, ASKING).await? {
+        let is_blank = node.seat.is_none() && node.head.is_none();
+        ensure!(is_blank, "{} holds a store: start it on an empty directory", node.addr);
+    }
+    Ok(plan(0, 0, machines).hosts)
 }
 
 /// The node to create a partition from: the one that an earlier try chose, or the one that holds

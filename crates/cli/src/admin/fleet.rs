@@ -215,7 +215,9 @@ fn if_expected(description: Description, host: &Host) -> Result<Description, Str
 /// Says what went wrong on the way to a node, in place of the layers that passed it on.
 fn plain(status: Status) -> Status {
     if status.code() == Code::Unimplemented {
-        return Status::failed_precondition("it is in no cluster: start it with --cluster NAME");
+        return Status::failed_precondition(
+            "it is in no cluster, or its release is too old for this: upgrade it, or start it with --cluster NAME",
+        );
     }
     let causes = std::iter::successors(std::error::Error::source(&status), |it| it.source());
     causes.last().map(|cause| Status::unavailable(cause.to_string())).unwrap_or(status)

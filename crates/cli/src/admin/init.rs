@@ -21,8 +21,9 @@ pub async fn init(
     let mut map = existing(fleet, &nodes).await?.unwrap_or_else(|| plan(topology));
 
     let mut founders = Vec::new();
-    let groups = topology.partitions.iter().zip(nodes.chunks(topology.partitions[0].len()));
-    for (number, (machines, nodes)) in (0..).zip(groups) {
+    let mut rest = &nodes[..];
+    for (number, machines) in (0..).zip(&topology.partitions) {
+        let nodes = rest.split_off(..machines.len()).expect("every machine has answered");
         let Some(placement) = map::placement(&map, number).filter(|it| create::is_on(it, machines))
         else {
             bail!(

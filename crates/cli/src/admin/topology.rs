@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Result, anyhow};
 use serde::Deserialize;
 use shardroot_store::limits;
+use shardroot_wire::pb::Host;
 use toml::Spanned;
 
 /// A cluster that is to be created.
@@ -93,7 +94,8 @@ impl Topology {
                 Ok(free.remove(index.ok_or_else(|| (line(addr.span()), why()))?))
             };
             let machines = nodes.get_ref().iter().map(take).collect::<Result<Vec<_>, Mistake>>()?;
-            check_partition(&machines, replicas).map_err(|why| (line(nodes.span()), why))?;
+            let copies = if machines.len() == 1 { 1 } else { replicas };
+            check_partition(&machines, copies).map_err(|why| (line(nodes.span()), why))?;
             partitions.push(machines);
         }
         let listed = partitions.len();
@@ -103,6 +105,12 @@ impl Topology {
         }
         let (cluster, shards) = (file.cluster.into_inner(), file.shards.map(Spanned::into_inner));
         Ok(Self { cluster, shards, partitions, listed })
+    }
+}
+
+impl From<&Host> for Machine {
+    fn from(host: &Host) -> Self {
+        Self { addr: host.addr.clone(), zone: host.zone.clone(), line: None }
     }
 }
 
@@ -128,6 +136,12 @@ pub fn parse_address(text: &str) -> Result<String, String> {
         }
         _ => Err(format!("\"{text}\" is no address to reach a node at: write one like db1:7400")),
     }
+}
+
+/// Reads a node as a command's argument names it.
+pub fn parse_machine(text: &str) -> Result<Machine, String> {
+    let (zone, addr) = text.split_once('=').ok_or("write ZONE=HOST:PORT, as in east=db7:7400")?;
+    Ok(Machine { addr: parse_address(addr)?, zone: zone.to_owned(), line: None })
 }
 
 fn check_addresses(machines: &[Machine]) -> Result<(), Mistake> {
@@ -239,6 +253,13 @@ mod tests {
     }
 
     #[test]
+    fn a_listed_partition_may_be_a_lone_node_among_replicated_ones() {
+        let text = format!("{}[[partition]]\nnodes = ['h0-1:7400']", zones(&[2, 1, 1]));
+        let partitions = Topology::parse(&text).unwrap().partitions;
+        assert_eq!(Vec::from_iter(partitions.iter().map(Vec::len)), [1, 3]);
+    }
+
+    #[test]
     fn mistakes_are_named_by_line() {
         let good = zones(&[2, 2, 2]);
         let listing = |nodes| format!("{good}[[partition]]\nnodes = {nodes}");
@@ -253,7 +274,7 @@ mod tests {
             (zones(&[3, 2, 1]), 2, "zone \"z0\" has 3"),
             (zones(&[]), 2, "no nodes"),
             (listing("['h0-0:7400', 'h0-1:7400', 'h1-0:7400']"), 7, "both in zone"),
-            (listing("['h0-0:7400']"), 7, "has 3 nodes"),
+            (listing("['h0-0:7400', 'h1-0:7400']"), 7, "has 3 nodes"),
             (listing("[\n'h9:7400']"), 8, "in no zone"),
         ] {
             let (found, why) = Topology::parse(&text).unwrap_err();

@@ -26,20 +26,20 @@ pub struct MemberArgs {
 }
 
 impl MemberArgs {
-    /// The settings of a node that listens on `listen`, or `None` if it is in no cluster.
-    pub fn settings(self, listen: &str, tls: Option<Tls>) -> Result<Option<Settings>> {
-        let Some(cluster) = self.cluster else {
-            ensure!(
-                self == Self::default(),
-                "--advertise and --fetch-rate need --cluster: \
-                 leave them out, or make this a cluster of one node"
-            );
-            return Ok(None);
-        };
-        let advertise = parse_address(self.advertise.as_deref().unwrap_or(listen))
-            .map_err(|why| anyhow!("{why}, as --listen or --advertise"))?;
+    /// The settings of a node that listens on `listen`.
+    pub fn settings(self, listen: &str, tls: Option<Tls>) -> Result<Settings> {
+        ensure!(
+            self.cluster.is_some() || self == Self::default(),
+            "--advertise and --fetch-rate need --cluster: \
+             leave them out, or make this a cluster of one node"
+        );
+        let advertise = self.advertise.unwrap_or_else(|| listen.into());
+        if self.cluster.is_some() {
+            parse_address(&advertise)
+                .map_err(|why| anyhow!("{why}, as --listen or --advertise"))?;
+        }
         let fetch_rate = self.fetch_rate.map_or(512 * MIB, |size| size.0);
         ensure!(fetch_rate > 0, "with --fetch-rate 0 a node would never catch up");
-        Ok(Some(Settings { cluster, advertise, tls, fetch_rate }))
+        Ok(Settings { cluster: self.cluster, advertise, tls, fetch_rate })
     }
 }

@@ -1,14 +1,16 @@
 //! `shardroot serve`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use serde::Serialize;
-use shardroot_server::cluster::{self, Member};
-use shardroot_server::{Config, Listener, Lone};
-use shardroot_store::{Head, Store};
+use shardroot_server::cluster::{self, Member, Settings};
+use shardroot_server::{Config, Listener, Node};
+use shardroot_store::Head;
+use shardroot_wire::pb::Seat;
 
 use crate::args::{Create, MemberArgs, ScrubArgs, StoreArgs, TlsArgs};
 use crate::json::HeadLine;
@@ -58,19 +60,22 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let tls = args.tls.load()?;
     let settings = args.member.settings(&args.listen, tls.clone())?;
     let scrub = args.scrub.settings()?;
-    let belongs_to = cluster::cluster_of(&dir);
-    if settings.is_some() {
-        ensure!(!args.create.create, "leave out --create: `cluster init` makes a cluster's stores");
-    } else if let Some(name) = &belongs_to {
-        bail!("{} belongs to a cluster: serve it with --cluster {name}", dir.display());
-    }
+    ensure!(
+        settings.cluster.is_none() || !args.create.create,
+        "leave out --create: `cluster init` makes a cluster's stores"
+    );
     let config =
         Config { listen: args.listen, tls, insecure: args.insecure, metrics: args.metrics };
     runtime::block_on(async {
         // A mistake in the address must not leave a new store behind.
         let listener =
             Listener::bind(config).await?.memory(args.store.options(false).memory).scrub(scrub);
-        let addr = settings.as_ref().map_or(listener.addr().to_string(), |it| it.advertise.clone());
+        let seat = cluster::seat_of(&dir);
+        let settings = match settings.cluster {
+            Some(_) => settings,
+            None => without_flag(settings, listener.addr().to_string(), seat.as_ref(), &dir)?,
+        };
+        let addr = settings.advertise.clone();
         let ready = |head: Head| {
             tracing::info!(addr, dir = %dir.display(), head.seq, %head.root, "serving");
             // The node neither waits for a reader nor stops for want of one.
@@ -78,48 +83,59 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             std::thread::spawn(move || out.line(&line));
         };
         let stop = stop.map(|()| tracing::info!("stopping"));
-        match settings {
-            Some(settings) => {
-                let member =
-                    Member::open(args.store.env(&dir), args.store.options(false), settings)?;
-                if belongs_to.is_none() {
-                    tracing::info!(dir = %dir.display(), "blank: waiting for its peers, or for `cluster init`");
-                }
-                serve_member(listener, Arc::new(member), ready, stop).await
+        let options = args.store.options(false);
+        let member = if settings.cluster.is_none() {
+            Member::alone(args.store.open(&dir, args.create)?, options, settings)?
+        } else {
+            if seat.is_none() {
+                tracing::info!(dir = %dir.display(), "blank: waiting for its peers, or for `cluster init`");
             }
-            None => serve_lone(listener, args.store.open(&dir, args.create)?, ready, stop).await,
-        }
+            Member::open(args.store.env(&dir), options, settings)?
+        };
+        serve(listener, Arc::new(member), ready, stop).await
     })
 }
 
-async fn serve_lone(
-    listener: Listener,
-    store: Store,
-    ready: impl FnOnce(Head),
-    stop: impl Future<Output = ()>,
-) -> Result<()> {
-    let node = listener.serve(Arc::new(Lone::new(store.clone())));
-    ready(store.head());
-    stop.await;
-    node.shutdown().await;
-    store.close().context("cannot close the store cleanly; the next start will recover it")
+/// Completes the settings of a node that was given no `--cluster`. One that grew while it ran goes
+/// on starting with the command that it had, which is known by where it listens.
+fn without_flag(
+    settings: Settings,
+    listen: String,
+    seat: Option<&Seat>,
+    dir: &Path,
+) -> Result<Settings> {
+    let Some(seat) = seat else { return Ok(Settings { advertise: listen, ..settings }) };
+    let (name, advertise) = (seat.cluster.clone().unwrap_or_default().name, seat.addr.clone());
+    ensure!(
+        seat.listen == listen,
+        "{} belongs to a cluster: serve it with --cluster {name}, as {advertise}",
+        dir.display()
+    );
+    Ok(Settings { cluster: Some(name), advertise, ..settings })
 }
 
-async fn serve_member(
+async fn serve(
     listener: Listener,
     member: Arc<Member>,
     ready: impl FnOnce(Head),
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    let node = listener.serve(member.clone());
+    let mut node = Some(listener.serve(member.clone()));
     let announce = async {
         ready(member.ready().await);
         std::future::pending().await
     };
-    let ended = tokio::select! {
-        ended = member.run(stop) => ended,
-        never = announce => never,
+    // A replica needs its connections to hand over. A lone node's callers have nobody else to ask,
+    // so they get their answers before the store closes.
+    let stop = async {
+        stop.await;
+        OptionFuture::from(node.take_if(|_| member.is_alone()).map(Node::shutdown)).await;
     };
-    node.shutdown().await;
+    let ended = tokio::select! {
+        biased;
+        never = announce => never,
+        ended = member.run(stop) => ended,
+    };
+    OptionFuture::from(node.map(Node::shutdown)).await;
     Ok(ended?)
 }

@@ -15,7 +15,7 @@ use shardroot_wire::{Malformed, status_of};
 use tonic::{Request, Response, Status};
 
 use super::driver::{host, member};
-use super::{Shared, blocking, map, relay, seat};
+use super::{Shared, blocking, lone, map, relay, seat};
 
 /// How long a node that has just taken its seat may take to open its store.
 const OPENING: Duration = Duration::from_secs(30);
@@ -83,7 +83,7 @@ impl Cluster for Service {
         let pb::Placement { generation, hosts, .. } = map::placement(&map, partition)
             .ok_or(Malformed("the map lacks the partition"))?
             .clone();
-        let me = hosts.iter().find(|host| host.addr == self.0.settings.advertise).cloned();
+        let me = hosts.iter().find(|host| host.addr == self.0.addr()).cloned();
         let pb::Host { id, addr, zone } = me.ok_or(Malformed("the placement lacks this node"))?;
         let (cluster, lone) = (map.cluster.clone(), hosts.len() == 1);
         let seat = Seat {
@@ -96,6 +96,7 @@ impl Cluster for Service {
             store: None,
             lone,
             founder: true,
+            listen: String::new(),
         };
         self.found(seat, map, shards).await?;
         if lone {
@@ -112,6 +113,16 @@ impl Cluster for Service {
         let pb::ReplaceRequest { old, new } = request.into_inner();
         let new = member(new.ok_or(Malformed("a replacement needs a new node"))?);
         self.request(replication::Request::Replace { old, new }).await
+    }
+
+    async fn grow(&self, request: Request<pb::GrowRequest>) -> Answer {
+        let grown = tokio::spawn(lone::grow(self.0.clone(), request.into_inner())).await;
+        grown.map_err(|error| Status::internal(error.to_string()))??;
+        Ok(Response::new(Done {}))
+    }
+
+    async fn abandon_growth(&self, _: Request<pb::AbandonGrowthRequest>) -> Answer {
+        self.request(replication::Request::AbandonGrowth).await
     }
 
     async fn force_recover(&self, _: Request<pb::ForceRecoverRequest>) -> Answer {
@@ -135,7 +146,7 @@ fn first_store(env: Env, options: Options, recreated: bool) -> shardroot_store::
     open_and_close()
 }
 
-fn refusal_status(refusal: Refusal) -> Status {
+pub(super) fn refusal_status(refusal: Refusal) -> Status {
     let message = refusal.to_string();
     match refusal {
         Refusal::NotLeader(_) | Refusal::Unavailable(_) => Status::unavailable(message),
@@ -155,24 +166,32 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         (view.standing.clone(), view.store.clone())
     };
     let seat = shared.seat.get().cloned();
-    let (env, blank) = (shared.env.clone(), seat.is_none());
+    let (env, blank) = (shared.env.clone(), seat.is_none() && store.is_none());
+    let named = seat.as_ref().and_then(|seat| Some(seat.cluster.as_ref()?.name.clone()));
+    let cluster = named.or(shared.settings.cluster.clone());
+    let detail = match cluster {
+        Some(_) => standing.detail.as_deref().unwrap_or_default().into(),
+        None => shared.blank_detail(),
+    };
     let (space, found) = blocking(move || {
         (env.disk.space().unwrap_or_default(), blank.then(|| found_store(env)).flatten())
     })
     .await;
     let open = store.clone();
-    let damage =
-        blocking(move || open.iter().flat_map(Store::damage).map(|it| it.to_string()).collect())
-            .await;
+    let (damage, sync_latency) = blocking(move || {
+        let damage = open.iter().flat_map(Store::damage).map(|it| it.to_string()).collect();
+        (damage, open.map(|store| store.stats().sync_latency).unwrap_or_default())
+    })
+    .await;
     let (last_index, members, changing) =
         status.map(|it| (it.last_index, it.members, it.changing)).unwrap_or_default();
     Description {
-        cluster: shared.settings.cluster.clone(),
-        addr: shared.settings.advertise.clone(),
+        cluster: cluster.unwrap_or_default(),
+        addr: shared.addr().into(),
         seat,
         role: standing.role.into(),
         term: standing.term,
-        detail: standing.detail.as_deref().unwrap_or_default().into(),
+        detail,
         head: store.map(|store| store.head()).or(found.map(|(head, _)| head)).map(Into::into),
         last_index,
         members: members.into_iter().map(host_status).collect(),
@@ -183,6 +202,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         map: None,
         changing,
         seed: found.map(|(_, seed)| seed),
+        sync_latency_micros: sync_latency.as_micros() as u64,
     }
 }
 

@@ -11,7 +11,7 @@ use shardroot_replication::life::Exit;
 use shardroot_replication::{
     Config, Input, Member, Output, Refusal, Replica, Reply, Request, Role, Status,
 };
-use shardroot_store::{Options, Result};
+use shardroot_store::{Options, Result, Store};
 use shardroot_wire::pb::{self, Seat};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -81,7 +81,8 @@ impl Inbox {
 }
 
 impl Driver {
-    pub async fn open(shared: &Arc<Shared>, seat: &Seat) -> Result<Self> {
+    /// Opens the store, unless the node has just served it alone and it is `enrolled`.
+    pub async fn open(shared: &Arc<Shared>, seat: &Seat, enrolled: Option<Store>) -> Result<Self> {
         let cluster = seat.cluster.clone().unwrap_or_default().name;
         let me = Member { id: seat.id, address: seat.addr.clone(), zone: seat.zone.clone() };
         let (timing, replay_rate) = (Default::default(), shared.settings.fetch_rate / REPLAY_COST);
@@ -92,7 +93,11 @@ impl Driver {
         let env = shared.env.clone();
         let poster = inbox.clone();
         let post = move |input| poster.post(input);
-        let replica = blocking(move || Replica::open(env, options, config, post)).await?;
+        let replica = blocking(move || match enrolled {
+            Some(store) => Replica::adopt(env, store, config, post),
+            None => Replica::open(env, options, config, post),
+        })
+        .await?;
         // It is open again with no repair if a fetch failed, or the disk did.
         shared.damage.lock().values().for_each(|error| replica.store().report_damage(error));
         let (links, standing_by) = (Links::new(shared.clone(), seat.clone()), shared.standing_by());

@@ -15,7 +15,7 @@ use shardroot_wire::{PROTOCOL_VERSION, check_version};
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::Status;
 
-use super::{Shared, blocking, map, seat};
+use super::{Shared, blocking, lone, map, seat};
 
 /// The mean time between a node's calls.
 const PERIOD: Duration = Duration::from_secs(10);
@@ -80,13 +80,19 @@ async fn pick(shared: &Arc<Shared>, seat: &Seat) -> Option<String> {
 }
 
 /// Keeps this partition's placement true while this node leads it. It ends, with the reason, only
-/// when the map shows that the partition's number now belongs to another.
+/// when the map shows that the partition's number now belongs to another, or that it has grown
+/// without this store.
 pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
     let (mut views, mut digests) = (shared.view.subscribe(), shared.map.digest.subscribe());
     loop {
         let held = map::placement(&shared.load_map().await, seat.partition).cloned();
         if let Err(superseded) = check_generation(seat, held.as_ref()) {
             return superseded;
+        }
+        if shared.lone_store().is_some()
+            && let Err(outgrown) = lone::check_map(seat, held.as_ref())
+        {
+            return outgrown;
         }
         let leading = views.borrow_and_update().leads.clone();
         if let Some(placement) = leading.and_then(|hosts| correction(seat, hosts, held)) {

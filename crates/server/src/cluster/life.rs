@@ -6,15 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shardroot_replication::life::{self, Exit, Fetching, Host, Opening};
-use shardroot_replication::{Member, Status};
+use shardroot_replication::{Member, Replica, Status};
 use shardroot_store::{Bytes, Error, Result, ShardId, Store};
-use shardroot_wire::pb::{self, Role, Seat};
+use shardroot_wire::pb::Seat;
 
 use super::driver::{Driver, member};
 use super::transfer::Line;
-use super::{Shared, View, blocking, gossip, map};
-use crate::Standing;
+use super::{Shared, blocking, gossip, lone, map};
 
 /// The size of one request for part of an image.
 const REQUEST_BYTES: u64 = 512 << 10;
@@ -23,10 +23,10 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
     if let Some(seat) = shared.seat.get() {
         gossip::check_in(shared, seat).await.map_err(Error::Invalid)?;
     }
-    let Some(seat) = shared.until_stopped(shared.seat.wait()).await else { return Ok(()) };
-    let mut store = std::pin::pin!(async {
-        if seat.lone { run_lone(shared, seat).await } else { run_replica(shared, seat).await }
-    });
+    let Some(seat) = shared.until_stopped(shared.seat.wait()).await else {
+        return lone::close(shared).await;
+    };
+    let mut store = std::pin::pin!(run(shared, seat));
     tokio::select! {
         biased;
         superseded = gossip::publish(shared, seat) => {
@@ -38,35 +38,24 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
     }
 }
 
-/// A partition of one needs no replication. Its store was made before its seat was taken.
-async fn run_lone(shared: &Arc<Shared>, seat: &Seat) -> Result<()> {
-    let (env, options) = (shared.env.clone(), shared.options.clone());
-    let store = blocking(move || Store::open_in(env, options)).await?;
-    let leader = Some(seat.addr.as_str().into());
-    shared.view.send_replace(View {
-        standing: Standing { role: Role::Leader, leader, ..shared.standing_by() },
-        store: Some(store.clone()),
-        inbox: None,
-        leads: Some(vec![pb::Host {
-            id: seat.id,
-            addr: seat.addr.clone(),
-            zone: seat.zone.clone(),
-        }]),
-    });
-    shared.stopping.wait().await;
-    shared.show_closed("it is stopping".into());
-    blocking(move || store.close()).await
-}
-
 /// What a replica's life takes from a server.
 struct Server<'a> {
     shared: &'a Arc<Shared>,
     seat: &'a Seat,
+    /// The store that the node has served alone, until the first replica takes it.
+    enrolled: Mutex<Option<Store>>,
 }
 
-async fn run_replica(shared: &Arc<Shared>, seat: &Seat) -> Result<()> {
+async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<()> {
+    let env = shared.env.clone();
+    let is_alone = shared.lone_store().is_some()
+        || (seat.lone && !blocking(move || Replica::is_enrolled(&env)).await?);
+    let enrolled = if is_alone { lone::run(shared, seat).await? } else { None };
+    if is_alone && enrolled.is_none() {
+        return Ok(());
+    }
     let fetching = Fetching { rate: shared.settings.fetch_rate, request_bytes: REQUEST_BYTES };
-    life::live(&Server { shared, seat }, &shared.env, fetching).await
+    life::live(&Server { shared, seat, enrolled: enrolled.into() }, &shared.env, fetching).await
 }
 
 impl Host for Server<'_> {
@@ -85,7 +74,8 @@ impl Host for Server<'_> {
     }
 
     async fn drive(&self) -> Result<Exit> {
-        Driver::open(self.shared, self.seat).await?.run().await
+        let enrolled = self.enrolled.lock().take();
+        Driver::open(self.shared, self.seat, enrolled).await?.run().await
     }
 
     async fn status(&self) -> Option<Status> {

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `seat` | Which node a directory belongs to |
 //! | `life` | Opens the store, and opens it again after a failure or a fetch |
+//! | `lone` | Serves the only copy, until it grows to three |
 //! | `driver` | Feeds the replica its inputs, and carries out its outputs |
 //! | `link`, `peer` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
@@ -19,6 +20,7 @@ mod files;
 mod gossip;
 mod life;
 mod link;
+mod lone;
 pub mod map;
 mod peer;
 mod relay;
@@ -48,7 +50,7 @@ use crate::{Replica, Standing};
 use driver::Inbox;
 use map::MapFile;
 
-pub use seat::cluster_of;
+pub use seat::seat_of;
 
 /// The largest message between nodes: a batch with the largest commit, or a large store's image.
 const PEER_MESSAGE_BYTES: usize = 256 << 20;
@@ -56,8 +58,8 @@ const PEER_MESSAGE_BYTES: usize = 256 << 20;
 /// What a node needs to be told in order to take part in a cluster.
 #[derive(Clone)]
 pub struct Settings {
-    /// The cluster's name.
-    pub cluster: String,
+    /// The cluster's name. `None` for a node that serves [alone](Member::alone).
+    pub cluster: Option<String>,
     /// The `HOST:PORT` that others reach this node at. It is also the node's name.
     pub advertise: String,
     /// What the node dials its peers with.
@@ -76,8 +78,10 @@ struct Shared {
     options: Options,
     /// Empty while the node is blank.
     seat: SetOnce<Seat>,
-    /// Held while a seat is being taken.
+    /// Held while a seat is being taken, or a lone store enrolled.
     seating: Mutex<()>,
+    /// Set once a lone store is ready for a replica to adopt it.
+    enrolled: SetOnce<()>,
     map: MapFile,
     view: watch::Sender<View>,
     /// The damaged shards of the store that was last open, until an image repairs them.
@@ -96,7 +100,7 @@ struct View {
     standing: Standing,
     /// `None` while the store is closed.
     store: Option<Store>,
-    /// `None` then too, and always on a lone node.
+    /// `None` then too, and while the store is a lone one.
     inbox: Option<Inbox>,
     /// The partition's nodes, while this one leads them.
     leads: Option<Vec<pb::Host>>,
@@ -108,6 +112,7 @@ impl Member {
         let shared = Shared {
             seat: SetOnce::new_with(seat::load(&*env.disk, &settings)?),
             seating: Mutex::default(),
+            enrolled: SetOnce::new(),
             map: MapFile::open(env.disk.clone())?,
             view: watch::Sender::default(),
             damage: parking_lot::Mutex::default(),
@@ -118,10 +123,24 @@ impl Member {
             env,
             options: Options { create: false, ..options },
         };
-        shared.seat.get().inspect(|seat| seat::label(&shared.env, seat));
+        shared.seat.get().inspect(|seat| seat::label(&shared, seat));
         let starting = shared.seat.initialized().then(|| "it is starting".to_owned());
         shared.show_closed(starting.unwrap_or_else(|| shared.blank_detail()));
         Ok(Self(Arc::new(shared)))
+    }
+
+    /// Serves `store`, which was opened with `options`, in no cluster. It joins one if it grows.
+    /// Until then, [`Settings::advertise`] is the address that it listens on.
+    pub fn alone(store: Store, options: Options, settings: Settings) -> Result<Self> {
+        let member = Self::open(store.env().clone(), options, settings)?;
+        let standing = Standing { role: Role::Leader, ..Standing::default() };
+        member.0.view.send_replace(View { standing, store: Some(store), ..View::default() });
+        Ok(member)
+    }
+
+    /// Whether it serves a store that is no replica.
+    pub fn is_alone(&self) -> bool {
+        self.0.view.borrow().is_alone()
     }
 
     /// Runs the node until `stop` ends, then hands over its leadership and closes its store. It
@@ -151,7 +170,9 @@ impl Member {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         };
-        let _ = tokio::time::timeout(Duration::from_secs(1), fresh).await;
+        if !self.is_alone() {
+            let _ = tokio::time::timeout(Duration::from_secs(1), fresh).await;
+        }
         store.head()
     }
 }
@@ -167,7 +188,7 @@ impl Replica for Member {
     }
 
     async fn read_barrier(&self) -> Result<(), String> {
-        if self.0.seat.get().is_some_and(|seat| seat.lone) {
+        if self.is_alone() {
             return Ok(());
         }
         let inbox = self.0.inbox().map_err(|status| status.message().to_owned())?;
@@ -175,7 +196,9 @@ impl Replica for Member {
     }
 
     fn map(&self) -> pb::PartitionMap {
-        map::for_clients(self.0.map.load())
+        // A directory that was copied out of a cluster may still have that one's map.
+        let is_in_cluster = self.0.settings.cluster.is_some() || self.0.seat.initialized();
+        if is_in_cluster { map::for_clients(self.0.map.load()) } else { Default::default() }
     }
 
     fn add_services(&self, routes: &mut RoutesBuilder) {
@@ -186,6 +209,10 @@ impl Replica for Member {
 }
 
 impl View {
+    fn is_alone(&self) -> bool {
+        self.store.is_some() && self.inbox.is_none()
+    }
+
     /// The store, if this node leads or follows.
     fn serving(&self) -> Option<&Store> {
         self.store.as_ref().filter(|_| matches!(self.standing.role, Role::Leader | Role::Follower))
@@ -206,6 +233,17 @@ impl Shared {
         most.mul_f64((self.env.random)() as f64 / u64::MAX as f64)
     }
 
+    /// The node's name.
+    fn addr(&self) -> &str {
+        self.seat.get().map_or(&self.settings.advertise, |seat| &seat.addr)
+    }
+
+    /// The store, while it is open and no replica.
+    fn lone_store(&self) -> Option<Store> {
+        let view = self.view.borrow();
+        view.store.clone().filter(|_| view.is_alone())
+    }
+
     /// The way to the running replica, or why there is none.
     fn inbox(&self) -> Result<Inbox, Status> {
         let view = self.view.borrow();
@@ -221,7 +259,7 @@ impl Shared {
         Standing {
             partition: partition.unwrap_or_default(),
             generation: self.seat.get().map_or(0, |seat| seat.generation),
-            addr: self.settings.advertise.as_str().into(),
+            addr: self.addr().into(),
             members: placement.iter().flat_map(|it| &it.hosts).map(|it| it.addr.clone()).collect(),
             ..Standing::default()
         }
@@ -250,7 +288,9 @@ impl Shared {
 
 /// What the node in `seat` says to open a stream to a peer.
 fn hello(seat: &Seat, id: NodeId, addr: &str) -> Hello {
-    let to = Seat { id, addr: addr.into(), zone: String::new(), founder: false, ..seat.clone() };
+    let Seat { cluster, partition, generation, store, .. } = seat.clone();
+    let addr = addr.into();
+    let to = Seat { cluster, partition, generation, store, id, addr, ..Seat::default() };
     Hello { version: seat::PEER_VERSION, from: seat.addr.clone(), to: Some(to) }
 }
 

@@ -8,7 +8,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use shardroot_store::disk::{Disk, Files, OsDisk};
-use shardroot_store::env::Env;
 use shardroot_store::format::{Dir, Label, Name};
 use shardroot_store::{Error, Info, Result};
 use shardroot_wire::pb::{ClusterId, Hello, Seat, StoreId};
@@ -19,9 +18,11 @@ use super::{Settings, Shared, blocking, files, gossip};
 
 const FILE: &str = "member";
 
-/// The name of the cluster that `dir` belongs to, if it belongs to one.
-pub fn cluster_of(dir: &Path) -> Option<String> {
-    Some(files::read::<Seat>(&OsDisk::new(dir), Path::new(FILE)).ok()??.cluster?.name)
+const IN_NO_CLUSTER: &str = "it is in no cluster: start it with --cluster NAME";
+
+/// The node that `dir` belongs to, if it belongs to one.
+pub fn seat_of(dir: &Path) -> Option<Seat> {
+    files::read(&OsDisk::new(dir), Path::new(FILE)).ok()?
 }
 
 /// Reads the directory's seat, and checks that it is the seat of the node that `settings` describe.
@@ -40,27 +41,30 @@ pub(super) fn load(disk: &dyn Disk, settings: &Settings) -> Result<Option<Seat>>
             dir.display(),
             describe(&seat),
             settings.advertise,
-            settings.cluster
+            settings.cluster.as_deref().unwrap_or_default()
         ))),
         seat => Ok(seat),
     }
 }
 
-/// Labels the directory with the partition of `seat`, unless it says so already. The store must be
-/// closed. A node serves without a label too, as it must on a full disk.
-pub(super) fn label(env: &Env, seat: &Seat) {
-    let files = Files::new(env.disk.clone(), 1);
+/// Labels the directory with the partition of `seat`, unless it says so already. A node serves
+/// without a label too, as it must on a full disk.
+pub(super) fn label(shared: &Shared, seat: &Seat) {
+    let files = Files::new(shared.env.disk.clone(), 1);
+    // An open store holds the lock for this process.
+    let lock = || shared.lone_store().is_none().then(|| files.lock_writer()).transpose();
     let cluster = seat.cluster.as_ref().map_or(0, |cluster| cluster.nonce);
     let label = Label { cluster, partition: seat.partition, generation: seat.generation };
     if Label::read(&files).ok().flatten() != Some(label)
-        && let Err(error) = files.lock_writer().and_then(|_lock| label.write(&files))
+        && let Err(error) = lock().and_then(|_lock| label.write(&files))
     {
         tracing::warn!("backups will not name their partition until the next start: {error}");
     }
 }
 
 fn fits(seat: &Seat, settings: &Settings) -> bool {
-    seat.addr == settings.advertise && name(seat.cluster.as_ref()) == settings.cluster
+    seat.addr == settings.advertise
+        && Some(name(seat.cluster.as_ref())) == settings.cluster.as_deref()
 }
 
 fn name(cluster: Option<&ClusterId>) -> &str {
@@ -139,17 +143,18 @@ impl Shared {
     }
 
     pub(super) fn blank_detail(&self) -> String {
+        let Some(cluster) = &self.settings.cluster else { return IN_NO_CLUSTER.into() };
         format!(
-            "this node of cluster \"{}\" is blank: it waits for its peers to call, or for \
-             `shardroot cluster init`, `add-partition` or `replace` to name it",
-            self.settings.cluster
+            "this node of cluster \"{cluster}\" is blank: it waits for its peers to call, or for \
+             `shardroot cluster init`, `add-partition`, `add-replicas` or `replace` to name it"
         )
     }
 
     /// Takes the seat that the peer at `from` expects, if this node is blank.
     pub(super) async fn join(self: &Arc<Self>, from: &str, seat: Seat) -> Result<(), Status> {
-        if let Some(held) = self.seat.get().filter(|held| supersedes(held, &seat)) {
-            // The map tells the caller that it must stop.
+        let is_outgrown = self.lone_store().is_some();
+        if let Some(held) = self.seat.get().filter(|held| is_outgrown || supersedes(held, &seat)) {
+            // The map tells whichever of the two is left over that it must stop.
             gossip::exchange(self, held, from).await?;
         }
         let check_directory = async |seat: &mut Seat| {
@@ -189,6 +194,11 @@ impl Shared {
             .await
             .map_err(status_of)?;
         prepare(&mut seat).await?;
+        self.record_seat(seat).await
+    }
+
+    /// Makes `seat` this blank node's. The caller holds `seating`.
+    pub(super) async fn record_seat(self: &Arc<Self>, seat: Seat) -> Result<(), Status> {
         let shared = self.clone();
         // All in one job, so that a caller that hangs up cannot part the file from the memory.
         blocking(move || {
@@ -196,7 +206,7 @@ impl Shared {
                 check(&held, &seat)?;
             }
             files::write(&*shared.env.disk, Path::new(FILE), &seat)?;
-            label(&shared.env, &seat);
+            label(&shared, &seat);
             tracing::info!("this is now {}", describe(&seat));
             let _ = shared.seat.set(seat);
             Ok(())
@@ -205,7 +215,9 @@ impl Shared {
     }
 
     fn check_settings(&self, seat: &Seat) -> Result<(), String> {
-        let Settings { cluster, advertise, .. } = &self.settings;
+        let Settings { cluster: Some(cluster), advertise, .. } = &self.settings else {
+            return Err(IN_NO_CLUSTER.into());
+        };
         if !fits(seat, &self.settings) {
             return Err(format!(
                 "this is {advertise} of cluster \"{cluster}\", not {}",

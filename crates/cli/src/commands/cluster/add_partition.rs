@@ -9,14 +9,14 @@ use shardroot_wire::pb::{ClusterMap, Description, Placement};
 use crate::admin::create;
 use crate::admin::fleet::{self, ASKING, Fleet, Patience, Report, Seeds};
 use crate::admin::seeding::{self, Overrides};
-use crate::admin::topology::{Machine, check_partition, parse_address};
+use crate::admin::topology::{Machine, check_partition, parse_machine};
 use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Three blank nodes in three zones, or one lone node. One may hold a store to start from, such
     /// as a restored backup
-    #[arg(value_name = "ZONE=HOST:PORT", required = true, value_parser = machine)]
+    #[arg(value_name = "ZONE=HOST:PORT", required = true, value_parser = parse_machine)]
     nodes: Vec<Machine>,
     /// Shards in the new store [default: the first node's --shards, or 4096]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::SHARDS)))]
@@ -31,11 +31,6 @@ pub struct Args {
     patience: Patience,
     #[command(flatten)]
     seeds: Seeds,
-}
-
-fn machine(text: &str) -> Result<Machine, String> {
-    let (zone, addr) = text.split_once('=').ok_or("write ZONE=HOST:PORT, as in east=db7:7400")?;
-    Ok(Machine { addr: parse_address(addr)?, zone: zone.to_owned(), line: None })
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {

@@ -1,6 +1,7 @@
 //! `shardroot cluster`
 
 mod add_partition;
+mod add_replicas;
 mod drain;
 mod force_recover;
 mod init;
@@ -26,6 +27,8 @@ pub enum Command {
     Replace(replace::Args),
     /// Add a partition on new machines
     AddPartition(add_partition::Args),
+    /// Give a serving lone node two more copies
+    AddReplicas(add_replicas::Args),
     /// Make a waiting partition go on without its missing nodes
     ForceRecover(force_recover::Args),
 }
@@ -38,6 +41,7 @@ pub fn run(command: Command, out: Output) -> Result<()> {
         Command::Drain(args) => drain::run(args, out),
         Command::Replace(args) => replace::run(args, out),
         Command::AddPartition(args) => add_partition::run(args, out),
+        Command::AddReplicas(args) => add_replicas::run(args, out),
         Command::ForceRecover(args) => force_recover::run(args, out),
     }
 }

@@ -44,8 +44,7 @@ async fn replace(args: &Args) -> Result<Placement> {
     let placement = found.or_else(|error| fleet::find(&map, &args.new).or(Err(error)))?.0.clone();
     ensure!(
         placement.hosts.len() > 1,
-        "{} is the only copy of partition {1}. To move it, stop it, copy or restore its store on \
-         the new node, and run `cluster add-partition --recreate {1}`",
+        "{} is the only copy of partition {}. First give it two more with `cluster add-replicas`",
         args.old,
         placement.partition
     );
@@ -91,24 +90,13 @@ async fn admit(
     old: &Host,
     args: &Args,
 ) -> Result<Host> {
-    if let Ok((other, _)) = fleet::find(map, &args.new) {
-        bail!("{} is a node of partition {}: use another", args.new, other.partition);
-    }
     let zone = args.zone.clone().unwrap_or_else(|| old.zone.clone());
-    let new = Host { id: create::draw(), addr: args.new.clone(), zone };
-    let machine = |it: &Host| Machine { addr: it.addr.clone(), zone: it.zone.clone(), line: None };
+    let new = Machine { addr: args.new.clone(), zone, line: None };
     // With a fourth node another replacement is under way, and the leader rules on that.
     if let [one, other] = hosts.iter().filter(|host| *host != old).collect::<Vec<_>>()[..] {
-        check_partition(&[one, other, &new].map(machine), 3).map_err(|why| anyhow!(why))?;
+        check_partition(&[one.into(), other.into(), new.clone()], 3).map_err(|why| anyhow!(why))?;
     }
-    let name = map.cluster.clone().unwrap_or_default().name;
-    let node = create::meet(fleet, &name, &[machine(&new)], ASKING).await?.remove(0);
-    ensure!(
-        node.seat.is_none() && node.head.is_none(),
-        "{} holds a store: start it on an empty directory",
-        args.new
-    );
-    Ok(new)
+    Ok(create::recruit(fleet, map, &[new]).await?.remove(0))
 }
 
 async fn request(

@@ -3,5 +3,6 @@
 mod creation;
 mod damage;
 mod faults;
+mod growth;
 mod membership;
 mod rig;

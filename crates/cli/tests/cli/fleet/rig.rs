@@ -94,6 +94,13 @@ impl Rig {
         self.start_all([machine]);
     }
 
+    /// Starts a machine in no cluster, and waits until it serves.
+    pub fn start_alone(&mut self, machine: usize) {
+        let process = self.serve(machine).dir(self.path(machine)).args(["--create"]).spawn();
+        process.line();
+        assert!(self.running.insert(machine, process).is_none(), "it was running");
+    }
+
     pub fn pid(&self, machine: usize) -> u32 {
         self.running[&machine].pid()
     }

@@ -1,0 +1,108 @@
+//! A lone node grows to three.
+
+use std::fs;
+
+use super::rig::{Rig, copy_dir, reports};
+use crate::support::{Call, Signal, eventually, shardroot};
+
+fn add_replicas(rig: &Rig, lone: usize, new: [usize; 2]) -> Call {
+    let new = new.map(|machine| format!("z{}={}", machine % 3, rig.addr(machine)));
+    rig.call_at(lone, &["cluster", "add-replicas"]).args(new)
+}
+
+#[test]
+fn a_node_in_no_cluster_grows_under_its_clients_observers_feeds_and_backups() {
+    let mut rig = Rig::blank(0, &[]);
+    rig.start_alone(0);
+    rig.call(&["cluster", "status"]).run().fails_with("in no cluster");
+    let mut traffic = rig.traffic();
+    let observer = shardroot(["observe", "--follow"]).dir(rig.path(0)).spawn();
+    let feed = rig.call(&["watch", "--from", "0"]).spawn();
+    let backup = |rig: &Rig, machine: usize| {
+        let backup = shardroot(["backup", "--to"]).args([rig.path("backups")]);
+        backup.dir(rig.path(machine)).run().success().last()["seq"].as_u64().unwrap()
+    };
+    backup(&rig, 0);
+
+    rig.start_all(1..3);
+    let placed = add_replicas(&rig, 0, [1, 2]).run().success().last();
+    assert_eq!(placed["nodes"].as_array().unwrap().len(), 3);
+    assert_eq!(add_replicas(&rig, 0, [1, 2]).run().success().last(), placed);
+    traffic.flows();
+    let seq = backup(&rig, 0);
+    (1..=seq).for_each(|seq| assert_eq!(feed.line()["seq"], seq));
+    eventually("the observer is fresh", || {
+        let line = observer.line();
+        assert_ne!(line["reason"], "replaced");
+        (line["stale"] == false && line["seq"].as_u64() >= Some(seq)).then_some(())
+    });
+
+    // The client was given only this node's address. The node starts again as it always did.
+    rig.kill(0);
+    traffic.flows();
+    assert!(backup(&rig, 1) > seq);
+    rig.start_alone(0);
+    rig.check(traffic);
+}
+
+#[test]
+fn a_growth_outlives_its_command_and_its_node_and_can_be_given_up() {
+    let mut rig = Rig::blank(1, &[]);
+    rig.init(1, 1).run().success();
+    let mut traffic = rig.traffic();
+    rig.start(1);
+    // This one takes days to copy a store.
+    rig.flags.push("--fsync-delay=1h".into());
+    rig.start(2);
+    rig.flags.clear();
+    let mut command = add_replicas(&rig, 0, [1, 2]).spawn();
+    rig.status_when("one has its copy", |status| reports(status, "does not vote yet"));
+    command.stop(Signal::KILL);
+    rig.kill(2);
+    rig.kill(0);
+    rig.start(0);
+    traffic.flows();
+
+    rig.start_all([4, 5]);
+    add_replicas(&rig, 0, [4, 5]).run().fails_with("--abandon");
+    let abandon = ["cluster", "add-replicas", "--abandon"];
+    let placed = rig.call_at(0, &abandon).run().success().last();
+    assert_eq!(placed["nodes"].as_array().unwrap().len(), 1);
+    traffic.flows();
+    add_replicas(&rig, 0, [1, 5]).run().fails_with("empty directory");
+    rig.kill(1);
+    add_replicas(&rig, 0, [4, 5]).run().success();
+    rig.call_at(0, &abandon).run().fails_with("has voted");
+    rig.check(traffic);
+}
+
+#[test]
+fn a_refused_growth_leaves_a_node_in_no_cluster() {
+    let mut rig = Rig::blank(0, &[]);
+    rig.start_alone(0);
+    rig.start_all([1, 2, 4]);
+    rig.start_alone(5);
+    add_replicas(&rig, 0, [1, 4]).run().fails_with("both in zone");
+    add_replicas(&rig, 0, [1, 2]).args(["--zone=z2"]).run().fails_with("both in zone");
+    add_replicas(&rig, 0, [1, 5]).run().fails_with("in no cluster");
+    add_replicas(&rig, 0, [8, 1]).run().fails_with("nothing was changed");
+    assert!(!rig.path(0).join("member").exists() && !rig.path(1).exists());
+}
+
+#[test]
+fn a_copy_from_before_the_growth_stops_once_a_peer_calls() {
+    let mut rig = Rig::blank(3, &[]);
+    rig.init(1, 1).run().success();
+    rig.take(0).stop(Signal::TERM);
+    copy_dir(&rig.path(0), &rig.path("old"));
+    rig.start(0);
+    add_replicas(&rig, 0, [1, 2]).run().success();
+    rig.put(0, 0, "new").run().success();
+    rig.destroy(0);
+    let serve = rig.serve(0).dir(rig.path("old")).args(["--cluster", "test"]);
+    serve.run().fails_with("has grown");
+    fs::remove_dir_all(rig.path("old")).unwrap();
+    rig.start(0);
+    rig.healthy();
+    assert_eq!(rig.get(0, 0), "new");
+}

@@ -1,0 +1,98 @@
+//! A partition of one node, which needs no replication, and its first step to three.
+//!
+//! A lone node serves its store directly. When it grows, that store stays open, and a replica
+//! adopts it. From then on it is a replica at every start, also if the growth is given up.
+
+use std::sync::Arc;
+
+use shardroot_replication::{Replica, Request};
+use shardroot_store::{Error, Result, Store};
+use shardroot_wire::pb::{self, ClusterMap, Placement, Role, Seat};
+use shardroot_wire::{Malformed, status_of};
+use tonic::Status;
+
+use super::control::refusal_status;
+use super::driver::member;
+use super::{Shared, View, blocking, map, seat};
+use crate::Standing;
+
+/// Serves the store until the node stops, or gives it, still open, once it is enrolled.
+pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
+    check_map(seat, map::placement(&shared.map.load(), seat.partition)).map_err(Error::Invalid)?;
+    let (env, options) = (shared.env.clone(), shared.options.clone());
+    let store = match shared.lone_store() {
+        Some(store) => store,
+        // It was made before the seat was taken.
+        None => blocking(move || Store::open_in(env, options)).await?,
+    };
+    let leader = Some(seat.addr.as_str().into());
+    shared.view.send_replace(View {
+        standing: Standing { role: Role::Leader, leader, ..shared.standing_by() },
+        store: Some(store.clone()),
+        inbox: None,
+        leads: Some(vec![host_of(seat)]),
+    });
+    match shared.until_stopped(shared.enrolled.wait()).await {
+        Some(()) => Ok(Some(store)),
+        None => close(shared).await.map(|()| None),
+    }
+}
+
+/// Closes the store, if the node serves one alone.
+pub async fn close(shared: &Shared) -> Result<()> {
+    let Some(store) = shared.lone_store() else { return Ok(()) };
+    shared.show_closed("it is stopping".into());
+    blocking(move || store.close()).await
+}
+
+/// Refuses to serve a lone store once the map shows that its partition has grown.
+pub fn check_map(seat: &Seat, held: Option<&Placement>) -> Result<(), String> {
+    if held.is_some_and(|held| held.generation == seat.generation && held.hosts.len() > 1) {
+        return Err(format!(
+            "partition {} has grown since this directory was its only copy, so it must not serve: \
+             empty it, and the other nodes will fill it",
+            seat.partition
+        ));
+    }
+    Ok(())
+}
+
+/// Gives this node two learners. It must run to its end, whether or not the caller waits.
+pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), Status> {
+    let pb::GrowRequest { cluster, lone, new } = request;
+    let pb::Host { id, addr, zone } = lone.ok_or(Malformed("a growth names the lone node"))?;
+    let new: Vec<_> = new.into_iter().map(member).collect();
+    let seating = shared.seating.lock().await;
+    let store = shared.lone_store().filter(|_| !shared.enrolled.initialized());
+    if let Some(store) = store.as_ref().filter(|_| !shared.seat.initialized()) {
+        let (store, listen) = (seat::store_id(store.info()), shared.settings.advertise.clone());
+        let seat = Seat { cluster: cluster.clone(), id, addr, zone, listen, ..Seat::default() };
+        found_cluster(&shared, Seat { store: Some(store), lone: true, founder: true, ..seat })
+            .await?;
+    }
+    let seat = shared.seat()?;
+    seat::check(seat, &Seat { cluster, id, ..seat.clone() })?;
+    let Some(store) = store else {
+        drop(seating);
+        return shared.inbox()?.request(Request::Grow(new)).await.map_err(refusal_status);
+    };
+    let me = member(host_of(seat));
+    blocking(move || Replica::enrol(&store, me, &new)).await.map_err(status_of)?;
+    let _ = shared.enrolled.set(());
+    Ok(())
+}
+
+/// Makes a node that is in no cluster partition 0 of a new one. That is what its clients call it.
+async fn found_cluster(shared: &Arc<Shared>, seat: Seat) -> Result<(), Status> {
+    if seat.id == 0 || seat.cluster.as_ref().is_none_or(|cluster| cluster.name.is_empty()) {
+        return Err(Malformed("a node needs an id, and a cluster a name").into());
+    }
+    let placement = Placement { version: 1, hosts: vec![host_of(&seat)], ..Placement::default() };
+    let map = ClusterMap { cluster: seat.cluster.clone(), placements: vec![placement] };
+    shared.absorb_map(map).await?;
+    shared.record_seat(seat).await
+}
+
+fn host_of(seat: &Seat) -> pb::Host {
+    pb::Host { id: seat.id, addr: seat.addr.clone(), zone: seat.zone.clone() }
+}
