@@ -6,13 +6,13 @@
 
 mod ages;
 mod clients;
+mod page;
 mod points;
 mod shard;
 mod stopwatch;
 mod timeline;
 mod traces;
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -20,20 +20,19 @@ use serde::{Deserialize, Serialize};
 
 pub use ages::Ages;
 pub use clients::{Client, Clients, Forgotten};
+pub(crate) use page::ShardPage;
 pub(crate) use points::Points;
 pub use shard::{LogFile, ShardState};
 pub use stopwatch::Stopwatch;
 pub use timeline::Timeline;
 pub(crate) use traces::Trace;
 
+use self::page::PAGE_SHARDS;
 use crate::env::Clock;
 use crate::format::record::{Position, Record};
 use crate::prefetch::prefetch;
 use crate::roots::HashTree;
 use crate::{Seq, ShardId};
-
-/// Shards in a page.
-const PAGE_SHARDS: u32 = 64;
 
 /// How many changes of term are remembered. Entries before those cannot be sent to a peer.
 pub(crate) const TERMS_KEPT: usize = 1024;
@@ -49,7 +48,7 @@ pub struct Catalog {
     /// What each client has saved.
     pub clients: Clients,
     /// Only shards that were written are in a page.
-    pub(crate) shards: Pages<BTreeMap<ShardId, ShardState>>,
+    pub(crate) shards: Pages<ShardPage>,
 }
 
 /// What identifies a store. Cursors and backups carry it.
@@ -102,22 +101,18 @@ impl Catalog {
     pub fn shard(&self, shard: ShardId) -> &ShardState {
         static UNWRITTEN: LazyLock<ShardState> = LazyLock::new(ShardState::default);
         let page = self.shards.get((shard / PAGE_SHARDS) as usize).and_then(Option::as_ref);
-        page.and_then(|page| page.get(&shard)).unwrap_or(&UNWRITTEN)
+        page.and_then(|page| page.get(shard)).unwrap_or(&UNWRITTEN)
     }
 
     /// One shard's state, to change. Its page is copied if a snapshot shares it.
     pub fn shard_mut(&mut self, shard: ShardId) -> &mut ShardState {
         let page = self.shards[(shard / PAGE_SHARDS) as usize].get_or_insert_default();
-        Arc::make_mut(page).entry(shard).or_default()
+        Arc::make_mut(page).get_or_insert(shard)
     }
 
     /// The shards that were ever written, in order.
     pub fn written(&self) -> impl Iterator<Item = (ShardId, &ShardState)> {
-        self.shards
-            .iter()
-            .flatten()
-            .flat_map(|page| page.iter())
-            .map(|(&shard, state)| (shard, state))
+        self.shards.iter().flatten().flat_map(|page| page.iter())
     }
 
     /// The shards that differ from `earlier`, a snapshot that this catalog grew from.
@@ -129,7 +124,7 @@ impl Catalog {
         let changed = pages.filter_map(|(page, old)| {
             page.as_ref().filter(|page| !old.as_ref().is_some_and(|old| Arc::ptr_eq(old, page)))
         });
-        let states = changed.flat_map(|page| page.iter()).map(|(&shard, state)| (shard, state));
+        let states = changed.flat_map(|page| page.iter());
         states.filter(|&(shard, state)| state != earlier.shard(shard))
     }
 

@@ -87,11 +87,11 @@ impl Versioned for catalog::Overview {
 }
 
 /// A page of shards.
-impl Versioned for BTreeMap<ShardId, catalog::ShardState> {
+impl Versioned for catalog::ShardPage {
     type V1 = BTreeMap<ShardId, ShardState>;
 
     fn upgrade(old: Self::V1) -> Self {
-        old.into_iter().map(|(shard, state)| (shard, state.upgrade())).collect()
+        BTreeMap::from_iter(old.into_iter().map(|(shard, state)| (shard, state.upgrade()))).into()
     }
 }
 
