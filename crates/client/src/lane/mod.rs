@@ -31,7 +31,7 @@ const BATCH_COST: usize = 256 << 10;
 /// A message costs both sides several times what a request in it does, so a busy stream keeps about
 /// this many in flight. After each, new requests gather until they make up that share of those in
 /// flight, until an answer comes, or until the timer's next millisecond.
-const MESSAGES: usize = 16;
+const MESSAGES: usize = 8;
 /// How often deadlines and silence are checked.
 pub(crate) const TICK: Duration = Duration::from_millis(25);
 

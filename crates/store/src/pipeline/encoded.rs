@@ -9,6 +9,7 @@ use std::ops::Range;
 use crate::commit::number_ahead;
 use crate::format::batch::put_op_order;
 use crate::format::entry::{self, LoggedOp};
+use crate::prefetch::prefetch;
 use crate::retention::micros;
 use crate::{Op, Seq, ShardId};
 
@@ -53,6 +54,11 @@ impl Encoded {
         let number = |op: &Op| if let Op::Put { key, .. } = op { number_ahead(key, 0) } else { 0 };
         let highest_number = ops.iter().map(number).max().unwrap_or(0);
         Self { bytes, entries_at, only_deletes, highest_number }
+    }
+
+    pub fn prefetch(&self) {
+        // The processor follows a longer one by itself.
+        prefetch(&self.bytes[..self.bytes.len().min(1 << 10)]);
     }
 
     pub fn is_empty(&self) -> bool {

@@ -107,6 +107,16 @@ impl Core {
         self.spawn_tasks(state, false);
     }
 
+    /// As [`wake`](Self::wake), but finishes a few saved batches on this thread. A node's thread
+    /// that hears an acknowledgement then writes the replies too, and wakes no other.
+    pub fn wake_and_finish(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        let is_mine = state.claim_brief_finish();
+        self.wake(state);
+        if is_mine {
+            self.spawn_task(self.finish());
+        }
+    }
+
     /// Ends a stage, and gives the next task for this thread.
     fn proceed(self: &Arc<Self>, state: MutexGuard<'_, State>) -> Option<Task> {
         self.spawn_tasks(state, true)

@@ -13,7 +13,7 @@ use crate::prefetch::prefetch;
 use crate::{Seq, ShardId};
 
 /// The state of this many shards fits in a core's nearest cache.
-const PREFETCHED: usize = 32;
+pub(super) const PREFETCHED: usize = 32;
 
 /// For each shard, the last `seq` that its tree was given in this run.
 pub(super) struct Shown(Box<[Mutex<Seq>]>);
@@ -28,15 +28,20 @@ impl Core {
     /// Shows some of a batch's parts.
     pub(super) fn show_parts(&self, batch: &Batch, parts: &[Part]) {
         for parts in parts.chunks(PREFETCHED) {
-            for part in parts {
-                prefetch(&self.pipeline.shown.0[part.shard as usize]);
-                prefetch(&self.trees[part.shard as usize]);
-            }
-            parts.iter().for_each(|part| prefetch(self.tree(part.shard)));
-            parts.iter().for_each(|part| self.tree(part.shard).prefetch_memtable());
-            parts.iter().for_each(|part| self.tree(part.shard).prefetch_end(part.range.len()));
+            self.prefetch_shards(parts.iter().map(|part| (part.shard, part.range.len())));
             parts.iter().for_each(|part| self.show(part.shard, batch.entries(part)));
         }
+    }
+
+    /// Prefetches what it takes to show each shard so many bytes.
+    pub(super) fn prefetch_shards(&self, shards: impl Iterator<Item = (ShardId, usize)> + Clone) {
+        for (shard, _) in shards.clone() {
+            prefetch(&self.pipeline.shown.0[shard as usize]);
+            prefetch(&self.trees[shard as usize]);
+        }
+        shards.clone().for_each(|(shard, _)| prefetch(self.tree(shard)));
+        shards.clone().for_each(|(shard, _)| self.tree(shard).prefetch_memtable());
+        shards.for_each(|(shard, len)| self.tree(shard).prefetch_end(len));
     }
 
     /// Every earlier entry of the shard must have been shown.

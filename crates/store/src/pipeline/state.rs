@@ -14,11 +14,14 @@ use crate::{Cause, Error};
 
 /// The most batches between order and finish.
 const DEPTH: u64 = 16;
-/// So many waiting commits are worth a batch while another is on its way to the disk. The bar rises
-/// with each more that is, so that the batches about fill the sync lanes, and share more appends.
+/// So many waiting commits are worth a batch while another is on its way. The bar rises with each
+/// more that is: a batch has a fixed cost on every copy, so a partition that falls behind must make
+/// fewer of them. Those that wait for this disk count only until they fill the sync lanes.
 const EAGER_COMMITS: usize = 64;
 /// While the disk is free and batches only wait for followers, this many may be on their way.
 const EAGER_DEPTH: u64 = 3;
+/// Finishing this many parts and commits takes about a tenth of a millisecond.
+const BRIEF_FINISH: usize = 1024;
 
 /// In the order that a batch passes them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -153,6 +156,9 @@ impl State {
         if self.abandoned || self.busy[Stage::Rollback as usize] {
             return None;
         }
+        let Self { saved_index, durable_index, ordered_index, .. } = *self;
+        assert!(saved_index <= durable_index, "only what is durable here is saved here");
+        assert!(durable_index <= ordered_index, "only what was ordered is durable");
         if self.can_finish() && self.claim(Stage::Finish) {
             return Some(Task::Finish);
         }
@@ -179,6 +185,17 @@ impl State {
             return (!self.is_running() && self.claim(Stage::Rollback)).then_some(Task::Rollback);
         }
         (self.can_order() && self.claim(Stage::Order)).then_some(Task::Order)
+    }
+
+    /// Claims the finish stage if it can run, and has so little to do that waking a thread for it
+    /// would cost about as much.
+    pub(super) fn claim_brief_finish(&mut self) -> bool {
+        let due = self.savable().saturating_sub(self.saved_index) as usize;
+        let batches = self.waiting[Stage::Finish as usize].iter().take(due);
+        let work: usize =
+            batches.map(|it| it.placed.len() + it.batch.summary.commits as usize).sum();
+        let is_stopped = self.abandoned || self.busy[Stage::Rollback as usize];
+        !is_stopped && due > 0 && work <= BRIEF_FINISH && self.claim(Stage::Finish)
     }
 
     /// Frees `stage`, and passes on the batches that it had.
@@ -326,8 +343,10 @@ impl State {
         // A batch cut while the disk is busy costs a record and a sync of its own.
         let depth = self.ordered_index - self.saved_index;
         let unsynced = (self.ordered_index - self.durable_index) as usize;
-        let worth_it = (unsynced == 0 && depth < EAGER_DEPTH)
-            || (self.queue.len() >= EAGER_COMMITS * unsynced.clamp(1, SYNC_LANES) && depth < DEPTH);
+        let unconfirmed = self.durable_index.saturating_sub(self.commit_index) as usize;
+        let bar = EAGER_COMMITS * (unsynced.min(SYNC_LANES) + unconfirmed).max(1);
+        let worth_it =
+            (unsynced == 0 && depth < EAGER_DEPTH) || (self.queue.len() >= bar && depth < DEPTH);
         !self.notes.is_empty() || (has_commits && worth_it)
     }
 }

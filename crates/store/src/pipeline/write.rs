@@ -16,9 +16,9 @@ use crate::log::Appended;
 /// Parts that a core appends at a time, when several share a batch.
 const APPEND_CHUNK: usize = 32;
 /// Another core is worth waking for as much work as this many small parts.
-const PARTS_PER_CORE: usize = 48;
+const PARTS_PER_CORE: usize = 128;
 /// Copying this many bytes takes about as long as a small part does.
-const BYTES_PER_PART: usize = 2 << 10;
+const BYTES_PER_PART: usize = 1 << 10;
 const MOST_CORES: usize = 16;
 
 /// The write stage's work on one batch, cut into pieces that any core may do. The hashing comes

@@ -208,11 +208,12 @@ impl ReplicaLog {
         self.change(|state| state.notes.extend((state.role != Role::Following).then_some(note)));
     }
 
-    /// Says that the partition has committed this log up to `index`.
+    /// Says that the partition has committed this log up to `index`. The commits that this saves
+    /// may have their callbacks run within the call.
     pub fn commit(&self, index: u64) {
-        self.change(|state| {
-            state.commit_index = state.commit_index.max(index.min(state.recent.last_index))
-        });
+        let mut state = self.0.pipeline.state.lock();
+        state.commit_index = state.commit_index.max(index.min(state.recent.last_index));
+        self.0.wake_and_finish(state);
     }
 
     /// Says that this replica still led at some time after [`Event::Confirm`] gave `ticket`.

@@ -16,6 +16,8 @@ use crate::pipeline::admit::{Body, OVERLOADED, Pending, Reply};
 use crate::pipeline::encoded::Encoded;
 use crate::pipeline::finish::Verdict;
 use crate::pipeline::resolve::{Stop, appends, keys_read, metered, resolve};
+use crate::pipeline::show::PREFETCHED;
+use crate::prefetch::prefetch;
 use crate::replica::Event;
 use crate::tree::{Lookup, Reach};
 use crate::{Cause, CommitError, Identity, Result, Seq, ShardId, Versioned, ledger};
@@ -44,7 +46,12 @@ impl<'a> Round<'a> {
         self.sequencer.draft.begin(self.sequencer.seq);
         self.verdicts.reserve(queued.len());
         self.unpark();
-        for pending in queued {
+        let mut queued = queued.into_iter();
+        for at in 0.. {
+            if at % PREFETCHED == 0 {
+                self.prefetch(&queued.as_slice()[..queued.len().min(PREFETCHED)]);
+            }
+            let Some(pending) = queued.next() else { break };
             let waiting = match self.sequencer.parked.blocks(&pending) {
                 true => Some(pending),
                 false => self.judge(pending, Reach::Memory),
@@ -55,6 +62,24 @@ impl<'a> Round<'a> {
             }
         }
         self.verdicts
+    }
+
+    /// The commits were made on other cores, and the shards that they read are mostly cold.
+    fn prefetch(&self, commits: &[Pending]) {
+        let mut shards = Vec::new();
+        for pending in commits {
+            match &pending.body {
+                Body::Encoded(encoded) => encoded.prefetch(),
+                Body::Unresolved(commit) => prefetch(&commit.ops[..commit.ops.len().min(8)]),
+                Body::Overflowed => {}
+            }
+        }
+        for pending in commits {
+            if let Body::Unresolved(commit) = &pending.body {
+                shards.extend(keys_read(commit).take(2).map(|(shard, _)| (shard, 0)));
+            }
+        }
+        self.core.prefetch_shards(shards.iter().copied());
     }
 
     fn unpark(&mut self) {
