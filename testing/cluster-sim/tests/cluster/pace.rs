@@ -130,7 +130,11 @@ fn a_full_follower_does_not_spin_and_returns_by_itself() {
     let (mut cluster, [_, follower, _]) = loaded(3);
     let disk = cluster.nodes[follower].machine.disk();
     disk.remove("reserve");
-    disk.set_free(0);
+    // Its own removals may free some space before it writes again.
+    cluster.wait_for("a restart", |it| {
+        disk.set_free(0);
+        it.counts.contains_key("restarts after a disk error")
+    });
     cluster.run_for(ms(5000));
     assert!((1..=5).contains(&cluster.counts["restarts after a disk error"]));
     disk.set_free(1 << 30);
