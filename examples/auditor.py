@@ -13,7 +13,7 @@ from pathlib import Path
 from blake3 import blake3
 
 import shardroot
-from shardroot import Change, Client, Delete, DeleteRange, Expire, Put, SetRetention, Tls
+from shardroot import Backdate, Change, Client, Delete, DeleteRange, Expire, Put, SetRetention, Tls
 
 ZERO = bytes(32)
 
@@ -30,7 +30,7 @@ def string(data: bytes) -> bytes:
     return varint(len(data)) + data
 
 
-def encode(op: Put | Delete | DeleteRange | Expire | SetRetention) -> bytes:
+def encode(op: Put | Delete | DeleteRange | Expire | SetRetention | Backdate) -> bytes:
     if isinstance(op, Put):
         return b"\1" + string(op.key) + string(op.value)
     if isinstance(op, Delete):
@@ -39,6 +39,9 @@ def encode(op: Put | Delete | DeleteRange | Expire | SetRetention) -> bytes:
         return b"\5" + string(op.pattern) + varint(op.before_seq)
     if isinstance(op, SetRetention):
         return b"\6" + string(op.pattern) + varint(op.after_micros or 0)
+    if isinstance(op, Backdate):
+        keys = string(op.first) + string(op.last)
+        return b"\7" + keys + varint(op.of_shard) + varint(op.age_micros)
     before_seq = varint(2**64 - 1 if op.before_seq is None else op.before_seq)
     if op.end is None:
         return b"\4" + string(op.start) + before_seq

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
+use shardroot_store::observer::Selection;
 use shardroot_wire::{Malformed, parse_head, pb};
 use tonic::Streaming;
 
@@ -48,6 +49,9 @@ pub struct Dump {
     last: bool,
     shard: ShardId,
     entries: std::vec::IntoIter<pb::Entry>,
+    /// In seconds, if they were asked for.
+    ages: Option<std::vec::IntoIter<u64>>,
+    age: Option<Duration>,
 }
 
 impl Client {
@@ -124,13 +128,24 @@ impl Client {
 
     /// Starts to list everything, at a root that holds every commit saved before this call.
     pub async fn dump(&self) -> Result<Dump> {
+        self.start_dump(&Selection::default(), false).await
+    }
+
+    /// As [`dump`](Self::dump), for some of the keys, each with its [`age`](Dump::age).
+    pub async fn dump_with_ages(&self, selection: &Selection) -> Result<Dump> {
+        self.start_dump(selection, true).await
+    }
+
+    async fn start_dump(&self, selection: &Selection, ages: bool) -> Result<Dump> {
         let route = self.route();
         let call = |node: Node| async move {
-            let request = pb::DumpRequest { header: route.header() };
+            let Selection { shards, prefixes } = selection.clone();
+            let request = pb::DumpRequest { header: route.header(), shards, prefixes, ages };
             let mut chunks = node.rpc().dump(request).await?.into_inner();
             let head = parse_head(chunks.message().await?.and_then(|chunk| chunk.head).as_ref())?;
             route.saw(head.seq);
-            Ok(Dump { head, chunks, last: false, shard: 0, entries: Default::default() })
+            let (entries, ages) = (Default::default(), ages.then(Default::default));
+            Ok(Dump { head, chunks, last: false, shard: 0, entries, ages, age: None })
         };
         route.retry(route.reader(0), call).await
     }
@@ -185,10 +200,16 @@ impl Client {
 }
 
 impl Dump {
+    /// The least age of the last entry, if the dump has ages.
+    pub fn age(&self) -> Option<Duration> {
+        self.age
+    }
+
     /// The next entry and its shard. After an error the dump is incomplete: start another.
     pub async fn next(&mut self) -> Result<Option<(ShardId, Item)>> {
         loop {
             if let Some(entry) = self.entries.next() {
+                self.age = self.ages.as_mut().and_then(Iterator::next).map(Duration::from_secs);
                 return Ok(Some((self.shard, entry.into())));
             }
             if self.last {
@@ -202,6 +223,14 @@ impl Dump {
                 Err(Error::Unavailable(why)) => return Err(cut(&why)),
                 Err(error) => return Err(error),
             };
+            if let Some(ages) = &mut self.ages {
+                if chunk.ages.len() != chunk.entries.len() {
+                    return Err(Error::Failed(
+                        "the node cannot dump a part, or ages: upgrade it".into(),
+                    ));
+                }
+                *ages = chunk.ages.into_iter();
+            }
             self.last = chunk.last;
             (self.shard, self.entries) = (chunk.shard, chunk.entries.into_iter());
         }

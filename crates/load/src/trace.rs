@@ -168,7 +168,7 @@ impl Memory {
                     sent.last_delete.insert(*shard, sent.commits);
                 }
                 Op::Add { shard, key, .. } => puts.retain(|put| put.key != self.hash(*shard, key)),
-                Op::Append { .. } | Op::SetRetention { .. } => {}
+                Op::Append { .. } | Op::SetRetention { .. } | Op::Backdate { .. } => {}
             }
         }
         // Such a commit may leave a key at its old version, or be a retry that applies nothing.

@@ -92,6 +92,10 @@ pub enum Op {
     /// Makes, replaces or, with no `after`, removes a [`Retention`](crate::Retention) rule. A rule
     /// holds for all shards, and is logged in shard 0.
     SetRetention { pattern: Bytes, after: Option<Duration> },
+    /// Says that the keys which this commit puts were moved here, and are already `age` old.
+    /// Retention then expires those from `first` through `last` in `of_shard` that much sooner.
+    /// Of several ages in one commit, the lowest counts. It is logged in shard 0.
+    Backdate { of_shard: ShardId, first: Bytes, last: Bytes, age: Duration },
 }
 
 /// Something that must hold of one key for a commit to apply.
@@ -179,7 +183,7 @@ impl Op {
             | Op::Add { shard, .. }
             | Op::Append { shard, .. }
             | Op::Expire { shard, .. } => shard,
-            Op::SetRetention { .. } => RULES_SHARD,
+            Op::SetRetention { .. } | Op::Backdate { .. } => RULES_SHARD,
         }
     }
 
@@ -198,6 +202,7 @@ impl Op {
             }
             Op::Append { prefix, value, .. } => [prefix.len() + NUMBER_DIGITS, 0, value.len()],
             Op::Expire { pattern, .. } | Op::SetRetention { pattern, .. } => [pattern.len(), 0, 0],
+            Op::Backdate { first, last, .. } => [first.len(), last.len(), 0],
         }
     }
 }
@@ -310,6 +315,13 @@ impl Commit {
                          use two commits or two prefixes",
                         prefix.escape_ascii()
                     ));
+                }
+                Op::Backdate { first, last, .. } if first > last => {
+                    return Err("backdate has its first key after its last; swap them".into());
+                }
+                Op::Backdate { of_shard, age, .. } => {
+                    check_key(*of_shard, 0, shards)?;
+                    u64::try_from(age.as_micros()).or(Err("backdate's age is too long"))?;
                 }
                 Op::Expire { pattern, .. } => pattern::check(pattern)?,
                 Op::SetRetention { pattern, after } => {

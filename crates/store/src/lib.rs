@@ -72,7 +72,7 @@ pub use options::Options;
 pub use pipeline::Recipient;
 pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned};
 pub use replica::{Bounds, Event, LogEntry, ReplicaLog};
-pub use retention::Retention;
+pub use retention::{KeyAges, Retention};
 pub use roots::{Head, Root};
 pub use stats::Stats;
 pub use store::{Store, Stream};

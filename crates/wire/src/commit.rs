@@ -59,6 +59,9 @@ impl From<Op> for pb::Op {
             Op::SetRetention { pattern, after } => {
                 Kind::SetRetention(pb::SetRetention { pattern, after_micros: after.map(micros) })
             }
+            Op::Backdate { of_shard, first, last, age } => {
+                Kind::Backdate(pb::Backdate { of_shard, first, last, age_micros: micros(age) })
+            }
         };
         Self { kind: Some(kind) }
     }
@@ -69,7 +72,7 @@ impl TryFrom<pb::Op> for Op {
 
     fn try_from(op: pb::Op) -> Result<Self, Malformed> {
         let missing = Malformed(
-            "an op needs one of put, delete, delete_range, add, append, expire and set_retention",
+            "an op needs one of put, delete, delete_range, add, append, expire, set_retention and backdate",
         );
         Ok(match op.kind.ok_or(missing)? {
             Kind::Put(pb::Put { shard, key, value }) => Op::Put { shard, key, value },
@@ -86,6 +89,9 @@ impl TryFrom<pb::Op> for Op {
             }
             Kind::SetRetention(pb::SetRetention { pattern, after_micros }) => {
                 Op::SetRetention { pattern, after: after_micros.map(Duration::from_micros) }
+            }
+            Kind::Backdate(pb::Backdate { of_shard, first, last, age_micros }) => {
+                Op::Backdate { of_shard, first, last, age: Duration::from_micros(age_micros) }
             }
         })
     }

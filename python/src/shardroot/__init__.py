@@ -19,6 +19,7 @@ from shardroot._errors import (
 )
 from shardroot._requests import Commit, Get, Identity, Scan, appended_key
 from shardroot._results import (
+    Backdate,
     Change,
     Changes,
     Delete,
@@ -38,6 +39,7 @@ from shardroot._transport import Tls
 
 __all__ = [
     "AsyncClient",
+    "Backdate",
     "Change",
     "Changes",
     "Client",

@@ -116,7 +116,18 @@ class SetRetention:
     after_micros: int | None
 
 
-Op = Put | Delete | DeleteRange | Expire | SetRetention
+@dataclass(frozen=True)
+class Backdate:
+    """In the change feed: the keys that its commit puts were loaded, and already had this age."""
+
+    shard: int
+    of_shard: int
+    first: bytes
+    last: bytes
+    age_micros: int
+
+
+Op = Put | Delete | DeleteRange | Expire | SetRetention | Backdate
 
 
 @dataclass(frozen=True)
@@ -173,5 +184,8 @@ def _op(op: commit_pb2.Op) -> Op:
             rule = op.set_retention
             after = rule.after_micros if rule.HasField("after_micros") else None
             return SetRetention(0, rule.pattern, after)
+        case "backdate":
+            load = op.backdate
+            return Backdate(0, load.of_shard, load.first, load.last, load.age_micros)
         case kind:
             raise ValueError(f"the feed has an operation of kind {kind}: use a newer client")

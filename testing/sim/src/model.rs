@@ -191,6 +191,11 @@ impl Model {
                 varint(log, after.unwrap_or_default().as_micros() as u64);
                 self.rules = self.rules.alter(|_| after, pattern);
             }
+            Op::Backdate { of_shard, first, last, age } => {
+                encode(log, 7, [&first, &last]);
+                varint(log, of_shard.into());
+                varint(log, age.as_micros() as u64);
+            }
             Op::Add { .. } | Op::Append { .. } => unreachable!("resolved into puts"),
         }
     }

@@ -10,6 +10,7 @@ mod completions;
 mod demo;
 mod dump;
 mod get;
+mod load;
 mod observe;
 mod prove;
 mod put;
@@ -48,8 +49,10 @@ pub enum Command {
     Get(get::GetArgs),
     /// Read a range of one shard's keys
     Scan(get::ScanArgs),
-    /// Print every key and value at one root
+    /// Print keys and values at one root: all, or those of some shards and prefixes
     Dump(dump::Args),
+    /// Save what `dump` printed, from standard input, with its ages
+    Load(load::Args),
     /// Show the root, and how each node is doing
     Status(status::Args),
     /// Have the store delete keys of a kind once they are old
@@ -97,6 +100,7 @@ impl Command {
             Self::Get(args) => get::get(args, out),
             Self::Scan(args) => get::scan(args, out),
             Self::Dump(args) => dump::run(args, out),
+            Self::Load(args) => load::run(args, out),
             Self::Retention(command) => retention::run(command, out),
             Self::Compact(args) => compact::run(args, out),
             Self::Status(args) => status::run(args, out),

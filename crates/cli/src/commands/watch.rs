@@ -66,6 +66,10 @@ struct OpLine<'a> {
     /// A rule's age, or `null` where it is removed.
     #[serde(skip_serializing_if = "Option::is_none")]
     after: Option<Option<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    of_shard: Option<ShardId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    age: Option<String>,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -180,6 +184,8 @@ impl<'a> From<&'a Op> for OpLine<'a> {
             end: None,
             before_seq: None,
             after: None,
+            of_shard: None,
+            age: None,
         };
         match op {
             Op::Put { key, value, .. } => line("put", Field::Key(key), Some(Field::Value(value))),
@@ -196,6 +202,14 @@ impl<'a> From<&'a Op> for OpLine<'a> {
             Op::SetRetention { pattern, after } => {
                 let after = Some(after.map(|after| Span(after).to_string()));
                 OpLine { after, ..line("set_retention", Field::Keys(pattern), None) }
+            }
+            Op::Backdate { of_shard, first, last, age } => {
+                let (of_shard, age) = (Some(*of_shard), Some(Span(*age).to_string()));
+                OpLine {
+                    of_shard,
+                    age,
+                    ..line("backdate", Field::First(first), Some(Field::Last(last)))
+                }
             }
             Op::Add { .. } | Op::Append { .. } => unreachable!("these are logged as puts"),
         }

@@ -35,6 +35,14 @@ impl<R: Read> Input<R> {
 
     /// The next line that is not blank, or `None` at the end.
     pub fn read(&mut self) -> io::Result<Option<Result<Line, Mistake>>> {
+        self.read_with(Line::parse)
+    }
+
+    /// As [`read`](Self::read), for lines that `parse` understands.
+    pub fn read_with<T>(
+        &mut self,
+        parse: impl Fn(&[u8]) -> Result<T, String>,
+    ) -> io::Result<Option<Result<T, Mistake>>> {
         loop {
             self.line.clear();
             self.number += 1;
@@ -48,7 +56,7 @@ impl<R: Read> Input<R> {
                 // Files that were joined end to end have marks in the middle too.
                 _ => match self.line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&self.line) {
                     text if text.trim_ascii().is_empty() => continue,
-                    text => Line::parse(text.trim_ascii_end()),
+                    text => parse(text.trim_ascii_end()),
                 },
             };
             return Ok(Some(parsed.map_err(|cause| self.mistake(cause))));

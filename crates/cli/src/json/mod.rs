@@ -1,9 +1,11 @@
 //! Requests and results as JSON.
 
+mod dumped;
 mod input;
 mod request;
 mod result;
 
+pub use dumped::Dumped;
 pub use input::{Input, Mistake};
 pub use request::{Asked, Line};
 pub use result::{AnswerLine, Failure, Field, HeadLine, ItemLine, ResultLine};

@@ -9,6 +9,8 @@ use shardroot_store::{
     Bytes, Commit, CommitError, Condition, Expect, Identity, Op, Read, Scan, Seq, ShardId,
 };
 
+use crate::args::Span;
+
 type Result<T, E = String> = std::result::Result<T, E>;
 
 /// A request, and its time in a trace.
@@ -55,6 +57,7 @@ enum Kind {
     Append,
     Expire,
     SetRetention,
+    Backdate,
 }
 
 #[derive(Deserialize)]
@@ -79,6 +82,12 @@ struct RawOp {
     keys_base64: Option<String>,
     #[serde(default, deserialize_with = "given")]
     after: Option<Option<String>>,
+    of_shard: Option<ShardId>,
+    first: Option<String>,
+    first_base64: Option<String>,
+    last: Option<String>,
+    last_base64: Option<String>,
+    age: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -134,7 +143,7 @@ struct RawScan {
 }
 
 /// A field that holds bytes, as text or as base64.
-struct Spelled(&'static str, Option<Bytes>);
+pub(super) struct Spelled(&'static str, Option<Bytes>);
 
 impl Line {
     /// Parses one line. The error names the cause.
@@ -241,6 +250,8 @@ impl RawOp {
         let mut end = Spelled::new("end", self.end.flatten(), self.end_base64)?;
         let mut prefix = Spelled::new("prefix", self.prefix, self.prefix_base64)?;
         let mut keys = Spelled::new("keys", self.keys, self.keys_base64)?;
+        let mut first = Spelled::new("first", self.first, self.first_base64)?;
+        let mut last = Spelled::new("last", self.last, self.last_base64)?;
         let op = match self.op {
             Kind::Put => Op::Put { shard, key: key.take()?, value: value.take()? },
             Kind::Delete => Op::Delete { shard, key: key.take()? },
@@ -260,21 +271,30 @@ impl RawOp {
                 let before_seq = self.before_seq.take().ok_or("missing field `before_seq`")?;
                 Op::Expire { shard, pattern: keys.take()?, before_seq }
             }
-            Kind::SetRetention if shard != 0 => {
-                return Err("a rule holds for all shards, and is logged in shard 0".into());
+            Kind::SetRetention | Kind::Backdate if shard != 0 => {
+                return Err("this operation is logged in shard 0, so give that as `shard`".into());
             }
+            Kind::Backdate => Op::Backdate {
+                of_shard: self.of_shard.take().ok_or("missing field `of_shard`")?,
+                first: first.take()?,
+                last: last.take()?,
+                age: self.age.take().ok_or("missing field `age`")?.parse::<Span>()?.0,
+            },
             Kind::SetRetention => {
                 let after =
                     self.after.take().ok_or("missing field `after`; null removes the rule")?;
-                let after = after.map(|text| text.parse().map(|crate::args::Span(after)| after));
+                let after = after.map(|text| text.parse().map(|Span(after)| after));
                 Op::SetRetention { pattern: keys.take()?, after: after.transpose()? }
             }
         };
-        let bytes = [key, value, start, end, prefix, keys].map(|field| field.1.and(Some(field.0)));
+        let bytes = [key, value, start, end, prefix, keys, first, last]
+            .map(|field| field.1.and(Some(field.0)));
         let numbers = [
             self.before_seq.and(Some("before_seq")),
             self.by.and(Some("by")),
             self.after.and(Some("after")),
+            self.of_shard.and(Some("of_shard")),
+            self.age.and(Some("age")),
         ];
         match bytes.into_iter().chain(numbers).flatten().next() {
             Some(unused) => Err(format!("this operation takes no `{unused}`")),
@@ -340,7 +360,7 @@ impl RawScan {
 }
 
 impl Spelled {
-    fn new(name: &'static str, text: Option<String>, base64: Option<String>) -> Result<Self> {
+    pub fn new(name: &'static str, text: Option<String>, base64: Option<String>) -> Result<Self> {
         let bytes = match (text, base64) {
             (text, None) => text.map(Bytes::from),
             (None, Some(base64)) => match BASE64_STANDARD.decode(base64) {
@@ -354,7 +374,7 @@ impl Spelled {
         Ok(Self(name, bytes))
     }
 
-    fn take(&mut self) -> Result<Bytes> {
+    pub fn take(&mut self) -> Result<Bytes> {
         self.1.take().ok_or_else(|| format!("missing field `{}`", self.0))
     }
 }

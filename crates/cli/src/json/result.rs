@@ -18,6 +18,10 @@ pub enum Field<'a> {
     Start(&'a [u8]),
     /// `end`
     End(&'a [u8]),
+    /// `first`
+    First(&'a [u8]),
+    /// `last`
+    Last(&'a [u8]),
     /// `keys`
     Keys(&'a [u8]),
     /// `cursor`
@@ -79,6 +83,8 @@ impl Field<'_> {
             Field::Value(bytes) => ("value", "value_base64", bytes),
             Field::Start(bytes) => ("start", "start_base64", bytes),
             Field::End(bytes) => ("end", "end_base64", bytes),
+            Field::First(bytes) => ("first", "first_base64", bytes),
+            Field::Last(bytes) => ("last", "last_base64", bytes),
             Field::Keys(bytes) => ("keys", "keys_base64", bytes),
             Field::Cursor(bytes) => ("cursor", "cursor_base64", bytes),
         };

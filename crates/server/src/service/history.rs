@@ -6,8 +6,8 @@ use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions, Snapshot};
-use shardroot_store::{Bytes, Error, Memory, Scan, Seq, ShardId, Store, Use};
+use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions, Selection, Snapshot};
+use shardroot_store::{Bytes, Error, KeyAges, Memory, Scan, Seq, Store, Use};
 use shardroot_wire::{pb, repeated, status_of};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -78,9 +78,9 @@ impl History {
 impl Service {
     pub async fn dump(
         self: &Arc<Self>,
-        pb::DumpRequest { header }: pb::DumpRequest,
+        request: pb::DumpRequest,
     ) -> Result<ReceiverStream<Result<Bytes, Status>>, Status> {
-        let header = header.unwrap_or_default();
+        let header = request.header.clone().unwrap_or_default();
         let memory = self.serving(&header)?.memory().clone();
         let is_replicated = self.replica.standing().members.len() > 1;
         let snapshot = async {
@@ -94,8 +94,9 @@ impl Service {
         };
         let snapshot = match snapshot.await {
             Err(damage) if is_damage(&damage) && self.may_relay(&header) => {
-                let ask = |mut copy: Copy, header| async move {
-                    copy.dump(pb::DumpRequest { header }).await
+                let ask = |mut copy: Copy, header| {
+                    let request = pb::DumpRequest { header, ..request.clone() };
+                    async move { copy.dump(request).await }
                 };
                 let chunks = self.relay(&self.for_reads(&header).await?, damage, ask).await?;
                 return Ok(self
@@ -103,13 +104,17 @@ impl Service {
             }
             snapshot => snapshot?,
         };
+        let pb::DumpRequest { shards, prefixes, ages, .. } = request;
+        let scans = snapshot.select(&Selection { shards, prefixes }).map_err(status_of)?;
+        let aged = snapshot.clone();
+        let ages = self.read_history(move || ages.then(|| aged.ages()).transpose()).await?;
         Ok(self.spawn_stream(async move |service, sender| {
             let head = Some(snapshot.head().into());
             Parcel::of(&pb::DumpChunk { head, ..Default::default() }, &memory)
                 .send(&sender)
                 .await?;
-            for shard in snapshot.written_shards() {
-                match service.dump_shard(&snapshot, shard, &memory, &sender).await {
+            for scan in scans {
+                match service.dump_range(&snapshot, scan, ages.as_ref(), &memory, &sender).await {
                     Err(damage) if is_damage(&damage) && is_replicated => {
                         let why = format!("{}; another copy will serve the next", damage.message());
                         return Err(Status::unavailable(why));
@@ -226,22 +231,30 @@ impl Service {
         Err(self.redirect(Status::unavailable("this replica is behind: try again, or the leader")))
     }
 
-    async fn dump_shard(
+    async fn dump_range(
         &self,
         snapshot: &Snapshot,
-        shard: ShardId,
+        range: Scan,
+        ages: Option<&KeyAges>,
         memory: &Memory,
         sender: &Sender<Bytes>,
     ) -> Result<(), Status> {
         // The limit keeps a page of tiny entries, with their framing, near the chunk's size too.
-        let all = Scan { max_bytes: CHUNK_BYTES, limit: CHUNK_BYTES / 32, ..Scan::all(shard) };
+        let all = Scan { max_bytes: CHUNK_BYTES, limit: CHUNK_BYTES / 32, ..range };
         let mut next = Some(all.clone());
         while let Some(scan) = next {
-            let snapshot = snapshot.clone();
+            let (snapshot, ages, shard) = (snapshot.clone(), ages.cloned(), scan.shard);
             let read = move || {
                 let page = snapshot.scan(scan)?;
+                let seconds = |ages: KeyAges| {
+                    page.entries.iter().map(move |item| ages.of(item.version).as_secs())
+                };
+                let ages = ages.into_iter().flat_map(seconds).collect();
                 let entries = repeated(page.entries);
-                Ok((frame(&pb::DumpChunk { shard, entries, ..Default::default() }), page.cursor))
+                Ok((
+                    frame(&pb::DumpChunk { shard, entries, ages, ..Default::default() }),
+                    page.cursor,
+                ))
             };
             let (chunk, cursor) = self.build(memory, read).await?;
             next = cursor.map(|cursor| all.clone().resume(cursor));

@@ -42,6 +42,15 @@ impl Ages {
         }
     }
 
+    /// The least age that commit `seq` had at the last [`advance`](Self::advance).
+    pub(crate) fn of(&self, seq: Seq) -> Duration {
+        let points = self.points.all();
+        let noted = points.get(points.partition_point(|point| point.1 < seq));
+        Duration::from_micros(
+            noted.map_or(0, |point| self.stopwatch.micros().saturating_sub(point.0)),
+        )
+    }
+
     /// A `seq` whose commits were all at least `age` old at the last [`advance`](Self::advance).
     pub fn seq_older_than(&self, age: Duration) -> Seq {
         let age = u64::try_from(age.as_micros()).unwrap_or(u64::MAX);

@@ -44,6 +44,9 @@ impl Digest {
                     chain.item(11, *shard, *before_seq, [pattern]);
                 }
                 Op::SetRetention { pattern, after } => chain.item(12, 0, micros(*after), [pattern]),
+                Op::Backdate { of_shard, first, last, age } => {
+                    chain.item(13, *of_shard, age.as_micros() as u64, [first, last]);
+                }
             }
         }
         Digest(chain.0.max(1).to_le_bytes())

@@ -3,7 +3,7 @@
 //! ```text
 //! entry = checksum:u32  length:u32  seq:u64  ops[length]
 //! op    = 1 key value | 2 key | 3 start end before_seq | 4 start before_seq
-//!       | 5 pattern before_seq | 6 pattern after_micros
+//!       | 5 pattern before_seq | 6 pattern after_micros | 7 first last of_shard age_micros
 //! ```
 //!
 //! Keys and values are a varint length, then bytes. An entry says nothing of its batch, so a
@@ -37,6 +37,8 @@ pub enum LoggedOp<'a> {
     Expire { pattern: &'a [u8], before_seq: Seq },
     /// See [`Op::SetRetention`]. An age of 0 removes the rule.
     SetRetention { pattern: &'a [u8], after_micros: u64 },
+    /// See [`Op::Backdate`].
+    Backdate { of_shard: ShardId, first: &'a [u8], last: &'a [u8], age_micros: u64 },
 }
 
 /// One commit's operations on one shard.
@@ -79,6 +81,13 @@ impl<'a> LoggedOp<'a> {
                 put_bytes(out, pattern);
                 put_varint(out, after_micros);
             }
+            LoggedOp::Backdate { of_shard, first, last, age_micros } => {
+                out.push(7);
+                put_bytes(out, first);
+                put_bytes(out, last);
+                put_varint(out, of_shard.into());
+                put_varint(out, age_micros);
+            }
         }
     }
 
@@ -95,6 +104,12 @@ impl<'a> LoggedOp<'a> {
             }
             5 => LoggedOp::Expire { pattern: key, before_seq: take_varint(input)? },
             6 => LoggedOp::SetRetention { pattern: key, after_micros: take_varint(input)? },
+            7 => LoggedOp::Backdate {
+                first: key,
+                last: take_bytes(input)?,
+                of_shard: take_varint(input)?.try_into().ok()?,
+                age_micros: take_varint(input)?,
+            },
             _ => return None,
         })
     }
@@ -118,6 +133,10 @@ impl<'a> LoggedOp<'a> {
                 pattern: own(pattern),
                 after: (after_micros > 0).then(|| Duration::from_micros(after_micros)),
             },
+            LoggedOp::Backdate { of_shard, first, last, age_micros } => {
+                let age = Duration::from_micros(age_micros);
+                Op::Backdate { of_shard, first: own(first), last: own(last), age }
+            }
         }
     }
 }

@@ -15,12 +15,14 @@ use crate::audit::Proof;
 use crate::catalog::{Catalog, Info, LogFile};
 use crate::disk::Files;
 use crate::env::Env;
-use crate::format::{Extent, Name};
+use crate::format::{Extent, Name, entry};
 use crate::layout::Layout;
 use crate::log::Reader;
+use crate::retention::RULES_SHARD;
 use crate::roots::HashTree;
 use crate::{
-    Error, Head, Item, Page, Read, Reads, Result, Scan, ShardId, Versioned, table, watermark,
+    Error, Head, Item, KeyAges, Page, Read, Reads, Result, Scan, ShardId, Versioned, table,
+    watermark,
 };
 
 /// Bytes that [`Snapshot::items`] reads at a time.
@@ -207,6 +209,22 @@ impl Snapshot {
         let starts = std::iter::once(Bytes::new()).chain(cuts.clone());
         let ends = cuts.into_iter().map(Some).chain([None]);
         starts.zip(ends).map(|(start, end)| Scan { start, end, ..Scan::all(shard) }).collect()
+    }
+
+    /// How old its keys are now. Those written since the node's last checkpoint count as new.
+    pub fn ages(&self) -> Result<KeyAges> {
+        let state = self.catalog().shard(RULES_SHARD);
+        let (mut expiry, mut root) = (state.tables.expiry.clone(), state.flushed_root);
+        for log in &state.logs {
+            let bytes = self.pinned.view.read_log(RULES_SHARD, log, LogPlace { offset: 0, root });
+            for entry in entry::entries(&self.checked(bytes)?) {
+                entry.decoded().for_each(|op| expiry.apply(op, entry.seq));
+            }
+            root = log.root;
+        }
+        let mut commits = self.catalog().overview.ages.clone();
+        commits.advance(&*self.env().clock, 0);
+        Ok(KeyAges { commits, loads: expiry.loads() })
     }
 
     /// The proof that `shard`'s root is part of this root.

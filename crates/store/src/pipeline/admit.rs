@@ -11,7 +11,7 @@ use super::finish::as_callback;
 use super::resolve::keys_read;
 use crate::core::Core;
 use crate::format::Digest;
-use crate::retention::Hold;
+use crate::retention::{Hold, LoadNotice};
 use crate::{Cause, Commit, CommitError, Identity, Outcome, limits};
 
 /// The most commits that wait to be ordered.
@@ -64,6 +64,7 @@ pub(crate) struct Reply {
     pub lane: Option<Arc<Lane>>,
     pub callback: Callback,
     _rule_change: Option<Hold>,
+    _load: Option<LoadNotice>,
 }
 
 /// A commit that waits to be ordered. Its identity has moved to `reply`.
@@ -206,7 +207,8 @@ impl Core {
         let valid = commit.validate(self.info.shards);
         let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(&commit));
         let _rule_change = self.expirer.note_rule_change(&commit);
-        let reply = Reply { id: commit.id.take(), digest, lane, callback, _rule_change };
+        let _load = self.expirer.note_load(&commit);
+        let reply = Reply { id: commit.id.take(), digest, lane, callback, _rule_change, _load };
         if let Err(error) = valid {
             reply.send(Err(error));
             return None;

@@ -118,6 +118,10 @@ fn encode(op: &Op, out: &mut Vec<u8>) {
         Op::SetRetention { pattern, after } => {
             LoggedOp::SetRetention { pattern, after_micros: micros(*after) }.encode(out);
         }
+        Op::Backdate { of_shard, first, last, age } => {
+            let (of_shard, age_micros) = (*of_shard, age.as_micros() as u64);
+            LoggedOp::Backdate { of_shard, first, last, age_micros }.encode(out);
+        }
         Op::Add { .. } | Op::Append { .. } => unreachable!("resolve turns these into puts"),
     }
 }

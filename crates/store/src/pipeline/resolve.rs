@@ -214,7 +214,7 @@ impl OwnWrites {
                 Op::Expire { shard, pattern, before_seq } => {
                     self.floors.entry(*shard).or_default().push(pattern, *before_seq, self.seq);
                 }
-                Op::SetRetention { .. } => {}
+                Op::SetRetention { .. } | Op::Backdate { .. } => {}
                 Op::Add { .. } | Op::Append { .. } => unreachable!("these have become puts"),
             }
         }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::RULES_SHARD;
+use super::loads::LoadPasses;
 use super::pass::Passes;
 use crate::core::Core;
 use crate::env::Pool;
@@ -21,9 +22,11 @@ use crate::pipeline::{Callback, Role};
 use crate::shared::Part;
 use crate::{Commit, Identity, Op, Outcome, Result};
 
-/// A slice ends after this long, or after so many pages. Each page gives at most one operation.
+/// A slice ends after this long, or after so many pages.
 const SLICE: Duration = Duration::from_millis(10);
 const SLICE_PAGES: usize = 256;
+/// It also ends at this many operations, which keeps its commit within the limits.
+const SLICE_OPS: usize = 2048;
 /// The wait after an open, so that a brief one changes nothing, and after a failure.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -36,6 +39,17 @@ pub(crate) struct Expirer {
     /// A slice is running, or its commit has no answer yet.
     is_busy: AtomicBool,
     has_failed: AtomicBool,
+    /// A load has had its answer since the loads were last read.
+    has_new_loads: Arc<AtomicBool>,
+}
+
+/// Tells retention of a load, once that has its answer and this is dropped.
+pub(crate) struct LoadNotice(Arc<AtomicBool>);
+
+impl Drop for LoadNotice {
+    fn drop(&mut self) {
+        self.0.store(true, SeqCst);
+    }
 }
 
 /// While one exists, retention admits no commit.
@@ -54,6 +68,7 @@ struct Basis {
 struct Work {
     basis: Option<Basis>,
     rules: Vec<Passes>,
+    loaded: Vec<LoadPasses>,
     /// How many commits it has made.
     commits: u64,
     not_before: Duration,
@@ -67,12 +82,19 @@ impl Expirer {
             work: Mutex::new(Work { not_before: now + PAUSE, ..Work::default() }),
             is_busy: false.into(),
             has_failed: false.into(),
+            has_new_loads: Arc::default(),
         }
     }
 
     /// Call this before `commit` is queued, and keep what it gives until the commit is answered.
     pub fn note_rule_change(&self, commit: &Commit) -> Option<Hold> {
         commit.ops.iter().any(|op| matches!(op, Op::SetRetention { .. })).then(|| self.hold())
+    }
+
+    /// As [`note_rule_change`](Self::note_rule_change), for a commit that loads old keys.
+    pub fn note_load(&self, commit: &Commit) -> Option<LoadNotice> {
+        let is_load = commit.ops.iter().any(|op| matches!(op, Op::Backdate { .. }));
+        is_load.then(|| LoadNotice(self.has_new_loads.clone()))
     }
 
     /// Whether it has no commit on its way.
@@ -101,7 +123,12 @@ impl Core {
         }
         let Some(basis) = self.basis().filter(|_| self.now() >= work.not_before) else { return };
         work.rules.iter_mut().for_each(|rule| rule.start_if_due(self));
-        if work.basis != Some(basis) || work.rules.iter().any(Passes::is_running) {
+        work.loaded.iter_mut().for_each(|rule| rule.start_if_due(self));
+        if work.basis != Some(basis)
+            || work.rules.iter().any(Passes::is_running)
+            || work.loaded.iter().any(LoadPasses::is_running)
+            || (!work.rules.is_empty() && expirer.has_new_loads.load(SeqCst))
+        {
             expirer.is_busy.store(true, SeqCst);
             self.spawn(Pool::Background, move |core| core.run_slice(basis));
         }
@@ -144,26 +171,41 @@ impl Core {
     }
 
     fn find_due(&self, work: &mut Work, basis: Basis) -> Result<Option<Commit>> {
+        let has_new_loads = self.expirer.has_new_loads.swap(false, SeqCst);
         let (catalog, head) = {
             let ledger = self.ledger.lock();
             (ledger.catalog.clone(), ledger.saved().head.seq)
         };
         let by_callers = head.saturating_sub(work.commits);
+        let expiry = || self.tree(RULES_SHARD).expiry(&self.forest, head);
         if work.basis != Some(basis) {
-            let rules = self.tree(RULES_SHARD).rules(&self.forest, head)?;
+            let expiry = expiry()?;
+            let rules = expiry.rules();
+            work.loaded =
+                rules.iter().map(|rule| LoadPasses::new(rule.clone(), expiry.loads())).collect();
             let passes = |rule| Passes::new(rule, self.info.shards, by_callers);
             (work.basis, work.rules) = (Some(basis), rules.into_iter().map(passes).collect());
+        } else if has_new_loads {
+            let loads = expiry()?.loads();
+            work.loaded.iter_mut().for_each(|rule| rule.set_loads(loads.clone()));
         }
 
         // Rules take turns, so that a long search for one does not hold up another.
-        let (until, mut ops) = (self.now() + SLICE, Vec::new());
+        let (until, mut commit) = (self.now() + SLICE, Commit::new());
         for _ in 0..SLICE_PAGES {
-            let next = work.rules.iter().position(Passes::is_running);
-            let Some(next) = next.filter(|_| self.now() < until) else { break };
-            ops.extend(work.rules[next].step(self, &catalog, by_callers));
-            work.rules.rotate_left(next + 1);
+            if let Some(next) = work.rules.iter().position(Passes::is_running) {
+                commit.ops.extend(work.rules[next].step(self, &catalog, by_callers));
+                work.rules.rotate_left(next + 1);
+            }
+            if let Some(next) = work.loaded.iter().position(LoadPasses::is_running) {
+                work.loaded[next].step(self, &mut commit);
+                work.loaded.rotate_left(next + 1);
+            }
+            if self.now() >= until || commit.ops.len() >= SLICE_OPS {
+                break;
+            }
         }
-        if ops.is_empty() {
+        if commit.ops.is_empty() {
             return Ok(None);
         }
         work.commits += 1;
@@ -173,6 +215,6 @@ impl Core {
             fence: Some(basis.fence),
             ..Identity::new(format!("retention-{:016x}", basis.fence), work.commits)
         };
-        Ok(Some(Commit { id: Some(id), ops, ..Commit::new() }))
+        Ok(Some(Commit { id: Some(id), ..commit }))
     }
 }

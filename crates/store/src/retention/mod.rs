@@ -5,6 +5,7 @@
 //! due. No copy deletes anything on its own, so roots and feeds agree on what went.
 
 mod expirer;
+mod loads;
 mod pass;
 pub(crate) mod pattern;
 
@@ -12,7 +13,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(crate) use expirer::{Expirer, Hold};
+pub(crate) use expirer::{Expirer, Hold, LoadNotice};
+pub use loads::KeyAges;
+pub(crate) use loads::Loads;
 
 use crate::shared::Part;
 use crate::{Commit, Op, Result, ShardId, Store};
@@ -45,7 +48,7 @@ impl Store {
     /// The retention rules, by pattern. It may read the disk.
     pub fn retention(&self) -> Result<Vec<Retention>> {
         let core = self.core.enter().ok_or_else(crate::Error::closed)?;
-        core.tree(RULES_SHARD).rules(&core.forest, self.head().seq)
+        Ok(core.tree(RULES_SHARD).expiry(&core.forest, self.head().seq)?.rules())
     }
 }
 

@@ -16,11 +16,16 @@ use crate::{Op, Result, Scan, Seq, ShardId};
 const PASSES_PER_AGE: u32 = 64;
 const SHORTEST_GAP: Duration = Duration::from_secs(1);
 
-const PAGE_KEYS: usize = 128;
-const PAGE_BYTES: usize = 64 << 10;
+pub(super) const PAGE_KEYS: usize = 128;
+pub(super) const PAGE_BYTES: usize = 64 << 10;
 /// In a store that takes commits anyway, a search gives up after this many pages, and the shard
 /// gets its operation. That costs far less than reading on, even if it deletes nothing.
 const PAGES_UNDER_LOAD: u32 = 8;
+
+/// The least time from the start of one of a rule's passes to the next.
+pub(super) fn gap(rule: &Retention) -> Duration {
+    (rule.after / PASSES_PER_AGE).max(SHORTEST_GAP)
+}
 
 /// One rule, and how far it has been carried out.
 pub(super) struct Passes {
@@ -71,7 +76,7 @@ impl Passes {
         let before_seq = shared.seq_older_than(self.rule.after) + 1;
         if std::mem::take(&mut self.is_incomplete) || before_seq > self.before_seq {
             (self.before_seq, self.shard) = (before_seq, 0);
-            self.next_pass = shared.now() + (self.rule.after / PASSES_PER_AGE).max(SHORTEST_GAP);
+            self.next_pass = shared.now() + gap(&self.rule);
         }
     }
 

@@ -1,4 +1,4 @@
-//! What expiry leaves in a shard: floors, and in one shard the retention rules.
+//! What expiry leaves in a shard: floors, and in one shard the retention rules and the loads.
 //!
 //! An expiry is not turned into deletes. It raises a *floor*: keys that match its pattern and have
 //! a lower version are gone. Reads and merges test the floor against each key that they meet, so
@@ -13,19 +13,20 @@ use serde::{Deserialize, Serialize};
 
 use super::{Forest, Tree};
 use crate::format::entry::LoggedOp;
-use crate::retention::pattern;
+use crate::retention::{Loads, pattern};
 use crate::table::{Edge, Span};
 use crate::{Result, Retention, Seq};
 
 /// The floors and rules of a stretch of a shard's history. Most shards have neither, and pay nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Expiry(Option<Arc<ByPattern>>);
+pub(crate) struct Expiry(Option<Arc<Contents>>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct ByPattern {
+struct Contents {
     floors: BTreeMap<Bytes, Floor>,
     /// Each rule's age in microseconds.
     rules: BTreeMap<Bytes, u64>,
+    loads: Arc<Loads>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,7 +55,20 @@ impl Expiry {
         self.floors().any(|(pattern, _)| beginning_with(pattern::prefix(pattern)).overlaps(span))
     }
 
-    /// Takes in an operation of commit `seq`. Only two kinds change anything.
+    /// The retention rules, by pattern.
+    pub fn rules(&self) -> Vec<Retention> {
+        let rule = |(pattern, &micros): (&Bytes, &u64)| Retention {
+            pattern: pattern.clone(),
+            after: Duration::from_micros(micros),
+        };
+        self.0.iter().flat_map(|all| &all.rules).map(rule).collect()
+    }
+
+    pub fn loads(&self) -> Arc<Loads> {
+        self.0.as_ref().map(|all| all.loads.clone()).unwrap_or_default()
+    }
+
+    /// Takes in an operation of commit `seq`. Puts and deletes change nothing.
     pub fn apply(&mut self, op: LoggedOp<'_>, seq: Seq) {
         match op {
             LoggedOp::Expire { pattern, before_seq } => {
@@ -65,6 +79,14 @@ impl Expiry {
             }
             LoggedOp::SetRetention { pattern, after_micros } => {
                 self.change().rules.insert(Bytes::copy_from_slice(pattern), after_micros);
+            }
+            LoggedOp::Backdate { of_shard, first, last, age_micros } => {
+                Arc::make_mut(&mut self.change().loads).add(
+                    seq,
+                    of_shard,
+                    [first, last],
+                    age_micros,
+                );
             }
             _ => {}
         }
@@ -86,7 +108,7 @@ impl Expiry {
                 since = since.max(floor.since);
             }
         }
-        self.0.take_if(|all| all.floors.is_empty() && all.rules.is_empty());
+        self.0.take_if(|all| **all == Contents::default());
         since
     }
 
@@ -99,7 +121,7 @@ impl Expiry {
         *floor = to.max(*floor);
     }
 
-    fn change(&mut self) -> &mut ByPattern {
+    fn change(&mut self) -> &mut Contents {
         Arc::make_mut(self.0.get_or_insert_default())
     }
 }
@@ -161,17 +183,12 @@ fn highest<'a>(floors: impl Iterator<Item = (&'a Bytes, Seq)>, key: &[u8]) -> Se
 }
 
 impl Tree {
-    /// The retention rules as of `at`, or of the last flush if that is later.
-    pub(crate) fn rules(&self, forest: &Forest, at: Seq) -> Result<Vec<Retention>> {
+    /// Its floors, rules and loads as of `at`, or of the last flush if that is later.
+    pub(crate) fn expiry(&self, forest: &Forest, at: Seq) -> Result<Expiry> {
         let view = self.bulk_view(forest)?;
         let log = view.memtable.read().log.slice(0..=at);
         let mut expiry = view.tables.expiry.clone();
         log.all_ops().for_each(|logged| expiry.apply(logged.op, logged.moment.seq));
-        let rules = expiry.0.iter().flat_map(|all| &all.rules);
-        let rule = |(pattern, &micros): (&Bytes, &u64)| Retention {
-            pattern: pattern.clone(),
-            after: Duration::from_micros(micros),
-        };
-        Ok(rules.map(rule).collect())
+        Ok(expiry)
     }
 }

@@ -115,7 +115,7 @@ impl Index {
                 LoggedOp::Expire { pattern, before_seq } => {
                     self.floors.push(pattern, before_seq, logged.moment.seq);
                 }
-                LoggedOp::SetRetention { .. } => {}
+                LoggedOp::SetRetention { .. } | LoggedOp::Backdate { .. } => {}
             }
             self.next = logged.next;
         }

@@ -69,7 +69,7 @@ fn gather(log: &Log, expiry: &mut Expiry, ticker: &Ticker<'_>) -> (Vec<Slot>, Ra
                 ranges.push(Arc::new(Ranges::one(start, end, logged.moment, before_seq)));
                 continue;
             }
-            LoggedOp::Expire { .. } | LoggedOp::SetRetention { .. } => {
+            LoggedOp::Expire { .. } | LoggedOp::SetRetention { .. } | LoggedOp::Backdate { .. } => {
                 expiry.apply(logged.op, logged.moment.seq);
                 continue;
             }

@@ -139,6 +139,7 @@ fn op_bytes(op: LoggedOp<'_>) -> u64 {
         LoggedOp::Put { key, value } => key.len() + value.len(),
         LoggedOp::Delete { key } | LoggedOp::DeleteRange { start: key, .. } => key.len(),
         LoggedOp::Expire { pattern, .. } | LoggedOp::SetRetention { pattern, .. } => pattern.len(),
+        LoggedOp::Backdate { first, last, .. } => first.len() + last.len(),
     }) as u64
 }
 

@@ -192,6 +192,38 @@ fn expired_keys_give_their_space_back_unasked() {
 }
 
 #[test]
+fn loaded_keys_go_at_their_own_age_also_after_a_crash() {
+    let node = Node::new(roomy(), 10 * MINUTE);
+    node.chat(2);
+    for minutes in [30, 8, 4] {
+        let mut load = Commit::new();
+        for of_shard in 0..SHARDS {
+            let [first, last] = ["c/", "c0"].map(Into::into);
+            load = load.op(Op::Backdate { of_shard, first, last, age: minutes * MINUTE });
+            load = load.put(of_shard, format!("c/7/members/{minutes}"), "");
+            for number in 0..300 {
+                load = load.put(of_shard, format!("c/7/m/{minutes}-{number}"), "text");
+            }
+        }
+        node.store.commit(load).unwrap();
+    }
+    let edit = (0..SHARDS).fold(Commit::new(), |edit, shard| edit.put(shard, "c/7/m/8-0", "new"));
+    node.store.commit(edit).unwrap();
+    node.world.run_for(2 * MINUTE - SECOND);
+    assert_eq!(node.counts(), (602, 5));
+    node.world.run_for(MINUTE / 4);
+    assert_eq!(node.counts(), (303, 5));
+
+    node.store.commit(Commit::new()).unwrap();
+    node.store.compact(None).unwrap();
+    let node = Node::on(node.machine.disk().copy(), roomy(), Some(Survival::Nothing));
+    node.world.run_for(3 * MINUTE + MINUTE / 2);
+    assert_eq!(node.counts(), (303, 5));
+    node.world.run_for(MINUTE);
+    assert_eq!(node.counts(), (3, 5));
+}
+
+#[test]
 fn a_mistaken_rule_is_invalid() {
     let node = Node::new(roomy(), MINUTE);
     for (pattern, after) in [("", MINUTE), ("c*/", MINUTE), ("c/", Duration::ZERO)] {

@@ -32,6 +32,9 @@ pub struct Args {
     /// Requests to have under way at once
     #[arg(long, value_name = "N", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
     in_flight: u32,
+    /// Stop at the first request that fails, with no later one applied. Requests go one at a time
+    #[arg(long, conflicts_with = "in_flight")]
+    stop_on_error: bool,
     #[command(flatten)]
     writer: WriterArgs,
 }
@@ -55,11 +58,11 @@ struct Starter {
 pub fn run(args: Args, out: Output) -> Result<()> {
     args.writer.with(|writer| {
         let (events, queue) = channel();
-        let window = Arc::new(Semaphore::new(args.in_flight as usize));
+        let size = if args.stop_on_error { 1 } else { args.in_flight };
+        let window = Arc::new(Semaphore::new(size as usize));
         let (stop, stopped) = (runtime::stop_signal()?, events.clone());
-        let (writer, size) = (writer.clone(), args.in_flight);
         let mut starter = Starter {
-            writer,
+            writer: writer.clone(),
             window: window.clone(),
             size,
             reading: false,
@@ -81,13 +84,13 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let ended = starter.start_all();
             starter.events.send(Event::Ended(ended)).ok();
         });
-        let printed = print(queue, &window, out);
+        let printed = print(queue, &window, args.stop_on_error, out);
         window.close();
         printed
     })
 }
 
-fn print(queue: Receiver<Event>, window: &Semaphore, out: Output) -> Result<()> {
+fn print(queue: Receiver<Event>, window: &Semaphore, stops: bool, out: Output) -> Result<()> {
     let mut lines = out.lines();
     let (mut total, mut failed, mut first) = (0u64, 0u64, None);
     let ended = loop {
@@ -104,12 +107,18 @@ fn print(queue: Receiver<Event>, window: &Semaphore, out: Output) -> Result<()> 
             None => lines.flush().map(|()| runtime::block_on(pending))?,
         };
         lines.push(&result)?;
-        window.add_permits(share as usize);
         total += 1;
         if let ResultLine::Failed(failure) = result {
+            if stops {
+                // The window has no room, so the next request has not started.
+                break Err(anyhow!(
+                    "stopped at result {total}, and no later line was applied. It is {failure}"
+                ));
+            }
             failed += 1;
             first.get_or_insert((total, failure));
         }
+        window.add_permits(share as usize);
     };
     lines.flush()?;
     ended?;
