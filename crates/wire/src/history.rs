@@ -60,3 +60,22 @@ impl TryFrom<pb::Proof> for Proof {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shardroot_store::Commit;
+
+    use super::*;
+    use crate::repeated;
+
+    #[test]
+    fn a_released_client_finds_only_the_operations_that_it_knows() {
+        let expire = Op::Expire { shard: 1, pattern: "c/*/m/".into(), before_seq: 3 };
+        let ops =
+            Commit::new().op(expire).put(1, "a", "").remove_retention("c/").delete(2, "b").ops;
+        let sent = pb::Change::from(Change { seq: 5, wall_micros: 0, ops: ops.clone() });
+        let known: Vec<pb::Op> = repeated(Commit::new().put(1, "a", "").delete(2, "b").ops);
+        assert_eq!(sent.ops, known);
+        assert_eq!(Change::try_from(sent).unwrap().ops, ops);
+    }
+}
