@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar
 
 import grpc
 
+from shardroot._gathering import Gathering
 from shardroot._operations import Partition
 from shardroot._requests import Commit, Data, Get, Identity, Scan
 from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
@@ -45,15 +46,19 @@ class AsyncClient:
     ) -> None:
         self._partition = Partition(addrs, partition, timeout)
         self._channels: Channels[grpc.aio.Channel] = Channels(grpc.aio, tls)
+        self._gathering = Gathering()
 
     def partition(self, partition: int) -> Self:
         """See `Client.partition`."""
         sibling = copy.copy(self)
         sibling._partition = self._partition.sibling(partition)
+        sibling._gathering = Gathering()
         return sibling
 
     async def commit(self, commit: Commit, identity: Identity | None = None) -> Receipt:
-        """See `Client.commit`."""
+        """See `Client.commit`. Those with no `identity` that tasks make together share a call."""
+        if identity is None:
+            return await self._gathering.add(commit, self._partition.group, self._run)
         return await self._run(self._partition.commit(commit, identity))
 
     async def get(self, shard: int, key: Data) -> Versioned | None:
@@ -128,7 +133,7 @@ async def _run(operation: Operation[T], channels: Channels[grpc.aio.Channel]) ->
         try:
             outcome = await _perform(step, channels)
         except grpc.RpcError as error:
-            outcome = Failure(error)
+            outcome = Failure.of(error)
     return step.value
 
 
@@ -136,7 +141,7 @@ async def _perform(step: Step, channels: Channels[grpc.aio.Channel]) -> Any:
     match step:
         case Call():
             call = step.start(channels.to(step.addr))
-            return call if step.timeout is None else await call
+            return call if step.gives_stream else await call
         case Receive():
             reply = await step.stream.read()
             return None if reply is grpc.aio.EOF else reply

@@ -132,7 +132,7 @@ def _run(operation: Operation[T], channels: Channels[grpc.Channel]) -> T:
         try:
             outcome = _perform(step, channels)
         except grpc.RpcError as error:
-            outcome = Failure(error)
+            outcome = Failure.of(error)
     return step.value
 
 

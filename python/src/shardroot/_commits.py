@@ -1,24 +1,31 @@
-"""Saves a commit exactly once, through any number of retries."""
+"""Saves commits exactly once, through any number of retries."""
 
 import os
 import secrets
 from collections import deque
 from operator import index
+from typing import cast
+
+from grpc import StatusCode
 
 from shardroot._errors import Conflict, Error, Invalid, Refused, Unavailable, Unknown
 from shardroot._patience import TRANSIENT
 from shardroot._requests import Commit, Identity, encode
 from shardroot._results import Receipt
 from shardroot._routing import Route, Router
-from shardroot._transport import Call, Failure, Operation
+from shardroot._transport import Call, Failure, Operation, Receive
 from shardroot.v1 import commit_pb2
 
 # What a node accepts in one request. The commit limit is lower, and a node checks that itself.
 MAX_REQUEST_BYTES = 40 << 20
+# A group holds one commit of any size, or at most this many with this many bytes in all.
+GROUP, GROUP_BYTES = 128, 512 << 10
+
+Outcome = Receipt | Error
 
 
 class Identities:
-    """Hands out identities, with at most one undecided commit under each client name.
+    """Hands out identities, with at most one call's commits undecided under each client name.
 
     A store never runs a number below its client's highest, and calls that run side by side may
     arrive in any order. So each takes a name of its own, and returns it once it is decided.
@@ -43,76 +50,126 @@ class Identities:
 
 
 class Saving:
-    """One commit on its way to a verdict."""
+    """A group of commits on their way to their verdicts, in one call for each try.
 
-    def __init__(
-        self, router: Router, identities: Identities, commit: Commit, identity: Identity | None
-    ) -> None:
+    They have one client name and rising numbers, and are otherwise independent.
+    """
+
+    def __init__(self, router: Router, identities: Identities, identity: Identity | None) -> None:
         self._router = router
         self._identities = identities
+        # That of the first commit.
         self._identity = identity
         self._own_identity = identity is None
         # An identity from the caller may have been sent before.
         self._in_doubt = identity is not None
-        # A copy, so that every try is the same commit.
-        self._request = commit_pb2.CommitRequest(commit=commit.message)
+        # The undecided commits. They are copies, so that every try sends the same.
+        self._batch = commit_pb2.CommitBatch()
+        self._bytes = 0
+        self._outcomes: list[Outcome | None] = []
 
-    def run(self) -> Operation[Receipt]:
-        if (size := self._request.ByteSize()) > MAX_REQUEST_BYTES:
+    def add(self, commit: Commit) -> bool:
+        """Takes one more commit before `run`, unless the group is too large for it."""
+        if (size := commit.message.ByteSize()) > MAX_REQUEST_BYTES:
             raise Invalid(f"commit too large: {size} bytes, and the limit is {32 << 20}")
-        try:
-            return (yield from self._router.ask(self._attempt))
-        except (Conflict, Refused, Unknown):
-            raise
-        except Error as error:
-            # This says nothing of an earlier try, which may yet be saved.
-            if self._identity is not None and self._in_doubt:
-                raise Unknown(str(error), self._identity) from None
-            if isinstance(error, Unavailable):
-                raise Refused(str(error), "unreachable") from None
-            raise
+        if self._outcomes and (self._bytes + size > GROUP_BYTES or len(self._outcomes) == GROUP):
+            return False
+        self._batch.commits.append(commit.message)
+        self._bytes += size
+        self._outcomes.append(None)
+        return True
 
-    def _attempt(self, route: Route, timeout: float) -> Operation[Receipt]:
-        if self._identity is None:
-            self._identity = self._identities.take(since=route.info.head.seq)
-        identity, request = self._identity, self._request
-        request.header.CopyFrom(self._router.header())
-        request.fence = route.info.fence
-        request.commit.id.CopyFrom(
-            commit_pb2.Identity(
-                client=encode(identity.client),
-                number=index(identity.number),
-                settled_below=identity.number if self._own_identity else 0,
-                since=identity.since,
-            )
+    def run(self) -> Operation[list[Outcome]]:
+        """Gives each commit's outcome, in the order that they were added."""
+        try:
+            yield from self._router.ask(self._attempt)
+        except Error as error:
+            for at in self._undecided():
+                self._outcomes[at] = self._give_up(at, error)
+        outcomes = cast(list[Outcome], self._outcomes)
+        if self._own_identity and self._identity and Unknown not in map(type, outcomes):
+            self._identities.give_back(self._identity_of(len(outcomes) - 1))
+        return outcomes
+
+    def _undecided(self) -> list[int]:
+        return [at for at, outcome in enumerate(self._outcomes) if outcome is None]
+
+    def _identity_of(self, at: int) -> Identity:
+        assert self._identity is not None, "the first try names the commits"
+        return Identity(self._identity.client, self._identity.number + at, self._identity.since)
+
+    def _give_up(self, at: int, error: Error) -> Error:
+        # The error says nothing of an earlier try, which may yet be saved.
+        if self._identity is not None and self._in_doubt:
+            return Unknown(str(error), self._identity_of(at))
+        return Refused(str(error), "unreachable") if isinstance(error, Unavailable) else error
+
+    def _attempt(self, route: Route, timeout: float) -> Operation[None]:
+        self._identity = first = self._identity or self._identities.take(route.info.head.seq)
+        number, places, batch = index(first.number), self._undecided(), self._batch
+        settled_below = number if self._own_identity else 0
+        named = commit_pb2.Identity(
+            client=encode(first.client), settled_below=settled_below, since=first.since
+        )
+        for commit, at in zip(batch.commits, places, strict=True):
+            named.number = number + at
+            commit.id.CopyFrom(named)
+        batch.header.CopyFrom(self._router.header())
+        batch.fence = route.info.fence
+        send = self._send_one if len(places) == 1 else self._send_many
+        try:
+            yield from send(route.addr, places, timeout)
+        except Failure as failure:
+            self._in_doubt |= failure.code in TRANSIENT
+            sent = zip(batch.commits, places, strict=True)
+            if left := [commit for commit, at in sent if self._outcomes[at] is None]:
+                self._batch = commit_pb2.CommitBatch(commits=left)
+                raise
+
+    def _send_one(self, addr: str, places: list[int], timeout: float) -> Operation[None]:
+        batch, [at] = self._batch, places
+        request = commit_pb2.CommitRequest(
+            header=batch.header, commit=batch.commits[0], fence=batch.fence
         )
         try:
-            receipt = yield Call(route.addr, "Commit", request, commit_pb2.Receipt, timeout)
+            receipt = yield Call(addr, "Commit", request, commit_pb2.Receipt, timeout)
         except Failure as failure:
-            raise self._judge(failure, identity) from None
+            said = failure.trailers.get
+            self._judge(at, said("shardroot-error", ""), said("shardroot-cause", ""), str(failure))
+            raise
         self._router.saw(receipt.root_seq)
-        self._decided(identity)
-        return Receipt(receipt.seq, receipt.root, receipt.root_seq)
+        self._outcomes[at] = Receipt(receipt.seq, receipt.root, receipt.root_seq)
 
-    def _judge(self, failure: Failure, identity: Identity) -> Exception:
-        """The commit's verdict, or the failure itself for the router to deal with."""
-        cause = failure.trailers.get("shardroot-cause", "")
-        match failure.trailers.get("shardroot-error"):
+    def _send_many(self, addr: str, places: list[int], timeout: float) -> Operation[None]:
+        """Ends in a `Failure` if any commit is left undecided."""
+        answers = commit_pb2.OutcomeBatch
+        stream = yield Call(addr, "CommitStream", self._batch, answers, timeout, both_ways=True)
+        while (answer := (yield Receive(stream))) is not None:
+            self._in_doubt = True
+            self._take(answer, places)
+        if None in self._outcomes:
+            raise Failure("it left a commit undecided", StatusCode.UNAVAILABLE, {})
+
+    def _take(self, answer: commit_pb2.OutcomeBatch, places: list[int]) -> None:
+        for saved in answer.saved:
+            root, root_seq = saved.root, saved.root_seq
+            self._router.saw(root_seq)
+            for position, seq in zip(saved.positions, saved.seqs, strict=True):
+                self._outcomes[places[position]] = Receipt(seq, root, root_seq)
+        for unsaved in answer.unsaved:
+            verdict = commit_pb2.Verdict.Name(unsaved.verdict).removeprefix("VERDICT_").lower()
+            cause = commit_pb2.Cause.Name(unsaved.cause).removeprefix("CAUSE_").lower()
+            self._judge(places[unsaved.position], verdict, cause, unsaved.message)
+
+    def _judge(self, at: int, verdict: str, cause: str, message: str) -> None:
+        """Records the outcome of a commit that has no receipt, unless another try may change it."""
+        match verdict:
             case "conflict":
-                self._decided(identity)
-                return Conflict(str(failure))
+                self._outcomes[at] = Conflict(message)
             case "refused":
-                self._decided(identity)
-                return Refused(str(failure), cause)
+                self._outcomes[at] = Refused(message, cause)
             case "invalid":
                 # The commit itself is at fault, so no try of it can have been saved.
-                self._in_doubt = False
+                self._outcomes[at] = Invalid(message)
             case _ if cause == "forgotten":
-                return Unknown(str(failure), identity)
-            case _:
-                self._in_doubt |= failure.code in TRANSIENT
-        return failure
-
-    def _decided(self, identity: Identity) -> None:
-        if self._own_identity:
-            self._identities.give_back(identity)
+                self._outcomes[at] = Unknown(message, self._identity_of(at))

@@ -10,6 +10,7 @@ from google.protobuf.message import Message
 
 from shardroot import _results
 from shardroot._commits import Identities, Saving
+from shardroot._errors import Error
 from shardroot._requests import Commit, Data, Get, Identity, Scan, read_message
 from shardroot._results import Changes, Head, Info, Page, Reads, Receipt, Versioned
 from shardroot._routing import Cluster, Route, Router
@@ -37,7 +38,15 @@ class Partition:
         return self._router.cluster.refresh()
 
     def commit(self, commit: Commit, identity: Identity | None) -> Operation[Receipt]:
-        return Saving(self._router, self._identities, commit, identity).run()
+        saving = self.group(identity)
+        saving.add(commit)
+        [outcome] = yield from saving.run()
+        if isinstance(outcome, Error):
+            raise outcome
+        return outcome
+
+    def group(self, identity: Identity | None = None) -> Saving:
+        return Saving(self._router, self._identities, identity)
 
     def get(self, shard: int, key: Data) -> Operation[Versioned | None]:
         response = yield from self._read([Get(shard, key)])

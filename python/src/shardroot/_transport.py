@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 import grpc
 from google.protobuf.message import Message
@@ -58,13 +58,22 @@ class Call:
     request: Message
     reply: type[Message]
     timeout: float | None
+    both_ways: bool = False
+    """The method takes and gives streams. `request` is all that is sent."""
+
+    @property
+    def gives_stream(self) -> bool:
+        return self.both_ways or self.timeout is None
 
     def start(self, channel: Any) -> Any:
         """Works with both kinds of channel; an asyncio one gives something to await."""
-        kind = channel.unary_stream if self.timeout is None else channel.unary_unary
+        one_request = channel.unary_stream if self.timeout is None else channel.unary_unary
+        kind = channel.stream_stream if self.both_ways else one_request
         path = f"/shardroot.v1.Store/{self.method}"
         method = kind(path, type(self.request).SerializeToString, self.reply.FromString)
-        return method(self.request, timeout=self.timeout)
+        return method(
+            iter([self.request]) if self.both_ways else self.request, timeout=self.timeout
+        )
 
 
 @dataclass(frozen=True)
@@ -86,10 +95,14 @@ Operation = Generator[Step, Any, T]
 class Failure(Exception):
     """A call's gRPC status, and its trailers."""
 
-    def __init__(self, error: Any) -> None:
-        super().__init__(error.details() or error.code().name)
-        self.code: grpc.StatusCode = error.code()
-        self.trailers: dict[str, str] = dict(tuple(error.trailing_metadata() or ()))
+    def __init__(self, message: str, code: grpc.StatusCode, trailers: dict[str, str]) -> None:
+        super().__init__(message)
+        self.code, self.trailers = code, trailers
+
+    @classmethod
+    def of(cls, error: Any) -> Self:
+        trailers = dict(tuple(error.trailing_metadata() or ()))
+        return cls(error.details() or error.code().name, error.code(), trailers)
 
 
 @dataclass(frozen=True)
