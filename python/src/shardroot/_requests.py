@@ -2,6 +2,9 @@
 
 A message takes None for "not set", which a node would read as shard 0 or as the empty key. So
 every required field goes through `index` or `encode`, which refuse it.
+
+The commonest operations are filled in place, which takes half the time. Their fields are checked
+first, so that an error leaves no half of one in the commit.
 """
 
 from dataclasses import dataclass, replace
@@ -17,6 +20,12 @@ def encode(data: Data) -> bytes:
     if not isinstance(data, Data):
         raise TypeError(f"keys and values are bytes or text, not {type(data).__name__}")
     return data.encode() if isinstance(data, str) else data
+
+
+def _shard(shard: int) -> int:
+    if not 0 <= (number := index(shard)) < 1 << 32:
+        raise ValueError(f"there is no shard {number}")
+    return number
 
 
 def encode_optional(data: Data | None) -> bytes | None:
@@ -50,8 +59,9 @@ class Commit:
 
     def put(self, shard: int, key: Data, value: Data) -> Self:
         """Sets `key` to `value`."""
-        op = commit_pb2.Put(shard=index(shard), key=encode(key), value=encode(value))
-        self.message.ops.add(put=op)
+        fields = _shard(shard), encode(key), encode(value)
+        op = self.message.ops.add().put
+        op.shard, op.key, op.value = fields
         return self
 
     def delete(self, shard: int, key: Data) -> Self:
@@ -74,13 +84,18 @@ class Commit:
 
     def add(self, shard: int, key: Data, by: int) -> Self:
         """Adds to a counter: a signed 64-bit number in decimal text, 0 when absent."""
-        self.message.ops.add(add=commit_pb2.Add(shard=index(shard), key=encode(key), by=index(by)))
+        if not -(1 << 63) <= index(by) < 1 << 63:
+            raise ValueError(f"{by} is not a signed 64-bit number")
+        fields = _shard(shard), encode(key), index(by)
+        op = self.message.ops.add().add
+        op.shard, op.key, op.by = fields
         return self
 
     def append(self, shard: int, prefix: Data, value: Data) -> Self:
         """Puts `value` under `appended_key(prefix, seq)`."""
-        op = commit_pb2.Append(shard=index(shard), prefix=encode(prefix), value=encode(value))
-        self.message.ops.add(append=op)
+        fields = _shard(shard), encode(prefix), encode(value)
+        op = self.message.ops.add().append
+        op.shard, op.prefix, op.value = fields
         return self
 
     def set_retention(self, pattern: Data, seconds: float | None) -> Self:
