@@ -22,3 +22,27 @@ saved, because the request's header no longer matched. The node now answers that
 
 **Planted bugs.** A new identity for each try fails six tests. A relay that ignores its inbox mark fails the delivery
 test, though only through the feed: message ids hide a second delivery from the history and the counters.
+
+## One process at the customer's rate
+
+A chat server in one Python process got 6,400 sends a second, where the Rust client got 55,000. Nearly all of a send was its
+gRPC call. `python/bench.py` sends a condition, a put, an append and a counter from many tasks, and waits for each.
+
+| Design | Sends a second, 500 tasks | CPU µs a send |
+|---|---|---|
+| A call for each commit | 3,500 and 4,000 | 354 and 317 |
+| One `CommitStream` call for the commits of a turn of the event loop, up to 128 | 21,300 | 52 |
+| The same, filling messages in place (three puts take 5 µs, not 10) | 23,400 | 47 |
+
+Those are runs of 10 s on three copies, on a machine with twice as many busy threads as cores. A lone commit still goes as a unary call.
+
+A group takes one client name and consecutive numbers, so the pool of names still works, and there is still no resend queue: a try
+sends what is undecided. A stream that stays open would save a call's cost once in 128 commits, about 3 µs each, and need all of that.
+
+We first asserted that a stream which ends without an error has decided every commit. It may not have: the node can read the end of
+our requests before a commit turns out unknown.
+
+**Binding the Rust client** with PyO3 was weighed, and not built. Retries and routing would be written once, about 550 lines fewer.
+But building the commit, its future and its task's wake-up stay in Python, and each answer would cross from a Tokio thread to the event
+loop. The wheel would be one for each platform, `pip install` from source would need Rust, and a Tokio runtime does not survive `fork`.
+The pure client also checks that the manual's steps for other languages are enough.

@@ -14,6 +14,8 @@ pub mod trailers {
     pub const CAUSE: &str = "shardroot-cause";
     /// The address to try next.
     pub const LEADER: &str = "shardroot-leader";
+    /// gRPC's own. At -1 it stops a library's retry policy, which would send the same bytes again.
+    pub const PUSHBACK: &str = "grpc-retry-pushback-ms";
 }
 
 /// The status of anything but a commit.
@@ -43,6 +45,9 @@ pub fn commit_status(error: &CommitError) -> Status {
     status.metadata_mut().insert(trailers::ERROR, MetadataValue::from_static(error.kind()));
     if let Some(Ok(cause)) = cause.map(|cause| cause.to_string().parse()) {
         status.metadata_mut().insert(trailers::CAUSE, cause);
+    }
+    if matches!(cause, Some(Cause::Fenced | Cause::Forgotten)) {
+        status.metadata_mut().insert(trailers::PUSHBACK, MetadataValue::from_static("-1"));
     }
     status
 }

@@ -126,6 +126,17 @@ async fn an_attempt_from_before_a_restart_does_not_run() {
     assert_eq!(rig.store.head().seq, 0);
 }
 
+#[tokio::test]
+async fn a_wrong_fence_is_named_and_not_retried_as_it_is() {
+    let rig = Rig::start().await;
+    let fenced = |fence| pb::CommitRequest { fence, ..request(numbered(0).id("plain", 1)) };
+    let status = rig.rpc().commit(fenced(Some(7))).await.unwrap_err();
+    let right = rig.store.fence();
+    assert_says(status.message(), &format!("fence 7 is not this leader's, which is {right}"));
+    assert_eq!(status.metadata().get("grpc-retry-pushback-ms").unwrap(), "-1");
+    assert_eq!(rig.rpc().commit(fenced(Some(right))).await.unwrap().into_inner().seq, 1);
+}
+
 fn copy_tree(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
