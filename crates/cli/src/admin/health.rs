@@ -7,6 +7,8 @@ use super::fleet::{self, Report};
 
 /// A disk with less than this part of it free is a problem.
 const LOW_DISK_PERCENT: u64 = 5;
+/// So is one whose syncs take longer than a whole commit should.
+const SLOW_SYNC_MS: u64 = 10;
 
 /// How bad a problem is, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -82,7 +84,11 @@ fn disk_problems(node: &Description) -> Vec<(Severity, String)> {
         let free = bytesize::ByteSize(node.disk_free_bytes);
         (Severity::Warning, format!("{addr} has only {free} of disk free"))
     });
-    damage.chain(low).collect()
+    let sync_ms = node.sync_latency_micros / 1000;
+    let slow = (sync_ms > SLOW_SYNC_MS).then(|| {
+        (Severity::Warning, format!("{addr} has a slow disk: its latest syncs took {sync_ms} ms"))
+    });
+    damage.chain(low).chain(slow).collect()
 }
 
 #[cfg(test)]
@@ -109,6 +115,17 @@ mod tests {
         leader.answer.as_mut().unwrap().changing = true;
         let found = problems(&Placement::default(), &[leader]);
         assert_eq!(Vec::from_iter(found.iter().map(|it| it.severity)), [Severity::Degraded]);
+    }
+
+    #[test]
+    fn only_a_slow_disk_is_named() {
+        let mut reports = [node("a", Role::Leader, "x", 500), node("b", Role::Follower, "x", 500)];
+        for (report, micros) in reports.iter_mut().zip([10_000, 200_000]) {
+            report.answer.as_mut().unwrap().sync_latency_micros = micros;
+        }
+        let found = problems(&Placement::default(), &reports);
+        let messages = Vec::from_iter(found.iter().map(|it| &it.message));
+        assert_eq!(messages, ["b has a slow disk: its latest syncs took 200 ms"]);
     }
 
     #[test]

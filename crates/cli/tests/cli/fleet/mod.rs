@@ -6,3 +6,4 @@ mod faults;
 mod growth;
 mod membership;
 mod rig;
+mod status;

@@ -242,11 +242,13 @@ fn dump_at(dir: &Path, seq: u64) -> Vec<Value> {
     })
 }
 
-/// The problems in a `cluster status`, short of warnings about how full this machine's disk is.
+/// The problems in a `cluster status`, short of warnings about how full or slow this machine's disk is.
 pub fn faults(status: &Value) -> Vec<&Value> {
-    let is_low_disk =
-        |it: &Value| it["severity"] == "warning" && it.to_string().contains("of disk free");
-    status["problems"].as_array().unwrap().iter().filter(|it| !is_low_disk(it)).collect()
+    let is_of_disk = |it: &Value| {
+        let says = |words| it.to_string().contains(words);
+        it["severity"] == "warning" && (says("of disk free") || says("a slow disk"))
+    };
+    status["problems"].as_array().unwrap().iter().filter(|it| !is_of_disk(it)).collect()
 }
 
 /// Whether any problem in a `cluster status` has `words`.

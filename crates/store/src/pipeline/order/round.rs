@@ -97,9 +97,16 @@ impl<'a> Round<'a> {
     /// Decides a commit, or gives it back if that needs a read beyond `reach`.
     fn judge(&mut self, mut pending: Pending, reach: Reach) -> Option<Pending> {
         let id = pending.reply.id.as_ref();
-        if pending.reply.lane_is_broken()
-            || id.and_then(|id| id.fence).is_some_and(|fence| fence != self.fence)
-        {
+        if let Some(sent) = id.and_then(|id| id.fence).filter(|&sent| sent != self.fence) {
+            let message = format!(
+                "fence {sent} is not this leader's, which is {}: send the same identity again \
+                 with that, as Locate gives it",
+                self.fence
+            );
+            pending.reply.turn_away(Cause::Fenced, &message);
+            return None;
+        }
+        if pending.reply.lane_is_broken() {
             pending.reply.turn_away(Cause::Fenced, UNSETTLED);
             return None;
         }
