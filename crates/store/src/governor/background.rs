@@ -19,7 +19,7 @@ const REQUEST: Duration = Duration::from_millis(2);
 const LONGEST_DEBT: Duration = Duration::from_millis(50);
 
 /// A deadline alone gives no more lag than this. Missing one only makes a backlog grow.
-const MOST_LAG_FOR_TIME: f64 = 0.9;
+const MOST_LAG_FOR_TIME: f64 = 0.75;
 
 /// What a stretch of background work has used.
 #[derive(Clone, Copy, Debug, Default)]
@@ -98,7 +98,7 @@ mod tests {
     #[test]
     fn requests_are_spread_over_the_time_that_they_have() {
         let slice = Slice { requests: 1, ..Slice::default() };
-        let [done] = slices_done(slice, [lag_to_finish(20_000, Duration::from_secs(10))]);
-        assert!((20_000..20_100).contains(&done), "{done}");
+        let [done] = slices_done(slice, [lag_to_finish(15_000, Duration::from_secs(10))]);
+        assert!((15_000..15_100).contains(&done), "{done}");
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A shared or throttled disk has slow spells of some seconds. Merges, checkpoints and removals
 //! are half of a busy store's disk work, and can be that late at no cost, so they leave those spells
-//! to the commit log. Each has its own limit, beyond which it gives way no more.
+//! to the commit log. They do so only until they lag.
 
 use std::time::Duration;
 

@@ -28,6 +28,10 @@ use self::throttle::Throttle;
 /// With no commit for this long, the store is idle, and background work need not hold back.
 const IDLE: Duration = Duration::from_secs(1);
 
+/// Work gives way to a congested disk less as it lags, and from this lag on not at all. It then
+/// catches up at twice its usual pace. Giving way for longer only ends in a burst.
+const LAG_GIVING_WAY: f64 = 0.5;
+
 /// What commits leave for background work to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Backlog {
@@ -156,7 +160,8 @@ impl Governor {
         // Flushes do not give way to a congested disk, since commits would soon wait for them.
         let given =
             if backlog == Backlog::Logs { Duration::ZERO } else { self.congestion.left(now) };
-        self.background.lock().spend(slice, lag, now).max(given.mul_f64(1.0 - lag))
+        let given = given.mul_f64((1.0 - lag / LAG_GIVING_WAY).max(0.0));
+        self.background.lock().spend(slice, lag, now).max(given)
     }
 }
 
@@ -176,6 +181,23 @@ mod tests {
         assert!(governor.refuses() && !waits(true, 61 * SECOND) && waits(false, 61 * SECOND));
         governor.report(Backlog::Replay, Behind::default());
         assert!(!governor.refuses() && !waits(false, 62 * SECOND));
+    }
+
+    #[test]
+    fn a_checkpoint_on_a_disk_that_stays_congested_ends_in_time_and_without_a_burst() {
+        let (governor, deadline) = (Governor::new(1 << 30, 1, Duration::ZERO), 10 * SECOND);
+        governor.congestion.synced(SECOND / 1000, Duration::ZERO);
+        let (mut left, mut now, mut most) = (4096, Duration::ZERO, 0);
+        while left > 0 {
+            governor.note_batch(now);
+            governor.congestion.synced(SECOND / 100, now);
+            let lag = lag_to_finish(left, deadline.saturating_sub(now));
+            let requests = requests_at_once(lag).min(left);
+            let slice = Slice { began: now, requests, ..Slice::default() };
+            now += governor.rest(Backlog::Replay, lag, slice, now);
+            (left, most) = (left - requests, most.max(requests));
+        }
+        assert!(now < deadline + SECOND / 10 && most <= 4, "{now:?}, {most} at once");
     }
 
     #[test]
