@@ -123,10 +123,11 @@ fn torn_bytes_that_are_blank_only_in_the_cache_do_not_pass_for_padding() {
 
 #[test]
 fn a_part_that_could_not_be_copied_is_written_before_its_record() {
-    let is_second = |call: &Call| call.name().and_then(Name::shard) == Some(1);
-    for fault in [Fault::Fail, Fault::Short(5), Fault::Torn(5)] {
+    let faults = [Fault::Fail, Fault::Short(5), Fault::Torn(5)];
+    for (shard, fault) in (0..SHARDS).flat_map(|shard| faults.map(|fault| (shard, fault))) {
         let rig = busy();
-        let struck = strike_once(&rig.process, fault, is_second);
+        let is_target = move |call: &Call| call.name().and_then(Name::shard) == Some(shard);
+        let struck = strike_once(&rig.process, fault, is_target);
         rig.commit(marked("whole")).unwrap().unwrap();
         assert!(struck());
         assert_eq!(logs_with(&rig, "whole"), SHARDS as usize);
