@@ -13,5 +13,5 @@ pub(crate) use reader::history_segments;
 pub use reader::{Reader, Remains, batch_of};
 pub(crate) use segments::Segments;
 pub use segments::create_segments;
-pub(crate) use shard::{Appended, ShardLogs, ShardTail, Unsent};
+pub(crate) use shard::{Allowance, Appended, ShardLogs, ShardTail, Unsent};
 pub(crate) use writer::{OpenSegment, SYNC_LANES, Writer};

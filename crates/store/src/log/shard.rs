@@ -15,12 +15,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 pub(crate) use unsent::Unsent;
+pub(crate) use window::Allowance;
 
 use self::window::{Deferred, Recent, Window};
 use crate::disk::{Files, Handle, Mode};
 use crate::format::record::Placed;
 use crate::format::{Dir, Name};
-use crate::governor::Memory;
 use crate::prefetch::prefetch;
 use crate::{Result, Root, Seq, ShardId};
 
@@ -39,7 +39,7 @@ pub(crate) struct ShardLogs {
     dirty: Mutex<VecDeque<ShardId>>,
     /// Files that may have space booked past their ends, whether or not they are open.
     booked: Mutex<BTreeSet<(ShardId, Seq)>>,
-    memory: Memory,
+    allowance: Allowance,
 }
 
 #[derive(Default)]
@@ -107,7 +107,7 @@ impl ShardLog {
 }
 
 impl ShardLogs {
-    pub fn new(files: Arc<Files>, shards: u32, descriptors: usize, memory: Memory) -> Self {
+    pub fn new(files: Arc<Files>, shards: u32, descriptors: usize, allowance: Allowance) -> Self {
         let shards = (0..shards).map(|_| Slot::default()).collect();
         let (holders, census, cuts, dirty, booked) = Default::default();
         Self {
@@ -118,7 +118,7 @@ impl ShardLogs {
             cuts,
             dirty,
             booked,
-            memory,
+            allowance,
             most_handles: descriptors.max(1),
         }
     }

@@ -15,7 +15,7 @@ use crate::format::Name;
 use crate::format::record::Place;
 use crate::governor::Governor;
 use crate::layout::Layout;
-use crate::log::{Segments, ShardLogs, Writer};
+use crate::log::{Allowance, Segments, ShardLogs, Writer};
 use crate::maintenance::Maintenance;
 use crate::pipeline::{Pipeline, Role, State};
 use crate::reclaim::{Garbage, Reclaimer, Retained};
@@ -42,7 +42,7 @@ impl Opening {
             files.clone(),
             info.shards,
             descriptors.writers,
-            governor.memory.clone(),
+            Allowance::new(&env, governor.memory.clone()),
         );
         tail.resume_logs(&logs, &checkpointed);
         if !recovery.clean {

@@ -10,21 +10,39 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use super::{OpenLog, ShardLogs};
 use crate::catalog::LogFile;
 use crate::disk::{Handle, MappedWrite, Mapping, PAGE};
+use crate::env::{Clock, Env};
 use crate::format::entry::MOST_PADDING;
 use crate::format::record::Placed;
-use crate::governor::{Charge, Use};
+use crate::governor::{Charge, Memory, Use};
 use crate::{Result, Seq, ShardId};
 
 /// A log gets a window once it has had this many recent appends.
 const BUSY_APPENDS: u32 = 4;
 /// A window is at most this share of the log's recent bytes, since a sync writes its padding too.
-const RECENT_SHARE: u64 = 32;
+const RECENT_SHARE: u64 = 8;
 /// A window costs about as much as this many writes, so it must have room for more parts than that.
 const LEAST_PARTS: u64 = 4;
+
+/// Windows open at most this often, times the number of cores. Each is unmapped in the end, which
+/// interrupts every core and holds up their copies, whereas plain writes run side by side.
+const GAP_PER_CORE: Duration = Duration::from_micros(40);
+/// The openings of this long may come all at once.
+const BURST: Duration = Duration::from_millis(10);
+
+/// Limits the memory of windows, and how fast they open. A log that is refused one is written as usual.
+pub(crate) struct Allowance {
+    memory: Memory,
+    clock: Arc<dyn Clock>,
+    gap_micros: u64,
+    /// When the openings so far would be over, if each took a gap.
+    busy_until: AtomicU64,
+}
 
 /// The mapped end of a log file. The file is at least as long as the window.
 pub(super) struct Window {
@@ -46,6 +64,21 @@ pub(super) struct Deferred<'a> {
     pub window: Arc<Window>,
     pub placed: Placed,
     pub entries: &'a [u8],
+}
+
+impl Allowance {
+    pub fn new(env: &Env, memory: Memory) -> Self {
+        let gap_micros = GAP_PER_CORE.as_micros() as u64 * env.scheduler.cores() as u64;
+        Self { memory, clock: env.clock.clone(), gap_micros, busy_until: AtomicU64::new(0) }
+    }
+
+    fn take(&self, bytes: u64) -> Option<Charge> {
+        let now = self.clock.monotonic().as_micros() as u64;
+        let horizon = now + BURST.as_micros() as u64;
+        let book = |until: u64| (until <= horizon).then(|| until.max(now) + self.gap_micros);
+        self.busy_until.fetch_update(Ordering::Relaxed, Ordering::Relaxed, book).ok()?;
+        self.memory.try_charge(Use::Windows, bytes)
+    }
 }
 
 impl Recent {
@@ -91,7 +124,7 @@ impl ShardLogs {
     }
 
     fn map(&self, file: &Handle, range: Range<u64>) -> Option<Window> {
-        let _charge = self.memory.try_charge(Use::Windows, range.end - range.start)?;
+        let _charge = self.allowance.take(range.end - range.start)?;
         Some(Window { mapping: file.map(range.clone())?, range, _charge })
     }
 
