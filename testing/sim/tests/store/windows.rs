@@ -164,5 +164,17 @@ fn copied_parts_whose_write_back_failed_are_written_again() {
 fn windows_take_at_most_a_sixteenth_of_the_memory_budget() {
     let (memory, descriptors) = (64 << 20, Some(4096));
     let rig = busy_with(Options { memory, descriptors, ..roomy_options(1100, 1 << 20) });
+    for _ in 0..40 {
+        rig.world.run_for(Duration::from_millis(10));
+        rig.commit(put_in(0..1098)).unwrap().unwrap();
+    }
     assert_eq!(padded_logs(&rig) as u64, memory / 16 / PAGE);
+}
+
+#[test]
+fn windows_open_a_few_at_a_time() {
+    let descriptors = Some(4096);
+    let rig = Rig::opened(1, Options { descriptors, ..roomy_options(1000, 1 << 20) });
+    (0..4).for_each(|_| _ = rig.commit(put_in(0..998)).unwrap().unwrap());
+    assert!((1..500).contains(&padded_logs(&rig)), "{}", padded_logs(&rig));
 }
