@@ -7,7 +7,7 @@
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::format::Name;
-use shardroot_store::{Commit, Error, Result, Store};
+use shardroot_store::{Error, Result, Store};
 
 use super::Replica;
 use super::requests::{Progress, done_if};
@@ -25,10 +25,11 @@ impl Replica {
 
     /// Records in a lone `store` that `me` is to lead it, and `new` are to copy it. It blocks for
     /// a checkpoint, and commits go on.
+    ///
+    /// The copies need an image of all that the store made alone, and an image ends at the last
+    /// returned root. So if a crash has hidden a later one, they wait for the next commit.
     pub fn enrol(store: &Store, me: Member, new: &[Member]) -> Result<()> {
         let membership = Membership::sole(me).growing(new).map_err(Error::Invalid)?;
-        // An image ends at the last returned root, and a crash may have hidden later ones.
-        store.commit(Commit::new()).ok();
         store.mark_replicated(membership.encode())
     }
 

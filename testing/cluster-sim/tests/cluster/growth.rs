@@ -51,6 +51,7 @@ fn an_idle_store_grows_whether_it_is_empty_or_a_crash_hid_its_last_root() {
         }
         (0..3).for_each(|node| cluster.start(node));
         assert!(cluster.enrol());
+        cluster.commit_nothing();
         cluster.finish();
     }
 }
