@@ -3,9 +3,12 @@
 //!     cargo bench -p shardroot --bench cluster -- faults [SECONDS [SCENARIO...]]
 //!     cargo bench -p shardroot --bench cluster -- fleet NODES [tls]
 //!     cargo bench -p shardroot --bench cluster -- pinned --help
+//!     cargo bench -p shardroot --bench cluster -- growth [--fill SECONDS] [--client BINARY]
+//!     cargo bench -p shardroot --bench cluster -- upgrade OLD_BINARY
 
 mod faults;
 mod fleet;
+mod migrations;
 mod pinned;
 #[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../../tests/cli/fleet/rig.rs"]
@@ -37,6 +40,10 @@ enum Benchmark {
     },
     /// Three copies, each held to a few cores, with 1 ms added to every fsync
     Pinned(pinned::Args),
+    /// A lone node grows to three under the standard load
+    Growth(migrations::Growth),
+    /// Two busy partitions go from an earlier release to this one, in turn
+    Upgrade(migrations::Upgrade),
 }
 
 fn main() {
@@ -47,6 +54,8 @@ fn main() {
     match Benchmark::parse_from(args) {
         Benchmark::Faults { seconds, scenarios } => faults::run(seconds, &scenarios),
         Benchmark::Fleet { nodes, tls } => fleet::run(nodes, tls.is_some()),
+        Benchmark::Growth(args) => args.run(),
+        Benchmark::Upgrade(args) => args.run(),
         Benchmark::Pinned(args) => pinned::run(args),
     }
 }
