@@ -249,7 +249,9 @@ class Scenario:
 
     def handovers(self) -> None:
         for _ in range(10):
-            self.hand_over(self.by_role()[0])
+            leader = self.by_role()[0]
+            self.hand_over(leader)
+            self.rig.run("cluster", "drain", leader.addr, "--cancel", *self.rig.target())
             sleep(self.random.uniform(0.05, 0.3))
 
     def rolling_restart(self) -> None:

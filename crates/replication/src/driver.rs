@@ -95,6 +95,16 @@ pub enum Request {
     HandOver(Option<NodeId>),
     /// Asks the leader whether a node can be stopped, and moves leadership off it.
     Drain(NodeId),
+    /// Asks the leader whether a node can be stopped, and has it refuse every other reservation
+    /// until that node has restarted, or for ten minutes.
+    Reserve {
+        /// The node.
+        node: NodeId,
+        /// Tells a repeat of this request from another operator's.
+        token: u64,
+    },
+    /// Ends the reservation for a node, if there is one.
+    CancelReservation(NodeId),
     /// Has the leader swap a member for a new one. Done when that is recorded; the rest follows.
     Replace {
         /// The member that leaves.

@@ -65,6 +65,18 @@ pub(crate) struct Membership {
     /// The epoch that the last forced recovery started, or 0. It is encoded where the store reads it.
     #[serde(skip)]
     pub epoch: u64,
+    /// If there is one, it is encoded after the rest.
+    #[serde(skip)]
+    pub reservation: Option<Reservation>,
+}
+
+/// An operator's sole right to restart a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reservation {
+    pub node: NodeId,
+    pub token: u64,
+    /// The start of the node that is to end, if the leader knew it.
+    pub incarnation: Option<u64>,
 }
 
 impl Seat {
@@ -95,12 +107,17 @@ impl Membership {
     }
 
     pub fn encode(&self) -> Bytes {
-        note::join(self.epoch, postcard::to_stdvec(self).expect("a membership always serializes"))
+        let bytes = match self.reservation {
+            Some(reservation) => postcard::to_stdvec(&(self, reservation)),
+            None => postcard::to_stdvec(self),
+        };
+        note::join(self.epoch, bytes.expect("a membership always serializes"))
     }
 
     pub fn decode(note: &[u8]) -> Option<Self> {
         let (epoch, rest) = note::split(note);
-        let membership = Self { epoch, ..postcard::from_bytes(rest).ok()? };
+        let (membership, rest) = postcard::take_from_bytes(rest).ok()?;
+        let membership = Self { epoch, reservation: postcard::from_bytes(rest).ok(), ..membership };
         let sound = membership.seats.iter().any(|seat| seat.voter)
             && are_distinct(membership.seats.iter().map(Seat::id));
         sound.then_some(membership)

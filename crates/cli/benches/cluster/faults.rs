@@ -38,7 +38,11 @@ const SCENARIOS: [(&str, Scenario); 13] = [
     ("leader-paused", |rig, [leader, ..], _| paused(rig, leader, Load::standard(3))),
     ("leader-killed-at-peak", |rig, [leader, ..], _| killed(rig, leader, Load::peak(3))),
     ("leader-paused-at-peak", |rig, [leader, ..], _| paused(rig, leader, Load::peak(3))),
-    ("handover", |rig, [leader, ..], _| Load::standard(2).during(rig, |rig| drain(rig, leader))),
+    ("handover", |rig, [leader, ..], _| {
+        let figures = Load::standard(2).during(rig, |rig| drain(rig, leader));
+        rig.call(&["cluster", "drain", "--cancel", &rig.addr(leader)]).run().success();
+        figures
+    }),
     ("rolling-restart", |rig, roles, _| {
         until_healthy(rig, |rig| {
             for machine in roles {

@@ -12,7 +12,7 @@ use super::gear::Gearbox;
 use super::handover::{Handover, LAST_ANSWERS};
 use super::rounds::Waiter;
 use crate::NodeId;
-use crate::membership::{Health, Membership};
+use crate::membership::{Health, Membership, Reservation};
 use crate::message::{Answer, Verdict};
 
 pub(super) struct Leader {
@@ -37,6 +37,8 @@ pub(super) struct Leader {
     pub marks: [u64; 2],
     pub handover: Option<Handover>,
     pub gearbox: Gearbox,
+    /// The membership's reservation, and when this leader first saw it.
+    pub reserved: Option<(Reservation, Duration)>,
 }
 
 /// What a leader knows of one start of a follower.
@@ -82,6 +84,7 @@ impl Replica {
             marks: [first_index; 2],
             handover: None,
             gearbox: Gearbox::default(),
+            reserved: None,
         });
         // Raft would send to everyone at once. No follower gets entries before it counts.
         self.raft.msgs.clear();
@@ -227,7 +230,9 @@ impl Replica {
             return;
         }
         let position = self.position(self.membership_index).unwrap_or(self.last());
-        let Some(next) = self.membership.next(position, |id| self.health(id)) else { return };
+        let Some(next) = self.membership.next(position, |id| self.health(id)) else {
+            return self.end_reservation_if_due();
+        };
         if next.seat(self.me()).is_some_and(|seat| seat.voter) {
             self.propose_members(&next);
         } else if let Some(heir) = self.heir() {

@@ -17,6 +17,7 @@ mod memory_disk;
 mod reads;
 mod report;
 mod requests;
+mod reservation;
 mod rounds;
 mod stand_in;
 mod steps;

@@ -44,6 +44,10 @@ impl Replica {
                 Request::Create(members) => self.create(members, begun),
                 Request::HandOver(to) => self.pass_on(*to, pending.asked, begun),
                 Request::Drain(id) => self.drain(*id, pending.asked, pending.round, begun),
+                &Request::Reserve { node, token } => {
+                    self.reserve(node, token, pending.asked, pending.round)
+                }
+                Request::CancelReservation(node) => self.cancel_reservation(*node),
                 Request::Replace { old, new } => self.replace(*old, new),
                 Request::Grow(new) => self.grow(new),
                 Request::AbandonGrowth => self.abandon_growth(),
@@ -125,7 +129,7 @@ impl Replica {
         self.leader.as_ref().map(drop).ok_or_else(|| Refusal::NotLeader(self.leading_member()))
     }
 
-    fn must_be_member(&self, id: NodeId) -> Result<(), Refusal> {
+    pub(super) fn must_be_member(&self, id: NodeId) -> Result<(), Refusal> {
         let stranger = || Refusal::Invalid(format!("node {id} is not a member of this partition"));
         self.membership.seat(id).map(drop).ok_or_else(stranger)
     }
@@ -154,20 +158,24 @@ impl Replica {
         if !*begun {
             self.must_lead()?;
             self.must_be_member(id)?;
-            // A node that was stopped a moment ago still looks healthy.
-            let heard = |voter| self.has_confirmed(voter, round);
-            let mut others = self.membership.voters().filter(|&it| it != id);
-            if !(self.can_change_members() && self.can_spare(id) && others.all(heard)) {
-                let why = self.unhealthy(id);
-                return self
-                    .refuse_soon(asked, format!("commits would stop without node {id}: {why}"));
+            if let Some(why) = self.objection_to_stopping(id, round) {
+                return self.refuse_soon(asked, why);
             }
         }
         if id == self.me() { self.pass_on(None, asked, begun) } else { done_if(true) }
     }
 
+    /// Why `id` cannot be stopped, unless the other voters are healthy and have answered `round`.
+    pub(super) fn objection_to_stopping(&self, id: NodeId, round: u64) -> Option<String> {
+        // A node that was stopped a moment ago still looks healthy.
+        let heard = |voter| self.has_confirmed(voter, round);
+        let mut others = self.membership.voters().filter(|&it| it != id);
+        let is_safe = self.can_change_members() && self.can_spare(id) && others.all(heard);
+        (!is_safe).then(|| format!("commits would stop without node {id}: {}", self.unhealthy(id)))
+    }
+
     /// Refuses, once the members have had the time to show that they are healthy.
-    fn refuse_soon(&self, asked: Duration, why: String) -> Progress {
+    pub(super) fn refuse_soon(&self, asked: Duration, why: String) -> Progress {
         let waited = self.now >= asked + self.config.timing.election;
         if waited { Err(Refusal::Unsafe(why)) } else { done_if(false) }
     }

@@ -106,7 +106,12 @@ impl Cluster for Service {
     }
 
     async fn drain(&self, request: Request<pb::DrainRequest>) -> Answer {
-        self.request(replication::Request::Drain(request.get_ref().id)).await
+        let pb::DrainRequest { id, token, cancel } = request.into_inner();
+        if cancel {
+            return self.request(replication::Request::CancelReservation(id)).await;
+        }
+        self.request(replication::Request::Reserve { node: id, token }).await?;
+        self.request(replication::Request::Drain(id)).await
     }
 
     async fn replace(&self, request: Request<pb::ReplaceRequest>) -> Answer {

@@ -6,10 +6,13 @@ use super::{Blow, Storm};
 use crate::Cluster;
 
 /// What an operator does meanwhile.
-pub(super) const BLOWS: [(&str, Blow); 4] = [
+pub(super) const BLOWS: [(&str, Blow); 5] = [
     ("growths asked for", Storm::grow),
     ("growths asked for", Storm::grow),
     ("growths on a failing disk", Storm::grow_on_a_failing_disk),
+    ("reservations asked for", |storm, node| {
+        storm.tell_leader(Request::Reserve { node: node as u64 + 1, token: 0 });
+    }),
     ("growths given up", |storm, _| storm.tell_leader(Request::AbandonGrowth)),
 ];
 
@@ -42,6 +45,10 @@ impl Storm {
 
     /// Asks again until the partition has its members, as an operator would.
     pub(super) fn finish_growth(&mut self) {
+        // A lone store's first checkpoint after a spell of errors may still meet one of them.
+        let has_begun =
+            (0..2).any(|_| self.cluster.nodes[0].lone.is_none() || self.cluster.enrol());
+        assert!(has_begun, "a lone store on a sound disk cannot be enrolled");
         while self.cluster.nodes[0].is_sole {
             self.grow(0);
             self.cluster.wait_for("a growth to end, or be given up", |cluster: &Cluster| {

@@ -8,6 +8,7 @@ mod healing;
 mod operations;
 mod pace;
 mod races;
+mod reservations;
 mod rollbacks;
 mod storms;
 

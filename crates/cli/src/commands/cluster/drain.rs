@@ -6,11 +6,14 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use shardroot_wire::pb::DrainRequest;
 
+use crate::admin::create;
 use crate::admin::fleet::{self, ACTING, Patience, Report, Seeds};
 use crate::args::Span;
 use crate::output::Output;
 
 #[derive(clap::Args)]
+#[command(after_help = "\
+Every other drain in the partition is refused until this node has restarted, or for ten minutes.")]
 pub struct Args {
     /// The node that is to be stopped
     #[arg(value_name = "HOST:PORT")]
@@ -18,14 +21,18 @@ pub struct Args {
     /// While stopping it is unsafe, keep trying for this long. For rolling restarts
     #[arg(long, value_name = "DURATION")]
     wait: Option<Span>,
+    /// The node will not be restarted after all: let others be drained
+    #[arg(long)]
+    cancel: bool,
     #[command(flatten)]
     seeds: Seeds,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let partition = crate::runtime::block_on(drain(&args))?;
-    let result = json!({"node": args.node, "partition": partition, "drained": true});
-    out.line_as(&result, || format!("{} can be stopped now", args.node))
+    let result = json!({"node": args.node, "partition": partition, "drained": !args.cancel});
+    let state = if args.cancel { "is not drained" } else { "can be stopped now" };
+    out.line_as(&result, || format!("{} {state}", args.node))
 }
 
 async fn drain(args: &Args) -> Result<u32> {
@@ -37,7 +44,7 @@ async fn drain(args: &Args) -> Result<u32> {
         host.addr,
         placement.partition
     );
-    let request = DrainRequest { id: host.id };
+    let request = DrainRequest { id: host.id, token: create::draw(), cancel: args.cancel };
     let ask = async |reports: &[Report]| {
         let Some((leader, _)) = fleet::leader(reports) else {
             return Ok(Err("it has no leader, so stopping a node is unsafe".to_owned()));

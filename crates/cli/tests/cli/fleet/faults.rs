@@ -179,6 +179,19 @@ fn no_commit_fails_during_a_rolling_restart() {
     rig.check(traffic);
 }
 
+#[test]
+fn of_operators_who_drain_at_once_one_may_restart() {
+    let rig = Rig::three(&[]);
+    let drain = |machine| rig.call(&["cluster", "drain", &rig.addr(machine)]);
+    let machines = [0, 0, 1, 2];
+    let won = machines.map(|machine| drain(machine).spawn()).map(|mut it| it.wait().success());
+    assert_eq!(won.iter().filter(|&&won| won).count(), 1, "{won:?}");
+    let winner = machines[won.iter().position(|&won| won).unwrap()];
+    drain((winner + 1) % 3).run().fails_with("has been drained");
+    drain(winner).args(["--cancel"]).run().success();
+    drain((winner + 1) % 3).run().success();
+}
+
 /// Flips a byte of one of a node's files whose path has `words`.
 pub fn damage(rig: &Rig, machine: usize, folder: &str, words: &str) -> PathBuf {
     let files = fs::read_dir(rig.path(machine).join(folder)).unwrap();

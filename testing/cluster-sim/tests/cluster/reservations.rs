@@ -1,0 +1,49 @@
+//! Two operators cannot restart one partition's nodes at once.
+
+use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_replication::{Refusal, Request};
+
+use crate::{id, loaded};
+
+fn reserve(cluster: &mut Cluster, node: usize, token: u64) -> Result<(), Refusal> {
+    let leader = cluster.await_health();
+    cluster.request(leader, Request::Reserve { node: id(node), token })
+}
+
+fn assert_held_by(cluster: &mut Cluster, holder: usize) {
+    for node in 0..3 {
+        let why = reserve(cluster, node, 99).unwrap_err().to_string();
+        assert!(why.contains(&format!("node {} ({holder}) has been drained", id(holder))), "{why}");
+    }
+}
+
+#[test]
+fn a_reservation_outlives_its_leader_and_ends_when_its_node_is_back() {
+    let (mut cluster, [leader, other, _]) = loaded(1);
+    assert_eq!(reserve(&mut cluster, leader, 1), Ok(()));
+    assert_eq!(cluster.request(leader, Request::Drain(id(leader))), Ok(()));
+    assert_held_by(&mut cluster, leader);
+    assert_eq!(reserve(&mut cluster, leader, 1), Ok(()));
+    for node in [other, leader] {
+        assert_held_by(&mut cluster, leader);
+        cluster.stop(node);
+        cluster.start(node);
+    }
+    assert_eq!(reserve(&mut cluster, other, 2), Ok(()));
+    cluster.finish();
+}
+
+#[test]
+fn a_reservation_can_be_cancelled_and_runs_out() {
+    let mut cluster = Cluster::created(2);
+    assert_eq!(reserve(&mut cluster, 1, 1), Ok(()));
+    let leader = cluster.await_health();
+    assert_eq!(cluster.request(leader, Request::CancelReservation(id(2))), Ok(()));
+    assert_held_by(&mut cluster, 1);
+    assert_eq!(cluster.request(leader, Request::CancelReservation(id(1))), Ok(()));
+    assert_eq!(reserve(&mut cluster, 2, 2), Ok(()));
+    cluster.run_for(ms(590_000));
+    assert_held_by(&mut cluster, 2);
+    cluster.run_for(ms(10_000));
+    assert_eq!(reserve(&mut cluster, 0, 3), Ok(()));
+}
