@@ -53,7 +53,7 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// How long a request may take, over all of its retries.
     pub timeout: Duration,
-    /// Spreads reads over the followers, and the leader if they are busy. They stay linearizable.
+    /// Spreads reads over the followers, and the leader if both are slow. They stay linearizable.
     /// A read that one replica is slow to answer goes to a second as well.
     pub follower_reads: bool,
     /// How many bytes of unanswered commits to hold for a partition, and separately of reads.

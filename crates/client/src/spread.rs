@@ -1,8 +1,8 @@
 //! Which replica a read goes to, when any may answer.
 //!
 //! Each shard has its usual follower, so that two caches hold different halves of the data, and the
-//! leader is left to commit. One that is slow, or has a backlog, loses its shards to the others for
-//! as long as that lasts.
+//! leader is left to commit. One that is slow, or has a backlog, loses its shards to the other for as
+//! long as that lasts. The leader helps only while both are slow.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -55,9 +55,16 @@ impl Spread {
             }
             _ => [0, 1, 2].map(|step| (shard as usize + step) % REPLICAS),
         };
-        let quick = choices.into_iter().filter(is_quick);
-        let least = quick.clone().map(|at| backlogs[at]).min().unwrap_or(0);
-        let chosen = quick.into_iter().find(|&at| backlogs[at] <= 2 * least + BACKLOG_SLACK);
+        // A backlog alone does not bring the leader in: a long round trip makes one too.
+        let followers = choices.into_iter().filter(|&at| at != leader);
+        let best = followers.min_by_key(|&at| waits[at]).expect("there are followers");
+        let is_open = |&at: &usize| match at == leader {
+            true => Duration::from_micros(waits[best]) > slow_beside(quickest),
+            false => at == best || is_quick(&at),
+        };
+        let open = choices.into_iter().filter(is_open);
+        let least = open.clone().map(|at| backlogs[at]).min().unwrap_or(0);
+        let chosen = open.into_iter().find(|&at| backlogs[at] <= 2 * least + BACKLOG_SLACK);
         (chosen.unwrap_or(choices[0]), count.is_multiple_of(TIME_EVERY))
     }
 
@@ -125,10 +132,14 @@ mod tests {
     }
 
     #[test]
-    fn the_leader_takes_what_both_followers_have_no_room_for() {
+    fn the_leader_takes_a_backlog_only_while_both_followers_are_slow() {
         let (spread, full) = (Spread::default(), 2 * BACKLOG_SLACK);
         let choose = |backlogs| spread.choose(0, 1, backlogs).0;
-        assert_eq!([[0; 3], [0, 0, full], [full, 0, full]].map(choose), [2, 0, 1]);
+        let backlogs = [[0; 3], [0, 0, full], [full, 0, full]];
+        assert_eq!(backlogs.map(choose), [2, 0, 2]);
+        spread.note(0, Duration::from_millis(200));
+        spread.note(2, Duration::from_millis(100));
+        assert_eq!(backlogs.map(choose), [2, 1, 1]);
     }
 
     #[test]

@@ -220,7 +220,7 @@ async fn reads_spread_over_followers_only_on_request() {
     })
     .await;
     try_join_all(Vec::from_iter((0..1000).map(|_| get()))).await.unwrap();
-    assert!(barriers().iter().all(|&count| count > 0));
+    assert!(barriers()[1..].iter().all(|&count| count > 0));
 
     trio.proxy(2).set(Flow::Frozen);
     trio.members[1].0.standing.lock().role = Role::Recovering;
