@@ -18,6 +18,7 @@ const HEADER_FIELD: u32 = 1;
 const QUERIES_FIELD: u32 = 2;
 
 /// Some of a [`pb::ReadBatch`]'s queries, still encoded.
+#[derive(Clone)]
 pub struct EncodedQueries {
     /// Whole fields of the batch.
     fields: Bytes,
@@ -52,6 +53,14 @@ impl EncodedQueries {
     /// How many queries it began with.
     pub fn count(&self) -> usize {
         self.count
+    }
+
+    /// Whether they take at most `bytes`, and ask for no scan.
+    pub fn are_gets_within(&self, bytes: usize) -> bool {
+        let (mut rest, mut query) = (self.clone(), pb::Query::default());
+        let is_get = |read: &pb::Read| matches!(read.kind, Some(pb::read::Kind::Get(_)));
+        let next = || rest.next_into(&mut query).ok()?.then(|| query.reads.iter().all(is_get));
+        self.fields.len() <= bytes && std::iter::from_fn(next).all(|are_gets| are_gets)
     }
 
     /// Decodes the next query over `query`, whose allocation is used again. False at the end.
@@ -214,6 +223,11 @@ mod tests {
         let mut groups = Vec::new();
         assert_eq!(split_read_batch(&batch, 4, &mut groups).unwrap(), header);
         assert!(groups.iter().map(EncodedQueries::count).eq([4, 4, 2]));
+        assert!(!groups[0].are_gets_within(1000));
+        let mut pairs = Vec::new();
+        split_read_batch(&batch, 2, &mut pairs).unwrap();
+        assert!(pairs[0].are_gets_within(100) && !pairs[0].are_gets_within(10));
+
         let (mut query, mut decoded) = (pb::Query::default(), Vec::new());
         for group in &mut groups {
             while group.next_into(&mut query).unwrap() {

@@ -11,6 +11,7 @@ mod read_stream;
 mod read_threads;
 mod reads;
 mod relay;
+mod replies;
 mod rpc;
 mod status;
 

@@ -1,8 +1,6 @@
-//! A stream of reads. The network's thread only gathers its queries and waits for their barrier.
-//! The read threads decode and answer them in batches, and those that need the disk step aside.
+//! A stream of reads. The network's thread gathers its queries and waits for their barrier. Unless
+//! they are a few gets, the read threads then answer them. Those that need the disk step aside.
 
-use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,10 +8,7 @@ use futures_util::future::{join, try_join_all};
 use futures_util::{FutureExt, TryStreamExt};
 use shardroot_store::{Bytes, Read, Reads, Scan, Seq, Store};
 use shardroot_wire::pb;
-use shardroot_wire::read_stream::{
-    EncodedQueries, put_failure, put_response, response_len, split_read_batch, start_reply,
-};
-use tokio::sync::Semaphore;
+use shardroot_wire::read_stream::{EncodedQueries, split_read_batch};
 use tokio::task::coop::consume_budget;
 use tokio::time::sleep;
 use tokio_stream::wrappers::ReceiverStream;
@@ -21,22 +16,18 @@ use tonic::Status;
 
 use super::Service;
 use super::reads::parse;
-use crate::net::outflow::{Allowance, Room, SMALL_ANSWER, holding};
-use crate::net::{Framed, Requests};
+use super::replies::{Outlet, REPLY_OVERHEAD, Replies, size_of_reply};
+use crate::net::Requests;
+use crate::net::outflow::SMALL_ANSWER;
 
-/// The most of one stream's reads that may wait for the disk at once.
-const COLD_PER_STREAM: usize = 32;
-/// The bytes that those and the ones in line behind them may take. Only beyond this does a slow
-/// disk hold up the stream's other reads.
-const COLD_BACKLOG: usize = 4 << 20;
-/// About what a query in that line takes, besides its reads.
+/// About what a query that waits for the disk takes, besides its reads.
 const COLD_OVERHEAD: usize = 2 << 10;
 /// The size at which a stream stops gathering queries for one barrier.
 const BATCH_BYTES: usize = 64 << 10;
 /// Another thread is worth waking for this many queries.
 const SHARE_QUERIES: usize = 64;
-/// The bytes of answers that one stream's caller may leave unread, or one larger answer.
-const UNREAD_PER_STREAM: usize = 8 << 20;
+/// One message of gets up to this size, about four of them, is less work than a change of thread.
+const QUICK_BYTES: usize = 256;
 /// About what a reply to a get takes.
 const USUAL_REPLY: usize = 512;
 
@@ -53,27 +44,11 @@ struct Progress {
     is_busy: bool,
 }
 
-/// Where a stream's replies go, and what those on their way may hold.
-struct Outlet {
-    sender: super::Sender<Bytes>,
-    unread: Allowance,
-    backlog: Allowance,
-    cold_turns: Semaphore,
-}
-
 /// Queries that `store` may answer: it shows all that was saved before they came.
 struct Cleared {
     store: Store,
     groups: Vec<EncodedQueries>,
     since: Instant,
-}
-
-/// Replies to queries of one barrier, on their way into one message.
-struct Replies {
-    message: Framed,
-    /// Where the response to each lone scan lies in it. All the queries came before the barrier, so
-    /// it answers any other that asks the same, as the readers of a busy conversation do.
-    scans: HashMap<Scan, Range<usize>>,
 }
 
 impl Service {
@@ -96,11 +71,9 @@ impl Service {
             let is_busy = progress.insert(self.progress(&cleared.store, progress)).is_busy;
             // A barrier is a wait for other nodes, so the next one starts meanwhile.
             let answered;
-            (answered, next) = join(
-                self.answer_in_shares(cleared, outlet),
-                self.next_batch(&mut batches, is_busy),
-            )
-            .await;
+            (answered, next) =
+                join(self.answer_batch(cleared, outlet), self.next_batch(&mut batches, is_busy))
+                    .await;
             answered?;
         }
         Ok(())
@@ -145,10 +118,25 @@ impl Service {
         Ok(Some(Cleared { store: self.for_reads(&header).await?, groups, since }))
     }
 
+    async fn answer_batch(
+        self: &Arc<Self>,
+        Cleared { store, groups, since }: Cleared,
+        outlet: &Arc<Outlet>,
+    ) -> Result<(), Status> {
+        if matches!(&groups[..], [few] if few.are_gets_within(QUICK_BYTES)) {
+            self.answer_share(&store, groups, outlet).await?;
+        } else {
+            self.answer_in_shares(&store, groups, outlet).await?;
+        }
+        self.metrics.read_seconds.observe(since.elapsed().as_secs_f64());
+        Ok(())
+    }
+
     /// Spreads a long batch over the read threads, so that one stream is not held to one core.
     async fn answer_in_shares(
         self: &Arc<Self>,
-        Cleared { store, groups, since }: Cleared,
+        store: &Store,
+        groups: Vec<EncodedQueries>,
         outlet: &Arc<Outlet>,
     ) -> Result<(), Status> {
         let count: usize = groups.iter().map(EncodedQueries::count).sum();
@@ -164,9 +152,7 @@ impl Service {
             let answering = async move { service.answer_share(&store, share, &outlet).await };
             shares.push(self.read_threads.run(answering));
         }
-        try_join_all(shares).await?;
-        self.metrics.read_seconds.observe(since.elapsed().as_secs_f64());
-        Ok(())
+        try_join_all(shares).await.map(drop)
     }
 
     async fn answer_share(
@@ -264,14 +250,6 @@ impl Service {
     }
 }
 
-/// The most that a reply adds to its response: a tag and two lengths, each with its key.
-const REPLY_OVERHEAD: usize = 33;
-
-/// The size of a reply's response. A failure has none.
-fn size_of_reply(answer: &Result<Reads, Status>) -> usize {
-    answer.as_ref().map_or(0, response_len)
-}
-
 /// `reads` with keys of their own, which do not keep a whole message in memory; and their size.
 fn detach(mut reads: Vec<Read>) -> (Arc<[Read]>, usize) {
     let mut bytes = size_of_val(&reads[..]);
@@ -286,52 +264,4 @@ fn detach(mut reads: Vec<Read>) -> (Arc<[Read]>, usize) {
         }
     }
     (reads.into(), bytes)
-}
-
-impl Replies {
-    fn new(capacity: usize) -> Self {
-        Self { message: Framed::with_capacity(capacity), scans: HashMap::new() }
-    }
-
-    /// Adds the `answer` to `reads`, whose [`size_of_reply`] is `len`.
-    fn add(&mut self, tag: u64, reads: &[Read], answer: Result<Reads, Status>, len: usize) {
-        let out = self.message.buffer();
-        let answer = match answer {
-            Ok(answer) => answer,
-            Err(status) => return put_failure(out, tag, status),
-        };
-        start_reply(out, tag, len);
-        put_response(out, &answer);
-        if let [Read::Scan(scan)] = reads {
-            self.scans.insert(scan.clone(), out.len() - len..out.len());
-        }
-    }
-
-    /// Answers `reads` with a copy of an earlier response, if there is one.
-    fn repeat(&mut self, tag: u64, reads: &[Read]) -> bool {
-        let [Read::Scan(scan)] = reads else { return false };
-        let Some(response) = self.scans.get(scan) else { return false };
-        start_reply(self.message.buffer(), tag, response.len());
-        self.message.buffer().extend_from_within(response.clone());
-        true
-    }
-}
-
-impl Outlet {
-    fn new(sender: super::Sender<Bytes>) -> Self {
-        let (unread, backlog) = (Allowance::new(UNREAD_PER_STREAM), Allowance::new(COLD_BACKLOG));
-        Self { sender, unread, backlog, cold_turns: Semaphore::new(COLD_PER_STREAM) }
-    }
-
-    async fn send_small(&self, store: &Store, mut replies: Replies) {
-        if replies.message.len() > 0 {
-            let room = self.unread.take_small(store.memory(), replies.message.buffer().capacity());
-            self.send(replies, room.await).await;
-        }
-    }
-
-    /// Sends `replies` as one message, which holds `room` until the caller has it.
-    async fn send(&self, replies: Replies, room: Room) {
-        self.sender.send(Ok(holding(replies.message.finish(), room))).await.ok();
-    }
 }
