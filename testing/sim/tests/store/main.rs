@@ -7,6 +7,7 @@ mod crashes;
 mod damage;
 mod decoders;
 mod failure_kinds;
+mod forwarding;
 mod full_disk;
 mod identities;
 mod model;
