@@ -73,7 +73,8 @@ followers, as it did with each that waits for the disk.
 A client kept 16 messages in flight. With 4, and no sharing of batches among cores, a 2-core leader switched 26,000 times a second
 and not 34,000, and the median rose by 1.3 ms. It keeps 8.
 
-SHARING
+Sharing a batch among cores: a core for each 48 parts dated from when a part cost 7 µs, and it now costs about 1. A core for each 128
+took the library at 150,000/s on ten cores from 23.6 to 18.8 µs, for 0.2 ms more on the median, in single runs on a memory file system.
 
 ## A slow follower's memory
 

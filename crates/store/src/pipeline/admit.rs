@@ -30,7 +30,7 @@ pub(crate) struct Lane {
 }
 
 /// Takes the outcomes of [forwarded](crate::Stream::forward) commits. It is called on the store's
-/// threads, so it must be quick.
+/// threads, or on the one that drives a replica, so it must be quick and must not panic.
 pub trait Recipient: Send + Sync {
     /// The outcome of the commit that was forwarded with `tag`.
     fn take(&self, tag: u64, outcome: Outcome);
