@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use super::Service;
+use super::read_threads::starting_threads;
 use super::relay::{Copy, is_damage};
 
 /// The most reads that may wait for the disk at once, each holding little memory. With what the
@@ -122,7 +123,8 @@ impl ColdThreads {
         let Ok(thread) = timeout(PATIENCE, permits.clone().acquire_owned()).await else {
             return Err(Status::resource_exhausted("overloaded: the disk is behind on reads"));
         };
-        let done = self.runtime.spawn_blocking(move || (read(), thread).0).await;
+        let done =
+            starting_threads(|| self.runtime.spawn_blocking(move || (read(), thread).0)).await;
         done.map_err(|error| Status::internal(error.to_string()))?.map_err(status_of)
     }
 }
