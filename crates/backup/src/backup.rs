@@ -17,6 +17,8 @@ use crate::{Error, Place, Result, Work, history};
 const PATIENCE: u32 = 3;
 /// How long a backup that has lost its pin waits for a node that is restarting or cut off.
 const STALE_WAIT: Duration = Duration::from_secs(60);
+/// How far an observer that is not stale may be behind, in microseconds.
+pub(crate) const OBSERVER_LAG: u64 = 1_000_000;
 
 /// What a backup copies.
 #[derive(Clone, Copy, Debug, Default)]
@@ -191,8 +193,7 @@ fn current_at(snapshot: &Snapshot) -> Result<u64> {
     let now = snapshot.env().clock.wall_micros();
     let status = Observer::open_in(snapshot.env().clone(), Default::default())?.poll()?;
     let is_current = status.stale.is_none() && status.head == snapshot.head();
-    // An observer may lag by a second.
-    Ok(if is_current { now.saturating_sub(1_000_000) } else { 0 })
+    Ok(if is_current { now.saturating_sub(OBSERVER_LAG) } else { 0 })
 }
 
 impl Made {
@@ -202,7 +203,7 @@ impl Made {
     }
 }
 
-fn newest_readable(place: &Place, numbers: &Numbers) -> Result<Option<Record>> {
+pub(crate) fn newest_readable(place: &Place, numbers: &Numbers) -> Result<Option<Record>> {
     let mut records = numbers.kept.iter().rev().map(|&number| Record::read(place, number));
     records.find_map(|record| unless_damaged(record).transpose()).transpose()
 }

@@ -9,6 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
+use shardroot_store::Info;
 use shardroot_store::disk::Files;
 use shardroot_store::format::Label;
 use shardroot_store::image::Image;
@@ -81,11 +82,7 @@ pub fn continued(
     take_over: bool,
 ) -> Result<Option<u64>> {
     let (info, head) = (snapshot.info(), snapshot.head());
-    if last.info.id != info.id {
-        return Err(Error::Invalid(format!(
-            "{place} holds the backups of another store: give each store a place of its own"
-        )));
-    }
+    check_store(place, last, info)?;
     let same_epoch = last.info == info;
     let diverged = || -> Result<bool> {
         Ok(match image {
@@ -105,10 +102,30 @@ pub fn continued(
     let continues = same_epoch && break_in_history.is_none();
     let objection = break_in_history.or(owner.objection(info.epoch, last).map(String::from));
     match objection {
-        Some(why) if !take_over => Err(Error::Invalid(format!(
-            "{place} {why}: back up a current replica of the original, or use another place. If \
-             this directory is the one that restores should give from now on, add --take-over once"
-        ))),
+        Some(why) if !take_over => Err(refusal(place, &why)),
         _ => Ok(continues.then_some(last.line)),
     }
+}
+
+/// Refuses an `owner` that could not add a backup after `last`, however far it caught up.
+pub fn admit(place: &Place, last: &Record, info: Info, owner: &Owner) -> Result<()> {
+    check_store(place, last, info)?;
+    owner.objection(info.epoch, last).map_or(Ok(()), |why| Err(refusal(place, why)))
+}
+
+fn check_store(place: &Place, last: &Record, info: Info) -> Result<()> {
+    if last.info.id != info.id {
+        return Err(Error::Invalid(format!(
+            "{place} holds the backups of another store: give each store a place of its own"
+        )));
+    }
+    Ok(())
+}
+
+fn refusal(place: &Place, why: &str) -> Error {
+    Error::Invalid(format!(
+        "{place} {why}: back up a current replica of the original, or use another place. If \
+         this directory is the one that restores should give from now on, run `backup` with \
+         --take-over once"
+    ))
 }

@@ -2,9 +2,10 @@
 
 use std::time::SystemTime;
 
+use crate::backup::OBSERVER_LAG;
 use crate::pack::Stock;
 use crate::record::{self, Numbers, Record};
-use crate::{Error, Place, Result, Target};
+use crate::{Error, Lease, Place, Result, Target};
 
 impl Target {
     /// A root that the store had reached at `time`. It is never too late, and too early by about a
@@ -38,7 +39,19 @@ impl Target {
             }
             before = Some(record);
         }
-        let Some((after, seq)) = after else { return Err(uncovered(before.as_ref(), None)) };
+        let Some((after, seq)) = after else {
+            // An idle store makes no backups, but a node's schedule notes that the last still holds.
+            let covered = Lease::read(place)?.1.and_then(|lease| lease.covered);
+            let held = |last: &&Record| {
+                covered.is_some_and(|it| {
+                    (it.info, it.head) == (last.info, last.head)
+                        && (time + OBSERVER_LAG..=now).contains(&it.until)
+                })
+            };
+            let last =
+                before.as_ref().filter(held).ok_or_else(|| uncovered(before.as_ref(), None))?;
+            return Ok(Self::of(last, last.head.seq, newest));
+        };
         match before {
             Some(before) if !after.continues(&before) => {
                 Err(uncovered(Some(&before), Some(&after)))

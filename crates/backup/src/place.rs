@@ -4,6 +4,7 @@ use std::error::Error as StdError;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -42,15 +43,22 @@ pub struct Place {
     objects: Arc<dyn ObjectStore>,
     folder: Option<Folder>,
     runtime: Runtime,
+    halted: AtomicBool,
 }
 
 impl Place {
     /// Opens a folder that exists, or `s3://BUCKET/PREFIX`. The endpoint, region and credentials
     /// come from the usual `AWS_*` variables.
     pub fn open(text: &str) -> Result<Self> {
+        Self::check_spelling(text)?;
+        text.strip_prefix("s3://").map_or_else(|| Self::folder(text), |it| Self::bucket(text, it))
+    }
+
+    /// Checks that `text` could name a place, without looking for it.
+    pub fn check_spelling(text: &str) -> Result<()> {
         match text.strip_prefix("s3://") {
-            Some(path) if path.starts_with(|first| first != '/') => Self::bucket(text, path),
-            None if !is_url(text) => Self::folder(text),
+            Some(path) if path.starts_with(|first| first != '/') => Ok(()),
+            None if !is_url(text) && !text.is_empty() => Ok(()),
             _ => Err(Error::Invalid(format!(
                 "cannot keep backups at {text}: give a folder's path or s3://BUCKET/PREFIX"
             ))),
@@ -65,20 +73,41 @@ impl Place {
         Self::open(text)
     }
 
+    /// Opens a partition's place under `all`, which is its cluster's. `None` if it has no folder.
+    pub fn of_partition(all: &str, partition: u32) -> Result<Option<Self>> {
+        let text = partition_name(all, partition)?;
+        let exists = is_url(&text) || Path::new(&text).try_exists().map_err(failure(&text))?;
+        exists.then(|| Self::open(&text)).transpose()
+    }
+
+    /// As [`of_partition`](Self::of_partition), but a missing folder is made.
+    pub fn create_for_partition(all: &str, partition: u32) -> Result<Self> {
+        let made = || Self::create(&partition_name(all, partition)?);
+        Self::of_partition(all, partition)?.map_or_else(made, Ok)
+    }
+
+    /// Makes a backup that is running here fail at its next write.
+    pub fn halt(&self) {
+        self.halted.store(true, Ordering::Relaxed);
+    }
+
+    fn check_not_halted(&self) -> Result<()> {
+        match self.halted.load(Ordering::Relaxed) {
+            true => Err(Error::Invalid(format!("the backup to {self} was halted"))),
+            false => Ok(()),
+        }
+    }
+
     /// Keeps backups in any object store that has atomic, durable puts and can refuse to overwrite.
     pub fn with(name: impl Into<String>, objects: Arc<dyn ObjectStore>) -> Result<Self> {
         let name = name.into();
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(2).enable_all().build().map_err(failure(&name))?;
-        Ok(Self { name, objects, folder: None, runtime })
+        Ok(Self { name, objects, folder: None, runtime, halted: AtomicBool::new(false) })
     }
 
     fn folder(path: &str) -> Result<Self> {
-        if !Path::new(path).is_dir() {
-            return Err(Error::Invalid(format!(
-                "no folder at {path}: check the path and that its volume is mounted"
-            )));
-        }
+        expect_folder(path)?;
         let objects = LocalFileSystem::new_with_prefix(path).map_err(failure(path))?;
         // By default object_store syncs nothing.
         let place = Self::with(path, Arc::new(objects.with_fsync(true)))?;
@@ -137,6 +166,7 @@ impl Place {
     /// Writes a pack of the backup of `snapshot`, in one step. It is durable after
     /// [`sync_packs`](Self::sync_packs).
     pub(crate) fn put_pack(&self, object: &str, bytes: Bytes, snapshot: &Snapshot) -> Result<()> {
+        self.check_not_halted()?;
         let Some(folder) = &self.folder else { return self.put(object, bytes) };
         folder.put(object, &bytes, snapshot).map_err(failure(&format!("{self}/{object}")))
     }
@@ -154,6 +184,7 @@ impl Place {
 
     /// As [`put`](Self::put), but false if the name holds other bytes already.
     pub(crate) fn put_new(&self, object: &str, bytes: Bytes) -> Result<bool> {
+        self.check_not_halted()?;
         let (path, payload) = (object.into(), bytes.clone().into());
         match self.runtime.block_on(self.objects.put_opts(&path, payload, PutMode::Create.into())) {
             Ok(_) => Ok(true),
@@ -196,6 +227,20 @@ impl Place {
     fn write_failure(&self, object: &str) -> impl FnOnce(object_store::Error) -> Error {
         move |error| failure(&format!("{}/{object}", self.name))(error)
     }
+}
+
+/// The folder `all` must exist, so that a volume that is not mounted never looks like an empty one.
+fn partition_name(all: &str, partition: u32) -> Result<String> {
+    Place::check_spelling(all)?;
+    if !is_url(all) {
+        expect_folder(all)?;
+    }
+    Ok(format!("{}/partition-{partition}", all.trim_end_matches('/')))
+}
+
+fn expect_folder(path: &str) -> Result<()> {
+    let why = || format!("no folder at {path}: check the path and that its volume is mounted");
+    Path::new(path).is_dir().then_some(()).ok_or_else(|| Error::Invalid(why()))
 }
 
 /// With a slash too few, a bucket's name must not become a folder on the store's own disk.

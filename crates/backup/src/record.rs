@@ -248,6 +248,6 @@ pub fn store_index(packer: &Packer, blobs: &[Stored]) -> Result<Vec<Chunk>> {
     pages.map(|page| packer.add(Class::Recent, &serialized(page))).collect()
 }
 
-fn serialized(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+pub fn serialized(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     postcard::to_stdvec(value).expect("these types always serialize")
 }

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rayon::prelude::*;
 use shardroot_store::env::Env;
+use shardroot_store::format::Label;
 use shardroot_store::image::{self, Image, Piece, Staging};
 use shardroot_store::{Head, Info, Options, Seq, Store};
 
@@ -36,6 +38,37 @@ pub struct Restored {
     pub partition: Option<u32>,
     /// A later backup that is running or was interrupted, and so could not be used.
     pub incomplete: Option<u64>,
+}
+
+/// What a restore would give.
+#[derive(Clone, Copy, Debug)]
+pub struct Found {
+    /// The root.
+    pub head: Head,
+    /// The store that it is of.
+    pub info: Info,
+    /// The backup that covers it.
+    pub backup: u64,
+    /// When that was made.
+    pub made: SystemTime,
+    /// The partition that it was of, if it names one.
+    pub label: Option<Label>,
+}
+
+impl Target {
+    /// Finds the root, and checks that its packs are there. `None` if `place` has no backup at all.
+    pub fn find(self, place: &Place) -> Result<Option<Found>> {
+        let numbers = Numbers::list(place)?;
+        if numbers.kept.is_empty() {
+            return Ok(None);
+        }
+        let stock = Stock::list(place)?;
+        let Route { head, covering, base, .. } = Route::find(place, &numbers, &stock, self)?;
+        base.iter().try_for_each(|base| stock.meets(&base.needs))?;
+        let made = UNIX_EPOCH + Duration::from_micros(covering.time);
+        let (info, backup, label) = (covering.info, covering.number, covering.label());
+        Ok(Some(Found { head, info, backup, made, label }))
+    }
 }
 
 /// The way to a root: an image, and the history after it.

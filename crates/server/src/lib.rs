@@ -19,6 +19,7 @@
 //! # Ok::<_, Box<dyn std::error::Error>>(())
 //! ```
 
+mod backups;
 pub mod certs;
 pub mod cluster;
 mod monitor;
@@ -33,6 +34,7 @@ use std::{io, thread};
 pub use shardroot_wire::{Tls, TlsFiles};
 use tokio::runtime::{Builder, Runtime};
 
+pub use backups::Backups;
 pub use net::Access;
 pub use node::{Config, Listener, Node};
 pub use replica::{Lone, Replica, Standing};

@@ -12,7 +12,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::service::Service;
-use crate::{Replica, Scrub, monitor, net};
+use crate::{Backups, Replica, Scrub, monitor, net};
 
 /// How long a stopping node waits for the commits that it has taken.
 const DRAIN: Duration = Duration::from_secs(5);
@@ -46,6 +46,7 @@ pub struct Listener {
     max_connections: usize,
     memory: u64,
     scrub: Scrub,
+    backups: Option<Backups>,
     port: Port,
     metrics: Option<Port>,
 }
@@ -81,7 +82,7 @@ impl Listener {
         let max_connections = net::connection_limit();
         let memory = shardroot_store::Options::default().memory;
         let (scrub, port) = (Scrub::default(), Port::bind(addr)?);
-        Ok(Self { tls: config.tls, max_connections, memory, scrub, port, metrics })
+        Ok(Self { tls: config.tls, max_connections, memory, scrub, backups: None, port, metrics })
     }
 
     /// The address that it listens on.
@@ -105,6 +106,11 @@ impl Listener {
         Self { scrub, ..self }
     }
 
+    /// Sets where and when the node backs up its partition. By default it does not.
+    pub fn backups(self, backups: Option<Backups>) -> Self {
+        Self { backups, ..self }
+    }
+
     /// Starts serving `replica`, on the current runtime.
     pub fn serve(self, replica: Arc<dyn Replica>) -> Node {
         let service = Service::new(replica, self.tls, self.memory);
@@ -116,6 +122,9 @@ impl Listener {
             connections.clone(),
         ));
         tokio::spawn(cut.clone().run_until_cancelled_owned(self.scrub.run(service.clone())));
+        if let Some(backups) = self.backups {
+            backups.start(service.clone(), cut.clone());
+        }
         let metrics_addr = self.metrics.map(|Port { socket, addr }| {
             let monitor = monitor::serve(socket, service.clone());
             tokio::spawn(cut.clone().run_until_cancelled_owned(monitor));

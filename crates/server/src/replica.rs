@@ -25,6 +25,11 @@ pub trait Replica: Send + Sync + 'static {
         pb::PartitionMap::default()
     }
 
+    /// The same as its cluster keeps it, which is what a backup saves.
+    fn cluster_map(&self) -> pb::ClusterMap {
+        pb::ClusterMap::default()
+    }
+
     /// Adds services to the node's port. One named `Peer` needs the peer role, and any other admin.
     fn add_services(&self, _routes: &mut RoutesBuilder) {}
 }

@@ -28,6 +28,12 @@ pub fn plan(partition: u32, generation: u64, machines: &[Machine]) -> Placement 
     Placement { partition, generation, version: 0, hosts: machines.iter().map(host).collect() }
 }
 
+/// The generation for a partition that takes the place of one in generation `lost`. It goes by the
+/// clock, so that a command with an old map does not repeat an earlier one's.
+pub fn generation_after(lost: u64) -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().max(lost + 1)
+}
+
 /// Whether `placement` is on exactly `machines`.
 pub fn is_on(placement: &Placement, machines: &[Machine]) -> bool {
     placement.hosts.len() == machines.len()

@@ -16,9 +16,20 @@ pub async fn init(
     overrides: Overrides,
     patience: Patience,
 ) -> Result<ClusterMap> {
+    init_as(fleet, topology, plan(topology), overrides, patience).await
+}
+
+/// The same, with the map `planned` unless an earlier run has given out its own.
+pub async fn init_as(
+    fleet: &Fleet,
+    topology: &Topology,
+    planned: ClusterMap,
+    overrides: Overrides,
+    patience: Patience,
+) -> Result<ClusterMap> {
     let machines = topology.partitions.concat();
     let nodes = create::meet(fleet, &topology.cluster, &machines, patience.timeout.0).await?;
-    let mut map = existing(fleet, &nodes).await?.unwrap_or_else(|| plan(topology));
+    let mut map = existing(fleet, &nodes).await?.unwrap_or(planned);
 
     let mut founders = Vec::new();
     let mut rest = &nodes[..];
@@ -61,7 +72,7 @@ pub fn plan(topology: &Topology) -> ClusterMap {
 }
 
 /// The map of the cluster that some of `nodes` are already in.
-async fn existing(fleet: &Fleet, nodes: &[Description]) -> Result<Option<ClusterMap>> {
+pub async fn existing(fleet: &Fleet, nodes: &[Description]) -> Result<Option<ClusterMap>> {
     let mut seated = nodes.iter().filter_map(|node| Some((&node.addr, node.seat.as_ref()?)));
     let Some((first, seat)) = seated.next() else { return Ok(None) };
     if let Some((other, _)) = seated.find(|(_, other)| other.cluster != seat.cluster) {

@@ -1,10 +1,12 @@
 //! Creating, changing and judging a cluster: what the `cluster` commands and the demo share.
 
+pub mod archive;
 pub mod census;
 pub mod create;
 pub mod fleet;
 pub mod health;
 pub mod init;
+pub mod restore;
 pub mod seeding;
 mod silence;
 pub mod topology;

@@ -1,11 +1,13 @@
 //! Arguments that several commands take.
 
+mod backups;
 mod member;
 mod scrub;
 mod store;
 mod target;
 mod units;
 
+pub use backups::BackupArgs;
 pub use member::MemberArgs;
 pub use scrub::ScrubArgs;
 pub use store::{Create, StoreArgs};

@@ -12,7 +12,7 @@ use shardroot_server::{Config, Listener, Node};
 use shardroot_store::Head;
 use shardroot_wire::pb::Seat;
 
-use crate::args::{Create, MemberArgs, ScrubArgs, StoreArgs, TlsArgs};
+use crate::args::{BackupArgs, Create, MemberArgs, ScrubArgs, StoreArgs, TlsArgs};
 use crate::json::HeadLine;
 use crate::output::Output;
 use crate::{local_cluster, runtime};
@@ -44,6 +44,8 @@ pub struct Args {
     member: MemberArgs,
     #[command(flatten)]
     scrub: ScrubArgs,
+    #[command(flatten)]
+    backups: BackupArgs,
 }
 
 #[derive(Serialize)]
@@ -59,7 +61,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let stop = runtime::stop_signal()?;
     let tls = args.tls.load()?;
     let settings = args.member.settings(&args.listen, tls.clone())?;
-    let scrub = args.scrub.settings()?;
+    let (scrub, backups) = (args.scrub.settings()?, args.backups.settings()?);
     ensure!(
         settings.cluster.is_none() || !args.create.create,
         "leave out --create: `cluster init` makes a cluster's stores"
@@ -70,6 +72,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         // A mistake in the address must not leave a new store behind.
         let listener =
             Listener::bind(config).await?.memory(args.store.options(false).memory).scrub(scrub);
+        let listener = listener.backups(backups);
         let seat = cluster::seat_of(&dir);
         let settings = match settings.cluster {
             Some(_) => settings,

@@ -15,7 +15,7 @@ use shardroot_wire::{Malformed, status_of};
 use tonic::{Request, Response, Status};
 
 use super::driver::{host, member};
-use super::{Shared, blocking, lone, map, relay, seat};
+use super::{Shared, blocking, lone, map, relay, restore, seat};
 
 /// How long a node that has just taken its seat may take to open its store.
 const OPENING: Duration = Duration::from_secs(30);
@@ -103,6 +103,10 @@ impl Cluster for Service {
             return Ok(Response::new(Done {}));
         }
         self.request(replication::Request::Create(hosts.into_iter().map(member).collect())).await
+    }
+
+    async fn restore(&self, request: Request<pb::RestoreRequest>) -> Answer<pb::RestoreProgress> {
+        restore::ask(&self.0, request.into_inner()).await.map(Response::new)
     }
 
     async fn drain(&self, request: Request<pb::DrainRequest>) -> Answer {

@@ -13,6 +13,7 @@
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip` | Where every partition lives |
 //! | `control`, `relay` | The operator's requests |
+//! | `restore` | Fills a blank node's directory from a backup |
 
 mod control;
 mod driver;
@@ -24,6 +25,7 @@ mod lone;
 pub mod map;
 mod peer;
 mod relay;
+mod restore;
 mod seat;
 mod source;
 mod transfer;
@@ -82,6 +84,7 @@ struct Shared {
     seating: Mutex<()>,
     /// Set once a lone store is ready for a replica to adopt it.
     enrolled: SetOnce<()>,
+    restoring: restore::Restoring,
     map: MapFile,
     view: watch::Sender<View>,
     /// The damaged shards of the store that was last open, until an image repairs them.
@@ -113,6 +116,7 @@ impl Member {
             seat: SetOnce::new_with(seat::load(&*env.disk, &settings)?),
             seating: Mutex::default(),
             enrolled: SetOnce::new(),
+            restoring: restore::Restoring::default(),
             map: MapFile::open(env.disk.clone())?,
             view: watch::Sender::default(),
             damage: parking_lot::Mutex::default(),
@@ -196,9 +200,13 @@ impl Replica for Member {
     }
 
     fn map(&self) -> pb::PartitionMap {
+        map::for_clients(self.cluster_map())
+    }
+
+    fn cluster_map(&self) -> pb::ClusterMap {
         // A directory that was copied out of a cluster may still have that one's map.
         let is_in_cluster = self.0.settings.cluster.is_some() || self.0.seat.initialized();
-        if is_in_cluster { map::for_clients(self.0.map.load()) } else { Default::default() }
+        if is_in_cluster { self.0.map.load() } else { Default::default() }
     }
 
     fn add_services(&self, routes: &mut RoutesBuilder) {

@@ -10,8 +10,8 @@ use prometheus_client::registry::Registry;
 use shardroot_store::{Cause, CommitError, Outcome};
 use shardroot_wire::pb::{self, Role};
 
-use crate::Tls;
 use crate::service::Service;
+use crate::{Tls, backups};
 
 /// What the node counts as it works. The rest is read from the store at each scrape.
 pub(crate) struct Metrics {
@@ -22,6 +22,7 @@ pub(crate) struct Metrics {
     pub reads: Counter,
     pub cold_reads: Counter,
     pub relayed_reads: Counter,
+    pub backups: backups::Report,
     pub commit_seconds: Histogram,
     pub read_seconds: Histogram,
     commits: Family<[(&'static str, String); 2], Counter>,
@@ -46,6 +47,7 @@ impl Default for Metrics {
             reads: Counter::default(),
             cold_reads: Counter::default(),
             relayed_reads: Counter::default(),
+            backups: backups::Report::default(),
             commit_seconds: Histogram::new(exponential_buckets(0.000_625, 2.0, 15)),
             read_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 15)),
             saved: commits.get_or_create_owned(&labels("saved", String::new())),
@@ -74,6 +76,7 @@ impl Metrics {
             ("connections_turned_away", "Connections closed at the limit", &self.turned_away),
             ("bad_handshakes", "TLS handshakes that failed", &self.bad_handshakes),
             ("denied_calls", "Calls that lacked their role", &self.denied),
+            ("backup_failures", "Failed backups, and looks at their place", &self.backups.failures),
             ("reads", "Read requests", &self.reads),
             ("cold_reads", "Read requests that needed the disk", &self.cold_reads),
             (
@@ -123,6 +126,16 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     gauges.extend(info.head.map(|head| ("seq", "The last saved commit", head.seq as f64)));
     let expiry = service.tls.as_ref().and_then(expiry);
     gauges.extend(expiry.map(|at| ("certificate_expiry_seconds", "As a Unix time", at as f64)));
+    if let Some(backups::State { period, since, holds_lease }) =
+        *service.metrics.backups.state.lock()
+    {
+        let age = since.elapsed().unwrap_or_default();
+        gauges.extend([
+            ("backup_age_seconds", "Commits this recent may be in no backup", age.as_secs_f64()),
+            ("backup_period_seconds", "The time between backups", period.as_secs_f64()),
+            ("backup_lease", "1 if it makes its partition's backups", flag(holds_lease)),
+        ]);
+    }
     if let Some(stats) = service.stats().await {
         gauges.extend(store_gauges(&stats));
         for (name, help, value) in store_counters(&stats) {

@@ -115,9 +115,7 @@ async fn succeed(
     if lost.version > 0 && !args.overrides.accept_data_loss {
         check_nothing_is_given_up(number, nodes, &reports)?;
     }
-    // By the clock, so that a command with an old map does not repeat an earlier one's generation.
-    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    Ok(create::plan(number, now.max(lost.generation + 1), &args.nodes))
+    Ok(create::plan(number, create::generation_after(lost.generation), &args.nodes))
 }
 
 /// Refuses `new` nodes that hold nothing, or less than one of the `old` nodes is seen to hold.

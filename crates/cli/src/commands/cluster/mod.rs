@@ -6,6 +6,7 @@ mod drain;
 mod force_recover;
 mod init;
 mod replace;
+mod restore;
 mod status;
 mod up;
 
@@ -19,6 +20,8 @@ pub enum Command {
     Up(up::Args),
     /// Create a cluster on running machines, from a topology file
     Init(init::Args),
+    /// Restore every partition from the backups that its nodes made, onto blank nodes
+    Restore(restore::Args),
     /// Show every partition and node, problems first
     Status(status::Args),
     /// Ready a node for a restart, or refuse if that is unsafe
@@ -37,6 +40,7 @@ pub fn run(command: Command, out: Output) -> Result<()> {
     match command {
         Command::Up(args) => up::run(args, out),
         Command::Init(args) => init::run(args, out),
+        Command::Restore(args) => restore::run(args, out),
         Command::Status(args) => status::run(args, out),
         Command::Drain(args) => drain::run(args, out),
         Command::Replace(args) => replace::run(args, out),

@@ -1,5 +1,6 @@
 //! Clusters of real processes, brought up as an operator would, and kept busy through faults.
 
+mod backups;
 mod creation;
 mod damage;
 mod faults;

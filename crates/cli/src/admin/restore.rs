@@ -1,0 +1,222 @@
+//! Restores a whole cluster onto blank nodes.
+//!
+//! One node of each partition restores its backup, and only when all have are the partitions
+//! created, as `init` does it. So no partition serves beside one that turns out to be unusable, and
+//! the nodes' directories are all the state that a second run needs.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::{join_all, try_join_all};
+use shardroot_backup::Found;
+use shardroot_wire::pb::{ClusterMap, Description, RestoreRequest, StoreId};
+
+use super::archive::Archive;
+use super::fleet::{self, ACTING, ASKING, Fleet, Patience};
+use super::seeding::Overrides;
+use super::topology::Topology;
+use super::{create, init};
+use crate::runtime::block_on;
+
+/// A restore of `archive` onto the machines of `topology`.
+pub struct Restore<'a> {
+    pub fleet: &'a Fleet,
+    pub archive: &'a Archive,
+    pub topology: &'a Topology,
+    pub at: Option<SystemTime>,
+    /// The most bytes a second for each node to read, or 0.
+    pub rate: u64,
+    /// A partition with no backup starts empty.
+    pub accept_data_loss: bool,
+    pub patience: Patience,
+}
+
+impl Restore<'_> {
+    /// The roots of `partitions`. It calls no node.
+    pub fn roots(&self, partitions: &[u32]) -> Result<BTreeMap<u32, Found>> {
+        let (saved, given) = (self.archive.map.placements.len(), self.topology.partitions.len());
+        ensure!(
+            saved == given,
+            "the backups are of {saved} partitions, and this topology has {given}: give it as many"
+        );
+        let roots = self.archive.roots(partitions, self.at)?;
+        for number in partitions {
+            let Some(found) = roots.get(number) else {
+                ensure!(
+                    self.accept_data_loss,
+                    "partition {number} has no backup in {}: to start it empty, add \
+                     --accept-data-loss",
+                    self.archive.from
+                );
+                continue;
+            };
+            let shards = found.info.shards;
+            ensure!(
+                self.topology.shards.is_none_or(|it| it == shards),
+                "partition {number} has {shards} shards: leave `shards` out of the topology"
+            );
+        }
+        Ok(roots)
+    }
+
+    /// Gives the new map, and the roots of the partitions that did not serve before.
+    pub fn run(&self) -> Result<(ClusterMap, BTreeMap<u32, Found>)> {
+        let (topology, within) = (self.topology, self.patience.timeout.0);
+        let machines = topology.partitions.concat();
+        let nodes = block_on(create::meet(self.fleet, &topology.cluster, &machines, within))?;
+        let mut rest = &nodes[..];
+        let groups = topology.partitions.iter().flat_map(|it| rest.split_off(..it.len()));
+        let groups: Vec<&[Description]> = groups.collect();
+
+        // An earlier run that had begun to create partitions gave all of them one generation. Those
+        // that serve may have gone on since.
+        let is_resumed = block_on(init::existing(self.fleet, &nodes))?.is_some_and(|map| {
+            let generation = map.placements[0].generation;
+            map.placements.iter().all(|it| it.generation == generation && generation > 0)
+                && map.placements.iter().any(|it| it.version == 0)
+        });
+        let is_created = |&number: &u32| groups[number as usize].iter().any(|it| it.seat.is_some());
+        let (created, mut wanted): (Vec<u32>, _) = (0..groups.len() as u32).partition(is_created);
+        match is_resumed {
+            true => self.check_stores(&created, &groups)?,
+            false => wanted.extend(&created),
+        }
+        let roots = self.roots(&wanted)?;
+        let mut restores = Vec::new();
+        for &number in &wanted {
+            let (group, found) = (groups[number as usize], roots.get(&number));
+            if !holds(number, group, found)? {
+                restores.extend(found.map(|found| (number, &group[0].addr, found)));
+            }
+        }
+        block_on(async {
+            if created.is_empty() {
+                self.check_old_nodes_are_gone().await?;
+            }
+            let bar = crate::progress::bytes("restoring", 0);
+            let restore = |&(number, addr, found): &(u32, &String, &Found)| {
+                self.restore_one(number, addr.clone(), *found, &bar)
+            };
+            try_join_all(restores.iter().map(restore)).await?;
+            drop(bar);
+            let overrides = Overrides { renumber: true, accept_data_loss: self.accept_data_loss };
+            let map = init::init_as(self.fleet, topology, self.plan(), overrides, self.patience);
+            Ok((map.await?, roots.clone()))
+        })
+    }
+
+    /// Refuses to finish a cluster whose `created` partitions came from other backups than these.
+    fn check_stores(&self, created: &[u32], groups: &[&[Description]]) -> Result<()> {
+        for (number, found) in self.archive.roots(created, None)? {
+            let mut seats = groups[number as usize].iter().flat_map(|node| &node.seat);
+            if let Some(seat) = seats.find(|seat| !is_store_of(seat.store, &found)) {
+                bail!(other_data(&seat.addr, number));
+            }
+        }
+        Ok(())
+    }
+
+    /// Under its old name it is the same cluster in a new generation, so it goes on in its places,
+    /// and old nodes that hear of it stop. Under another it is a copy, which disturbs neither.
+    fn is_same_cluster(&self) -> bool {
+        self.archive.map.cluster.as_ref().is_some_and(|it| it.name == self.topology.cluster)
+    }
+
+    /// The new cluster's map, with no partition created yet.
+    pub fn plan(&self) -> ClusterMap {
+        let (mut map, old) = (init::plan(self.topology), &self.archive.map);
+        if self.is_same_cluster() {
+            map.cluster.clone_from(&old.cluster);
+        }
+        let latest = old.placements.iter().map(|it| it.generation).max().unwrap_or_default();
+        let generation = create::generation_after(latest);
+        map.placements.iter_mut().for_each(|it| it.generation = generation);
+        map
+    }
+
+    async fn check_old_nodes_are_gone(&self) -> Result<()> {
+        let old = self.archive.map.placements.iter().filter(|_| self.is_same_cluster());
+        let reports = join_all(old.map(|it| self.fleet.survey(it, ASKING))).await;
+        let answers = reports.iter().flatten().filter_map(|report| report.answer.as_ref().ok());
+        let alive: Vec<_> =
+            answers.filter(|it| it.seat.is_some()).map(|it| it.addr.clone()).collect();
+        ensure!(
+            alive.is_empty(),
+            "nodes of cluster \"{}\" still run, and may hold more than its backups. Stop them, or \
+             restore a copy under another name:{}",
+            self.topology.cluster,
+            fleet::list(&alive)
+        );
+        Ok(())
+    }
+
+    async fn restore_one(
+        &self,
+        partition: u32,
+        addr: String,
+        found: Found,
+        bar: &indicatif::ProgressBar,
+    ) -> Result<()> {
+        let request = &RestoreRequest {
+            from: self.archive.from.clone(),
+            partition,
+            backup: found.backup,
+            head: Some(found.head.into()),
+            rate: self.rate,
+        };
+        let (mut shown, mut heard) = ((0, 0), Instant::now());
+        let failed = || format!("{addr} could not restore partition {partition}");
+        loop {
+            let call = self
+                .fleet
+                .call(&addr, ACTING, |mut node| async move { node.restore(request.clone()).await });
+            match fleet::retry_if_unavailable(call.await).with_context(failed)? {
+                Ok(progress) if progress.finished => return Ok(()),
+                Ok(progress) => {
+                    bar.inc_length(progress.bytes.saturating_sub(shown.1));
+                    bar.inc(progress.bytes_done.saturating_sub(shown.0));
+                    (shown, heard) = ((progress.bytes_done, progress.bytes), Instant::now());
+                }
+                Err(why) if heard.elapsed() > self.patience.timeout.0 => {
+                    bail!("{}: {why}; run the command again once it is back", failed())
+                }
+                Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
+            }
+        }
+    }
+}
+
+/// Whether `nodes` have the root of partition `number` already. Any other data there is an error.
+fn holds(number: u32, nodes: &[Description], found: Option<&Found>) -> Result<bool> {
+    let used = Vec::from_iter(nodes.iter().filter(|it| it.seat.is_some() || it.head.is_some()));
+    for node in &used {
+        let (store, partition) = match (&node.seat, node.seed) {
+            (Some(seat), _) => (seat.store, Some(seat.partition)),
+            (None, seed) => seed.map_or((None, None), |seed| (seed.store, seed.partition)),
+        };
+        let is_the_root = |found: &Found| {
+            // A copy that is still fetching from the one that was restored has no root to show.
+            let has_root = |it: &&Description| it.head == Some(found.head.into());
+            let is_past = node.head.as_ref().is_some_and(|head| head.seq > found.head.seq)
+                || node.seed.is_some_and(|seed| seed.seq != found.head.seq);
+            is_store_of(store, found)
+                && partition == Some(number)
+                && !is_past
+                && used.iter().any(has_root)
+        };
+        ensure!(found.is_some_and(is_the_root), other_data(&node.addr, number));
+    }
+    Ok(!used.is_empty())
+}
+
+fn is_store_of(store: Option<StoreId>, found: &Found) -> bool {
+    store.is_some_and(|it| u128::from(it.id_high) << 64 | u128::from(it.id_low) == found.info.id)
+}
+
+fn other_data(addr: &str, number: u32) -> String {
+    format!(
+        "nothing was changed, since {addr} holds other data than partition {number} is to have: \
+         use a node with an empty directory"
+    )
+}

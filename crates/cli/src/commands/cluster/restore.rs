@@ -1,0 +1,99 @@
+//! `shardroot cluster restore`
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::{Result, anyhow};
+use shardroot_wire::pb::{ClusterMap, Placement};
+
+use crate::admin::archive::Archive;
+use crate::admin::create;
+use crate::admin::fleet::{Fleet, Patience};
+use crate::admin::restore::Restore;
+use crate::admin::topology::{Machine, Topology, check_partition};
+use crate::args::{Size, TlsArgs};
+use crate::commands::restore::parse_time;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+First run `shardroot serve --cluster NAME` on every machine, with an empty directory. The nodes
+read the backups themselves, so they must see PLACE as this command does.")]
+pub struct Args {
+    /// The new machines, as for `cluster init` [default: those in the saved map]
+    #[arg(value_name = "FILE")]
+    topology: Option<PathBuf>,
+    /// What the nodes had as --backup-to
+    #[arg(long, value_name = "PLACE")]
+    from: String,
+    /// Restore each partition to a root saved by this time in UTC [default: its newest backup]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<SystemTime>,
+    /// The most for each node to read each second [default: no limit]
+    #[arg(long, value_name = "SIZE")]
+    rate: Option<Size>,
+    /// Print what would be restored where, without calling any node
+    #[arg(long)]
+    dry_run: bool,
+    /// Let a partition that has no backup start empty
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    patience: Patience,
+    #[command(flatten)]
+    tls: TlsArgs,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let (fleet, archive) = (Fleet::new(&args.tls)?, Archive::open(&args.from)?);
+    let topology = match &args.topology {
+        Some(file) => Topology::read(file)?,
+        None => topology_of(&archive.map)?,
+    };
+    // The backups say which data has which number.
+    let topology = Topology { listed: topology.partitions.len(), ..topology };
+    let restore = Restore {
+        fleet: &fleet,
+        archive: &archive,
+        topology: &topology,
+        at: args.at,
+        rate: args.rate.map_or(0, |size| size.0),
+        accept_data_loss: args.accept_data_loss,
+        patience: args.patience,
+    };
+    let (map, roots) = match args.dry_run {
+        true => (restore.plan(), restore.roots(&Vec::from_iter(0..topology.listed as u32))?),
+        false => restore.run()?,
+    };
+    for placement in &map.placements {
+        let mut line = create::placement_json(placement);
+        let mut text = create::placement_text(placement);
+        if let Some(found) = roots.get(&placement.partition) {
+            let made = humantime::format_rfc3339_seconds(found.made).to_string();
+            text += &format!("  seq {} from backup {} of {made}", found.head.seq, found.backup);
+            line["seq"] = found.head.seq.into();
+            line["root"] = found.head.root.to_string().into();
+            line["backup"] = found.backup.into();
+            line["time"] = made.into();
+        }
+        out.line_as(&line, || text)?;
+    }
+    Ok(())
+}
+
+fn topology_of(map: &ClusterMap) -> Result<Topology> {
+    let machines = |Placement { partition, hosts, .. }: &Placement| {
+        let machines = Vec::from_iter(hosts.iter().map(Machine::from));
+        // It may have been saved in the middle of a replacement.
+        check_partition(&machines, if machines.len() == 1 { 1 } else { 3 }).map_err(|why| {
+            anyhow!("the saved map will not do for partition {partition} ({why}): give a topology")
+        })?;
+        Ok(machines)
+    };
+    Ok(Topology {
+        cluster: map.cluster.clone().unwrap_or_default().name,
+        shards: None,
+        partitions: map.placements.iter().map(machines).collect::<Result<_>>()?,
+        listed: map.placements.len(),
+    })
+}

@@ -1,0 +1,194 @@
+//! Backs up the node's partition on a schedule.
+//!
+//! Every copy looks at the partition's place once a beat, and the one that holds the place's
+//! [`Lease`] makes the backups. The lease does not follow leadership, because copies compact
+//! independently, and so a change of holder copies most tables again. It moves only when its holder
+//! has stopped renewing it: because it is down, is cut off from its partition, or keeps failing.
+//!
+//! All that is remembered is in the place. Nothing is written to the node's own disk.
+
+mod round;
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prost::Message;
+use shardroot_backup::{Covered, Holder, Lease, Place, Result};
+use shardroot_store::Store;
+use shardroot_store::observer::{Observer, ObserverOptions, Snapshot};
+use shardroot_wire::pb;
+use tokio_util::sync::CancellationToken;
+
+use crate::service::Service;
+use round::Round;
+
+/// Looks at the place in one period.
+const BEATS: u32 = 5;
+/// A lease lapses after a period, but never so soon that one slow write could end it.
+const SHORTEST_LAPSE: Duration = Duration::from_secs(3);
+/// After this many failed backups in a row, the holder lets another copy try.
+const TRIES: u32 = 3;
+/// How often the thread asks whether the node serves or stops, and whether a backup has ended.
+const POLL: Duration = Duration::from_millis(200);
+
+/// Where and when a node backs up its partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Backups {
+    /// A folder or `s3://BUCKET/PREFIX`, under which each partition has a place.
+    pub to: String,
+    /// The time from the start of one backup to the next.
+    pub period: Duration,
+    /// Backups are pruned, but for what is needed to restore any root this recent.
+    pub keep: Duration,
+    /// The most bytes a second that a backup reads.
+    pub rate: Option<NonZeroU64>,
+}
+
+/// What the metrics say of backups.
+#[derive(Default)]
+pub(crate) struct Report {
+    pub failures: Counter,
+    /// `None` unless the node serves, and has a schedule.
+    pub state: Mutex<Option<State>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct State {
+    pub period: Duration,
+    /// Commits since then may be in no backup. With none known, it is when the node began to look.
+    pub since: SystemTime,
+    pub holds_lease: bool,
+}
+
+/// One copy's part in the schedule.
+struct Schedule {
+    settings: Backups,
+    service: Arc<Service>,
+    state: State,
+    /// The lease's number, and when that was first seen.
+    seen: (u64, Instant),
+    running: Option<Round>,
+    /// What this node's last backup covers, until the lease says so.
+    news: Option<Covered>,
+    failures_in_a_row: u32,
+    /// It leaves the lease to others until then.
+    rests_until: Instant,
+    next_prune: Instant,
+}
+
+impl Backups {
+    /// Keeps the schedule until the node stops. A place may take minutes to answer, so this has a
+    /// thread that nothing waits for.
+    pub(crate) fn start(self, service: Arc<Service>, cut: CancellationToken) {
+        let now = Instant::now();
+        let schedule = Schedule {
+            state: State { period: self.period, since: SystemTime::now(), holds_lease: false },
+            settings: self,
+            service,
+            seen: (0, now),
+            running: None,
+            news: None,
+            failures_in_a_row: 0,
+            rests_until: now,
+            next_prune: now,
+        };
+        thread::spawn(move || schedule.run(&cut));
+    }
+}
+
+impl Schedule {
+    fn run(mut self, cut: &CancellationToken) {
+        let mut next_beat = Instant::now();
+        while !cut.is_cancelled() {
+            let store = self.service.serving(&pb::Header::default()).ok();
+            *self.service.metrics.backups.state.lock() = store.is_some().then_some(self.state);
+            let has_news = self.collect();
+            match store {
+                Some(store) if has_news || next_beat <= Instant::now() => {
+                    next_beat = Instant::now() + self.settings.period / BEATS;
+                    if let Err(error) = self.beat(store) {
+                        self.service.metrics.backups.failures.inc();
+                        tracing::warn!("cannot back up: {error}");
+                    }
+                }
+                _ => thread::sleep(POLL),
+            }
+        }
+    }
+
+    fn lapse(&self) -> Duration {
+        self.settings.period.max(SHORTEST_LAPSE)
+    }
+
+    /// Takes the result of a backup that has ended. True if it was made.
+    fn collect(&mut self) -> bool {
+        let Some(round) = self.running.take_if(|round| round.has_ended()) else { return false };
+        match round.result() {
+            Ok(covered) => (self.news, self.failures_in_a_row) = (Some(covered), 0),
+            Err(error) => {
+                tracing::warn!("a backup failed: {error}");
+                self.service.metrics.backups.failures.inc();
+                self.failures_in_a_row += 1;
+                let has_peers = self.service.replica.standing().members.len() > 1;
+                if has_peers && self.failures_in_a_row.is_multiple_of(TRIES) {
+                    self.rests_until = Instant::now() + 2 * self.lapse();
+                }
+            }
+        }
+        self.failures_in_a_row == 0
+    }
+
+    /// Reads the lease, renews or takes it if this node may, and starts a backup if one is due.
+    fn beat(&mut self, store: Store) -> Result<()> {
+        let standing = self.service.replica.standing();
+        let place = Place::create_for_partition(&self.settings.to, standing.partition)?;
+        let (began, snapshot) = (SystemTime::now(), pin(store)?);
+        let holder = Holder::admitted(&place, &standing.addr, &snapshot)?;
+        let (number, lease) = Lease::read(&place)?;
+        if number != self.seen.0 {
+            self.seen = (number, Instant::now());
+        }
+        let was_mine = lease.as_ref().is_some_and(|lease| lease.holder == holder);
+        let is_free = number == 0 || self.seen.1.elapsed() >= self.lapse();
+        let is_fit = snapshot.status().stale.is_none() && self.rests_until <= Instant::now();
+        if !was_mine {
+            (self.running, self.news) = (None, None);
+        }
+        let covered = self.news.or(lease.and_then(|lease| lease.covered));
+        let since = covered.and_then(|covered| covered.until(snapshot.info()));
+        self.state.since = since.unwrap_or(self.state.since);
+
+        let map = self.service.replica.cluster_map().encode_to_vec();
+        self.state.holds_lease = is_fit
+            && (was_mine || is_free)
+            && Lease { holder, covered, map }.succeed(&place, number)?;
+        if !self.state.holds_lease {
+            return Ok(());
+        }
+        self.news = None;
+        if !was_mine {
+            tracing::info!(%place, "this node now makes its partition's backups");
+        }
+        // Beats do not fall exactly on a period's end. A time in the future came from a wrong clock.
+        let Backups { period, keep, .. } = self.settings;
+        let age = since.and_then(|since| began.duration_since(since).ok());
+        if self.running.is_none() && age.is_none_or(|age| age + period / BEATS / 2 >= period) {
+            // A prune reads the record of every backup that it keeps, so few rounds have one.
+            let prunes = self.next_prune <= Instant::now();
+            if prunes {
+                self.next_prune = Instant::now() + keep / 8;
+            }
+            self.running = Some(Round::start(&self.settings, place, snapshot, began, prunes));
+        }
+        Ok(())
+    }
+}
+
+/// Takes the store, so that no wait for the place holds on to it.
+fn pin(store: Store) -> Result<Snapshot> {
+    Ok(Observer::open_in(store.env().clone(), ObserverOptions { memory: 8 << 20 })?.snapshot()?)
+}

@@ -1,0 +1,94 @@
+//! Restores a backup into a blank node's directory, for its partition to start from.
+//!
+//! That can take hours, so it goes on without its caller, who asks again to hear how it stands.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use shardroot_backup::{Error, Place, Target, Work};
+use shardroot_wire::pb::{RestoreProgress, RestoreRequest};
+use tokio::sync::watch;
+use tonic::Status;
+
+use super::Shared;
+
+/// How long an answer waits for the end.
+const WAIT: Duration = Duration::from_secs(1);
+
+type Progress = Result<RestoreProgress, String>;
+
+/// The restore that runs, or whose end nobody has been told.
+#[derive(Default)]
+pub(super) struct Restoring(
+    parking_lot::Mutex<Option<(RestoreRequest, watch::Receiver<Progress>)>>,
+);
+
+pub(super) async fn ask(
+    shared: &Arc<Shared>,
+    request: RestoreRequest,
+) -> Result<RestoreProgress, Status> {
+    let has_ended = |it: &Progress| !it.as_ref().is_ok_and(|it| !it.finished);
+    let mut progress = match &mut *shared.restoring.0.lock() {
+        Some((held, progress))
+            if RestoreRequest { rate: held.rate, ..request.clone() } == *held =>
+        {
+            progress.clone()
+        }
+        Some((held, progress)) if !has_ended(&progress.borrow()) => {
+            return Err(Status::failed_precondition(format!(
+                "it is restoring another backup, number {} of partition {} in {}: restart it to \
+                 end that",
+                held.backup, held.partition, held.from
+            )));
+        }
+        idle => idle.insert((request.clone(), start(shared.clone(), request))).1.clone(),
+    };
+    let _ = tokio::time::timeout(WAIT, progress.wait_for(has_ended)).await;
+    let now = progress.borrow().clone();
+    if has_ended(&now) {
+        shared.restoring.0.lock().take_if(|(_, held)| held.same_channel(&progress));
+    }
+    now.map_err(Status::failed_precondition)
+}
+
+fn start(shared: Arc<Shared>, request: RestoreRequest) -> watch::Receiver<Progress> {
+    let (sender, receiver) = watch::channel(Ok(RestoreProgress::default()));
+    let meter = sender.clone();
+    let progress = Box::new(move |bytes_done, bytes| {
+        meter.send_modify(|it| *it = Ok(RestoreProgress { bytes_done, bytes, finished: false }));
+    });
+    let work = Work { rate: NonZeroU64::new(request.rate), progress, ..Work::default() };
+    // The runtime would wait for one of its own threads at exit.
+    thread::spawn(move || {
+        let ended = restore(&shared, &request, &work).map_err(|error| error.to_string());
+        sender.send_modify(|it| {
+            *it = ended.and(it.clone()).map(|it| RestoreProgress { finished: true, ..it });
+        });
+    });
+    receiver
+}
+
+fn restore(shared: &Shared, request: &RestoreRequest, work: &Work) -> Result<(), Error> {
+    // Neither a peer nor a command may seat the node on half a store.
+    let _seating = shared.seating.blocking_lock();
+    if shared.seat.initialized() || shared.view.borrow().store.is_some() {
+        return Err(Error::Invalid("it is not blank: start it on an empty directory".into()));
+    }
+    let RestoreRequest { from, partition, backup, head, .. } = request;
+    let target = Target { backup: Some(*backup), seq: head.as_ref().map(|head| head.seq) };
+    let elsewhere = || {
+        Error::Invalid(format!(
+            "it does not see the same backups at {from} as the command does: check its mounts, \
+             or its AWS_* variables"
+        ))
+    };
+    let place = Place::of_partition(from, *partition)?.ok_or_else(elsewhere)?;
+    let found = target.find(&place)?.ok_or_else(elsewhere)?;
+    if Some(found.head.into()) != *head {
+        return Err(elsewhere());
+    }
+    tracing::info!(%place, backup, found.head.seq, "restoring");
+    shardroot_backup::restore(&place, target, shared.dir(), work).map(drop)
+}
