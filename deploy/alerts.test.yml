@@ -36,3 +36,20 @@ tests:
           - exp_labels: {job: shardroot, instance: b, partition: "1", severity: page}
             exp_annotations:
               summary: "b has damage that no peer has repaired. `shardroot status` names the files."
+  - name: One partition's backups go on after a takeover, and another's stop though a node restarts
+    interval: 5m
+    input_series:
+      - {series: 'shardroot_backup_age_seconds{job="shardroot",instance="a",partition="0"}', values: "0+300x7 0+300x2 0+300x2"}
+      - {series: 'shardroot_backup_period_seconds{job="shardroot",instance="a",partition="0"}', values: "900x13"}
+      - {series: 'shardroot_backup_age_seconds{job="shardroot",instance="b",partition="1"}', values: "0+300x13"}
+      - {series: 'shardroot_backup_period_seconds{job="shardroot",instance="b",partition="1"}', values: "900x13"}
+      - {series: 'shardroot_backup_age_seconds{job="shardroot",instance="c",partition="1"}', values: "0+300x8 0+300x4"}
+      - {series: 'shardroot_backup_period_seconds{job="shardroot",instance="c",partition="1"}', values: "900x13"}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: ShardrootBackupOverdue, exp_alerts: []}
+      - eval_time: 56m
+        alertname: ShardrootBackupOverdue
+        exp_alerts:
+          - exp_labels: {job: shardroot, partition: "1", severity: ticket}
+            exp_annotations:
+              summary: "Partition 1 has had no backup for three periods. Its nodes' logs say why."

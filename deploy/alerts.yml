@@ -113,6 +113,14 @@ groups:
         annotations:
           summary: "A reader pins over 5% of the disk of {{ $labels.instance }}. Look for a stuck dump or backup."
 
+      # The highest, since a node that has just started knows of no age beyond its own.
+      - alert: ShardrootBackupOverdue
+        expr: max by (job, partition) (shardroot_backup_age_seconds / shardroot_backup_period_seconds) > 3
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Partition {{ $labels.partition }} has had no backup for three periods. Its nodes' logs say why."
+
       - alert: ShardrootCertificateExpiring
         expr: shardroot_certificate_expiry_seconds - time() < 14 * 86400
         labels: {severity: ticket}

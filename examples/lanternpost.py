@@ -17,6 +17,7 @@ import signal
 import sys
 import time
 import zlib
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
 from itertools import permutations
@@ -139,6 +140,17 @@ class Lanternpost:
                 client.commit(commit.put(shard, inbox, entry.key))
                 return
 
+    def after_restore(self) -> None:
+        """Readies a restored cluster. Nothing else may post or relay meanwhile.
+
+        A partition that went further back than another gives out SEQs that the other has marked
+        as applied. A mark is not needed once its outbox is empty, so none is kept.
+        """
+        for source, target in permutations(range(len(self.partitions)), 2):
+            self.relay(source, target)
+            inbox = f"inbox/{source}"
+            self.partitions[target].commit(Commit().delete(self.shard(inbox), inbox))
+
     def relay_forever(self, source: int, target: int) -> None:
         """The outbox is the truth. The change feed only says when to look at it."""
         client, shard = self.partitions[source], self.shard(f"outbox/{target}/")
@@ -192,13 +204,18 @@ def tour(service: Lanternpost) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description="A small chat service on Shardroot.")
-    parser.add_argument("command", choices=["tour", "relay"])
+    commands: dict[str, Callable[[Lanternpost], None]] = {
+        "tour": tour,
+        "relay": run_relays,
+        "after-restore": Lanternpost.after_restore,
+    }
+    parser.add_argument("command", choices=commands)
     parser.add_argument("--addr", required=True, help="any nodes, as HOST:PORT[,...]")
     parser.add_argument("--tls", nargs=3, metavar=("CA", "CERT", "KEY"), help="PEM files")
     args = parser.parse_args()
     try:
         with Client(args.addr, tls=args.tls and Tls(*args.tls)) as client:
-            (tour if args.command == "tour" else run_relays)(Lanternpost(client))
+            commands[args.command](Lanternpost(client))
     except (shardroot.Error, OSError, ValueError) as error:
         sys.exit(f"error: {error}")
 

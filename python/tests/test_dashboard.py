@@ -34,7 +34,8 @@ def values(prometheus, query):
 
 def test_every_panel_has_data(processes, tmp_path):
     metrics, prometheus = free_addr(), free_addr()
-    node = Node(processes, tmp_path / "store", "--shards", "4", "--metrics", metrics)
+    settings = ["--shards", "4", "--metrics", metrics, "--backup-to", tmp_path]
+    node = Node(processes, tmp_path / "store", *settings)
     job = {"job_name": "shardroot", "static_configs": [{"targets": [metrics]}]}
     config = tmp_path / "prometheus.yml"
     config.write_text(json.dumps({"global": {"scrape_interval": "1s"}, "scrape_configs": [job]}))

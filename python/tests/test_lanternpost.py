@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from conftest import Cluster, eventually, example, run
 from lanternpost import Event, Lanternpost
-from shardroot import Client, Scan
+from shardroot import Client, Commit, Scan, appended_key
 
 TOUR = """\
 sent: max has 3 unread
@@ -72,6 +72,25 @@ def test_each_message_is_delivered_once_while_nodes_and_relays_die(processes, tm
         feed = service.partitions[service.home(reader)]
         marks = marks_written(feed, service.shard(inbox), inbox.encode())
         assert marks == sorted(set(marks))
+
+
+def test_a_mark_from_beyond_a_restored_outbox_hides_messages_until_it_is_dropped(
+    processes, tmp_path
+):
+    cluster = Cluster(processes, tmp_path, partitions=2)
+    service = Lanternpost(processes.enter_context(Client(cluster.addrs)))
+    source, target = service.home("ada"), service.home("max")
+    inbox, mark = f"inbox/{source}", appended_key(f"outbox/{target}/", 1000)
+    service.partitions[target].commit(Commit().put(service.shard(inbox), inbox, mark))
+
+    def arrives(id):
+        service.post(Event("send", "ada+max", id, "ada"))
+        service.relay(source, target)
+        return id in [message.id for message in service.history("max", "ada+max")[0]]
+
+    assert not arrives("before")
+    run(*example("lanternpost.py", "after-restore", "--addr", cluster.addrs))
+    assert arrives("after")
 
 
 def marks_written(client, shard, key):

@@ -1,15 +1,18 @@
 //! Metrics, probes and the health service.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use shardroot_client::{Commit, Expect};
 use shardroot_server::certs::Authority;
-use shardroot_server::{Access, Config, Node, Replica, Standing, Tls};
+use shardroot_server::{Access, Backups, Config, Listener, Lone, Node, Replica, Standing, Tls};
 use shardroot_store::Store;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
-use crate::support::{Rig, assert_says, loopback, numbered, serve};
+use crate::support::{Rig, assert_says, eventually, loopback, numbered, open_store, serve};
 
 fn monitored() -> Config {
     Config { metrics: Some("127.0.0.1:0".into()), ..loopback() }
@@ -56,8 +59,15 @@ async fn metrics_count_what_happened() {
 async fn every_metric_in_the_alert_rules_exists() {
     let dir = tempfile::tempdir().unwrap();
     let files = Authority::open(dir.path()).unwrap().issue(Access::Peer, &[]).unwrap();
-    let rig = Rig::with(Config { tls: Some(Tls::load(files).unwrap()), ..monitored() }).await;
-    let metrics = fetch(rig.node(), "/metrics").await;
+    let config = Config { tls: Some(Tls::load(files).unwrap()), ..monitored() };
+    let (to, period) = (dir.path().to_str().unwrap().into(), Duration::from_hours(1));
+    let backups = Some(Backups { to, period, keep: period, rate: None });
+    let store = tempfile::tempdir().unwrap();
+    let listener = Listener::bind(config).await.unwrap().backups(backups);
+    let node = listener.serve(Arc::new(Lone::new(open_store(&store))));
+    let has_begun = async || fetch(&node, "/metrics").await.contains("shardroot_backup_lease");
+    eventually("the schedule has begun", has_begun).await;
+    let metrics = fetch(&node, "/metrics").await;
 
     let rules = include_str!("../../../../deploy/alerts.yml");
     let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
