@@ -123,13 +123,13 @@ fn an_s3_server_is_waited_for_only_once_it_has_answered() {
 }
 
 /// SeaweedFS on loopback, with one bucket and one key.
-struct Seaweed {
+pub struct Seaweed {
     process: Child,
     endpoint: String,
 }
 
 impl Seaweed {
-    fn start(dir: &Path) -> Self {
+    pub fn start(dir: &Path) -> Self {
         let key = json!({"accessKey": "tester", "secretKey": "secret"});
         let user = json!({"name": "tester", "credentials": [key], "actions": ["Admin"]});
         fs::create_dir(dir).unwrap();
@@ -160,7 +160,7 @@ impl Seaweed {
         seaweed
     }
 
-    fn call(&self, args: &[&str], secret: &str) -> Call {
+    pub fn call(&self, args: &[&str], secret: &str) -> Call {
         with_s3(&self.endpoint, args, secret)
     }
 }

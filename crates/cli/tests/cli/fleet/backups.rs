@@ -4,12 +4,14 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use super::rig::{Rig, copy_dir};
+use crate::backup::Seaweed;
 use crate::support::{Call, Signal, eventually, program, shardroot};
 
 /// Blank nodes that back up each second, and have metrics.
@@ -91,12 +93,13 @@ fn one_copy_backs_up_through_a_failover_and_another_after_its_death() {
     rig.init(1, 3).run().success();
     put_and_back_up(&rig, 0, 0, "first", all.path());
 
-    let [leader, ..] = rig.roles();
+    let (first, [leader, ..]) = (holder(&rig, &[0, 1, 2]), rig.roles());
     rig.call(&["cluster", "drain", &rig.addr(leader), "--wait", "30s"]).run().success();
     put_and_back_up(&rig, 0, 0, "after a failover", all.path());
 
     // One that wakes to find its lease taken leaves it there.
     let paused = holder(&rig, &[0, 1, 2]);
+    assert_eq!(paused, first, "the lease does not follow leadership");
     let others = [(paused + 1) % 3, (paused + 2) % 3];
     rig.signal(paused, Signal::STOP);
     put_and_back_up(&rig, others[0], 0, "after a pause", all.path());
@@ -110,6 +113,57 @@ fn one_copy_backs_up_through_a_failover_and_another_after_its_death() {
     put_and_back_up(&rig, paused, 0, "after a death", all.path());
     assert_eq!(metric(&rig, paused, "failures_total"), Some(0.0));
     shardroot(["backup", "check", "--from"]).args([all.path().join("partition-0")]).run().success();
+}
+
+#[test]
+fn a_holder_whose_backups_fail_lets_another_try() {
+    let all = TempDir::new().unwrap();
+    let rig = scheduled(3, all.path());
+    rig.init(1, 3).run().success();
+    put_and_back_up(&rig, 0, 0, "first", all.path());
+    let (failing, packs) = (holder(&rig, &[0, 1, 2]), all.path().join("partition-0/packs"));
+    fs::remove_dir_all(&packs).and_then(|()| fs::write(&packs, "no folder")).unwrap();
+    holder(&rig, &[(failing + 1) % 3, (failing + 2) % 3]);
+    fs::remove_file(&packs).unwrap();
+    put_and_back_up(&rig, 0, 0, "second", all.path());
+}
+
+#[test]
+fn a_copy_under_another_name_runs_beside_the_original_and_leaves_its_places_alone() {
+    let (all, original) = two_backed_up();
+    let (copy, from) = (Rig::blank(0, &[]), all.path().to_str().unwrap());
+    let _nodes = [0, 1].map(|it| {
+        let serve = copy.serve(it).dir(copy.path(it)).args(["--cluster", "drill"]);
+        serve.args(["--backup-to", from, "--metrics", &metrics_addr(&copy, it)]).spawn()
+    });
+    let (restore, file) = (restore(&copy, 2, 1, all.path()), copy.path("topology.toml"));
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("'test'", "'drill'")).unwrap();
+    restore.run().success();
+    assert_eq!([copy.get(1, 0), copy.get(0, 1)], ["zero", "one"]);
+    eventually("it is refused", || metric(&copy, 0, "failures_total").filter(|&it| it > 0.0));
+    put_and_back_up(&original, 0, 0, "later", all.path());
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn s3_takes_a_cluster_s_backups_and_gives_it_back() {
+    let (home, all) = (TempDir::new().unwrap(), "s3://bucket/prod");
+    let seaweed = Arc::new(Seaweed::start(&home.path().join("seaweed")));
+    let mut rig = Rig::blank(0, &["--shards", "8", "--backup-to", all, "--backup-every", "1s"]);
+    let for_nodes = seaweed.clone();
+    rig.binary = Box::new(move |_| for_nodes.call(&[], "secret"));
+    rig.start_all(0..3);
+    rig.init(1, 3).run().success();
+    let saved = rig.put(0, 0, "kept").run().success().last();
+    let restore = || seaweed.call(&["cluster", "restore", "--from", all], "secret");
+    let is_saved = |line: &Value| line["root"] == saved["root"];
+    eventually("it is backed up", || {
+        restore().args(["--dry-run"]).run().lines().pop().filter(is_saved)
+    });
+    (0..3).for_each(|machine| rig.destroy(machine));
+    rig.start_all(0..3);
+    restore().run().success();
+    assert_eq!(rig.get(2, 0), "kept");
 }
 
 #[test]
