@@ -193,7 +193,13 @@ fn a_full_store_digs_itself_out_once_data_is_deleted() {
                     true => drop(tight.rig.store().compact(None).unwrap()),
                     false => tight.rig.world.run_for(Duration::from_secs(5)),
                 }
-                tight.fill_to(full - full / 16);
+                // The first fill may have gone a quarter of the way under the floor, and rewritten
+                // shards lie in more files. But puts must not be refused again while garbage is left.
+                tight.fill_to(full - full / 12);
+                while tight.add_keys().is_ok() {}
+                let stats = tight.rig.store().storage_stats();
+                let bytes = stats.table_bytes + stats.log_bytes;
+                assert!(bytes < tight.live_bytes() / 20 * 21, "{bytes} for {}", tight.live_bytes());
             }
             tight.check();
         });
