@@ -1,5 +1,7 @@
 # Background work gives way to commits
 
+How long each kind of work gives way is now decided by [the governor](governor.md).
+
 ## The problem
 
 With [overlapping syncs](overlapping-syncs.md) the library held 450,000 commits/s at a p99 of 6 ms for 10 s, and of 15 ms or more for 60.

@@ -19,6 +19,9 @@ they could, their inputs stayed until a checkpoint, and the checkpoint that woul
 and rounding each up to a block wastes about 8%. Tables of 1/8 of the floor cured the rounding and broke five tests, because
 deep merges no longer fitted. So tables stay small, the tests use 24 MiB, and two thirds is not promised below that.
 
+Tolerated garbage was first a share of all that the disk held, so a small store on a crowded disk rewrote its shards for 5% of garbage.
+And history was given up only once puts were refused. It now shrinks over the last half floor.
+
 **Checks.** `full_disk::tight` overwrites and expires two thirds of a disk in four shapes (1 to 96 shards, data in tables or
 in logs) and requires that the disk never fills, and that a full store digs itself out of a lack of bytes or of inodes. The
 storms take bytes or inodes away at random.
