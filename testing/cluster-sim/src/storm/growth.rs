@@ -45,9 +45,10 @@ impl Storm {
 
     /// Asks again until the partition has its members, as an operator would.
     pub(super) fn finish_growth(&mut self) {
-        // A lone store's first checkpoint after a spell of errors may still meet one of them.
+        // Each file may still have a failed write-back to report, and a checkpoint stops at the first.
+        let files = self.cluster.nodes[0].machine.disk().names().len();
         let has_begun =
-            (0..2).any(|_| self.cluster.nodes[0].lone.is_none() || self.cluster.enrol());
+            (0..=files).any(|_| self.cluster.nodes[0].lone.is_none() || self.cluster.enrol());
         assert!(has_begun, "a lone store on a sound disk cannot be enrolled");
         while self.cluster.nodes[0].is_sole {
             self.grow(0);
