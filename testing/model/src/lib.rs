@@ -52,6 +52,8 @@ pub enum Weakening {
     LearnersCampaign,
     /// A demoted node refuses its vote to any log less complete than its own.
     LearnersAskTooMuch,
+    /// A node whose log names only itself as a voter bids, though it has heard of a later term.
+    SoleVotersAlwaysBid,
     /// Not a rule but the assumption: a second disk is lost before the first has caught up.
     TwoDisksLost,
     /// Nor this: a disk is lost, or comes back, from when its node was the only voter.

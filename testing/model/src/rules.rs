@@ -174,7 +174,11 @@ impl Partition {
 
     fn campaign(&self, state: &mut State, node: usize) -> Option<()> {
         let (term, log) = (state.nodes[node].term + 1, state.nodes[node].log.clone());
-        self.may_campaign(node, &log).then_some(())?;
+        // A node that is being filled again passes through the logs in which it voted alone.
+        let is_sole_no_more = log.voters().all() == only(node)
+            && state.nodes[node].term > log.rank().0
+            && !self.weakened(Weakening::SoleVotersAlwaysBid);
+        (self.may_campaign(node, &log) && !is_sole_no_more).then_some(())?;
         state.hear(node, term);
         state.nodes[node].voted = true;
         let asked = log.voters().all();

@@ -25,7 +25,7 @@ fn the_rules_hold() {
 
 #[test]
 fn the_rules_hold_while_one_voter_becomes_three() {
-    for bounds in [bounds(1, 2, 1), bounds(1, 1, 2), Bounds { commit_below: 2, ..bounds(1, 1, 1) }]
+    for bounds in [bounds(2, 1, 1), bounds(1, 1, 2), Bounds { commit_below: 2, ..bounds(1, 1, 1) }]
     {
         let report = Partition::new(3, 1, bounds).explore(THREADS);
         assert_eq!(report.failure, None, "{bounds:?}");
@@ -46,6 +46,7 @@ fn each_rule_is_needed() {
         (Weakening::NewVotersOnly, 3, bounds(1, 1, 1)),
         (Weakening::LearnersCampaign, 2, bounds(2, 2, 0)),
         (Weakening::LearnersAskTooMuch, 3, bounds(0, 0, 1)),
+        (Weakening::SoleVotersAlwaysBid, 1, bounds(2, 1, 1)),
         (Weakening::TwoDisksLost, 3, bounds(2, 2, 0)),
         (Weakening::SoleVotersDiskLost, 1, bounds(1, 1, 1)),
     ] {

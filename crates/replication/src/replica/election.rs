@@ -12,6 +12,7 @@ use raft::StateRole;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::Replica;
+use super::leader::Leader;
 use crate::NodeId;
 use crate::log::Position;
 use crate::membership::Membership;
@@ -76,7 +77,8 @@ impl Replica {
         self.election.take_over = None;
         self.election.grants.clear();
         self.campaign_after(self.heartbeat());
-        if self.electorate().votes(self.me()) && !self.removed && !self.is_left_behind() {
+        let is_barred = self.removed || self.is_left_behind() || self.is_sole_no_more();
+        if self.electorate().votes(self.me()) && !is_barred {
             self.raft.campaign(if asked {
                 raft::CAMPAIGN_TRANSFER
             } else {
@@ -84,6 +86,23 @@ impl Replica {
             });
             self.after_round();
         }
+    }
+
+    /// Whether its log ends where it was the only voter, though it has since heard a later leader.
+    /// A node that is being filled again passes through such a log, and would elect itself.
+    pub(super) fn is_sole_no_more(&self) -> bool {
+        self.election.charter.is_none() && self.votes_alone() && self.raft.term > self.last().term
+    }
+
+    /// Whether the term may go to the disk. A sole voter's waits for that term's first entry, so
+    /// that no crash leaves it looking like one that is [sole no more](Self::is_sole_no_more).
+    pub(super) fn may_promise(&self) -> bool {
+        let is_unwritten = |leader: &Leader| self.raft.raft_log.persisted < leader.first_index;
+        !(self.leader.as_ref().is_some_and(is_unwritten) && self.votes_alone())
+    }
+
+    fn votes_alone(&self) -> bool {
+        self.membership.voters().eq([self.me()])
     }
 
     fn after_round(&mut self) {

@@ -198,8 +198,10 @@ impl Replica {
     /// Lets out the messages whose term is on the disk, and writes the term if it is not.
     pub(super) fn release_messages(&mut self) {
         self.send_raft_messages();
-        let post = self.post.clone();
-        self.promise.raise(self.raft.term, &self.env, move |term| post(News::Promised(term)));
+        if self.may_promise() {
+            let post = self.post.clone();
+            self.promise.raise(self.raft.term, &self.env, move |term| post(News::Promised(term)));
+        }
         let durable = self.promise.durable();
         let free = self.unsent.extract_if(.., |(term, _)| *term <= durable);
         self.outputs.extend(free.map(|(_, output)| output));

@@ -151,6 +151,10 @@ impl Replica {
                 "a forced recovery has begun without this node's log. Start its survivors; if there \
                  are none, {force}"
             )
+        } else if self.is_sole_no_more() {
+            format!(
+                "this node has only the start of its partition's log. Start its peers; if they are gone for good, {force}"
+            )
         } else if self.membership.is_empty() && !missing.is_empty() {
             format!("creating the partition needs every member: start {missing}")
         } else if self.membership.is_empty() || self.has_trusted_quorum() {

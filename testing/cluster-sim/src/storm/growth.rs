@@ -3,7 +3,7 @@
 use shardroot_replication::{Request, Status};
 
 use super::{Blow, Storm};
-use crate::Cluster;
+use crate::{Cluster, ms};
 
 /// What an operator does meanwhile.
 pub(super) const BLOWS: [(&str, Blow); 5] = [
@@ -13,7 +13,7 @@ pub(super) const BLOWS: [(&str, Blow); 5] = [
     ("reservations asked for", |storm, node| {
         storm.tell_leader(Request::Reserve { node: node as u64 + 1, token: 0 });
     }),
-    ("growths given up", |storm, _| storm.tell_leader(Request::AbandonGrowth)),
+    ("growths given up", Storm::give_up),
 ];
 
 impl Storm {
@@ -32,6 +32,14 @@ impl Storm {
     fn grow_on_a_failing_disk(&mut self, node: usize) {
         self.failing_disk(0);
         self.grow(node);
+    }
+
+    /// Asks soon after the start of a growth, since it is too late once a second node votes.
+    fn give_up(&mut self, node: usize) {
+        self.grow(node);
+        let span = ms(self.cluster.rng.u64(..300) >> self.cluster.rng.u8(..5));
+        self.cluster.run_for(span);
+        self.tell_leader(Request::AbandonGrowth);
     }
 
     /// Lets node 0 lose its disk like any other, once that disk says that others vote.

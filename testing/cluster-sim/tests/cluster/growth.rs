@@ -1,8 +1,11 @@
 //! A lone node grows to three.
 
+use std::time::Duration;
+
 use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::Request;
 use shardroot_sim::Survival;
+use shardroot_store::Commit;
 
 use crate::await_commit;
 
@@ -91,4 +94,51 @@ fn a_growth_can_be_given_up_and_begun_again_until_a_second_node_votes() {
     let late = cluster.request(leader, Request::AbandonGrowth);
     assert!(late.unwrap_err().to_string().contains("has voted"));
     cluster.finish();
+}
+
+#[test]
+fn a_first_node_that_is_filled_again_does_not_lead_from_where_it_voted_alone() {
+    let mut cluster = Cluster::new(3);
+    cluster.options.history = Some(64 << 20);
+    cluster.create_alone();
+    assert!(cluster.enrol());
+    cluster.wait_for("a leader", |cluster| cluster.leader().is_some());
+    // An entry that names one voter, and then more than one message holds.
+    assert_eq!(cluster.request(0, Request::Reserve { node: 2, token: 0 }), Ok(()));
+    for key in ["a", "b"] {
+        cluster.nodes[0].store().unwrap().submit(Commit::new().put(0, key, vec![7; 1 << 20]), drop);
+        cluster.run_for(ms(200));
+    }
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.await_health();
+    cluster.run_for(ms(500));
+    cluster.empty_disk(0);
+    cluster.wait_for("another leader", |cluster| cluster.leader().is_some());
+    cluster.start(0);
+    let is_sole = |cluster: &Cluster| {
+        let members = cluster.nodes[0].status().map(|it| it.members).unwrap_or_default();
+        members.iter().filter(|member| member.voter).count() == 1
+    };
+    cluster.wait_for("the start of the log", is_sole);
+    cluster.network.isolate(0);
+    for _ in 0..2 {
+        cluster.run_for(ms(2000));
+        assert!(is_sole(&cluster) && cluster.nodes[0].waiting().contains("only the start"));
+        cluster.kill(0);
+        cluster.start(0);
+    }
+    cluster.network.rejoin(0);
+    cluster.await_health();
+}
+
+#[test]
+fn a_sole_voter_leads_again_wherever_a_power_cut_strikes_its_election() {
+    let mut cluster = alone(4);
+    assert!(cluster.enrol());
+    for step in 0..100 {
+        cluster.run_for(Duration::from_micros(step * 20));
+        cluster.power_loss(0, Survival::Random);
+        cluster.start(0);
+    }
+    await_commit(&mut cluster);
 }
