@@ -76,4 +76,16 @@ with `--memory 256MiB`. Each conversation has a message of 200 bytes and a membe
 | `compact --purge` of all | 0.9 s | 6.2 s |
 | Tables and logs of a copy, before the expiry and after it with a purge | | 250 MiB, 13 MiB |
 
+Between two lone nodes, `dump | load` moved a conversation of 1,000 messages in 0.19 s and one of 500,000 in 3.3 s. The second's ages
+were spread over 40 days. A rule of 30 days deleted 120,740 of them within 10 s. Exact ages would have made that 125,000, and the rest come due later.
+
+A lone node on four cores took 25,000 commits a second for 15 s, twice with no rule and twice with `*` after 5 s. The bench's own
+check fails under that rule, which deletes keys that it reads back. The tails are those of a shared disk.
+
+| | No rule | With it |
+|---|---|---|
+| The node's CPU | 17.6 s, 17.3 s | 17.9 s, 18.0 s |
+| Commit p50 | 1.5 ms, 1.6 ms | 1.6 ms, 1.6 ms |
+| Commit p99 | 8.6 ms, 430 ms | 11.7 ms, 12.9 ms |
+
 Nothing was run at 2 TB. That a pass stays cheap there follows from its bounds: 4,096 operations, and under load 1,024 live keys read for each shard.
