@@ -1,7 +1,7 @@
 # Backups: packs, history, and pruning without locks
 
 Figures here are from a 32-core VM with ext4 that other work kept busy (load 60 to 200). They are good for ratios
-only. `docs/backup.md` has the current ones.
+only. [Later ones](figures-0.1.0.md#backups) are from an idle machine.
 
 ## Packs
 

@@ -105,7 +105,7 @@ node does. It also spent much of a core on waking for each arrival, and ran on a
 
 ## Where it stands
 
-[Two machines of three](../docs/storage.md#commits-and-reads-together) meet both targets over 30 minutes. So did two of three others, before the
+[Two machines of three](figures-0.1.0.md#commits-and-reads-together) meet both targets over 30 minutes. So did two of three others, before the
 spare chunks and the changes to how logs are synced: commit and read p99s of 5.5 and 1.0 ms, 8.3 and 1.7, and 13.1 and 3.1. The last had the slow
 disk of the seventh cause. No host reported stealing any time, so that is no measure of how busy it is; CPU time for each commit is a better one.
 
