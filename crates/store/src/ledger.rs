@@ -134,8 +134,7 @@ impl Ledger {
     /// Retires the log files that `tables` have absorbed, and the tables that they replace.
     pub fn set_tables(&mut self, shard: ShardId, tables: TableSet, flushed_seq: Seq) {
         let state = self.catalog.shard_mut(shard);
-        let kept: std::collections::BTreeSet<u64> = tables.tables().map(|table| table.id).collect();
-        let dropped = state.tables.tables().filter(|table| !kept.contains(&table.id));
+        let dropped = state.tables.lost_by(&tables);
         let mut garbage: Vec<_> = dropped
             .map(|table| Garbage::new(Name::Table { shard, id: table.id }, table.size, 0))
             .collect();

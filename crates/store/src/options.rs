@@ -38,6 +38,8 @@ pub struct Options {
     pub idle_checkpoint: Duration,
     /// The size that commit-log files grow to under load, if the disk and `history` have room.
     pub segment_bytes: u64,
+    /// Tables end at about this size, or sooner in a small shard or on a small disk.
+    pub largest_table: u64,
     /// The most files to keep open. By default, what the process's limit leaves room for.
     pub descriptors: Option<usize>,
     /// The most bytes of dead files that readers may pin. By default, 10% of the disk.
@@ -89,6 +91,7 @@ impl Default for Options {
             checkpoint_bytes: 512 << 20,
             idle_checkpoint: Duration::from_secs(2),
             segment_bytes: 32 << 20,
+            largest_table: 64 << 20,
             descriptors: None,
             pin_cap: None,
         }

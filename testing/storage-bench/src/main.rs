@@ -7,6 +7,7 @@
 #[path = "../../../crates/cli/src/allocator.rs"]
 mod allocator;
 mod corners;
+mod counts;
 mod meter;
 mod reads;
 mod steady;
@@ -24,7 +25,7 @@ use shardroot_store::disk::OsDisk;
 use shardroot_store::env::{Env, resident_bytes};
 use shardroot_store::{Options, Store};
 
-use crate::traffic::Traffic;
+use crate::traffic::{Habits, Traffic};
 
 #[global_allocator]
 static ALLOCATOR: allocator::BySize = allocator::BySize;
@@ -43,19 +44,21 @@ struct Args {
     /// Bytes of keys and values that are live in the steady state.
     #[arg(long, default_value = "14GB")]
     live: ByteSize,
-    /// Old keys are overwritten, and not expired.
-    #[arg(long)]
-    overwrite: bool,
+    /// Small tables give a small store the counts of a large one.
+    #[arg(long, default_value = "64MiB")]
+    largest_table: ByteSize,
+    #[command(flatten)]
+    habits: Habits,
     /// Reads for each commit in `steady`.
     #[arg(long, default_value_t = 5.0)]
     reads: f64,
     /// Of those reads, the share that may be of any live key. The rest are of the latest 0.1%.
     #[arg(long, default_value_t = 0.1)]
     cold: f64,
-    /// Commits a second in `steady`.
+    /// Commits a second in `steady`, `turns` and `counts`.
     #[arg(long, default_value_t = 25_000)]
     rate: u32,
-    /// The length of `steady`.
+    /// The length of `steady` and `turns`.
     #[arg(long, default_value = "30min", value_parser = humantime::parse_duration)]
     length: Duration,
     /// Added before that length, while the caches fill. It is reported, but not in the total.
@@ -64,6 +67,9 @@ struct Args {
     /// Added to every sync.
     #[arg(long, default_value = "1ms", value_parser = humantime::parse_duration)]
     fsync_delay: Duration,
+    /// Does nothing but commit until it is killed, for `restart`.
+    #[arg(long, hide = true)]
+    victim: bool,
     /// What to do, in order.
     #[arg(required = true)]
     phases: Vec<Phase>,
@@ -77,13 +83,16 @@ enum Phase {
     Steady,
     /// Point reads and scans, spread over all the data and then over a few keys.
     Read,
+    /// Commit at a fixed rate, and count what each kind of cold read costs meanwhile.
+    Turns,
     /// Read a queue behind a million deletes, a hot counter, and keys among many range deletes.
     Corners,
     /// Kill a writer at full load, and time the reopen up to its first saved commit.
     Restart,
-    /// Commit until killed, for `restart`.
-    #[value(hide = true)]
-    Victim,
+    /// Move everything into one run of tables for each shard.
+    Compact,
+    /// Time an open, a checkpoint, an observer, a backup and the start of a rebuild.
+    Counts,
 }
 
 impl Args {
@@ -91,6 +100,7 @@ impl Args {
         let options = Options {
             shards: Some(self.shards),
             memory: self.memory.0,
+            largest_table: self.largest_table.0,
             resident: Some(resident_bytes),
             history: Some(self.live.0 / 50),
             ..Options::creating()
@@ -98,29 +108,40 @@ impl Args {
         let disk = OsDisk::new(&self.dir).with_sync_delay(self.fsync_delay);
         Ok(Store::open_in(Env::os_with(Arc::new(disk)), options)?)
     }
+
+    /// The store, which stays `open` for the next phase.
+    fn keep<'a>(&self, open: &'a mut Option<Store>) -> Result<&'a Store> {
+        let store = open.take().map_or_else(|| self.open(), Ok)?;
+        Ok(open.insert(store))
+    }
 }
 
 fn main() -> Result<()> {
     allocator::share_arenas();
     let args = Args::parse();
     allocator::fit(args.memory.0);
-    let traffic = Traffic::new(args.shards, args.live.0, args.overwrite);
+    let traffic = Traffic::new(args.shards, args.live.0, args.habits);
+    if args.victim {
+        return writes::flat_out(&args.open()?, &traffic, &args, u64::MAX / 2);
+    }
     let mut open = None;
     for phase in &args.phases {
-        let store = open.take().map_or_else(|| args.open(), Ok)?;
         match phase {
-            Phase::Write => writes::flat_out(&store, &traffic, &args, traffic.window)?,
-            Phase::Victim => writes::flat_out(&store, &traffic, &args, u64::MAX / 2)?,
-            Phase::Steady => steady::run(&store, &traffic, &args)?,
-            Phase::Read => reads::all(&store, &traffic)?,
-            Phase::Corners => corners::all(&args)?,
-            Phase::Restart => {
-                store.close()?;
-                writes::restart(&traffic, &args)?;
-                continue;
+            Phase::Write => {
+                writes::flat_out(args.keep(&mut open)?, &traffic, &args, traffic.window)?
             }
+            Phase::Steady => steady::run(args.keep(&mut open)?, &traffic, &args)?,
+            Phase::Read => reads::all(args.keep(&mut open)?, &traffic)?,
+            Phase::Turns => reads::in_turns(args.keep(&mut open)?, &traffic, &args)?,
+            Phase::Compact => drop(args.keep(&mut open)?.compact(None)?),
+            Phase::Corners => corners::all(&args)?,
+            Phase::Restart => close(&mut open).and_then(|()| writes::restart(&traffic, &args))?,
+            Phase::Counts => close(&mut open).and_then(|()| counts::all(&traffic, &args))?,
         }
-        open = Some(store);
     }
     Ok(())
+}
+
+fn close(open: &mut Option<Store>) -> Result<()> {
+    Ok(open.take().map_or(Ok(()), |store| store.close())?)
 }

@@ -54,20 +54,25 @@ impl Meter {
         })
     }
 
-    /// For each of `reads` since: the blocks that the store's cache lacked, and the requests that
-    /// the disk got. The second includes merges' and other processes'.
-    pub fn reads_for_each(&self, store: &Store, reads: u64) -> Result<(Value, Value)> {
+    /// The blocks that the store's cache has lacked since, and the requests that the disk has got.
+    /// The second includes merges' and other processes'.
+    pub fn reads_since(&self, store: &Store) -> Result<(u64, u64)> {
         let now = Self::now(store)?;
+        Ok((now.storage.block_reads - self.storage.block_reads, now.disk_reads - self.disk_reads))
+    }
+
+    /// The same, for each of `reads`.
+    pub fn reads_for_each(&self, store: &Store, reads: u64) -> Result<(Value, Value)> {
+        let (blocks, requests) = self.reads_since(store)?;
         let each = |count: u64| round(count as f64 / reads as f64).into();
-        let blocks = now.storage.block_reads - self.storage.block_reads;
-        Ok((each(blocks), each(now.disk_reads - self.disk_reads)))
+        Ok((each(blocks), each(requests)))
     }
 
     /// What has happened since, and how things stand.
     pub fn report(&self, store: &Store, traffic: &Traffic, dir: &Path) -> Result<Value> {
         let now = Self::now(store)?;
         let commits = (now.seq - self.seq) as f64;
-        let per_byte = |bytes: u64| round(bytes as f64 / commits / COMMIT_BYTES as f64);
+        let per_byte = |bytes: u64| round(bytes as f64 / commits / traffic.commit_bytes() as f64);
         let [cpu, stolen] = [now.cpu_ticks - self.cpu_ticks, now.stolen_ticks - self.stolen_ticks]
             .map(|ticks| ticks as f64 / procfs::ticks_per_second() as f64);
         let live = now.seq.min(traffic.window) * COMMIT_BYTES;

@@ -2,6 +2,7 @@
 //! checked with no memory of what was written.
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use fastrand::Rng;
 use shardroot_store::{
     Answer, Bytes, Commit, Item, Op, Page, Read, Reads, Scan, Seq, ShardId, Store,
@@ -18,10 +19,53 @@ const CONVERSATION_KEYS: u64 = 500;
 
 const PREFIX_BYTES: usize = 12;
 
+/// Ids have eleven digits.
+const IDS: u64 = 100_000_000_000;
+
+/// Of so many commits that may be revised, four are edited, one is deleted and two are imports.
+const FATES: u64 = 40;
+
+/// What the traffic does.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Habits {
+    /// How messages are numbered.
+    #[arg(long, value_enum, default_value_t = Ids::Rising)]
+    ids: Ids,
+    /// Old keys are overwritten, and not expired.
+    #[arg(long, conflicts_with = "revise")]
+    overwrite: bool,
+    /// Of all messages 10% are edited, 2.5% deleted and 5% imported. Half of the edits come late.
+    #[arg(long)]
+    revise: bool,
+    /// Each commit also overwrites its conversation's counter.
+    #[arg(long)]
+    counters: bool,
+    /// Messages expire by a pattern, which spares counters, and not by a range.
+    #[arg(long)]
+    by_pattern: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Ids {
+    /// With time, across conversations.
+    Rising,
+    /// Each conversation counts from a start of its own.
+    Counted,
+    /// In no order.
+    Scattered,
+}
+
+/// An edit or a delete, so many commits after the put.
+#[derive(Clone, Copy)]
+struct Revision {
+    after: u64,
+    is_edit: bool,
+}
+
 pub struct Traffic {
     /// How many of the latest commits are live.
     pub window: u64,
-    overwrite: bool,
+    habits: Habits,
     /// The Zipf(0.99) weight of each shard and all before it.
     weights: Vec<f64>,
     conversations: u64,
@@ -33,6 +77,7 @@ pub struct Message {
     pub key: Bytes,
     seq: Seq,
     value_bytes: usize,
+    revision: Option<Revision>,
 }
 
 /// What to read of a message.
@@ -43,6 +88,8 @@ pub enum Ask {
     Absent,
     /// The latest so many keys of its conversation.
     Latest(usize),
+    /// So many keys of its conversation, from it downward.
+    Earlier(usize),
 }
 
 fn seeded(seq: Seq, salt: u64) -> Rng {
@@ -56,41 +103,89 @@ fn value(seq: Seq, len: usize) -> Vec<u8> {
 }
 
 impl Traffic {
-    pub fn new(shards: u32, live_bytes: u64, overwrite: bool) -> Self {
+    pub fn new(shards: u32, live_bytes: u64, habits: Habits) -> Self {
         let weights = (1..=shards).scan(0.0, |sum, rank| {
             *sum += f64::from(rank).powf(-0.99);
             Some(*sum)
         });
         let window = (live_bytes / COMMIT_BYTES).max(EXPIRIES);
         let conversations = (window * 7 / 2 / u64::from(shards) / CONVERSATION_KEYS).max(1);
-        Self { window, overwrite, weights: weights.collect(), conversations }
+        Self { window, habits, weights: weights.collect(), conversations }
+    }
+
+    /// Bytes of keys and values in the mean commit.
+    pub fn commit_bytes(&self) -> u64 {
+        let (counter, revisions) = (15 + 8, (4 * (24 + 250) + 24) / FATES);
+        COMMIT_BYTES
+            + u64::from(self.habits.counters) * counter
+            + u64::from(self.habits.revise) * revisions
+    }
+
+    /// The id of what commit `number` puts in `conversation`.
+    fn id(&self, number: u64, conversation: u64) -> u64 {
+        let is_import = self.habits.revise && number % FATES >= FATES - 2;
+        let time = if is_import { IDS / 10 - number } else { IDS / 10 + number };
+        match self.habits.ids {
+            Ids::Rising => time,
+            Ids::Counted => time + seeded(conversation, 2).u64(..IDS / 2),
+            Ids::Scattered => (u128::from(time) * 61_803_398_873 % u128::from(IDS)) as u64,
+        }
     }
 
     fn messages(&self, seq: Seq) -> impl Iterator<Item = Message> {
-        let number = if self.overwrite { seq % self.window } else { seq };
+        let number = if self.habits.overwrite { seq % self.window } else { seq };
         let mut rng = seeded(number, 0);
         (0..rng.usize(2..=5)).map(move |part| {
             let draw = rng.f64() * self.weights[self.weights.len() - 1];
             let shard = self.weights.partition_point(|&sum| sum < draw) as ShardId;
-            let key = format!("c/{:07}/m/{number:011}{part}", rng.u64(..self.conversations)).into();
-            Message { shard, key, seq, value_bytes: if part == 0 { 250 } else { 40 } }
+            let conversation = rng.u64(..self.conversations);
+            let key = format!("c/{conversation:07}/m/{:011}{part}", self.id(number, conversation));
+            let revision = self.revisions().nth((seq % FATES) as usize).filter(|_| part == 0);
+            let value_bytes = if part == 0 { 250 } else { 40 };
+            Message { shard, key: key.into(), seq, value_bytes, revision }
         })
+    }
+
+    /// What befalls the first few of every [`FATES`] commits' messages.
+    fn revisions(&self) -> impl Iterator<Item = Revision> {
+        let all = [(1000, true), (100, true), (4, true), (2, true), (3, false)];
+        let revision = |(share, is_edit)| Revision { after: 1 + self.window / share, is_edit };
+        all.map(revision).into_iter().filter(|_| self.habits.revise)
     }
 
     /// The commit that must become `seq`.
     pub fn commit(&self, seq: Seq) -> Commit {
-        let put =
-            |commit: Commit, it: Message| commit.put(it.shard, it.key, value(seq, it.value_bytes));
-        let mut commit = self.messages(seq).fold(Commit::new(), put);
-        if !self.overwrite && seq > self.window && seq.is_multiple_of(self.window / EXPIRIES) {
-            commit.ops.extend((0..self.weights.len() as ShardId).map(|shard| Op::DeleteRange {
-                shard,
-                start: "c/".into(),
-                end: Some("c0".into()),
-                before_seq: Some(seq - self.window),
-            }));
+        let mut commit = Commit::new();
+        for (part, it) in self.messages(seq).enumerate() {
+            if part == 0 && self.habits.counters {
+                let key = [&it.key[..PREFIX_BYTES - 2], b"count"].concat();
+                commit = commit.put(it.shard, key, value(seq, 8));
+            }
+            commit = commit.put(it.shard, it.key, value(seq, it.value_bytes));
+        }
+        for (fate, Revision { after, is_edit }) in (0..).zip(self.revisions()) {
+            if seq > after && (seq - after) % FATES == fate {
+                let old = self.messages(seq - after).next().expect("a commit has messages");
+                commit = match is_edit {
+                    true => commit.put(old.shard, old.key, value(seq, old.value_bytes)),
+                    false => commit.delete(old.shard, old.key),
+                };
+            }
+        }
+        let expires = seq > self.window && seq.is_multiple_of(self.window / EXPIRIES);
+        if expires && !self.habits.overwrite {
+            let shards = 0..self.weights.len() as ShardId;
+            commit.ops.extend(shards.map(|shard| self.expiry(shard, seq - self.window)));
         }
         commit
+    }
+
+    fn expiry(&self, shard: ShardId, before_seq: Seq) -> Op {
+        if self.habits.by_pattern {
+            return Op::Expire { shard, pattern: "c/*/m/".into(), before_seq };
+        }
+        let (start, end) = ("c/".into(), Some("c0".into()));
+        Op::DeleteRange { shard, start, end, before_seq: Some(before_seq) }
     }
 
     /// A message out of the latest `share` of those that are live at `head`.
@@ -106,28 +201,41 @@ impl Traffic {
 impl Message {
     pub fn request(&self, ask: Ask) -> Read {
         let shard = self.shard;
+        let page =
+            |limit| Scan::prefix(shard, self.key.slice(..PREFIX_BYTES)).reverse().limit(limit);
+        let beside = || [&self.key[..], b"x"].concat().into();
         match ask {
             Ask::Get => Read::Get { shard, key: self.key.clone() },
-            Ask::Absent => Read::Get { shard, key: [&self.key[..], b"x"].concat().into() },
-            Ask::Latest(limit) => Read::Scan(
-                Scan::prefix(shard, self.key.slice(..PREFIX_BYTES)).reverse().limit(limit),
-            ),
+            Ask::Absent => Read::Get { shard, key: beside() },
+            Ask::Latest(limit) => Read::Scan(page(limit)),
+            Ask::Earlier(limit) => Read::Scan(Scan { end: Some(beside()), ..page(limit) }),
+        }
+    }
+
+    /// Its version as of `head`, unless it is deleted by then.
+    fn version(&self, head: Seq) -> Option<Seq> {
+        match self.revision.filter(|revision| self.seq + revision.after <= head) {
+            Some(Revision { after, is_edit }) => is_edit.then_some(self.seq + after),
+            None => Some(self.seq),
         }
     }
 
     /// Checks all that can be known of an answer.
     pub fn check(&self, ask: Ask, reads: &Reads) -> Result<()> {
+        let version = self.version(reads.head.seq);
         let is_sound = match (ask, &reads.answers[..]) {
-            (Ask::Get, [Answer::Value(Some(found))]) => {
-                found.version == self.seq && found.value == value(self.seq, self.value_bytes)
+            (Ask::Get, [Answer::Value(found)]) => {
+                let expected = version.map(|seq| (seq, value(seq, self.value_bytes)));
+                found.as_ref().map(|found| (found.version, found.value.to_vec())) == expected
             }
             (Ask::Absent, [Answer::Value(None)]) => true,
-            (Ask::Latest(limit), [Answer::Page(Page { entries, .. })]) => {
+            (Ask::Latest(limit) | Ask::Earlier(limit), [Answer::Page(Page { entries, .. })]) => {
                 let is_intact = |item: &Item| item.value == value(item.version, item.value.len());
                 let is_later = |item: &Item| item.key > self.key;
+                let own = entries.iter().find(|item| item.key == self.key);
                 entries.is_sorted_by(|left, right| left.key > right.key)
                     && entries.iter().all(is_intact)
-                    && (entries.iter().any(|item| item.key == self.key)
+                    && (own.map(|item| item.version) == version
                         || entries.len() == limit && entries.iter().all(is_later))
             }
             _ => false,

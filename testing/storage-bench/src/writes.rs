@@ -1,6 +1,7 @@
 //! The phases that only commit.
 
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -65,18 +66,41 @@ pub fn flat_out(store: &Store, traffic: &Traffic, args: &Args, count: u64) -> Re
     Ok(())
 }
 
+/// Does `work` while `rate` commits a second go on beside it.
+pub fn under_load(
+    store: &Store,
+    traffic: &Traffic,
+    rate: u32,
+    work: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let (is_done, started, first) = (AtomicBool::new(false), Instant::now(), store.head().seq);
+    let load = || {
+        let mut seq = first;
+        while !is_done.load(Relaxed) {
+            let due = first + (started.elapsed().as_secs_f64() * f64::from(rate)) as u64;
+            // A refusal would leave a hole in the data.
+            while seq < due.min(store.head().seq + GROUP * GROUPS_IN_FLIGHT as u64) {
+                seq += 1;
+                store.submit(traffic.commit(seq), move |outcome| expect_seq(outcome, seq));
+            }
+            thread::sleep(Duration::from_millis(2));
+        }
+    };
+    thread::scope(|scope| {
+        scope.spawn(load);
+        let result = work();
+        is_done.store(true, Relaxed);
+        result
+    })?;
+    Ok(store.commit(Commit::new()).map(drop)?)
+}
+
 /// Five times: kills a writer at full load, then times the reopen and its first commit.
 pub fn restart(traffic: &Traffic, args: &Args) -> Result<()> {
     for _ in 0..5 {
         let mut victim = Command::new(std::env::current_exe()?)
-            .arg("--dir")
-            .arg(&args.dir)
-            .arg(format!("--memory={}", args.memory.0))
-            .arg(format!("--live={}", args.live.0))
-            .arg(format!("--shards={}", args.shards))
-            .arg(format!("--fsync-delay={}", humantime::format_duration(args.fsync_delay)))
-            .args(args.overwrite.then_some("--overwrite"))
-            .arg("victim")
+            .args(std::env::args_os().skip(1))
+            .arg("--victim")
             .stdout(Stdio::null())
             .spawn()?;
         thread::sleep(Duration::from_millis(fastrand::u64(3000..5000)));

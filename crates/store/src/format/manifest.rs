@@ -7,6 +7,9 @@
 //! The catalog's pages lie in `.pages` files. A checkpoint writes only the pages that changed, and
 //! its manifest points to the others where they already are.
 
+mod lists;
+
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -14,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Dir, Name, VERSION, Versioned};
 use crate::catalog::{Catalog, Clients, Overview, Pages, Trace};
-use crate::disk::{Files, Mode};
+use crate::disk::{Files, Handle, Mode};
 use crate::{Error, Result, Root, limits};
 
 const MAGIC: &[u8] = b"shardroot";
@@ -41,6 +44,8 @@ pub struct Manifest {
     pub(super) client_pages: Vec<Option<PageRef>>,
     /// The same for the traces of dropped clients, whose number of pages grows.
     pub(super) trace_pages: Vec<Option<PageRef>>,
+    /// For each page of shards, where its long lists of tables lie.
+    pub(super) directories: Vec<Option<lists::Directory>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -53,6 +58,30 @@ pub(super) struct PageRef {
 
 fn hash(bytes: &[u8]) -> Root {
     Root(blake3::hash(bytes).into())
+}
+
+impl PageRef {
+    /// Adds `value` to `out`, which will be the file of `generation`.
+    fn write(value: &impl Serialize, generation: u64, out: &mut Vec<u8>) -> Self {
+        let offset = out.len();
+        super::serialize(value, out);
+        let bytes = &out[offset..];
+        Self { generation, offset: offset as u64, len: bytes.len() as u64, hash: hash(bytes) }
+    }
+
+    /// Not through the cache of handles, where it would hold the file's space once it is removed.
+    fn open(&self, files: &Files) -> Result<Handle> {
+        files.open(Name::Pages(self.generation), Mode::Read)
+    }
+
+    fn read<T>(&self, file: &Handle, decode: impl Fn(&[u8]) -> Option<T>) -> Result<T> {
+        let Self { offset, len, .. } = *self;
+        let bytes = file.read(offset, len as usize)?;
+        let page = (hash(&bytes) == self.hash).then(|| decode(&bytes)).flatten();
+        page.ok_or_else(|| {
+            file.name().damaged(format!("the page at byte {offset} has the wrong hash"))
+        })
+    }
 }
 
 impl Manifest {
@@ -77,11 +106,25 @@ impl Manifest {
             vouched: catalog.overview.position.index,
             next_table: 0,
             overview: catalog.overview.clone(),
-            shard_pages: write_pages(&catalog.shards, old_shards, generation, &mut pages),
-            client_pages: write_pages(catalog.clients.pages(), old_clients, generation, &mut pages),
+            shard_pages: write_pages(
+                &catalog.shards,
+                old_shards,
+                lists::without_long,
+                generation,
+                &mut pages,
+            ),
+            directories: lists::write(catalog, base, generation, &mut pages),
+            client_pages: write_pages(
+                catalog.clients.pages(),
+                old_clients,
+                whole,
+                generation,
+                &mut pages,
+            ),
             trace_pages: write_pages(
                 &catalog.clients.traces.pages,
                 old_traces,
+                whole,
                 generation,
                 &mut pages,
             ),
@@ -145,16 +188,30 @@ impl Manifest {
         {
             return Err(Name::Manifest(self.generation).damaged("it has the wrong number of pages"));
         }
-        let old_shards =
-            base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
+        let alike = base.map(|(manifest, catalog)| (self.with_same_lists(manifest), catalog));
+        let old_shards = alike.as_ref().map(|(places, catalog)| (&places[..], &catalog.shards));
         let old_clients =
             base.map(|(manifest, catalog)| (&manifest.client_pages[..], catalog.clients.pages()));
         catalog.shards = read_pages(files, self.version, &self.shard_pages, old_shards)?;
+        lists::read(files, self, base, &mut catalog)?;
         catalog.clients =
             Clients::from_pages(read_pages(files, self.version, &self.client_pages, old_clients)?);
         catalog.clients.traces.pages =
             read_pages(files, self.version, &self.trace_pages, base.map(Self::traces))?;
         Ok(catalog)
+    }
+
+    fn directory(&self, page: usize) -> Option<&lists::Directory> {
+        self.directories.get(page)?.as_ref()
+    }
+
+    /// Those of `other`'s pages of shards whose long lists are the same here.
+    fn with_same_lists(&self, other: &Manifest) -> Vec<Option<PageRef>> {
+        let lists = |manifest: &Manifest, page| manifest.directory(page).map(|it| it.place.hash);
+        let places = other.shard_pages.iter().enumerate();
+        places
+            .map(|(page, place)| place.filter(|_| lists(self, page) == lists(other, page)))
+            .collect()
     }
 
     fn traces<'a>(
@@ -165,25 +222,33 @@ impl Manifest {
 
     /// The size of all its pages, which is the most that a checkpoint of this catalog writes.
     pub(crate) fn page_bytes(&self) -> u64 {
-        self.pages().map(|page| page.len).sum()
+        let lists = self.directories.iter().flatten().map(|directory| directory.bytes);
+        self.pages().map(|page| page.len).chain(lists).sum()
     }
 
     /// The generations whose `.pages` files it needs.
     pub fn page_files(&self) -> BTreeSet<u64> {
-        self.pages().map(|page| page.generation).collect()
+        let lists = self.directories.iter().flatten().flat_map(|it| it.files.iter().copied());
+        self.pages().map(|page| page.generation).chain(lists).collect()
     }
 
     fn pages(&self) -> impl Iterator<Item = &PageRef> {
-        self.shard_pages.iter().chain(&self.client_pages).chain(&self.trace_pages).flatten()
+        let pages = self.shard_pages.iter().chain(&self.client_pages).chain(&self.trace_pages);
+        pages.flatten().chain(self.directories.iter().flatten().map(|it| &it.place))
     }
 }
 
 /// An earlier manifest's pages: where each lies, and what it holds.
 type Base<'a, T> = Option<(&'a [Option<PageRef>], &'a Pages<T>)>;
 
-fn write_pages<T: Serialize>(
+fn whole<T: Clone>(page: &T) -> Cow<'_, T> {
+    Cow::Borrowed(page)
+}
+
+fn write_pages<T: Clone + Serialize>(
     pages: &Pages<T>,
     base: Base<T>,
+    as_stored: fn(&T) -> Cow<'_, T>,
     generation: u64,
     out: &mut Vec<u8>,
 ) -> Vec<Option<PageRef>> {
@@ -195,15 +260,7 @@ fn write_pages<T: Serialize>(
         {
             return places[number];
         }
-        let offset = out.len();
-        super::serialize(page, out);
-        let bytes = &out[offset..];
-        Some(PageRef {
-            generation,
-            offset: offset as u64,
-            len: bytes.len() as u64,
-            hash: hash(bytes),
-        })
+        Some(PageRef::write(&*as_stored(page), generation, out))
     };
     pages.iter().enumerate().map(write).collect()
 }
@@ -221,13 +278,7 @@ fn read_pages<T: Versioned>(
         {
             return Ok(old[number].clone());
         }
-        let file = Name::Pages(place.generation);
-        // Not through the cache of handles, where it would hold the file's space once it is removed.
-        let PageRef { offset, len, .. } = *place;
-        let bytes = files.open(file, Mode::Read)?.read(offset, len as usize)?;
-        let page = (hash(&bytes) == place.hash).then(|| T::decode_as(version, &bytes)).flatten();
-        page.map(|page| Some(Arc::new(page)))
-            .ok_or_else(|| file.damaged(format!("the page at byte {offset} has the wrong hash")))
+        Ok(Some(Arc::new(place.read(&place.open(files)?, |bytes| T::decode_as(version, bytes))?)))
     };
     places.iter().enumerate().map(read).collect()
 }

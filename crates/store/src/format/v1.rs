@@ -53,6 +53,7 @@ impl Versioned for manifest::Manifest {
             shard_pages: old.shard_pages,
             client_pages: old.client_pages,
             trace_pages: Vec::new(),
+            directories: Vec::new(),
         }
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::MutexGuard;
 use super::Maintenance;
 use super::compact::Progress;
 use super::planner::{Job, Planner};
-use super::policy::Budget;
+use super::policy::{Budget, SMALLEST_TABLE};
 use super::reviews::{self, Findings, Tolerance};
 use crate::governor::Backlog;
 use crate::space::{Booking, NoRoom, Room};
@@ -78,7 +78,7 @@ impl Maintenance {
 
     fn merge(&self, shard: ShardId, mut merge: Merge) -> Locked<'_> {
         let tree = self.shared.tree(shard);
-        let holds_most = merge.takes_oldest(&tree.tables().0);
+        let holds_most = merge.seals || merge.takes_oldest(&tree.tables().0);
         // Its booking is not spent: the inputs that it frees make that room good again.
         let step = self.write_tables(shard, holds_most, Backlog::Merges, None, |output| {
             tree.merge_step(&self.shared.forest, &merge, output)
@@ -123,6 +123,11 @@ impl Maintenance {
         let survey = self.attempt(shard, || {
             self.shared.tree(shard).survey(&self.shared.forest, flushed, enough, &|| pacer.step(0))
         });
+        let has_garbage = matches!(survey, Ok(Some(survey)) if survey.garbage > least);
+        let search = || self.shared.tree(shard).sweepable(&self.shared.forest, &|| pacer.step(0));
+        let has_windows = self.planner.lock().merges.has_windows(shard);
+        let expired =
+            (has_garbage && has_windows).then(|| self.attempt(shard, search).unwrap_or(None));
         let (mut planner, now) = (self.planner.lock(), self.shared.now());
         if !matches!(survey, Ok(Some(_))) {
             planner.reviews.give_back(shard, flushed);
@@ -133,10 +138,15 @@ impl Maintenance {
         let is_idle = self.shared.governor.is_idle(now);
         let tables = self.shared.tree(shard).tables().0;
         // The shard's log counts as one file, which no merge saves.
-        let spare_files =
-            tables.depth().saturating_sub(1) as f64 / (tables.tables().count() + 1) as f64;
+        let spare_files = tables.depth().saturating_sub(1) as f64 / (tables.count() + 1) as f64;
         let findings = Findings { survey: survey.unwrap_or(None), spare_files, tolerance };
-        planner.reviewed(shard, findings, (started + pacer.rested(), now), is_idle);
+        planner.reviewed(
+            shard,
+            findings,
+            expired.flatten(),
+            (started + pacer.rested(), now),
+            is_idle,
+        );
         planner
     }
 
@@ -162,6 +172,7 @@ impl Maintenance {
         let budget = Budget(self.shared.options.memory);
         let level = self.shared.space.level();
         let usual = budget.table(self.shared.tree(shard).tables().0.bytes(), level);
+        let usual = usual.min(self.shared.options.largest_table.max(SMALLEST_TABLE));
         // On a disk that is nearly full, small steps free space where one large one would fail.
         let room = level.for_tables().bytes / 8;
         let booking = RefCell::new(booking);

@@ -5,9 +5,11 @@
 //! room before its first step and holds it to its last, so merges that have begun can all finish.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::policy::{self, Budget};
+use super::windows::Windows;
 use crate::governor::Backoff;
 use crate::space::{Booking, NoRoom, Room};
 use crate::tree::{Merge, Run, TableSet};
@@ -40,9 +42,15 @@ pub(super) struct Merges {
 struct Shard {
     tables: TableSet,
     flushed: Seq,
+    /// The size of its last flush since the store was opened.
+    flush_bytes: u64,
+    /// `None` if its keys do not suit them.
+    windows: Option<Windows>,
     claims: Vec<Claim>,
     /// A merge of all runs is wanted, one that began with the tables flushed up to at least this.
     wanted: Option<Seq>,
+    /// Runs that wait for a sweep.
+    expired: Option<RangeInclusive<Seq>>,
     failure: Option<Failure>,
     queued_at: Option<Duration>,
     /// It is in [`Merges::roomless`].
@@ -118,14 +126,37 @@ impl Shard {
         if self.awaits_whole() {
             return self.claims.is_empty().then(|| Claim::new(runs, Some(self.flushed)));
         }
+        if let Some(sweep) = self.sweep() {
+            return Some(sweep);
+        }
         let claimed = self.claims.iter().map(|claim| *claim.merge.runs.end()).max();
-        let tier = policy::next_tier(&self.sizes_above(claimed.max(self.blocked())))?;
-        Some(Claim::new(&runs[tier], None))
+        let sizes = self.sizes_above(claimed.max(self.blocked()));
+        let tier = self.windows.map_or_else(|| policy::next_tier(&sizes), |it| it.next(&sizes))?;
+        let mut claim = Claim::new(&runs[tier.clone()], None);
+        claim.merge.seals = self.windows.is_some_and(|it| it.seals(sizes[tier].iter().sum()));
+        Some(claim)
+    }
+
+    /// The sweep that is asked for, unless its runs are gone, claimed or blocked.
+    fn sweep(&self) -> Option<Claim> {
+        let seqs = self.expired.as_ref().filter(|seqs| Some(*seqs.start()) > self.blocked())?;
+        let runs = self.tables.window(seqs).0;
+        (!runs.is_empty() && !self.is_claimed(seqs)).then(|| {
+            let mut claim = Claim::new(runs, None);
+            (claim.merge.is_sweep, claim.merge.seals) = (true, true);
+            claim
+        })
+    }
+
+    fn is_claimed(&self, seqs: &RangeInclusive<Seq>) -> bool {
+        let mut claimed = self.claims.iter().map(|claim| &claim.merge.runs);
+        claimed.any(|runs| runs.start() <= seqs.end() && seqs.start() <= runs.end())
     }
 
     /// Whether deletes are all that is left, now that what they hid has expired.
     fn holds_only_deletes(&self) -> bool {
-        self.tables.tables().all(|table| table.records == table.tombstones)
+        let totals = self.tables.totals();
+        totals.records == totals.tombstones
     }
 
     fn rank(queued_at: Duration, depth: usize) -> i128 {
@@ -136,7 +167,9 @@ impl Shard {
     fn count(&mut self, upper_share: f64, now: Duration) -> Counted {
         // A merge empties its older runs first, so sizes mean nothing while it has the oldest.
         let has_oldest = self.claims.iter().any(|claim| claim.merge.takes_oldest(&self.tables));
-        if !has_oldest && policy::is_top_heavy(&self.sizes_above(None), upper_share)
+        if !has_oldest
+            && self.windows.is_none()
+            && policy::is_top_heavy(&self.sizes_above(None), upper_share)
             || self.holds_only_deletes()
         {
             self.wanted.get_or_insert(0);
@@ -151,9 +184,10 @@ impl Shard {
             || self.claims.iter().any(|claim| !claim.is_running);
         self.queued_at = is_ready.then(|| self.queued_at.unwrap_or(now));
         let depth = self.sizes_above(self.blocked()).len();
+        let depth = self.windows.map_or(depth, |windows| windows.depth(depth));
         let merges = self.claims.iter().chain(&proposal);
         Counted {
-            records: self.tables.tables().map(|table| table.records).sum(),
+            records: self.tables.totals().records,
             room: self.tables.tables().map(|table| Room::file(table.size)).sum(),
             debt: merges.map(|claim| claim.merge.bytes_left(&self.tables)).sum(),
             queued: self.queued_at.map(|queued_at| (Self::rank(queued_at, depth), depth)),
@@ -163,8 +197,11 @@ impl Shard {
     /// Begins the merge that could begin now, if there is one and room for it.
     fn begin(&mut self, book: Book<'_>, now: Duration) -> Result<(), (NoRoom, Duration)> {
         let Some(claim) = self.proposal() else { return Ok(()) };
-        match book(&claim.merge, &self.tables, claim.whole.is_some()) {
-            Ok(booking) => self.claims.push(Claim { _booking: Some(booking), ..claim }),
+        match book(&claim.merge, &self.tables, claim.whole.is_some() || claim.merge.is_sweep) {
+            Ok(booking) => {
+                self.expired = None;
+                self.claims.push(Claim { _booking: Some(booking), ..claim });
+            }
             Err(NoRoom::Yet) => return Err((NoRoom::Yet, now)),
             Err(why) => return Err((why, self.block(*claim.merge.runs.end(), false, now))),
         }
@@ -210,13 +247,32 @@ impl Merges {
 
     /// Notes a shard's new tables.
     pub fn set_tables(&mut self, shard: ShardId, tables: TableSet, flushed: Seq, now: Duration) {
-        self.change(shard, now, |state| (state.tables, state.flushed) = (tables, flushed));
+        self.change(shard, now, |state| {
+            if (1..flushed).contains(&state.flushed) {
+                state.flush_bytes =
+                    tables.runs().first().filter(|run| run.seq == flushed).map_or(0, Run::bytes);
+            }
+            state.windows = Windows::of(&tables, state.flush_bytes);
+            (state.tables, state.flushed) = (tables, flushed);
+        });
     }
 
     /// Asks for all of a shard's runs to be merged, by a merge that began with its tables flushed
     /// up to at least `flushed`.
     pub fn request(&mut self, shard: ShardId, flushed: Seq, now: Duration) {
         self.change(shard, now, |state| state.wanted = state.wanted.max(Some(flushed)));
+    }
+
+    /// Asks for a sweep of these runs. If another merge has any of them, nothing is done.
+    pub fn request_sweep(&mut self, shard: ShardId, runs: RangeInclusive<Seq>, now: Duration) {
+        self.change(shard, now, |state| {
+            state.expired = Some(runs).filter(|it| !state.is_claimed(it))
+        });
+    }
+
+    /// Whether a shard's runs are sealed as windows.
+    pub fn has_windows(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|state| state.windows.is_some())
     }
 
     /// Whether a merge that took all of a shard's runs is under way.

@@ -15,6 +15,7 @@ mod policy;
 mod resident;
 mod reviews;
 mod stats;
+mod windows;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

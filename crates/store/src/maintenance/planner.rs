@@ -1,7 +1,7 @@
 //! Decides what background work runs, and how much of it at once.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use super::compact::{Compaction, Progress};
@@ -348,16 +348,23 @@ impl Planner {
         self.advance_compactions(shard, Progress::Failed(error), now);
     }
 
-    /// Acts on a review that began at `started`.
+    /// Acts on a review that began at `started`, and may have found `expired` runs.
     pub fn reviewed(
         &mut self,
         shard: ShardId,
         findings: Findings,
+        expired: Option<RangeInclusive<Seq>>,
         (started, now): (Duration, Duration),
         is_idle: bool,
     ) {
         self.next_review = now + now.saturating_sub(started) * REVIEW_REST;
-        match self.reviews.judge(shard, findings, self.budget.least_garbage(), is_idle) {
+        let verdict = self.reviews.judge(shard, findings, self.budget.least_garbage(), is_idle);
+        // A sweep frees space at far less cost, so the verdict waits to see what it leaves.
+        if let Some(runs) = expired {
+            self.reviews.suspect(shard);
+            return self.merges.request_sweep(shard, runs, now);
+        }
+        match verdict {
             Verdict::Leave => {}
             Verdict::Flush => {
                 self.reviews.suspect(shard);

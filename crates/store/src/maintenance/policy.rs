@@ -4,6 +4,8 @@
 //! would leave several runs of about the same size, and a read would need all their filters. So
 //! once those no longer fit in memory, the oldest run is kept at most of the shard: it needs no
 //! filter, because a read that gets that far nearly always finds its key there.
+//!
+//! A shard whose ids rise with time needs few filters, and follows [`windows`](super::windows).
 
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -17,11 +19,14 @@ use crate::{Seq, ShardId};
 const GROWTH: f64 = 6.5;
 
 /// Beyond this many runs, the cheapest few merge even if they would grow less.
-const DEEP: usize = 18;
+pub(super) const DEEP: usize = 18;
 const FEW: usize = 4;
 
 /// The newer runs may always reach this share of a shard. Less would cost too many writes.
 const LEAST_UPPER_SHARE: f64 = 0.35;
+
+/// No table is ended before it has this many bytes.
+pub(super) const SMALLEST_TABLE: u64 = 512;
 
 /// Bytes of filter for each key.
 const FILTER_BYTES: f64 = 1.23;
@@ -62,7 +67,7 @@ impl Budget {
 
     /// The size of the tables of a shard of `shard_bytes`, on the disk that `level` describes.
     pub fn table(self, shard_bytes: u64, level: Level) -> u64 {
-        let usual = (shard_bytes / 16).clamp((self.0 / 2).clamp(512, 8 << 20), 64 << 20);
+        let usual = (shard_bytes / 16).clamp((self.0 / 2).clamp(SMALLEST_TABLE, 8 << 20), 64 << 20);
         usual.min(level.largest_table())
     }
 
@@ -95,14 +100,31 @@ pub(super) fn is_top_heavy(sizes: &[u64], upper_share: f64) -> bool {
 
 /// The neighbours to merge next, out of runs with these sizes.
 pub(super) fn next_tier(sizes: &[u64]) -> Option<Range<usize>> {
-    let windows = |len: usize| (len..=sizes.len()).map(move |end| end - len..end);
-    let total = |window: &Range<usize>| sizes[window.clone()].iter().sum::<u64>();
-    let grows = |window: &Range<usize>| {
-        sizes[window.clone()].iter().all(|&size| GROWTH * size as f64 <= total(window) as f64)
+    tier(sizes, GROWTH).or_else(|| cheapest(sizes).filter(|_| sizes.len() > DEEP))
+}
+
+/// The most neighbours that together are `growth` times the largest of them. Taking the most skips
+/// a tier when the one above is about to fill as well.
+pub(super) fn tier(sizes: &[u64], growth: f64) -> Option<Range<usize>> {
+    let grows = |runs: &Range<usize>| {
+        let total = total(sizes, runs) as f64;
+        sizes[runs.clone()].iter().all(|&size| growth * size as f64 <= total)
     };
-    // The longest window skips a tier when the one above is about to fill as well.
-    let tier = (2..=sizes.len().min(4 * DEEP)).rev().flat_map(windows).find(grows);
-    tier.or_else(|| windows(FEW).min_by_key(total).filter(|_| sizes.len() > DEEP))
+    let lens = growth as usize..=sizes.len().min(4 * DEEP);
+    lens.rev().flat_map(|len| neighbours(sizes, len)).find(grows)
+}
+
+/// The few neighbours that cost least to merge.
+pub(super) fn cheapest(sizes: &[u64]) -> Option<Range<usize>> {
+    neighbours(sizes, FEW).min_by_key(|runs| total(sizes, runs))
+}
+
+fn neighbours(sizes: &[u64], len: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+    (len..=sizes.len()).map(move |end| end - len..end)
+}
+
+fn total(sizes: &[u64], runs: &Range<usize>) -> u64 {
+    sizes[runs.clone()].iter().sum()
 }
 
 #[cfg(test)]

@@ -123,7 +123,7 @@ impl Store {
         for (shard, state) in catalog.written() {
             let (table_bytes, runs) = (state.tables.bytes(), state.tables.depth() as u64);
             let log_bytes: u64 = state.logs.iter().map(|log| log.len).sum();
-            stats.tables += state.tables.tables().count() as u64;
+            stats.tables += state.tables.count();
             stats.table_bytes += table_bytes;
             stats.log_bytes += log_bytes;
             stats.deepest = stats.deepest.max(runs);

@@ -3,6 +3,7 @@
 //! A shard is loaded when it is read and caught up when it is read again, so commits to other
 //! shards cost nothing here. A tree answers at any `seq`, so snapshots of many roots share it.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
@@ -13,14 +14,21 @@ use quick_cache::unsync::{Cache, DefaultLifecycle};
 use super::view::{LogPlace, View};
 use crate::catalog::ShardState;
 use crate::disk::Files;
-use crate::tree::{Forest, Lookup, Reach, Tree};
+use crate::tree::{Forest, Lookup, Reach, TableSet, Tree};
 use crate::{Read, Reads, Result, Seq, ShardId, read};
 
 /// What a loaded shard takes beyond its log and the index over that.
 const OVERHEAD: u64 = 1024;
 
-/// A shard, and the ids of its tables and how much they hold.
-type Key = (ShardId, Vec<u64>, Seq);
+/// A shard, how much its tables hold, and those tables.
+#[derive(Clone, PartialEq, Eq)]
+struct Key(ShardId, Seq, TableSet);
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.0, self.1, self.2.bytes()).hash(hasher);
+    }
+}
 
 /// A loaded shard, with its weight when it was last caught up.
 type Weighed = (Arc<Loaded>, u64);
@@ -69,7 +77,7 @@ impl Trees {
 
     fn load(&self, view: &View, shard: ShardId) -> Result<Arc<Loaded>> {
         let state = view.catalog.shard(shard);
-        let key = (shard, state.tables.tables().map(|table| table.id).collect(), state.flushed_seq);
+        let key = Key(shard, state.flushed_seq, state.tables.clone());
         // A log over the budget is kept all the same, or each page of a scan would read it anew.
         let weight = OVERHEAD + 2 * state.logs.iter().map(|log| log.len).sum::<u64>();
         let weighed = |loaded: &Arc<Loaded>| (loaded.clone(), weight.min(self.heaviest));

@@ -11,13 +11,13 @@
 use super::Edge;
 use crate::format::entry::{put_bytes, take_bytes};
 
-/// The most shapes that a partition notes. It says nothing of later ones.
-const SHAPES: usize = 8;
+/// The most shapes that a partition or a table notes. It says nothing of later ones.
+pub(super) const SHAPES: usize = 8;
 
 /// How much of a suffix is kept: an appended `seq`, and a little more.
-const SUFFIX_BYTES: usize = 24;
+pub(super) const SUFFIX_BYTES: usize = 24;
 
-type Shape = [u8; 2];
+pub(super) type Shape = [u8; 2];
 
 /// The ceilings of the partition that is being written.
 #[derive(Default)]
@@ -36,7 +36,7 @@ fn is_separator(byte: &u8) -> bool {
 
 /// The length and shape of each prefix of `key` that ends with a separator. A word of letters counts
 /// toward the shape, and any other word is taken for an id.
-fn shapes(key: &[u8]) -> impl Iterator<Item = (usize, Shape)> {
+pub(super) fn shapes(key: &[u8]) -> impl Iterator<Item = (usize, Shape)> {
     let mix = |hash: u32, &byte: &u8| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
     let pieces = key.split_inclusive(is_separator).take(SHAPES);
     pieces.scan((0, 1), move |(len, hash), piece| {

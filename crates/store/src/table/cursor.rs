@@ -216,6 +216,11 @@ impl<'a> Cursor<'a> {
 
         let top = self.reader.top(table)?;
         self.partition = around(&top.partitions, edge);
+        if !self.reader.may_have(table, &top, self.partition, &span)?
+            && around(&top.partitions, &self.exit) == self.partition
+        {
+            return Ok(false);
+        }
         self.top = Some(top);
         if !self.load_index(table)? {
             return Ok(false);

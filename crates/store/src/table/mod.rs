@@ -2,13 +2,14 @@
 //!
 //! ```text
 //! table     = partition* top footer
-//! partition = data* filter index
+//! partition = data* filter strays? index
 //! ```
 //!
 //! The top block finds a partition, whose filter rules most absent keys out and whose index finds a
 //! data block. All four kinds of block are paged through one cache, so an unread table costs no
 //! memory beyond its [`TableMeta`]. `docs/storage.md` has the bytes.
 
+mod bands;
 mod block;
 mod cache;
 mod ceilings;
@@ -25,13 +26,14 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use bands::HighestIds;
 pub(crate) use block::shared_prefix;
 pub(crate) use cache::Cache;
 pub(crate) use cursor::Cursor;
 pub(crate) use frame::Location;
 pub(crate) use parts::{Record, key_hash};
 pub(crate) use ranges::{Moment, Ranges};
-pub(crate) use reader::{Access, Reader, Step, Stop};
+pub(crate) use reader::{Access, Reader, Sought, Step, Stop};
 pub(crate) use span::{Direction, Edge, Span};
 pub(crate) use stems::Stems;
 pub use verify::verify_table;
@@ -62,6 +64,11 @@ pub struct TableMeta {
     pub(crate) records: u64,
     /// Keys that are marked as deleted.
     pub(crate) tombstones: u64,
+    /// Keys that lie in none of its `bands`.
+    pub(crate) strays: u64,
+    pub(crate) bands: bands::Bands,
+    /// Whether a flush made it, so that it has few keys under each prefix, and marks them all.
+    pub(crate) is_sparse: bool,
     /// Whether it deletes ranges of older tables.
     pub(crate) has_ranges: bool,
     /// The size of its largest key and value.

@@ -97,6 +97,12 @@ impl<'a> Partition<'a> {
         out.extend_from_slice(self.ceilings);
     }
 
+    /// The filter of its strays alone, if it has one. That lies between the other two blocks.
+    pub fn strays(&self) -> Option<Location> {
+        let (offset, end) = (self.filter.end(), self.index.offset);
+        (offset < end).then(|| Location { offset, len: end - offset })
+    }
+
     pub fn decode(mut payload: &'a [u8]) -> Option<Self> {
         let (filter, index) = (Location::decode(&mut payload)?, Location::decode(&mut payload)?);
         Some(Self { filter, index, ceilings: payload })

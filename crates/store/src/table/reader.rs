@@ -8,11 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use xorf::{Filter, Xor8};
 
+use super::bands::{Fit, Id};
 use super::block::Block;
 use super::cache::Rank;
 use super::frame::{self, Location};
 use super::parts::{Part, Partition, Top};
-use super::{Cache, Moment, Record, Span, TableMeta};
+use super::{Cache, Moment, Record, Span, TableMeta, key_hash};
 use crate::disk::{Files, Handle};
 use crate::{Error, Seq, ShardId};
 
@@ -61,6 +62,13 @@ pub(crate) struct Reader<'a> {
     pub access: Access,
 }
 
+/// A key that a point read looks for, with what each table would otherwise work out anew.
+pub(crate) struct Sought<'a> {
+    key: &'a [u8],
+    hash: u64,
+    id: Option<Id>,
+}
+
 /// The `seq` that wrote a key, and its value unless that deleted it.
 type Version = (Seq, Option<Bytes>);
 
@@ -87,25 +95,45 @@ impl From<Stop> for Error {
     }
 }
 
+impl<'a> Sought<'a> {
+    /// `hash` is the key's [`key_hash`].
+    pub fn new(key: &'a [u8], hash: u64) -> Self {
+        debug_assert_eq!(hash, key_hash(key));
+        Self { key, hash, id: Id::of(key) }
+    }
+}
+
 impl Reader<'_> {
-    /// Looks for `key`, whose [`key_hash`](super::key_hash) is `hash`.
+    /// Looks for a key in `table`, which may be the `last` that could have it.
     ///
-    /// Most keys that get as far as the `last` table are in it, and its filters are most of all
-    /// filters. So they are fetched only as reads turn out to miss.
-    pub fn probe(&self, table: &TableMeta, key: &[u8], hash: u64, last: bool) -> Step<Probe> {
+    /// Most keys that get as far as the last table are in it, as are most that lie in a table's
+    /// band. Those filters are most of all filters, so they are fetched only as reads turn out to miss.
+    pub fn probe(&self, table: &TableMeta, sought: &Sought<'_>, last: bool) -> Step<Probe> {
+        let (&Sought { key, hash, ref id }, mut probe) = (sought, Probe::default());
+        let fit = table.bands.fit(id.as_ref());
+        let is_absent = fit == Fit::Above || (fit == Fit::Stray && table.strays == 0);
+        if is_absent && !table.has_ranges {
+            return Ok(probe);
+        }
         let top = self.top(table)?;
-        let mut probe = Probe::default();
         if top.stems.may_hold(key) {
             probe.below = top.ranges.below(key);
         }
-        let number = top.partitions.rank(key);
-        if let Some(data) = last.then(|| self.cached_data(table, number, key)).flatten() {
+        if is_absent {
+            return Ok(probe);
+        }
+        let (number, is_likely) = (top.partitions.rank(key), last || fit == Fit::Within);
+        if let Some(data) = is_likely.then(|| self.cached_data(table, number, key)).flatten() {
             return Ok(Probe { record: self.find(table, &data, key)?, ..probe });
         }
         let Some(partition) = self.partition(table, &top, number)? else {
             return Ok(probe);
         };
-        let filter = self.filter(table, number, &partition, last)?;
+        let filter = match partition.strays() {
+            None => self.filter(table, number, partition.filter, is_likely)?,
+            Some(strays) if fit == Fit::Stray => self.filter(table, number, strays, false)?,
+            Some(_) => self.cache.get(table, partition.filter).map(Cow::Owned),
+        };
         if filter.as_ref().is_some_and(|filter| !filter.contains(&hash)) {
             return Ok(probe);
         }
@@ -139,25 +167,40 @@ impl Reader<'_> {
         Ok(Some((record.seq, record.value.map(|value| detach(data.bytes(), value)))))
     }
 
-    /// The filter of `partition`, which is the table's `number`th. The `last` table's is not fetched.
+    /// The filter that strays meet in partition `number`. It is not fetched for a key that `is_likely`.
     fn filter<'t>(
         &self,
         table: &'t TableMeta,
         number: usize,
-        partition: &Partition<'_>,
-        last: bool,
+        location: Location,
+        is_likely: bool,
     ) -> Step<Option<Cow<'t, Arc<Xor8>>>> {
         if let Some(pinned) = table.pins.filter(number) {
             return Ok(Some(Cow::Borrowed(pinned)));
         }
-        if last {
-            return Ok(self.cache.get(table, partition.filter).map(Cow::Owned));
+        if is_likely {
+            return Ok(self.cache.get(table, location).map(Cow::Owned));
         }
-        let filter = self.part(table, partition.filter)?;
+        let filter = self.part(table, location)?;
         if self.access != Access::Once {
             table.pins.offer_filter(number, &filter, &self.cache.pins);
         }
         Ok(Some(Cow::Owned(filter)))
+    }
+
+    /// Whether partition `number` may have a key in `span`, by its marks.
+    pub(super) fn may_have(
+        &self,
+        table: &TableMeta,
+        top: &Top,
+        number: usize,
+        span: &Span,
+    ) -> Step<bool> {
+        let Some(marks) = table.bands.marks(span, table.is_sparse) else { return Ok(true) };
+        let Some(strays) = self.partition(table, top, number)?.and_then(|it| it.strays()) else {
+            return Ok(true);
+        };
+        Ok(self.filter(table, number, strays, false)?.is_none_or(|filter| marks.are_in(&filter)))
     }
 
     /// What `table` deletes of `key` in older tables, and of which keys around it the same.

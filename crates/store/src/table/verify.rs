@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use xorf::{Filter, Xor8};
 
+use super::bands::{Fit, Id};
 use super::block::Block;
 use super::ceilings::ceiling;
 use super::parts::Top;
@@ -14,7 +15,7 @@ use crate::{Result, Root, ShardId};
 const READ_BYTES: u64 = 1 << 20;
 
 /// Reads all of `table` from its file. Checks each block's checksum, that the keys are in order and
-/// agree with the indexes and filters, and the file's length and hash.
+/// agree with the indexes, filters and bands, and the file's length and hash.
 pub fn verify_table(files: &Files, shard: ShardId, table: &TableMeta) -> Result<()> {
     let name = table.name(shard);
     let file = files.reader(name)?;
@@ -36,19 +37,23 @@ pub fn verify_table(files: &Files, shard: ShardId, table: &TableMeta) -> Result<
 
 fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
     let top: Arc<Top> = reader.part(table, table.top)?;
-    let (mut previous, mut records) = (None, 0);
+    let (mut previous, mut records, mut strays) = (None, 0, 0);
     for number in 0.. {
         let Some(partition) = reader.partition(table, &top, number)? else { break };
         let filter: Arc<Xor8> = reader.part(table, partition.filter)?;
+        let few = partition.strays().map(|at| reader.part::<Arc<Xor8>>(table, at)).transpose()?;
         let index: Block = reader.part(table, partition.index)?;
         for block in 0.. {
             let Some(location) = reader.data_location(table, &index, block)? else { break };
             let data: Block = reader.part(table, location)?;
             for at in 0..data.len() {
                 let key = data.key(at);
+                let (hash, fit) = (key_hash(&key), table.bands.fit(Id::of(&key).as_ref()));
                 let sound = previous.is_none_or(|previous| previous < key)
                     && (top.partitions.rank(&key), index.rank(&key)) == (number, block)
-                    && filter.contains(&key_hash(&key))
+                    && filter.contains(&hash)
+                    && fit != Fit::Above
+                    && (fit == Fit::Within || few.as_ref().is_none_or(|few| few.contains(&hash)))
                     && ceiling(partition.ceilings, &key).is_none_or(|edge| edge.is_above(&key))
                     && Record::decode(data.entry(at).1).is_some_and(|it| it.seq < table.horizon);
                 if !sound {
@@ -56,8 +61,13 @@ fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
                 }
                 previous = Some(key);
                 records += 1;
+                strays += u64::from(fit == Fit::Stray);
             }
         }
     }
-    if records == table.records { Ok(()) } else { Err(reader.malformed(table)) }
+    if (records, strays) == (table.records, table.strays) {
+        Ok(())
+    } else {
+        Err(reader.malformed(table))
+    }
 }

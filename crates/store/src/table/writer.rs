@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use super::bands::{self, Fit, HighestIds};
 use super::block::{self, Builder, shared_prefix};
 use super::ceilings::Ceilings;
 use super::frame::{self, Location};
@@ -37,7 +38,11 @@ pub(crate) struct Writer<'a> {
     data: Builder,
     index: Builder,
     top: Builder,
+    /// Of the partition's keys, and of the strays among them.
     hashes: Vec<u64>,
+    stray_hashes: Vec<u64>,
+    marks: Vec<u64>,
+    bands: bands::Builder<'a>,
     ceilings: Ceilings,
     ranges: Ranges,
     range_bytes: usize,
@@ -61,8 +66,15 @@ struct Output<'a> {
 }
 
 impl<'a> Writer<'a> {
-    /// Table `id` of `shard`, with data blocks of about `block_bytes`.
-    pub fn new(files: &'a Files, shard: ShardId, id: u64, block_bytes: usize) -> Self {
+    /// Table `id` of `shard`, with data blocks of about `block_bytes`, over runs with `older` ids.
+    pub fn new(
+        files: &'a Files,
+        shard: ShardId,
+        id: u64,
+        block_bytes: usize,
+        older: &'a HighestIds,
+        is_sparse: bool,
+    ) -> Self {
         let salt = key_hash([id, shard.into()].map(u64::to_le_bytes).as_flattened()) as u32;
         let meta = TableMeta {
             id,
@@ -74,6 +86,9 @@ impl<'a> Writer<'a> {
             ahead: 0,
             records: 0,
             tombstones: 0,
+            strays: 0,
+            bands: Default::default(),
+            is_sparse,
             has_ranges: false,
             largest: 0,
             salt,
@@ -99,6 +114,9 @@ impl<'a> Writer<'a> {
             index: Builder::default(),
             top: Builder::default(),
             hashes: Vec::new(),
+            stray_hashes: Vec::new(),
+            marks: Vec::new(),
+            bands: bands::Builder::new(older, is_sparse),
             ceilings: Ceilings::default(),
             ranges: Ranges::default(),
             range_bytes: 0,
@@ -127,7 +145,12 @@ impl<'a> Writer<'a> {
             self.ceilings.add(&self.last_key, Some(key));
         }
         self.data.add(key, |out| record.encode(out));
-        self.hashes.push(key_hash(key));
+        let hash = key_hash(key);
+        self.hashes.push(hash);
+        if self.bands.add(key, &mut self.marks) == Fit::Stray {
+            self.stray_hashes.push(hash);
+            self.meta.strays += 1;
+        }
         self.first_key.get_or_insert_with(|| Bytes::copy_from_slice(key));
         key.clone_into(&mut self.last_key);
 
@@ -163,7 +186,8 @@ impl<'a> Writer<'a> {
         let (size, hash) = self.output.finish(top)?;
         let horizon = self.meta.horizon.max(self.ranges.horizon());
         let has_ranges = self.ranges.span().is_some();
-        Ok(Some(TableMeta { size, hash, span, horizon, has_ranges, top, ..self.meta }))
+        let bands = self.bands.finish();
+        Ok(Some(TableMeta { size, hash, span, bands, horizon, has_ranges, top, ..self.meta }))
     }
 
     fn span(&self) -> Option<Span> {
@@ -200,8 +224,16 @@ impl<'a> Writer<'a> {
         self.index.add(bound, |out| location.encode(out));
 
         if next.is_none() || self.is_partition_full(bound) {
+            let has_few_strays = 2 * self.stray_hashes.len() < self.hashes.len();
             encode_filter(&mut self.hashes, &mut self.body);
             let filter = self.output.frame(&mut self.body, false)?;
+            if has_few_strays {
+                self.stray_hashes.append(&mut self.marks);
+                encode_filter(&mut self.stray_hashes, &mut self.body);
+                self.output.frame(&mut self.body, false)?;
+            }
+            self.stray_hashes.clear();
+            self.marks.clear();
             self.index.finish(&mut self.body);
             let index = self.output.frame(&mut self.body, false)?;
             self.ceilings.add(&self.last_key, None);

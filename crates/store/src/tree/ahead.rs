@@ -6,7 +6,7 @@
 //! bounds are below a commit's `seq`, its appends need not look at any key.
 
 use super::read::View;
-use super::set::Run;
+use super::run::Run;
 use super::{Forest, Lookup, Reach, Tree};
 use crate::commit::{NUMBER_DIGITS, Number, numbered_key, split_number};
 use crate::table::{Cursor, Direction, Edge, Span, Step, overlapping};
@@ -24,7 +24,7 @@ impl Tree {
         reach: Reach,
     ) -> Result<Lookup<bool>> {
         self.read(forest, Seq::MAX, reach, |view| {
-            let in_tables = view.tables.tables().any(|table| table.ahead >= seq);
+            let in_tables = view.tables.totals().ahead >= seq;
             Ok(in_tables || view.memtable.read().log.ahead() >= seq)
         })
     }

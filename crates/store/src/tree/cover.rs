@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::expiry::Expiry;
-use super::set::Run;
+use super::run::Run;
 use crate::table::{Moment, Ranges, Reader, Span, Step, overlapping};
 
 pub(super) struct Cover<'a> {

@@ -8,7 +8,7 @@ use super::merged::{Merged, Source};
 use super::output::{Input, Ticker, discard};
 use super::sorted::Sorted;
 use super::{Forest, Output, TableSet, Tree};
-use crate::table::{Direction, Span, TableMeta};
+use crate::table::{Direction, HighestIds, Span, TableMeta};
 use crate::{Result, Seq};
 
 /// Synced tables that hold a stretch of log, and are not yet part of the tree.
@@ -42,6 +42,9 @@ impl Tree {
             keys: Merged::new(vec![sorted], view.reader, &[], &Span::ALL, Direction::Forward, 0)?,
             cover: Cover::new(view.reader, vec![Arc::new(ranges)], &[]).with(expiry.clone()),
             is_oldest,
+            with_newer: None,
+            is_flush: true,
+            older: &HighestIds::of(view.tables.tables()),
         };
 
         let (mut rest, mut tables) = (Span::ALL, Vec::new());

@@ -11,9 +11,9 @@ use super::cover::Cover;
 use super::expiry::Expiry;
 use super::merged::Merged;
 use super::output::{Input, discard};
-use super::set::Run;
+use super::run::Run;
 use super::{Forest, Output, TableSet, Tree};
-use crate::table::{Access, Direction, Edge, Span, TableMeta};
+use crate::table::{Access, Direction, Edge, HighestIds, Span, TableMeta};
 use crate::{Result, Seq, ShardId};
 
 /// A merge in progress. Others may run beside it, on other runs.
@@ -21,10 +21,14 @@ use crate::{Result, Seq, ShardId};
 pub(crate) struct Merge {
     /// The runs, by their `seq`.
     pub runs: RangeInclusive<Seq>,
+    /// Whether the run that it makes is to stay as it is until it expires.
+    pub seals: bool,
+    /// Whether it is a [sweep](super::sweep), which also leaves out what newer runs have deleted.
+    pub is_sweep: bool,
     /// The keys below this are done.
     from: Edge,
     /// The floors that will have nothing left to hide once it is done.
-    sweeps: Expiry,
+    clears: Expiry,
 }
 
 /// One step of a merge, not yet part of the tree.
@@ -32,8 +36,8 @@ pub(crate) struct Stretch {
     span: Span,
     tables: Vec<TableMeta>,
     is_oldest: bool,
-    /// See [`Merge::sweeps`].
-    sweeps: Expiry,
+    /// See [`Merge::clears`].
+    clears: Expiry,
     /// How many tables the merge had left when the step began.
     inputs: usize,
     /// Bytes of new tables. The others were moved as they are.
@@ -54,8 +58,10 @@ impl Merge {
     pub fn of(runs: &[Run]) -> Self {
         Self {
             runs: runs[runs.len() - 1].seq..=runs[0].seq,
+            seals: false,
+            is_sweep: false,
             from: Edge::START,
-            sweeps: Expiry::default(),
+            clears: Expiry::default(),
         }
     }
 
@@ -90,9 +96,9 @@ impl Merge {
     /// `tables` after the step that made `stretch`, which it must accept.
     pub fn apply(&mut self, stretch: Stretch, tables: &TableSet) -> TableSet {
         let rest = tables.without(&self.runs, &stretch.span);
-        (self.from, self.sweeps) = (stretch.span.end, stretch.sweeps);
+        (self.from, self.clears) = (stretch.span.end, stretch.clears);
         let next = rest.with(*self.runs.end(), stretch.tables, stretch.is_oldest);
-        if self.is_done() { next.forgetting(&self.sweeps) } else { next }
+        if self.is_done() { next.forgetting(&self.clears) } else { next }
     }
 
     fn remaining<'a>(&self, runs: &'a [Run]) -> impl Iterator<Item = &'a TableMeta> {
@@ -114,7 +120,7 @@ impl Tree {
         remaining.sort_by(|left, right| left.span.start.cmp(&right.span.start));
         // Runs that are flushed after the first step have no version under its floors.
         let begins_whole = merge.from == Edge::START && runs.len() == set.depth();
-        let sweeps = if begins_whole { &set.expiry } else { &merge.sweeps }.clone();
+        let clears = if begins_whole { &set.expiry } else { &merge.clears }.clone();
 
         // A table that overlaps no other has nothing to gain from being written again.
         let mut reached = &Edge::START;
@@ -124,8 +130,8 @@ impl Tree {
             reached = reached.max(&table.span.end);
             let is_large =
                 table.size >= output.table_bytes / 2 || runs.len() == 1 || remaining.len() == 1;
-            let has_garbage = table.has_deletes() || sweeps.touches(&table.span);
-            alone && is_large && !table.clipped && !(is_oldest && has_garbage)
+            let has_garbage = table.has_deletes() || clears.touches(&table.span);
+            alone && is_large && !merge.is_sweep && !table.clipped && !(is_oldest && has_garbage)
         });
         let stays: Vec<bool> = stays.collect();
         let moves = stays.first().is_none_or(|&stays| stays);
@@ -135,20 +141,25 @@ impl Tree {
         let inputs = remaining.len();
         if moves {
             let tables = remaining[..count].iter().map(|&table| table.clone()).collect();
-            return Ok(Stretch { span, tables, is_oldest: false, sweeps, inputs, written: 0 });
+            return Ok(Stretch { span, tables, is_oldest: false, clears, inputs, written: 0 });
         }
 
         let reader = forest.reader(self.shard, Access::Once);
         let keys = Merged::new(Vec::new(), reader, runs, &span, Direction::Forward, usize::MAX)?;
-        let cover = Cover::new(reader, Vec::new(), runs).with(set.expiry.clone());
-        let mut input = Input { keys, cover, is_oldest };
+        let cover = |runs| Cover::new(reader, Vec::new(), runs).with(set.expiry.clone());
+        let (others, older) =
+            set.runs().split_at(set.runs().partition_point(|run| run.seq >= *merge.runs.start()));
+        let older = &HighestIds::of(older.iter().flat_map(|run| run.tables.iter()));
+        let with_newer = merge.is_sweep.then(|| cover(others));
+        let mut input =
+            Input { keys, cover: cover(runs), with_newer, is_oldest, is_flush: false, older };
         let (table, end) = output.write_table(forest, self.shard, &mut input, &span)?;
         let written = table.as_ref().map_or(0, |table| table.size);
         Ok(Stretch {
             span: Span { end, ..span },
             tables: Vec::from_iter(table),
             is_oldest,
-            sweeps,
+            clears,
             inputs,
             written,
         })

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 
 use super::cover::Piece;
-use super::set::Run;
+use super::run::Run;
 use crate::table::{Cursor, Direction, Edge, Moment, Reader, Record, Span, Step};
 
 /// Keys in the order of a walk, with one version of each.

@@ -21,10 +21,12 @@ mod order;
 mod output;
 mod read;
 mod recall;
+mod run;
 mod scan;
 mod set;
 mod sorted;
 mod survey;
+mod sweep;
 #[cfg(test)]
 mod tests;
 
@@ -38,7 +40,7 @@ pub(crate) use expiry::LogFloors;
 pub use forest::Forest;
 pub(crate) use merge::Merge;
 pub(crate) use output::Output;
-pub(crate) use set::Run;
+pub(crate) use run::{Run, Totals};
 pub use set::TableSet;
 pub(crate) use survey::{Survey, Unreviewed};
 

@@ -7,7 +7,7 @@ use super::Forest;
 use super::cover::Cover;
 use super::merged::Merged;
 use crate::format::Name;
-use crate::table::{Edge, Span, Step, TableMeta, Writer};
+use crate::table::{Edge, HighestIds, Span, Step, TableMeta, Writer};
 use crate::{Error, Result, ShardId};
 
 /// Bytes of input from one pause to the next.
@@ -52,8 +52,13 @@ impl<'a> Ticker<'a> {
 pub(super) struct Input<'a> {
     pub keys: Merged<'a>,
     pub cover: Cover<'a>,
+    /// In a sweep, `cover` and the newer runs' deletes too. Those hide keys, and are not written.
+    pub with_newer: Option<Cover<'a>>,
     /// Whether nothing older exists, so that deletes have nothing left to hide.
     pub is_oldest: bool,
+    pub is_flush: bool,
+    /// The ids in the runs that are older than all of it.
+    pub older: &'a HighestIds,
 }
 
 impl Output<'_> {
@@ -67,7 +72,8 @@ impl Output<'_> {
         span: &Span,
     ) -> Result<(Option<TableMeta>, Edge)> {
         let id = (self.next_id)();
-        let mut writer = Writer::new(forest.files(), shard, id, self.block_bytes);
+        let mut writer =
+            Writer::new(forest.files(), shard, id, self.block_bytes, input.older, input.is_flush);
         let written = self.fill(&mut writer, input, span).map_err(Error::from);
         let written = written.and_then(|end| {
             let table = writer.finish(&end)?;
@@ -108,7 +114,8 @@ impl Output<'_> {
                 return Ok(Edge::before(key));
             }
             let (moment, record) = source.record()?;
-            let piece = input.cover.hiding(key, moment)?;
+            let piece =
+                input.with_newer.as_mut().unwrap_or(&mut input.cover).hiding(key, moment)?;
             if piece.is_none() && (record.value.is_some() || !input.is_oldest) {
                 writer.add(key, record)?;
             }

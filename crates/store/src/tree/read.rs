@@ -7,7 +7,7 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use super::index::Need;
 use super::memtable::{Memtable, indexed};
 use super::{Forest, TableSet};
-use crate::table::{Moment, Reader, Record, Step, key_hash};
+use crate::table::{Moment, Reader, Record, Sought, Step, key_hash};
 use crate::{Seq, Versioned};
 
 /// A tree at one instant. A flush or a merge after that changes nothing here.
@@ -42,12 +42,13 @@ impl View<'_> {
         }
         drop(memtable);
 
+        let sought = Sought::new(key, hash);
         let mut tables = self.tables.runs().iter().filter_map(|run| run.find(key)).peekable();
         while let Some(table) = tables.next() {
             if table.horizon <= below.seq {
                 continue;
             }
-            let probe = self.reader.probe(table, key, hash, tables.peek().is_none())?;
+            let probe = self.reader.probe(table, &sought, tables.peek().is_none())?;
             if let Some((version, value)) = probe.record {
                 let value = value.filter(|_| Moment::of(version) >= below);
                 return Ok(value.map(|value| Versioned { value, version }));

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
-use super::set::Run;
+use super::run::Run;
 use crate::table::shared_prefix;
 use crate::{Page, Scan, Seq};
 

@@ -7,7 +7,7 @@ use super::index::Need;
 use super::merged::Merged;
 use super::read::View;
 use super::recall::Question;
-use super::set::Run;
+use super::run::Run;
 use crate::table::{Direction, Edge, Span, Step};
 use crate::{Item, Page, Scan, Seq};
 

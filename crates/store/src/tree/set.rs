@@ -7,8 +7,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::expiry::Expiry;
+use super::run::{Run, Totals};
 use crate::Seq;
-use crate::table::{Edge, Span, TableMeta};
+use crate::table::{Span, TableMeta};
 
 /// A shard's tables. A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,14 +20,6 @@ pub struct TableSet {
     pub(crate) settled: Seq,
     /// The floors that still hide keys in these tables, and in one shard the retention rules.
     pub(crate) expiry: Expiry,
-}
-
-/// Tables in key order, with disjoint spans. A run's range deletes never hide its own keys.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Run {
-    /// The flush that made its newest part. This names the run, and orders it.
-    pub seq: Seq,
-    pub tables: Arc<[TableMeta]>,
 }
 
 impl TableSet {
@@ -40,6 +33,11 @@ impl TableSet {
         self.runs.iter().map(Run::bytes).sum()
     }
 
+    /// How many tables there are.
+    pub fn count(&self) -> u64 {
+        self.totals().tables
+    }
+
     /// How many sorted runs a read may have to look in.
     pub fn depth(&self) -> usize {
         self.runs.len()
@@ -47,7 +45,7 @@ impl TableSet {
 
     /// The same tables, in files with the ids that `id` gives.
     pub fn renumbered(&self, mut id: impl FnMut(&TableMeta) -> u64) -> TableSet {
-        self.map(|_, table| Some(TableMeta { id: id(table), ..table.clone() }))
+        self.map(|_| true, |table| Some(TableMeta { id: id(table), ..table.clone() }))
     }
 
     /// These tables, which are flushed up to `flushed`, under those of a peer's that are newer.
@@ -63,14 +61,28 @@ impl TableSet {
         &self.runs
     }
 
+    pub(crate) fn totals(&self) -> Totals {
+        Totals::of(&self.runs)
+    }
+
+    /// Its tables that the `later` set has not. It looks only into the runs that differ.
+    pub(crate) fn lost_by<'a>(&'a self, later: &TableSet) -> impl Iterator<Item = &'a TableMeta> {
+        let kept: BTreeSet<u64> = later.outside(self).map(|table| table.id).collect();
+        self.outside(later).filter(move |table| !kept.contains(&table.id))
+    }
+
+    /// The tables of its runs that are not `other`'s too.
+    fn outside<'a>(&'a self, other: &TableSet) -> impl Iterator<Item = &'a TableMeta> {
+        self.runs.iter().filter(|run| !other.runs.contains(run)).flat_map(|run| run.tables.iter())
+    }
+
     /// Whether it has a table that the `later` set has not.
     pub(crate) fn has_more_than(&self, later: &TableSet) -> bool {
-        let kept: BTreeSet<u64> = later.tables().map(|table| table.id).collect();
-        self.tables().any(|table| !kept.contains(&table.id))
+        self.lost_by(later).next().is_some()
     }
 
     /// The runs that `seqs` names, and whether there are none older.
-    pub(super) fn window(&self, seqs: &RangeInclusive<Seq>) -> (&[Run], bool) {
+    pub(crate) fn window(&self, seqs: &RangeInclusive<Seq>) -> (&[Run], bool) {
         let start = self.runs.partition_point(|run| run.seq > *seqs.end());
         let end = self.runs.partition_point(|run| run.seq >= *seqs.start());
         (&self.runs[start..end], end == self.runs.len())
@@ -87,7 +99,7 @@ impl TableSet {
         }
         debug_assert!(tables.is_sorted_by(|left, right| left.span.end <= right.span.start));
         if !tables.is_empty() {
-            runs.insert(at, Run { seq, tables: tables.into() });
+            runs.insert(at, Run::new(seq, tables.into()));
         }
         let settled = self.settled.max(if settled { seq } else { 0 });
         TableSet { runs: runs.into(), settled, expiry: self.expiry.clone() }
@@ -101,56 +113,35 @@ impl TableSet {
 
     /// Without what the runs `seqs` say of the keys in `span`. No table may lie across its start.
     pub(super) fn without(&self, seqs: &RangeInclusive<Seq>, span: &Span) -> TableSet {
-        self.map(|run, table| {
-            if !seqs.contains(&run.seq) || !table.span.overlaps(span) {
-                return Some(table.clone());
-            }
-            assert!(table.span.start >= span.start, "a merge goes up through the keys");
-            let span = Span { start: span.end.clone(), end: table.span.end.clone() };
-            (!span.is_empty()).then(|| TableMeta { span, clipped: true, ..table.clone() })
-        })
+        self.map(
+            |run| seqs.contains(&run.seq),
+            |table| {
+                if !table.span.overlaps(span) {
+                    return Some(table.clone());
+                }
+                assert!(table.span.start >= span.start, "a merge goes up through the keys");
+                let span = Span { start: span.end.clone(), end: table.span.end.clone() };
+                (!span.is_empty()).then(|| TableMeta { span, clipped: true, ..table.clone() })
+            },
+        )
     }
 
     /// Without the tables with these ids.
     pub(crate) fn dropping(&self, ids: &[u64]) -> TableSet {
-        self.map(|_, table| (!ids.contains(&table.id)).then(|| table.clone()))
+        let has_any = |run: &Run| run.tables.iter().any(|table| ids.contains(&table.id));
+        self.map(has_any, |table| (!ids.contains(&table.id)).then(|| table.clone()))
     }
 
-    fn map(&self, mut change: impl FnMut(&Run, &TableMeta) -> Option<TableMeta>) -> TableSet {
-        let runs = self.runs.iter().map(|run| Run {
-            seq: run.seq,
-            tables: run.tables.iter().filter_map(|table| change(run, table)).collect(),
+    /// Changes each table of the `chosen` runs, and shares the other runs.
+    fn map(
+        &self,
+        chosen: impl Fn(&Run) -> bool,
+        mut change: impl FnMut(&TableMeta) -> Option<TableMeta>,
+    ) -> TableSet {
+        let runs = self.runs.iter().map(|run| match chosen(run) {
+            true => Run::new(run.seq, run.tables.iter().filter_map(&mut change).collect()),
+            false => run.clone(),
         });
         TableSet { runs: runs.filter(|run| !run.tables.is_empty()).collect(), ..self.clone() }
-    }
-}
-
-impl Run {
-    pub fn bytes(&self) -> u64 {
-        self.tables.iter().map(|table| table.size).sum()
-    }
-
-    pub(super) fn has_ranges(&self) -> bool {
-        self.tables.iter().any(|table| table.has_ranges)
-    }
-
-    /// The table that speaks for `key`, or else the space between tables that holds it.
-    pub(super) fn around(&self, key: &[u8]) -> Result<&TableMeta, Span> {
-        self.find(key).ok_or_else(|| {
-            let (below, above) = self.tables.split_at(self.below(key));
-            Span {
-                start: below.last().map_or(Edge::START, |table| table.span.end.clone()),
-                end: above.first().map_or(Edge::End, |table| table.span.start.clone()),
-            }
-        })
-    }
-
-    /// The table that speaks for `key`.
-    pub(super) fn find(&self, key: &[u8]) -> Option<&TableMeta> {
-        self.tables.get(self.below(key)).filter(|table| !table.span.start.is_above(key))
-    }
-
-    fn below(&self, key: &[u8]) -> usize {
-        self.tables.partition_point(|table| !table.span.end.is_above(key))
     }
 }

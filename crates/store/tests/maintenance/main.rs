@@ -1,5 +1,7 @@
 //! Flushes, merges and the return of space, in a whole store on a simulated disk.
 
+mod windows;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;

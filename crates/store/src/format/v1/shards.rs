@@ -1,4 +1,4 @@
-//! A shard's state in format 1, whose tables did not say if any of their keys was ahead.
+//! A shard's state in format 1, whose tables had no bands and did not say if a key was ahead.
 
 use serde::Deserialize;
 
@@ -36,9 +36,8 @@ struct TableMeta {
 impl ShardState {
     pub fn upgrade(self) -> catalog::ShardState {
         let Self { root, flushed_seq, flushed_root, runs, settled, logs } = self;
-        let runs = runs.into_iter().map(|(seq, tables)| tree::Run {
-            seq,
-            tables: tables.into_iter().map(TableMeta::upgrade).collect(),
+        let runs = runs.into_iter().map(|(seq, tables)| {
+            tree::Run::new(seq, tables.into_iter().map(TableMeta::upgrade).collect())
         });
         let tables = tree::TableSet { runs: runs.collect(), settled, ..Default::default() };
         catalog::ShardState { root, flushed_seq, flushed_root, tables, logs }
@@ -57,6 +56,9 @@ impl TableMeta {
             ahead: Seq::MAX,
             records: self.records,
             tombstones: self.tombstones,
+            strays: self.records,
+            bands: Default::default(),
+            is_sparse: false,
             has_ranges: self.has_ranges,
             largest: self.largest,
             salt: self.salt,

@@ -1,0 +1,152 @@
+//! Long lists of tables, which are stored apart from their shards' pages.
+//!
+//! Under load every page of shards changes between two checkpoints, and few shards' tables do. So
+//! a page has a *directory* that says where each long list lies, and an unchanged list stays there.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Manifest, PageRef};
+use crate::catalog::{Catalog, ShardPage, ShardState};
+use crate::disk::Files;
+use crate::format::Name;
+use crate::tree::TableSet;
+use crate::{Result, ShardId};
+
+/// A list of up to this many tables stays in its shard's page.
+const SHORT: u64 = 8;
+
+/// The most checkpoints that a changing page shares its lists for. Each keeps a file.
+const LONGEST_SHARING: u64 = 24;
+
+type Places = BTreeMap<ShardId, PageRef>;
+
+/// What the manifest says of one page's long lists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::format) struct Directory {
+    pub(super) place: PageRef,
+    /// The generations whose files have the lists.
+    pub(super) files: BTreeSet<u64>,
+    /// The size of the lists.
+    pub(super) bytes: u64,
+    /// What lies at `place`, once it has been written or read.
+    #[serde(skip)]
+    places: OnceLock<Arc<Places>>,
+}
+
+fn is_long(state: &ShardState) -> bool {
+    state.tables.count() > SHORT
+}
+
+/// `page` as it is stored.
+pub(super) fn without_long(page: &ShardPage) -> Cow<'_, ShardPage> {
+    let mut stored = Cow::Borrowed(page);
+    for (shard, _) in page.iter().filter(|(_, state)| is_long(state)) {
+        stored.to_mut().get_or_insert(shard).tables = TableSet::default();
+    }
+    stored
+}
+
+/// Where `base` has the list of `shard`, which is in page `number`, and what that list says.
+fn stored<'a>(
+    base: Option<(&'a Manifest, &'a Catalog)>,
+    number: usize,
+    shard: ShardId,
+) -> Option<(PageRef, &'a TableSet)> {
+    let (manifest, catalog) = base?;
+    let places = manifest.directory(number)?.places.get()?;
+    Some((*places.get(&shard)?, &catalog.shard(shard).tables))
+}
+
+/// Adds to `out` the lists and directories that `base` lacks, and gives each page's directory.
+pub(super) fn write(
+    catalog: &Catalog,
+    base: Option<(&Manifest, &Catalog)>,
+    generation: u64,
+    out: &mut Vec<u8>,
+) -> Vec<Option<Directory>> {
+    // A file that is kept for a list also keeps its other pages. Those must not outgrow the lists.
+    let sharing = base.map_or(1, |(manifest, _)| {
+        let lists: u64 = manifest.directories.iter().flatten().map(|it| it.bytes).sum();
+        (lists / (manifest.page_bytes() - lists).max(1)).clamp(1, LONGEST_SHARING)
+    });
+    let write = |(number, page): (usize, &Option<Arc<ShardPage>>)| {
+        let page = page.as_ref()?;
+        if let Some((manifest, old)) = base
+            && old.shards[number].as_ref().is_some_and(|old| Arc::ptr_eq(old, page))
+        {
+            return manifest.directory(number).cloned();
+        }
+        // Pages take turns to be written whole.
+        let oldest = generation.saturating_sub((generation + number as u64) % sharing);
+        let place = |(shard, state): (ShardId, &ShardState)| {
+            let old = stored(base, number, shard);
+            let same =
+                old.filter(|(at, tables)| at.generation >= oldest && **tables == state.tables);
+            (shard, same.map_or_else(|| PageRef::write(&state.tables, generation, out), |it| it.0))
+        };
+        let places: Places = page.iter().filter(|(_, state)| is_long(state)).map(place).collect();
+        (!places.is_empty()).then(|| Directory {
+            place: PageRef::write(&places, generation, out),
+            files: places.values().map(|place| place.generation).collect(),
+            bytes: places.values().map(|place| place.len).sum(),
+            places: Arc::new(places).into(),
+        })
+    };
+    catalog.shards.iter().enumerate().map(write).collect()
+}
+
+/// Puts the long lists back into the pages of `catalog`. Those that `base` has are not read.
+pub(super) fn read(
+    files: &Files,
+    manifest: &Manifest,
+    base: Option<(&Manifest, &Catalog)>,
+    catalog: &mut Catalog,
+) -> Result<()> {
+    let mut unread = Vec::new();
+    for number in 0..catalog.shards.len() {
+        let Some(directory) = manifest.directory(number) else { continue };
+        let old = base.and_then(|(old, _)| old.directory(number));
+        let same = old.filter(|old| old.place.hash == directory.place.hash);
+        let places = match same.and_then(|old| old.places.get()) {
+            Some(places) => places.clone(),
+            None => Arc::new(directory.place.read(&directory.place.open(files)?, decode)?),
+        };
+        for (&shard, &place) in directory.places.get_or_init(|| places).iter() {
+            let Some(state) = catalog.shards[number].as_ref().and_then(|page| page.get(shard))
+            else {
+                return Err(Name::Manifest(manifest.generation).damaged("a list has no shard"));
+            };
+            match stored(base, number, shard).filter(|(old, _)| old.hash == place.hash) {
+                Some((_, tables)) if state.tables == *tables => {}
+                Some((_, tables)) => set_tables(catalog, number, shard, tables.clone()),
+                None => unread.push((place, number, shard)),
+            }
+        }
+    }
+
+    unread.sort_by_key(|(place, ..)| (place.generation, place.offset));
+    for lists in unread.chunk_by(|left, right| left.0.generation == right.0.generation) {
+        let file = lists[0].0.open(files)?;
+        // A cold disk gets all the requests at once.
+        lists
+            .iter()
+            .for_each(|(at, ..)| file.prefetch(at.offset..at.offset.saturating_add(at.len)));
+        for &(place, number, shard) in lists {
+            set_tables(catalog, number, shard, place.read(&file, decode)?);
+        }
+    }
+    Ok(())
+}
+
+fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}
+
+fn set_tables(catalog: &mut Catalog, number: usize, shard: ShardId, tables: TableSet) {
+    let page = catalog.shards[number].as_mut().expect("it has the shard");
+    Arc::make_mut(page).get_or_insert(shard).tables = tables;
+}

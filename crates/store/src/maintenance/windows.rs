@@ -1,0 +1,105 @@
+//! Which runs to merge in a shard whose ids rise with time.
+//!
+//! There a get finds its run from the id, so many runs need no more memory than few. A merge that
+//! makes a large enough run *seals* it, as a *window* of time. A window is not merged again while
+//! the shard keeps its size, and goes whole when its keys expire.
+
+use std::ops::Range;
+
+use super::policy::{self, DEEP};
+use crate::tree::{TableSet, Totals};
+
+/// A merge of open runs makes one this many times the largest, unless fewer fill a window. More
+/// would save writes, and have a scan of the latest keys read more runs.
+const GROWTH: f64 = 20.0;
+
+/// A shard is from so few to so many windows. One that is expiring holds its space until the end.
+const FEWEST: u64 = 10;
+const MOST: u64 = 48;
+
+/// In a small shard, a window is at least so many flushes. Twice as many fill it.
+const LEAST_FLUSHES: u64 = 4;
+
+/// Strays need filters, so at most one key in this many may be one.
+const KEYS_PER_STRAY: u64 = 5;
+
+/// Beyond this many runs the cheapest few merge, sealed or not.
+const MOST_RUNS: usize = 96;
+
+/// The sizes that make a window in one shard.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Windows {
+    /// A run of this size is sealed.
+    least: u64,
+    /// Open runs are sealed together once they have this much, however few they are.
+    most: u64,
+}
+
+impl Windows {
+    /// `None` if too many keys are strays. The oldest run's do not count, since it needs no filter.
+    pub fn of(tables: &TableSet, flush_bytes: u64) -> Option<Self> {
+        let Totals { strays, records, .. } = Totals::of(tables.runs().split_last()?.1);
+        (strays * KEYS_PER_STRAY < records).then(|| Self::sized(tables.bytes(), flush_bytes))
+    }
+
+    fn sized(shard_bytes: u64, flush_bytes: u64) -> Self {
+        Self {
+            least: (shard_bytes / MOST).max(LEAST_FLUSHES * flush_bytes),
+            most: (shard_bytes / FEWEST).max(2 * LEAST_FLUSHES * flush_bytes),
+        }
+    }
+
+    pub fn seals(self, run_bytes: u64) -> bool {
+        run_bytes >= self.least
+    }
+
+    /// So many `runs`, as the depth at which a shard without windows is as far behind.
+    pub fn depth(self, runs: usize) -> usize {
+        runs.saturating_sub(MOST_RUNS - DEEP)
+    }
+
+    /// The neighbours to merge next, out of runs with these sizes from newest to oldest.
+    pub fn next(self, sizes: &[u64]) -> Option<Range<usize>> {
+        let mut start = 0;
+        for open in sizes.split(|&size| self.seals(size)) {
+            let fills = |&from: &usize| open[from..].iter().sum::<u64>() >= self.most;
+            let window = (0..open.len()).rfind(fills).map(|from| from..open.len());
+            if let Some(runs) = window.or_else(|| policy::tier(open, GROWTH)) {
+                return Some(start + runs.start..start + runs.end);
+            }
+            start += open.len() + 1;
+        }
+        policy::cheapest(sizes).filter(|_| sizes.len() > MOST_RUNS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The times that a byte is merged, and the most runs, in a shard that keeps `kept` flushes.
+    fn steady(kept: u64) -> (f64, usize) {
+        let (mut sizes, mut merged, mut deepest) = (Vec::new(), 0, 0);
+        for flush in 0..4 * kept {
+            sizes.insert(0, 100);
+            while let Some(runs) = Windows::sized(sizes.iter().sum(), 100).next(&sizes) {
+                let bytes = sizes[runs.clone()].iter().sum();
+                sizes.splice(runs, [bytes]);
+                merged += if flush < 2 * kept { 0 } else { bytes };
+            }
+            if sizes[..sizes.len() - 1].iter().sum::<u64>() >= 100 * kept {
+                sizes.pop();
+            }
+            deepest = deepest.max(sizes.len());
+        }
+        (merged as f64 / (200 * kept) as f64, deepest)
+    }
+
+    #[test]
+    fn a_byte_is_merged_once_or_in_a_very_large_shard_twice() {
+        for (kept, most) in [(10, 1.3), (100, 1.1), (800, 1.1), (1500, 2.1), (7000, 2.1)] {
+            let (merged, deepest) = steady(kept);
+            assert!(merged < most && deepest < 70, "{kept}: {merged} {deepest}");
+        }
+    }
+}
