@@ -156,7 +156,12 @@ impl Shared {
 
     /// Whether the disk needs the room that a checkpoint frees.
     pub fn needs_checkpoint_for_room(&self) -> bool {
-        self.space.level().needs_checkpoint(self.replay_bytes())
+        // History can give way only up to the last checkpoint's segment, and the logs that it names.
+        let level = self.space.level();
+        let history = if level.is_short() { self.counters.history_bytes() } else { 0 };
+        level.needs_checkpoint(
+            self.replay_bytes() + history.saturating_sub(self.options.segment_bytes),
+        )
     }
 
     pub fn checkpoint_bytes(&self) -> u64 {

@@ -95,6 +95,10 @@ impl Counters {
         self.slow.lock().checkpoints += 1;
     }
 
+    pub fn history_bytes(&self) -> u64 {
+        self.slow.lock().history_bytes
+    }
+
     pub fn hold(&self, held: Held) {
         let mut stats = self.slow.lock();
         (stats.pins, stats.pinned_bytes, stats.history_bytes) =

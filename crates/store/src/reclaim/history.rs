@@ -93,7 +93,16 @@ impl Reclaimer {
         let logs = retained.history_logs(first_index());
         let is_over = kept_bytes + logs > allowed.bytes || allowed.is_past(current.head.seq);
         let cannot_wait = self.shared.is_idle() || self.shared.space.level().is_low();
-        if kept.is_empty() && logs > 0 && is_over && cannot_wait && !self.shared.is_closing() {
+        // Once it has ended it waits for a checkpoint, and ending more would only take room.
+        let is_open =
+            self.shared.ledger.lock().catalog.position().end.segment == current.end.segment;
+        if kept.is_empty()
+            && is_open
+            && logs > 0
+            && is_over
+            && cannot_wait
+            && !self.shared.is_closing()
+        {
             self.end_segment()?;
         }
         if let Some(age) = deadline.filter(|_| !self.shared.is_closing()) {
