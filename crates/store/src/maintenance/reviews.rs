@@ -69,6 +69,8 @@ pub(super) struct Reviews {
     shards: Map<ShardId, Shard>,
     /// Changed shards, and when they are due under load.
     changed: VecDeque<(Duration, ShardId)>,
+    /// Shards that are due now. Each keeps whatever place it has among the `changed`.
+    resumed: BTreeSet<ShardId>,
     /// Shards that wait for their time even in an idle store.
     deferred: VecDeque<(Duration, ShardId)>,
     /// Shards that were reviewed, by how strictly. They may have been left with waste.
@@ -131,7 +133,7 @@ impl Reviews {
     /// A flush or a merge has ended. If a review was waiting for it, the next one is due now.
     pub fn resume(&mut self, shard: ShardId) {
         if self.shards.get(&shard).is_some_and(|state| state.is_suspect) {
-            self.changed.push_front((Duration::ZERO, shard));
+            self.resumed.insert(shard);
         }
     }
 
@@ -149,17 +151,21 @@ impl Reviews {
     }
 
     pub fn is_due(&self, now: Duration, is_idle: bool) -> bool {
-        self.changed.front().is_some_and(|&(due, _)| is_idle || due <= now)
+        !self.resumed.is_empty()
+            || self.changed.front().is_some_and(|&(due, _)| is_idle || due <= now)
             || self.deferred.front().is_some_and(|&(due, _)| due <= now)
     }
 
     /// Takes a shard that is due, with what it has flushed since its last survey.
     pub fn next(&mut self, now: Duration, is_idle: bool) -> Option<(ShardId, Unreviewed)> {
-        let (_, shard) = (self.changed.pop_front_if(|(due, _)| is_idle || *due <= now))
-            .or_else(|| self.deferred.pop_front_if(|(due, _)| *due <= now))?;
-        let state = self.shards.entry(shard).or_default();
-        state.is_queued = false;
-        Some((shard, std::mem::take(&mut state.flushed)))
+        let shard = self.resumed.pop_first().or_else(|| {
+            let (_, shard) = self.changed.pop_front_if(|(due, _)| is_idle || *due <= now)?;
+            self.shards.entry(shard).or_default().is_queued = false;
+            Some(shard)
+        });
+        let shard =
+            shard.or_else(|| Some(self.deferred.pop_front_if(|(due, _)| *due <= now)?.1))?;
+        Some((shard, std::mem::take(&mut self.shards.entry(shard).or_default().flushed)))
     }
 
     /// Gives back what [`next`](Self::next) took, for a shard that was not surveyed.
@@ -191,5 +197,23 @@ impl Reviews {
             Some(survey) if survey.has_log && !was_suspect => Verdict::Flush,
             Some(_) => Verdict::Merge,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reviews_that_were_resumed_do_not_multiply() {
+        let mut reviews = Reviews::default();
+        reviews.changed(1, Duration::ZERO);
+        reviews.suspect(1);
+        for _ in 0..5 {
+            reviews.resume(1);
+            assert!(reviews.next(Duration::ZERO, false).is_some());
+            reviews.changed(1, Duration::ZERO);
+        }
+        assert_eq!(std::iter::from_fn(|| reviews.next(DELAY, false)).count(), 1);
     }
 }
