@@ -61,6 +61,10 @@ a segment is made at this rate, which is now paced and left a hole if time runs 
 With every checkpoint failing, replay stops at 3.6 times `checkpoint_bytes`. Offered 150,000 commits/s on one core with 128 MiB, a
 partition saved 39,000 and its leader peaked at 220 MiB. It pushes back there, and only a client whose own queue is full refuses.
 
+The library at 150,000/s on ten cores of the same busy machine had a p99 of 26 to 69 ms in four runs soon after `9201126`, without
+link-time optimization, where release 0.1.0 had 10 to 15 in three. Pacing the flushes does not seem to be why: with them unpaced it
+was 208 and 399. We did not find the cause, and did not measure the budget at the library's highest rates.
+
 ## Wrong guesses
 
 - **Giving way until the deadline.** On small machines syncs are slow nearly always, often for want of a core, so the disk always
