@@ -77,6 +77,11 @@ pub use roots::{Head, Root};
 pub use stats::Stats;
 pub use store::{Store, Stream};
 
+/// Has the tests compile the manual's example.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/library.md")]
+struct Manual;
+
 /// A commit's place in the store's one order. A new store is at 0.
 pub type Seq = u64;
 
