@@ -1,0 +1,109 @@
+# The journal
+
+Each entry is one decision: the problem, the options with their numbers, the choice, and what failed. An entry describes the code as it was
+then, and is not kept up to date. The [manual](../README.md#the-manual) describes the product as it is.
+
+## Commits
+
+| Entry | Decision |
+|---|---|
+| [baseline](baseline.md) | The first working build, against which later ones are timed |
+| [jobs-not-threads](jobs-not-threads.md) | Cutting the store's work into jobs, so that it can be simulated |
+| [commit-log](commit-log.md) | The commit log's files, and telling a torn tail from damage |
+| [carry-limit](carry-limit.md) | How much of a batch is copied into its record |
+| [commit-speed](commit-speed.md) | Following the library's bottleneck, stage by stage |
+| [overlapping-syncs](overlapping-syncs.md) | Several syncs of the commit log at once |
+| [hashing](hashing.md) | Hashing many small inputs at once |
+| [commit-path](commit-path.md) | What a commit costs on nodes of one or two cores |
+| [identities](identities.md) | Remembering commits for retries, in bounded space |
+| [append](append.md) | Appending after keys that were put |
+| [returned](returned.md) | When a root counts as returned |
+
+## Storage and background work
+
+| Entry | Decision |
+|---|---|
+| [shard-tree](shard-tree.md) | A shard's log in memory, and its tables |
+| [compaction](compaction.md) | Trading bytes written against space and cold reads |
+| [read-speed](read-speed.md) | Making gets and scans cheap |
+| [beyond-memory](beyond-memory.md) | Reads and commits with far more data than memory |
+| [steady-state](steady-state.md) | The stalls that short runs hid |
+| [dirty-pages](dirty-pages.md) | Keeping the kernel from writing all logs at once |
+| [giving-way](giving-way.md) | Background work yields the disk to commits |
+| [governor](governor.md) | One owner for all pacing |
+| [allocator](allocator.md) | Keeping the process within its memory budget |
+| [space](space.md) | One account of disk space |
+| [reserve](reserve.md) | The file that lets a full disk take deletes |
+| [retention](retention.md) | Expiry by rule, erasure, and moving keys with their ages |
+| [clocks](clocks.md) | Deleting by age when the clock may be wrong |
+| [cached-is-not-durable](cached-is-not-durable.md) | What a restart may not believe after a failed sync |
+| [directory](directory.md) | A directory that changes under its writer |
+| [format-2](format-2.md) | Changing the format after a release |
+
+## Observers and backups
+
+| Entry | Decision |
+|---|---|
+| [observers](observers.md) | Following a live directory from another process |
+| [images](images.md) | One way to copy a store, for restores and for replicas |
+| [backups](backups.md) | Packs, history, and pruning without locks |
+| [beside-the-node](beside-the-node.md) | Backing up without slowing commits |
+| [scheduled-backups](scheduled-backups.md) | Which copy backs up, and restoring a whole cluster |
+
+## Replication and clusters
+
+| Entry | Decision |
+|---|---|
+| [raft-library](raft-library.md) | How much of the `raft` crate to use |
+| [untrusted-start](untrusted-start.md) | Surviving a disk that was emptied or rolled back |
+| [replication-speed](replication-speed.md) | Making three copies fast |
+| [catching-up](catching-up.md) | The pace of a replay or a fetch |
+| [healing](healing.md) | Repairing a copy with no operator |
+| [reading-round-damage](reading-round-damage.md) | Answering reads while a copy is damaged |
+| [epochs](epochs.md) | Telling two histories apart after a forced recovery |
+| [cluster](cluster.md) | A map that no one node holds |
+| [cluster-status](cluster-status.md) | Asking a thousand nodes in two seconds |
+
+## The network and clients
+
+| Entry | Decision |
+|---|---|
+| [network](network.md) | The memory and cost of a request's path through a node |
+| [reads-beside-commits](reads-beside-commits.md) | Read threads, and which copy answers a read |
+| [surroundings](surroundings.md) | A log that cannot be written, and callers that say nothing |
+| [client](client.md) | Keeping commits in order and applying each once, through failovers |
+| [python-client](python-client.md) | One logic for the blocking and the async client |
+
+## Testing and measuring
+
+| Entry | Decision |
+|---|---|
+| [fault-tests](fault-tests.md) | How the fault tests know the right answer, and what they found |
+| [independent-check](independent-check.md) | Checking the promises through the binary alone |
+| [review](review.md) | Reading for the bugs that a simulation cannot see |
+| [load-generator](load-generator.md) | Checking every answer in bounded memory |
+| [peers](peers.md) | Setting up other stores fairly |
+| [fleet](fleet.md) | Testing hundreds of machines |
+| [figures-0.1.0](figures-0.1.0.md) | The measurements that the first release's manual had |
+
+## Patches
+
+A patch holds options that were built and lost. Try one on its own commit, since few apply to later ones:
+
+```sh
+git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.patch"
+```
+
+| Patch | Applies to | Entry |
+|---|---|---|
+| [beside-the-node.patch](beside-the-node.patch) | `ce9a70f` | beside-the-node |
+| [compaction.patch](compaction.patch) | `b6eace5` | compaction |
+| [early-write.patch](early-write.patch) | `a76e284` | steady-state |
+| [giving-way.patch](giving-way.patch) | `89bef4b` | giving-way |
+| [hashing.patch](hashing.patch) | `b584e4e` | hashing |
+| [observers.patch](observers.patch) | `a211922` | observers |
+| [one-loop.patch](one-loop.patch) | `710e150` | commit-path |
+| [other-orders.patch](other-orders.patch) | `789b14d` | commit-speed |
+| [parallel-format.patch](parallel-format.patch) | `8997f65` | beside-the-node |
+| [read-threads.patch](read-threads.patch) | `91b32b9` | read-speed |
+| [rootless-entries.patch](rootless-entries.patch) | `a6097cd` | replication-speed |
