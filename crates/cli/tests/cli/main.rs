@@ -10,6 +10,7 @@ mod erasure;
 mod fleet;
 mod local_cluster;
 mod logs;
+mod manual;
 mod moving;
 mod observe;
 mod requests;
