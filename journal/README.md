@@ -60,6 +60,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [catching-up](catching-up.md) | The pace of a replay or a fetch |
 | [healing](healing.md) | Repairing a copy with no operator |
 | [reading-round-damage](reading-round-damage.md) | Answering reads while a copy is damaged |
+| [growing](growing.md) | From one copy to three while serving, drains that reserve, and the upgrade from 0.1.0 |
 | [epochs](epochs.md) | Telling two histories apart after a forced recovery |
 | [cluster](cluster.md) | A map that no one node holds |
 | [cluster-status](cluster-status.md) | Asking a thousand nodes in two seconds |
