@@ -25,6 +25,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 |---|---|
 | [shard-tree](shard-tree.md) | A shard's log in memory, and its tables |
 | [compaction](compaction.md) | Trading bytes written against space and cold reads |
+| [windows](windows.md) | Sealing time windows, finding a key among them, and the counts of 2 TB. Its probe is [windows-probe.c](windows-probe.c) |
 | [read-speed](read-speed.md) | Making gets and scans cheap |
 | [beyond-memory](beyond-memory.md) | Reads and commits with far more data than memory |
 | [steady-state](steady-state.md) | The stalls that short runs hid |
@@ -99,6 +100,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 |---|---|---|
 | [beside-the-node.patch](beside-the-node.patch) | `ce9a70f` | beside-the-node |
 | [compaction.patch](compaction.patch) | `b6eace5` | compaction |
+| [windows.patch](windows.patch) | `ef0a97e` | windows |
 | [early-write.patch](early-write.patch) | `a76e284` | steady-state |
 | [giving-way.patch](giving-way.patch) | `89bef4b` | giving-way |
 | [hashing.patch](hashing.patch) | `b584e4e` | hashing |

@@ -6,6 +6,8 @@ Three targets pull against each other. At most 8 bytes may be written for each o
 take 2.7 of them. Disk may be 1.5 times the live data. And a cold get may cost 2 disk reads, with data 200 times
 the memory: that is 5 bits of memory a key, when one filter takes 10. A shard is 300 to 3,000 times its flush.
 
+This is the layout for keys in no order of time. Shards whose ids rise have [time windows](windows.md).
+
 ## Policies
 
 All three are the same code choosing a different window of runs; `compaction.patch` has the other two, behind a
