@@ -76,6 +76,29 @@ and not 34,000, and the median rose by 1.3 ms. It keeps 8.
 Sharing a batch among cores: a core for each 48 parts dated from when a part cost 7 µs, and it now costs about 1. A core for each 128
 took the library at 150,000/s on ten cores from 23.6 to 18.8 µs, for 0.2 ms more on the median, in single runs on a memory file system.
 
+## Where it ended
+
+These include the gains in appends, hashing and background work. Each is one or two short runs.
+
+| p50 / p99, ms | 8650384 | Now |
+|---|---|---|
+| Pinned, one core; the p99 of single seconds after the first | 11–28 / 11–77 | 5.7–7.0 / 7–13 |
+| There, the leader's and the followers' µs a commit | 36–40 and 24–33 | 25–31 and 19–23 |
+| Separate one-core machines, 15,000/s | 16 / 53 | 11 / 38 |
+| The same at 25,000/s | | 23 / 114; another run did not finish |
+| Separate 2-core machines | | 8.0–8.6 / 22–75, with most seconds at 11 to 14 |
+| There, the customer load | 120 / 623 | 76 / 717 |
+| Pinned, 2 cores: `customer`, `fanout`, `crowd` | | 6.7 / 22, 6.3 / 24, 11 / 176 |
+| The library at 150,000/s, ten cores, memory file system | 2.7 / 3.5 | 3.0 / 4.4 |
+| The same at 300,000/s | 3.4–4.9 / 9–12 | 15–21 / 34–50 |
+
+So 15 µs and a p99 of 10 ms on one core were missed. What is left is work for each commit, spread over the table above, and on
+separate machines their network takes a sixth of the core. Three runs on 2-core machines had one stall of over 100 ms,
+whose cause we did not find.
+
+The last row is a loss. The write stage is then busy 93% of the time, at 3.1 µs a commit, with a core for each 48 parts or for
+each 128. Hashing is 1.6 of that, on one core. With no windows the median was 7 to 13 ms.
+
 ## A slow follower's memory
 
 The window counted 64 messages and no bytes, and a follower with a slow disk held 1,069 MiB on a budget of 64. Raft sends by
