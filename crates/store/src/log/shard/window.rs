@@ -29,9 +29,9 @@ const RECENT_SHARE: u64 = 8;
 /// A window costs about as much as this many writes, so it must have room for more parts than that.
 const LEAST_PARTS: u64 = 4;
 
-/// Windows open at most this often, times the number of cores. Each is unmapped in the end, which
-/// interrupts every core and holds up their copies, whereas plain writes run side by side.
-const GAP_PER_CORE: Duration = Duration::from_micros(40);
+/// Windows open at most this often, times the square of the number of cores. Each is unmapped in the
+/// end, which waits for every core and holds up every core's copies. Plain writes run side by side.
+const LEAST_GAP: Duration = Duration::from_micros(10);
 /// The openings of this long may come all at once.
 const BURST: Duration = Duration::from_millis(10);
 
@@ -68,7 +68,7 @@ pub(super) struct Deferred<'a> {
 
 impl Allowance {
     pub fn new(env: &Env, memory: Memory) -> Self {
-        let gap_micros = GAP_PER_CORE.as_micros() as u64 * env.scheduler.cores() as u64;
+        let gap_micros = LEAST_GAP.as_micros() as u64 * (env.scheduler.cores() as u64).pow(2);
         Self { memory, clock: env.clock.clone(), gap_micros, busy_until: AtomicU64::new(0) }
     }
 
