@@ -28,6 +28,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [windows](windows.md) | Sealing time windows, finding a key among them, and the counts of 2 TB. Its probe is [windows-probe.c](windows-probe.c) |
 | [read-speed](read-speed.md) | Making gets and scans cheap |
 | [beyond-memory](beyond-memory.md) | Reads and commits with far more data than memory |
+| [appends](appends.md) | One system call for a batch's appends, and where the bytes go |
 | [steady-state](steady-state.md) | The stalls that short runs hid |
 | [dirty-pages](dirty-pages.md) | Keeping the kernel from writing all logs at once |
 | [giving-way](giving-way.md) | Background work yields the disk to commits |
@@ -101,6 +102,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [beside-the-node.patch](beside-the-node.patch) | `ce9a70f` | beside-the-node |
 | [compaction.patch](compaction.patch) | `b6eace5` | compaction |
 | [windows.patch](windows.patch) | `ef0a97e` | windows |
+| [spread-hashing.patch](spread-hashing.patch) | `d7afe88` | appends |
 | [early-write.patch](early-write.patch) | `a76e284` | steady-state |
 | [giving-way.patch](giving-way.patch) | `89bef4b` | giving-way |
 | [hashing.patch](hashing.patch) | `b584e4e` | hashing |

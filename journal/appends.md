@@ -52,7 +52,7 @@ it worse, since larger batches fill a window in fewer parts.
 | The same on fewer cores a batch | 184,000 to 196,000 |
 | The same with windows four times as large | 213,000 to 233,000 |
 | No windows | all |
-| At most 25,000 openings a second, divided by the cores (chosen) | all |
+| At most 25,000 openings a second, divided by the cores (`e459d8e`) | all |
 
 A small node is never held back by that limit, and a large one mostly goes back to `pwrite`, which runs side by side. In runs of 7 s:
 
@@ -63,6 +63,27 @@ A small node is never held back by that limit, and a large one mostly goes back 
 | 32 cores, 350,000/s | 20.1 to 20.8 | 19.5 to 20.5 | 5.0 to 6.0 | 4.6 to 5.4 |
 
 The runs with no windows also spread a batch over more cores, as the store then did.
+
+At 300,000/s on 10 shared cores that limit still gave medians of 4 to 33 ms. So the gap between openings now grows with the square of the cores, and
+is the same at four. That gave 4 to 19 ms, which is within the noise, and it was not timed on a quiet machine.
+
+## The library against 0.1.0
+
+Quiet, 32 cores, alternating, at `9201126`. Both builds lose about 90 ms in a new store's first second, which sets the p99 of the shorter runs.
+
+| Asked for | Build | Saved a second | Median ms | p99 ms | CPU µs a commit |
+|---|---|---|---|---|---|
+| 200,000/s for 10 s | 0.1.0 | all | 3.6 to 3.8 | 30 to 41 | 22.3 to 24.0 |
+| | Windows | all | 3.8 to 3.9 | 34 to 48 | 19.3 to 20.2 |
+| 350,000/s for 20 s | 0.1.0 | all | 4.7 to 6.0 | 16 to 69 | 24.4 to 25.5 |
+| | Windows | all | 5.2 to 5.9 | 25 to 36 | 21.1 to 22.2 |
+| 700,000/s for 6 s | 0.1.0 | 655,000 to 699,000 | | | 16.4 to 17.9 |
+| | Windows | 647,000 to 659,000 | | | 15.6 to 15.9 |
+
+So the peak is lower. At 300,000/s on those 10 shared cores, 0.1.0 had medians of 2.8 to 3.7 ms, and this build 4 to 12 even with no windows.
+The two differ in much else. We blamed the hashing of a batch, which had become one piece of about 1.5 µs a commit, and
+[spread-hashing.patch](spread-hashing.patch) spreads it over cores again. On another quiet machine that saved 609,000 to 630,000 a second against
+0.1.0's 656,000 to 699,000, which is no closer. The cause is not known.
 
 ## The open points
 
