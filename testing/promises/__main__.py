@@ -1,4 +1,6 @@
-"""Checks Shardroot's promises from outside, with real processes and real faults. Needs root."""
+"""Checks Shardroot's promises from outside, with real processes and real faults.
+
+A full run needs root."""
 
 import argparse
 import pickle
@@ -14,21 +16,28 @@ from time import monotonic
 
 import busy
 import epochs
+import expiry
+import handing
+import moves
 import past
 import quiet
 import resources
 import scans
-from forgeries import check_forgeries
+from forgeries import FORGED, check_forgeries
 from judge import judge
 from machine import Rig
 from record import Record, Tally
 from rules import check_facts
 from scenarios import PLANS, Scenario
-from verdict import report
+from verdict import report, required
 
-STORIES = quiet.STORIES | epochs.STORIES | resources.STORIES
-STORIES |= busy.STORIES | scans.STORIES | past.STORIES
-NAMES = [*PLANS, *STORIES]
+# They start in this order, so the high rates share the machine with stories that mostly wait.
+STORIES = busy.STORIES | resources.STORIES | quiet.STORIES | expiry.STORIES
+STORIES |= epochs.STORIES | scans.STORIES | past.STORIES | handing.STORIES | moves.STORIES
+NAMES = [*STORIES, *PLANS]
+# These mount nothing, and fit in three minutes on two cores when three run at a time.
+SHORT = ["three-python", "retention-lone", FORGED, "returned", "purge-lone", "dir-replaced"]
+SHORT += ["identities", "torn"]
 
 
 def play(name: str, args: argparse.Namespace, work: Path) -> Tally:
@@ -52,7 +61,7 @@ def play(name: str, args: argparse.Namespace, work: Path) -> Tally:
     tally.add(check_facts(record.facts))
     if record.final_seq:
         tally.add(judge(record))
-        if name == "lone-slow" and not tally.violations:
+        if name == FORGED and not tally.violations:
             tally.add(check_forgeries(record))
     if args.verbose:
         kinds = Counter(re.sub(r"\d+", "N", text)[:260] for text in rig.complaints.elements())
@@ -83,9 +92,7 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, default=Path("target/release/shardroot"))
     parser.add_argument("--seed", type=int, default=1, help="picks the requests and the faults")
     parser.add_argument("--seconds", type=float, default=170, help="of faults, in each scenario")
-    parser.add_argument(
-        "--quick", dest="seconds", action="store_const", const=30, help="30 seconds of faults"
-    )
+    parser.add_argument("--short", action="store_true", help="a few scenarios, for every change")
     parser.add_argument("--only", nargs="+", choices=NAMES, default=NAMES, metavar="SCENARIO")
     parser.add_argument(
         "--verbose", action="store_true", help="show errors, and what stories found"
@@ -93,11 +100,13 @@ def main() -> int:
     args = parser.parse_args()
     if not args.binary.is_file():
         parser.error(f"{args.binary} is missing: run `cargo build --release -p shardroot`")
+    if args.short:
+        args.only, args.seconds = SHORT, 30
     work, total = Path(tempfile.mkdtemp(prefix="promises-")), Tally()
-    with ProcessPoolExecutor(len(args.only)) as pool:
+    with ProcessPoolExecutor(3 if args.short else 20) as pool:
         for playing in [pool.submit(play, name, args, work) for name in args.only]:
             total.add(playing.result())
-    kept = report(total)
+    kept = report(total, required(args.only, full=args.only == NAMES))
     if total.violations:
         print(f"Logs, directories and records of the failed scenarios are in {work}")
     else:

@@ -5,7 +5,10 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from judge import judge
-from record import SPREAD, TAGS, Call, Record, Sighting, Tally
+from record import CHAT, IMPOSTOR, PYTHON, SPREAD, TAGS, Call, Record, Sighting, Tally
+
+# The scenario whose record is falsified. Its slow syncs make batches of many commits.
+FORGED = "lone-slow"
 
 
 def saved(record: Record) -> list[Call]:
@@ -189,6 +192,23 @@ def change_a_copy(record: Record) -> None:
     record.sightings.append(replace(last_seen(record, "dump"), kind="copy", contents="forged"))
 
 
+def give_an_impostor_the_receipt(record: Record) -> None:
+    calls = (call for call in record.calls if call.tag.startswith(IMPOSTOR))
+    impostor = next(call for call in calls if call.outcome == "invalid")
+    real = (call for call in record.calls if IMPOSTOR + call.tag == impostor.tag)
+    impostor.result = next(call.result for call in real if call.outcome == "ok")
+
+
+def append_over_a_key(record: Record) -> None:
+    shard, key, _ = copied = next(e for e in record.final if e[1].startswith(CHAT))
+    record.final[record.final.index(copied)] = shard, key, "appended"
+
+
+def swap_the_receipts_of_a_group(record: Record) -> None:
+    a, b, *_ = saved(record)
+    a.stream, b.stream, a.result, b.result = f"{PYTHON}/a", f"{PYTHON}/b", b.result, a.result
+
+
 CAUGHT_BY: dict[Callable[[Record], None], str] = {
     lose_a_commit: "Saved: receipts hold",
     apply_twice: "Once: applied once",
@@ -226,6 +246,9 @@ CAUGHT_BY: dict[Callable[[Record], None], str] = {
     behind("served dump"): "Reads: dumps are current",
     behind("copy"): "Replicated: every copy ends current",
     change_a_copy: "Replicated: every copy ends the same",
+    give_an_impostor_the_receipt: "Once: another commit under an identity is invalid",
+    append_over_a_key: "Commits: an append replaces no key",
+    swap_the_receipts_of_a_group: "Saved: Python's receipts hold",
 }
 FORGERIES = {forge.__name__.replace("_", " "): forge for forge in CAUGHT_BY}
 

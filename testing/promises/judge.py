@@ -6,8 +6,8 @@ from functools import cache
 from itertools import accumulate, pairwise
 from math import inf
 
-from model import BLAKE3, Model, Roots
-from record import SPREAD, TAGS, Call, Json, Record, Sighting, Tally, digest
+from model import Model, Roots
+from record import CHAT, IMPOSTOR, PYTHON, SPREAD, TAGS, Call, Json, Record, Sighting, Tally, digest
 
 OBSERVERS = {"follow", "observe", "dump", "backup", "verify"}
 MAX_LAG = 1.0
@@ -88,6 +88,9 @@ class Judge:
 
     def check_outcomes(self) -> None:
         for call in self.record.calls:
+            if call.tag.startswith(IMPOSTOR):
+                self.check_impostor(call)
+                continue
             self.check("Commits: valid requests are taken", call.outcome != "invalid", call)
             if self.record.planned:
                 decided = call.outcome in ("ok", "conflict")
@@ -99,7 +102,9 @@ class Judge:
                     self.check_retry(call, first)
                 if call.outcome == "ok":
                     first = first or call.result
-                    if self.check("Saved: receipts hold", call.result["seq"] == seq, seq, call):
+                    python = call.stream.startswith(PYTHON)
+                    name = "Saved: Python's receipts hold" if python else "Saved: receipts hold"
+                    if self.check(name, call.result["seq"] == seq, seq, call):
                         self.receipts[call.result["seq"]] = call.result
                 elif call.outcome == "refused":
                     self.check("Refused: never appears", seq is None, seq, call)
@@ -112,6 +117,12 @@ class Judge:
             same_batch = following["root_seq"] == receipt["root_seq"]
             whole = receipt["root_seq"] == seq or (receipt["root_seq"] > seq and same_batch)
             self.check("Saved: a batch has one root", whole, receipt, following)
+
+    def check_impostor(self, call: Call) -> None:
+        """It may time out, as any request may."""
+        if call.outcome != "unknown" or call.tag in self.seq_of:
+            rejected = call.outcome == "invalid" and call.tag not in self.seq_of
+            self.check("Once: another commit under an identity is invalid", rejected, call)
 
     def check_retry(self, retry: Call, receipt: Json) -> None:
         """A retry may time out. The workload's are too recent for the store to have forgotten."""
@@ -126,6 +137,9 @@ class Judge:
         expected = list(self.model.contents(len(self.order)))
         wrong = set(expected) ^ set(self.record.final)
         self.check("Whole: final contents", expected == self.record.final, sorted(wrong)[:3])
+        chats = sorted(entry for entry in wrong if entry[1].startswith(CHAT))
+        self.check("Commits: an append replaces no key", not chats, chats[:3])
+        self.tally.checked["Commits: appends that went after a higher key"] += self.model.raised
 
     def check_roots(self) -> None:
         named: dict[int, list[Json]] = defaultdict(list)
@@ -136,8 +150,6 @@ class Judge:
         for seq, lines in named.items():
             agree = len({line["root"] for line in lines}) == 1 and seq <= len(self.order)
             self.check("Roots: one for each seq", agree, lines)
-        if not BLAKE3:
-            return
         roots = Roots(self.record.shards)
         for seq, ops in enumerate(self.model.applied):
             roots.advance(seq, ops)

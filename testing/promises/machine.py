@@ -82,6 +82,7 @@ class Rig:
         self.nodes: list[Node] = []
         # An address of its own, so that a dead node's port never leads to another program.
         self.host = "127.77.{}.{}".format(*divmod(os.getpid() % 62_500 + 1, 250))
+        self.environment = dict(os.environ)
         self.ports = count(17_400)
         home.mkdir(parents=True)
 
@@ -117,7 +118,9 @@ class Rig:
         with (self.home / f"{log}.log").open("ab") as errors:
             argv = [*under, str(self.binary), *map(str, args)]
             pipe = subprocess.PIPE
-            process = subprocess.Popen(argv, stdin=pipe, stdout=pipe, stderr=errors, bufsize=0)
+            process = subprocess.Popen(
+                argv, stdin=pipe, stdout=pipe, stderr=errors, bufsize=0, env=self.environment
+            )
         self.processes.append(process)
         return process
 
@@ -128,6 +131,7 @@ class Rig:
             input="\n".join(map(json.dumps, given or [])),
             capture_output=True,
             text=True,
+            env=self.environment,
             timeout=2 * PATIENCE,
         )
         complaint = f"exit {done.returncode}: {done.stderr.strip()}" if done.returncode else ""
@@ -223,6 +227,13 @@ class Node:
                 total += path.stat().st_blocks * 512
         return total
 
+    def files_with(self, text: str, files: str = "**/*") -> list[str]:
+        found = []
+        for path in self.dir.glob(files):
+            with suppress(FileNotFoundError, IsADirectoryError):
+                found += [f"{self.name} {path.name}"] * (text.encode() in path.read_bytes())
+        return found
+
     def send(self, how: signal.Signals) -> None:
         assert self.process
         self.rig.note(f"{how.name} {self.name}")
@@ -255,6 +266,14 @@ class Node:
             if copy:
                 copy.rename(self.dir)
             self.dir.mkdir(exist_ok=True)
+
+
+def flip_a_bit(path: Path, at: int) -> bool:
+    """False if the file is too short, or has gone."""
+    with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+        if byte := os.pread(file.fileno(), 1, at):
+            return bool(os.pwrite(file.fileno(), bytes([byte[0] ^ 1]), at))
+    return False
 
 
 def system(*args: object) -> None:

@@ -1,22 +1,21 @@
 """A store as the manual describes it: every version of every key, and the roots of format.md."""
 
-import importlib
-import importlib.util
+import re
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterator
 from itertools import islice
 
-from record import Entry, Json
+from blake3 import blake3
+from record import TAGS, Entry, Json
 
-BLAKE3 = importlib.import_module("blake3") if importlib.util.find_spec("blake3") else None
 ZERO = bytes(32)
 EVERY_SEQ = 2**64 - 1
+MICROSECONDS = {"s": 10**6, "h": 3600 * 10**6}
 
 
 def keyed(name: str, data: bytes) -> bytes:
-    assert BLAKE3
     key = f"shardroot 1 {name}".encode().ljust(32, b"\0")
-    return bytes(BLAKE3.blake3(data, key=key).digest())
+    return blake3(data, key=key).digest()
 
 
 def varint(number: int) -> bytes:
@@ -32,10 +31,20 @@ def encode(op: Json) -> bytes:
         return b"\1" + string(op["key"]) + string(op["value"])
     if op["op"] == "delete":
         return b"\2" + string(op["key"])
+    if op["op"] == "set_retention":  # The stories' ages are under a minute, or whole hours.
+        age = op["after"] or "0s"
+        return b"\6" + string(op["keys"]) + varint(int(age[:-1]) * MICROSECONDS[age[-1]])
     before = varint(op.get("before_seq", EVERY_SEQ))
+    if op["op"] == "expire":
+        return b"\5" + string(op["keys"]) + before
     if op.get("end") is None:
         return b"\4" + string(op["start"]) + before
     return b"\3" + string(op["start"]) + string(op["end"]) + before
+
+
+def matches(pattern: str, key: str) -> bool:
+    """As in retention.md, for patterns whose `*` stand between slashes."""
+    return bool(re.match("[^/]*".join(map(re.escape, pattern.split("*"))), key))
 
 
 def proven_root(proof: Json) -> str:
@@ -77,6 +86,7 @@ class Model:
         self.keys: list[list[str]] = [[] for _ in range(shards)]
         self.versions: dict[tuple[int, str], list[tuple[int, str | None]]] = {}
         self.applied: list[list[Json]] = [[]]
+        self.raised = 0  # Appends whose number is above their `seq`.
 
     def get(self, shard: int, key: str, seq: int) -> Json:
         versions = self.versions.get((shard, key), [])
@@ -126,10 +136,13 @@ class Model:
         self.applied.append([])
         for op in (self.resolve(op, seq) for op in commit["ops"]):
             shard = op["shard"]
-            if op["op"] == "delete_range":
+            if op["op"] in ("delete_range", "expire"):
                 for found in list(self.span(op, seq)):
-                    if found["version"] < op.get("before_seq", EVERY_SEQ):
+                    old = found["version"] < op.get("before_seq", EVERY_SEQ)
+                    if old and matches(op.get("keys", ""), found["key"]):
                         self.write(shard, found["key"], seq, None)
+            elif op["op"] == "set_retention":
+                pass
             elif commit.get("skip_unchanged") and (
                 self.get(shard, op["key"], seq)["value"] == op.get("value")
             ):
@@ -140,13 +153,23 @@ class Model:
 
     def resolve(self, op: Json, seq: int) -> Json:
         if op["op"] == "append":
-            key, value = f"{op['prefix']}{seq:020}", op["value"]
+            key, value = f"{op['prefix']}{self.next_number(op, seq):020}", op["value"]
         elif op["op"] == "add":
             key = op["key"]
             value = str(int(self.get(op["shard"], key, seq)["value"] or 0) + op["by"])
         else:
             return op
         return {"op": "put", "shard": op["shard"], "key": key, "value": value}
+
+    def next_number(self, append: Json, seq: int) -> int:
+        prefix = append["prefix"]
+        if prefix == TAGS:  # Only appends write there, one in a commit.
+            return seq
+        latest = {"shard": append["shard"], "start": prefix, "end": f"{prefix}~", "reverse": True}
+        found = next(self.span(latest, seq), None)
+        number = max(seq, int(found["key"].removeprefix(prefix)) + 1 if found else 0)
+        self.raised += number > seq
+        return number
 
     def write(self, shard: int, key: str, seq: int, value: str | None) -> None:
         if (shard, key) not in self.versions:

@@ -16,11 +16,6 @@ from scenarios import MIXED, PLAIN, Plan, Scenario, Story
 MARK = "a commit that was torn"
 
 
-def marked(node: Node) -> list[str]:
-    files = (path for path in node.dir.rglob("*") if path.is_file())
-    return [str(path.relative_to(node.dir)) for path in files if MARK.encode() in path.read_bytes()]
-
-
 def log_sizes(node: Node) -> dict[str, int]:
     return {path.name: path.stat().st_size for path in node.dir.glob("logs/*")}
 
@@ -45,7 +40,7 @@ def torn(scenario: Scenario, then_power_loss: bool) -> None:
     sleep(0.3)
     node.stop()
     end(client)
-    written, node.flags = len(marked(node)), flags
+    written, node.flags = len(node.files_with(MARK)), flags
     if then_power_loss:  # The torn bytes are on the disk, and their removal must be too.
         system("sync", "--file-system", node.dir)
         node.start()
@@ -57,7 +52,7 @@ def torn(scenario: Scenario, then_power_loss: bool) -> None:
     rig.fact(
         "Whole: recovery removes a torn commit's bytes and files",
         torn=written,
-        left=marked(node),
+        left=node.files_with(MARK),
         same_root=node.gauges()["root"] == root,
         logs=log_sizes(node),
         expected=sizes,

@@ -11,9 +11,16 @@ from typing import Any
 Json = dict[str, Any]
 Entry = tuple[int, str, str]
 MIB = 1 << 20
+DAY = 86_400
 
 # Nearly every commit appends its tag under this prefix, so the final contents give the order.
 TAGS = "tag/"
+# Keys under this prefix are appended, and also put with numbers ahead of the `seq`.
+CHAT = "a/"
+# Begins the tag of a commit that is sent under the identity of another, saved one.
+IMPOSTOR = "impostor of "
+# The client that uses the Python library, from many tasks.
+PYTHON = "python"
 # The client that spreads its reads over all three copies.
 SPREAD = "spread"
 

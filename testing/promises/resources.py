@@ -9,7 +9,7 @@ from random import Random
 from time import sleep
 
 from actors import Session
-from machine import Node, Process, Rig, comes_true, wait_until
+from machine import Node, Process, Rig, comes_true, flip_a_bit, wait_until
 from quiet import fingerprint, settle
 from record import MIB, Entry, Json, digest
 from scenarios import Plan, Scenario, Story
@@ -205,7 +205,9 @@ def pins(scenario: Scenario) -> None:
     rig.run("restore", "--from", place, "--dir", rig.home / "first")
     store.check("Pins: a slow backup is whole", "--dir", rig.home / "first", expected=pinned)
     store.await_space("Space: comes back when a pin ends", DUE_AFTER_A_CRASH, 1.5)
-    rig.run("backup", "--dir", node.dir, "--to", place)
+    # The commits since the first are gone, so this one is made and yet exits with 1.
+    complaint, _ = rig.attempt("backup", "--dir", node.dir, "--to", place)
+    rig.fact("Backup: a gap in history is reported", complaint=complaint, output=[])
     rig.run("backup", "prune", "--from", place, "--keep", 1)
     rig.run("backup", "check", "--from", place)
     rig.run("restore", "--from", place, "--dir", rig.home / "second")
@@ -234,10 +236,7 @@ def damage(scenario: Scenario) -> None:
     node = scenario.by_role()[0]
     settle(rig)
     table = max(node.dir.glob("tables/*.table"), key=lambda path: path.stat().st_size)
-    data = bytearray(table.read_bytes())
-    data[len(data) // 2] ^= 1
-    with table.open("r+b") as file:
-        file.write(data)
+    flip_a_bit(table, table.stat().st_size // 2)
     complaint, output = rig.attempt("verify", "--dir", node.dir)
     named = [line["file"] for line in output if "file" in line]
     rig.fact(
@@ -257,6 +256,39 @@ def damage(scenario: Scenario) -> None:
         store.commit([store.put(0, "after", 2)])
         sleep(1.1)
         store.check("Damage: a peer repairs it", "--dir", node.dir)
+
+
+def own_work(scenario: Scenario) -> None:
+    """Half of a 128 MiB disk is live, and is rewritten. Then data fills it, and some is deleted."""
+    rig, store = scenario.rig, Contents(scenario)
+
+    def failures(ops: list[Json]) -> list[Json]:
+        given = [{"ops": [op]} for op in ops]
+        results = rig.attempt("apply", *rig.target(), "--in-flight", 64, given=given)[1]
+        for op, result in zip(ops, results, strict=True):
+            if "error" in result and op["op"] == "put":
+                del store.held[op["shard"], op["key"]]
+        return [result for result in results if "error" in result]
+
+    def puts(keys: range) -> list[Json]:
+        return [store.put(shard, f"{k:05}", 4000) for k in keys for shard in range(6)]
+
+    for _ in range(5):
+        rig.fact("Refused: rewrites never fill the disk", failures=failures(puts(range(2600)))[:3])
+    rig.run("compact", *rig.target())
+    for step in range(2600, 8000, 100):
+        if refused := failures(puts(range(step, step + 100))):
+            break
+    rig.fact("Refused: data that fills the disk is refused", errors={r["error"] for r in refused})
+    rest = {"op": "delete_range", "start": "01000", "end": None}
+    store.held = {at: value for at, value in store.held.items() if at[1] < "01000"}
+    deletes = failures([rest | {"shard": shard} for shard in range(6)])
+    rig.tally.check("Refused: a full disk takes deletes", not deletes, deletes)
+    wait_until("a put", lambda: not failures([store.put(7, "probe", 4000)]))
+    again = failures(puts(range(1000, 2600)))
+    rig.fact("Refused: a full store frees its space by itself", failures=again[:3])
+    scenario.heal()
+    store.check("Space: what was not deleted stays", *rig.target())
 
 
 def budgets(scenario: Scenario) -> None:
@@ -288,5 +320,7 @@ STORIES: dict[str, Story] = {
     "pins-ended": (ended_pin, plan(1, "--memory 16MiB --pin-cap 4MiB")),
     "damage-lone": (damage, plan(1)),
     "damage-three": (damage, plan(3)),
+    "own-work-lone": (own_work, Plan(1, "tmpfs", 8, "--memory 16MiB", [])),
+    "own-work-three": (own_work, Plan(3, "tmpfs", 8, "--memory 16MiB", [])),
     "budgets": (budgets, plan(1, "--memory 56MiB", shards=4096)),
 }

@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from model import BLAKE3, proven_root
-from record import MIB, Json, Tally
+from model import proven_root
+from record import DAY, MIB, Json, Tally
 
 
 @dataclass
@@ -55,7 +55,79 @@ SCANS = Rule(
     ],
 )
 
+NO_FAILURES = Rule(lambda f: not f["failures"], [{"failures": [{"error": "refused"}]}])
+AGREE = Rule(
+    lambda f: f["found"] and f["found"] == f["expected"], [{"found": "forged"}, {"expected": ""}]
+)
+
 RULES = {
+    "Observed: a root is shown only once its reply is written": Rule(
+        lambda f: f["shown"] == f["result"].get("root") and f["held_for"] > 1,
+        [{"result": {"error": "unknown"}}, {"held_for": 0}],
+    ),
+    "Observed: nothing but a commit returns a root": Rule(
+        lambda f: f["before"] < f["served"] == f["after"],
+        [lambda f: {"before": f["served"]}, lambda f: {"after": f["before"]}],
+    ),
+    "Once: an identity keeps its commit": Rule(
+        lambda f: f["errors"] == {"invalid"} and f["retry"] == f["receipt"],
+        [{"errors": {"invalid", None}}, {"retry": {"error": "invalid"}}],
+    ),
+    "Directory: nothing is saved once it is gone": Rule(
+        lambda f: (
+            f["results"] and all(r.get("error") in ("refused", "unknown") for r in f["results"])
+        ),
+        [{"results": [{"seq": 2}]}, {"results": []}],
+    ),
+    "Directory: the store in its place is not touched": Rule(
+        lambda f: not f["changed"], [{"changed": ["commits"]}]
+    ),
+    "Directory: a moved store is whole": WHOLE,
+    "Retention: a key never goes early": Rule(
+        lambda f: f["gone"] and f["youngest"] >= f["age"],
+        [lambda f: {"youngest": f["age"] - 0.01}, {"gone": 0}],
+    ),
+    "Retention: due keys go, and the others stay": WHOLE,
+    "Retention: every copy has the same feed": AGREE,
+    "Retention: the feed gives the contents": AGREE,
+    "Retention: the feed gives the roots": AGREE,
+    "Retention: an idle store with rules writes nothing": Rule(
+        lambda f: not f["touched"], [{"touched": {"commits"}}]
+    ),
+    "Retention: nothing expires under a removed rule": WHOLE,
+    "Clocks: the node's clock was wrong": Rule(lambda f: f["ahead"] > 300 * DAY, [{"ahead": 0}]),
+    "Clocks: no key expires early": WHOLE,
+    "Clocks: no history expires early": AGREE,
+    "Clocks: no backup is pruned early": AGREE,
+    "Purge: no file has the value": Rule(
+        lambda f: f["before"] and not f["complaint"] and not f["after"],
+        [{"before": []}, {"complaint": "exit 1"}, {"after": ["logs/00001-1.log"]}],
+    ),
+    "Purge: it fails while a file has the value": Rule(
+        lambda f: f["complaint"] or not f["after"], [{"complaint": "", "after": ["tables"]}]
+    ),
+    "Purge: the rest stays": WHOLE,
+    "Moving keys: a load gives what was dumped": WHOLE,
+    "Moving keys: a second load changes nothing": AGREE,
+    "Moving keys: another value fails the load, and stays": Rule(
+        lambda f: f["complaint"] and f["value"] == "mine", [{"complaint": ""}, {"value": "other"}]
+    ),
+    "Moving keys: an append goes after the loaded keys": WHOLE,
+    "Moving keys: ages come along": Rule(
+        lambda f: f["since_put"] >= f["age"] > f["since_load"],
+        [lambda f: {"since_put": f["age"] - 1}, lambda f: {"since_load": f["age"]}],
+    ),
+    "Refused: rewrites never fill the disk": NO_FAILURES,
+    "Refused: data that fills the disk is refused": Rule(
+        lambda f: f["errors"] == {"refused"},
+        [{"errors": set()}, {"errors": {"refused", "unknown"}}],
+    ),
+    "Refused: a full store frees its space by itself": NO_FAILURES,
+    "Backup: a gap in history is reported": fails_with("history"),
+    "Growth: the epoch stays": AGREE,
+    "Backup: a schedule covers the last commit": AGREE,
+    "Backup: a restored cluster has each partition's root": AGREE,
+    "Backup: a restored cluster keeps its receipts": AGREE,
     "Whole: recovery removes a torn commit's bytes and files": Rule(
         lambda f: f["torn"] and not f["left"] and f["logs"] == f["expected"] and f["same_root"],
         [
@@ -99,7 +171,7 @@ RULES = {
         lambda f: f.get("error") == "invalid", [{"error": "unknown"}]
     ),
     "Roots: proofs lead to the root": Rule(
-        lambda f: BLAKE3 and proven_root(f) == f["root"] == f["returned"],
+        lambda f: proven_root(f) == f["root"] == f["returned"],
         [{"shard_root": "01" * 32}, {"path": []}, {"returned": "0" * 64}],
     ),
     "Replicated: a lone survivor waits": ERROR,

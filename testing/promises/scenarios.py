@@ -11,8 +11,9 @@ from signal import SIGCONT, SIGSTOP, SIGTERM
 from time import monotonic, sleep
 
 from actors import Client, observe, verify, watch
-from machine import Node, Rig, Stuck, end, system, wait_until
+from machine import Node, Rig, Stuck, end, flip_a_bit, system, wait_until
 from record import SPREAD, Call, Json
+from tasks import Tasks
 from wires import Wires
 from workload import Reader, Workload
 
@@ -28,6 +29,7 @@ class Plan:
     share: float = 1  # Of the run's time. Each fault happens at least once.
     planned: bool = False  # No request may fail, so no client is impatient.
     wired: bool = False  # The network can be cut.
+    python: bool = False  # The Python library's tasks commit too.
     history: str = "16MiB"
 
     def store_flags(self) -> list[str]:
@@ -42,6 +44,7 @@ class Scenario:
         self.rig, self.plan, self.random, self.nodes = rig, plan, rig.random, rig.nodes
         self.clients: list[Client] = []
         self.spread: Client | None = None
+        self.tasks: Tasks | None = None
         self.wires = Wires(rig)
 
     def run(self, seconds: float) -> None:
@@ -130,6 +133,8 @@ class Scenario:
         if self.plan.replicas == 3:
             reads = Reader(SPREAD, rig.seed, self.plan.shards, identities=False)
             self.spread = Client(rig, reads, 2, 100, lambda: [*rig.target(), "--follower-reads"])
+        if self.plan.python:
+            self.tasks = Tasks(rig)
         rig.background(lambda: watch(rig, None))
 
     def answered(self, outcome: str, since: float) -> bool:
@@ -151,7 +156,8 @@ class Scenario:
         return not self.rig.attempt("cluster", "status", "--check", *self.rig.target())[0]
 
     def drain(self) -> None:
-        clients = [*self.clients, *filter(None, [self.spread])]
+        everyone: list[Client | Tasks | None] = [*self.clients, self.spread, self.tasks]
+        clients = [client for client in everyone if client]
         for client in clients:
             client.finishing.set()
         wait_until("every answer", lambda: not any(c.thread.is_alive() for c in clients))
@@ -189,7 +195,9 @@ class Scenario:
     def check_backups(self) -> None:
         """Restores the last backup, and roots from within the history that others cover."""
         rig, place = self.rig, self.rig.home / "backups"
-        rig.look("backup", "backup", "--dir", self.nodes[0].dir, "--to", place, must=True)
+        backup = ["backup", "--dir", self.nodes[0].dir, "--to", place]
+        if not rig.look("backup", *backup):  # After a gap in history it is made, and exits with 1.
+            rig.look("backup", *backup, must=True)
         rig.run("backup", "check", "--from", place)
         backups = [seen.line for seen in rig.record.sightings if seen.kind == "backup"]
         roots = {call.result["root_seq"] for call in rig.record.calls if "root_seq" in call.result}
@@ -329,6 +337,46 @@ class Scenario:
         node.stop()
         node.swap_dir(None)
         node.start()
+
+    def removed_directory(self) -> None:
+        """The node keeps running for a while, with its files open."""
+        node = self.victim()
+        with node.present:
+            shutil.rmtree(node.dir.rename(node.disk / "gone"), ignore_errors=True)
+            self.progress()
+            self.outage()
+            node.stop()
+            node.dir.mkdir(exist_ok=True)
+        node.start()
+
+    def damage(self, files: str, restart: bool) -> None:
+        """Flips a bit in each such file of one copy. Nobody then does anything about it."""
+        node = self.victim()
+        wait_until("such files", lambda: any(node.dir.glob(files)))
+        with node.present:
+            for stopped in self.nodes if restart else []:
+                stopped.stop()
+            self.rig.note(f"damage {files} of {node.name}")
+            damaged = [path for path in node.dir.glob(files) if flip_a_bit(path, 20)]
+            self.start(self.nodes if restart else [])
+            self.progress()
+            # `verify` alone would miss a table that no checkpoint names yet.
+            if files.startswith("tables"):
+                wait_until("their removal", lambda: not any(map(Path.exists, damaged)))
+            wait_until("the repair", lambda: not self.rig.attempt("verify", "--dir", node.dir)[0])
+            self.heal()
+
+    def damaged_tables(self) -> None:
+        self.damage("tables/*.table", restart=False)
+
+    def damaged_logs(self) -> None:
+        self.damage("logs/*.log", restart=True)
+
+    def damaged_manifest(self) -> None:
+        self.damage("manifests/*.manifest", restart=True)
+
+    def damaged_commit_log(self) -> None:
+        self.damage("commits/*.commits", restart=True)
 
     def forgetful_majority(self) -> None:
         """Saves commits on two nodes. One dies, and the other forgets and meets the third."""
@@ -474,6 +522,22 @@ PLANS = {
     "three-old": Plan(3, "folder", 16, MIXED, [S.old_disk, S.forgetful_majority]),
     "three-new": Plan(3, "folder", 16, SMALL, [S.emptied_disk, S.replacement, S.compact]),
     "three-moved": Plan(3, "folder", 8, SMALL, [S.replacement_of_all], share=0),
+    "three-damaged": Plan(
+        3,
+        "folder",
+        16,
+        f"{SMALL} --scrub-period 2s",
+        [
+            S.damaged_tables,
+            S.damaged_logs,
+            S.damaged_manifest,
+            S.damaged_commit_log,
+            S.removed_directory,
+        ],
+    ),
+    "three-python": Plan(
+        3, "folder", 16, SMALL, [S.kill_one, S.pause, S.kill_all], share=0.5, python=True
+    ),
     "three-full": Plan(3, "tmpfs", 12, SMALL, [S.full_disk, S.one_full_disk]),
     "three-power": Plan(3, "ext4", 24, SMALL, [S.power_loss, S.power_loss_of_one, S.disk_error]),
 }

@@ -3,7 +3,7 @@
 from collections import Counter
 
 import busy
-from forgeries import FORGERIES
+from forgeries import FORGED, FORGERIES
 from record import Tally
 from rules import RULES
 from scenarios import PLANS, Scenario
@@ -11,6 +11,7 @@ from scenarios import PLANS, Scenario
 REQUIRED = {
     "Saved": [
         "receipts hold",
+        "Python's receipts hold",
         "a batch has one root",
         "not before its sync",
         "a restart is not behind",
@@ -39,12 +40,19 @@ REQUIRED = {
         "every copy ends the same",
         "planned restarts fail nothing",
     ],
-    "Once": ["applied once", "a retry gets its receipt", "unknowns settled by a retry"],
+    "Once": [
+        "applied once",
+        "a retry gets its receipt",
+        "unknowns settled by a retry",
+        "another commit under an identity is invalid",
+    ],
     "Commits": [
         "real-time order",
         "apply in line order",
         "conditions held",
         "a conflict had a cause",
+        "an append replaces no key",
+        "appends that went after a higher key",
     ],
     "Reads": [
         "linearizable `get`",
@@ -59,6 +67,12 @@ REQUIRED = {
     "Backup": ["restores match their root", "restores the seq asked for"],
     "Epochs": [],
     "Damage": [],
+    "Directory": [],
+    "Retention": [],
+    "Clocks": [],
+    "Purge": [],
+    "Moving keys": [],
+    "Growth": [],
     "Space": [],
     "History": [],
     "Pins": [],
@@ -70,15 +84,24 @@ REQUIRED = {
 }
 
 
-def report(tally: Tally) -> bool:
-    """Prints the verdicts, and says whether every promise was exercised and kept."""
-    names = {f"{promise}: {check}" for promise, checks in REQUIRED.items() for check in checks}
-    names |= {Scenario.plan_name(plan, fault) for plan in PLANS.values() for fault in plan.faults}
-    names |= RULES.keys()
-    names |= tally.checked.keys()
+def required(played: list[str], full: bool) -> set[str]:
+    """A full run must make every check. Any other must finish, with its faults and forgeries."""
+    plans = [PLANS[name] for name in played if name in PLANS]
+    names = {Scenario.plan_name(plan, fault) for plan in plans for fault in plan.faults}
+    for promise, checks in REQUIRED.items():
+        if full or promise == "Run" or (promise == "Forgeries" and FORGED in played):
+            names |= {f"{promise}: {check}" for check in checks}
+    return names | RULES.keys() if full else names
+
+
+def report(tally: Tally, names: set[str]) -> bool:
+    """Prints the verdicts, and says whether every check was kept, and those named were made."""
+    names = names | tally.checked.keys()
     broken = Counter(name for name, _ in tally.violations)
     for promise in REQUIRED:
         own = sorted(name for name in names if name.startswith(f"{promise}: "))
+        if not own:
+            continue
         verdict = "ok" if all(tally.checked[name] for name in own) else "NOT EXERCISED"
         print(f"{promise}: {'VIOLATED' if any(broken[name] for name in own) else verdict}")
         for name in own:

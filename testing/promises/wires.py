@@ -1,6 +1,7 @@
 """A network that can be cut. Each node's address is a relay, which knows who is calling."""
 
 import socket
+import struct
 import threading
 from contextlib import suppress
 from pathlib import Path
@@ -10,6 +11,20 @@ from machine import Node, Process, Rig
 
 # The node itself listens this far above its address's port.
 BEHIND = 1000
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
+
+
+def peer_inode(near: socket.socket) -> int:
+    """Asks for the one socket, as sock_diag(7) says. Listing all is slow on a busy machine."""
+    (host, port), (own_host, own_port) = near.getpeername(), near.getsockname()
+    ask = struct.pack("=BB2xi", socket.AF_INET, socket.IPPROTO_TCP, -1)
+    hosts = map(socket.inet_aton, (host, own_host))
+    ask += struct.pack("!HH16s16s4xq", port, own_port, *hosts, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("=IHH8x", 16 + len(ask), SOCK_DIAG_BY_FAMILY, 1) + ask)
+        answer = kernel.recv(4096)
+    found = struct.unpack_from("=H", answer, 4)[0] == SOCK_DIAG_BY_FAMILY
+    return int(struct.unpack_from("=I", answer, 84)[0]) if found else 0
 
 
 class Wires:
@@ -54,12 +69,7 @@ class Wires:
 
     def caller(self, near: socket.socket) -> Process | None:
         """The rig's long-lived process that holds the other end, if one does."""
-        ends = [
-            f"{socket.inet_aton(host)[::-1].hex().upper()}:{port:04X}"
-            for host, port in (near.getpeername(), near.getsockname())
-        ]
-        row = Path("/proc/net/tcp").read_text().partition(" ".join(ends))[2].split(maxsplit=7)
-        name = f"socket:[{row[6]}]" if row else ""
+        name = f"socket:[{peer_inode(near)}]"
         for process in [it for it in self.rig.processes if it.poll() is None]:
             for descriptor in Path(f"/proc/{process.pid}/fd").glob("*"):
                 with suppress(OSError):

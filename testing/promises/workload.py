@@ -3,7 +3,7 @@
 from collections import deque
 from random import Random
 
-from record import TAGS, Call, Json
+from record import CHAT, IMPOSTOR, TAGS, Call, Json
 
 
 class Workload:
@@ -23,6 +23,8 @@ class Workload:
         if draw < 0.04 and self.saved and self.identities:
             again = self.random.choice(self.saved)
             return again.tag, again.request
+        if draw < 0.05 and self.saved and self.identities:
+            return self.impostor(self.random.choice(self.saved))
         if draw < 0.76:
             return self.commit()
         if draw < 0.78:
@@ -54,6 +56,8 @@ class Workload:
         self.number += 1
         tag = f"{self.name}#{self.number}"
         ops = [self.op() for _ in range(self.random.randint(1, 5))]
+        if self.random.random() < 0.2:
+            ops.append(self.chat())
         mark = {"op": "append", "shard": self.shard(), "prefix": TAGS, "value": tag}
         ops.insert(self.random.randint(0, len(ops)), mark)
         commit: Json = {"ops": ops}
@@ -64,6 +68,24 @@ class Workload:
         if self.random.random() < 0.1:
             commit["skip_unchanged"] = True
         return tag, commit
+
+    def impostor(self, saved: Call) -> tuple[str, Json]:
+        """Differs from the saved commit in its tag alone."""
+        tag = IMPOSTOR + saved.tag
+        ops = [
+            op | {"value": tag} if op.get("prefix") == TAGS else op for op in saved.request["ops"]
+        ]
+        return tag, saved.request | {"ops": ops}
+
+    def chat(self) -> Json:
+        """An append, or a change of the numbers that it has to go after."""
+        draw, shard = self.random.random(), self.random.randrange(4)
+        key = f"{CHAT}{max(0, self.seq + self.random.randrange(-100, 1000)):020}"
+        if draw < 0.7:
+            return {"op": "append", "shard": shard, "prefix": CHAT, "value": self.name}
+        if draw < 0.95:
+            return {"op": "put", "shard": shard, "key": key, "value": "copied"}
+        return {"op": "delete_range", "shard": shard, "start": key, "end": f"{CHAT}~"}
 
     def condition(self) -> Json:
         if self.known and self.random.random() < 0.7:
