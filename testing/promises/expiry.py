@@ -3,6 +3,7 @@
 import json
 from datetime import datetime
 from functools import partial
+from hashlib import sha256
 from itertools import pairwise
 from math import inf
 from pathlib import Path
@@ -122,7 +123,7 @@ def check_copies(rig: Rig, sent: dict[int, float], roots: dict[int, str]) -> Non
 
 
 def summary(lines: list[Json]) -> str:
-    return digest((line["seq"], "", json.dumps(line["ops"])) for line in lines)
+    return sha256(json.dumps(lines).encode()).hexdigest()
 
 
 def clocks(scenario: Scenario) -> None:

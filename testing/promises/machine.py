@@ -175,6 +175,7 @@ class Node:
         self.image = rig.home / f"{self.name}.img"
         self.process: Process | None = None
         self.ready = threading.Event()
+        self.judged = True  # It is a copy of the store that the record is about.
         # Observers start and probe under this lock, and the rig holds it to take the disk away.
         self.present = threading.RLock()
         self.observers: list[Process] = []
@@ -203,7 +204,9 @@ class Node:
 
         def listen() -> None:
             for _, before, line in lines(process):
-                self.rig.record.sightings.append(Sighting(kind, self.name, after, before, line))
+                if self.judged:
+                    seen = Sighting(kind, self.name, after, before, line)
+                    self.rig.record.sightings.append(seen)
                 ready.set()
 
         self.rig.note(f"start {self.name}")

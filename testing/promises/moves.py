@@ -3,12 +3,13 @@
 import json
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 from time import monotonic, sleep
 
 from actors import observe
 from epochs import put, target
-from expiry import set_rule
-from machine import Rig, comes_true, end, wait_until
+from expiry import set_rule, summary
+from machine import Node, Rig, comes_true, end, wait_until
 from resources import Contents
 from scenarios import SMALL, Plan, Scenario, Story
 
@@ -69,9 +70,29 @@ def dump_and_load(scenario: Scenario) -> None:
     store.check("Retention: due keys go, and the others stay", *rig.target())
 
 
+def schedule_backups(scenario: Scenario) -> Path:
+    place = scenario.rig.home / "scheduled"
+    place.mkdir()
+    flags = f"{scenario.plan.flags} --backup-to {place} --backup-every 2s"
+    scenario.plan = replace(scenario.plan, flags=flags)
+    return place
+
+
+def check_schedule(rig: Rig, place: Path, seqs: list[int]) -> None:
+    """Each partition's newest backup must come to its last `seq`."""
+
+    def newest(partition: int) -> int:
+        listed = rig.attempt("backup", "list", "--from", place / f"partition-{partition}")[1]
+        return max((line["seq"] for line in listed if line["state"] == "complete"), default=0)
+
+    comes_true(30, lambda: [*map(newest, range(len(seqs)))] == seqs)
+    found = [*map(newest, range(len(seqs)))]
+    rig.fact("Backup: a schedule covers the last commit", found=found, expected=seqs)
+
+
 def growth(scenario: Scenario, victim: int | None) -> None:
     """A lone node under load gets two more copies. One of the three dies while it does."""
-    rig = scenario.rig
+    rig, place = scenario.rig, schedule_backups(scenario)
     scenario.create()
     scenario.load()
     sleep(8)
@@ -95,6 +116,8 @@ def growth(scenario: Scenario, victim: int | None) -> None:
         observe(rig, node)
     scenario.heal()
     scenario.progress()
+    # As the manual says, this lets other copies go on with the backups that were made by hand.
+    rig.look("backup", "backup", "--dir", first.dir, "--to", rig.home / "backups")
     # From here on the first node's disk is one of three, and may be lost.
     first.stop()
     scenario.progress()
@@ -110,22 +133,23 @@ def growth(scenario: Scenario, victim: int | None) -> None:
     rig.fact("Growth: the epoch stays", found=after, expected=before)
     scenario.drain()
     scenario.finish()
+    check_schedule(rig, place, [rig.record.final_seq])
 
 
-def newest_backup(rig: Rig, place: object) -> int:
-    listed = rig.attempt("backup", "list", "--from", place)[1]
-    return max((line["seq"] for line in listed if line["state"] == "complete"), default=0)
+def strangers(scenario: Scenario, count: int) -> list[Node]:
+    """Starts blank nodes, for other partitions or epochs than the one that is judged."""
+    nodes = [scenario.new_node() for _ in range(count)]
+    for node in nodes:
+        node.judged = False
+        node.start()
+    return nodes
 
 
 def scheduled(scenario: Scenario) -> None:
     """Two partitions back up by themselves through faults. Then every machine is lost."""
-    rig, place = scenario.rig, scenario.rig.home / "scheduled"
-    place.mkdir()
-    flags = f"{scenario.plan.flags} --backup-to {place} --backup-every 2s"
-    scenario.plan = replace(scenario.plan, flags=flags)
+    rig, place = scenario.rig, schedule_backups(scenario)
     scenario.create()
-    others = [scenario.new_node() for _ in range(3)]
-    scenario.start(others)
+    others = strangers(scenario, 3)
     add = ["cluster", "add-partition", *(f"{n.name}={n.addr}" for n in others), *rig.target()]
     wait_until("the partition", lambda: not rig.attempt(*add, "--shards", 8)[0])
     once = {"id": {"client": "once", "n": 1}, **put("other/0")}
@@ -134,13 +158,7 @@ def scheduled(scenario: Scenario) -> None:
     scenario.suffer(monotonic() + 40)
     scenario.drain()
     scenario.finish()
-    seqs = [rig.record.final_seq, receipt["seq"]]
-
-    def newest() -> list[int]:
-        return [newest_backup(rig, place / f"partition-{n}") for n in range(2)]
-
-    comes_true(30, lambda: newest() == seqs)
-    rig.fact("Backup: a schedule covers the last commit", found=newest(), expected=seqs)
+    check_schedule(rig, place, [rig.record.final_seq, receipt["seq"]])
     old = [rig.run("dump", *target(rig.nodes, n)) for n in range(2)]
     for node in [*rig.nodes, *others]:
         node.stop()
@@ -148,8 +166,7 @@ def scheduled(scenario: Scenario) -> None:
         if line["state"] == "complete" and rig.random.random() < 0.3:
             scenario.restore("restore", place / "partition-0", "--backup", line["backup"])
 
-    blank = [scenario.new_node() for _ in range(6)]
-    scenario.start(blank)
+    blank = strangers(scenario, 6)
     zones = "".join(f'zone{n} = ["{blank[n].addr}", "{blank[n + 3].addr}"]\n' for n in range(3))
     topology = rig.home / "restored.toml"
     topology.write_text(f'cluster = "promises"\nreplicas = 3\nshards = 8\n[zones]\n{zones}')
@@ -165,7 +182,7 @@ def scheduled(scenario: Scenario) -> None:
     for n in range(2):
         found = rig.run("dump", *target(blank, n))
         name = "Backup: a restored cluster has each partition's root"
-        rig.fact(name, found=hash(json.dumps(found)), expected=hash(json.dumps(old[n])))
+        rig.fact(name, found=summary(found), expected=summary(old[n]))
     retry = rig.run("apply", *target(blank, 1), given=[once])[0]
     rig.fact("Backup: a restored cluster keeps its receipts", found=retry, expected=receipt)
 
