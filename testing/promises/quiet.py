@@ -97,6 +97,11 @@ def shards_of(paths: set[str]) -> set[int]:
     return {int(match[2]) for match in named if match}
 
 
+def are_files_of(shards: set[int], paths: set[str]) -> bool:
+    folders = {Path(path).parts[0] for path in paths}
+    return shards_of(paths) == shards and folders <= {"logs", "tables", "commits", "manifests"}
+
+
 def run(scenario: Scenario) -> None:
     rig, plan = scenario.rig, scenario.plan
     check, store = rig.tally.check, rig.nodes
@@ -151,8 +156,7 @@ def run(scenario: Scenario) -> None:
         settle(rig)
 
     touched = touched_by_nodes(rig, send_one)
-    others = {Path(path).parts[0] for path in touched} - {"logs", "tables", "commits", "manifests"}
-    right = shards_of(touched) == {*written[:2], new} and not others
+    right = are_files_of({*written[:2], new}, touched)
     check("Dirty only: a commit touches only its shards", right, touched)
 
     def send_many() -> None:
@@ -160,7 +164,7 @@ def run(scenario: Scenario) -> None:
         settle(rig)
 
     touched = touched_by_nodes(rig, send_many)
-    right = shards_of(touched) == {*written[2:5]} and not mapped(rig)
+    right = are_files_of({*written[2:5]}, touched) and not mapped(rig)
     check("Dirty only: a commit touches only its shards", right, touched, mapped(rig))
 
     reads = ["observe", "status", "dump", "verify", "prove --shard 1", "get --shard 1 k"]
