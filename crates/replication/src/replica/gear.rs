@@ -19,7 +19,8 @@ pub const FIRST_GEAR: u32 = 4;
 /// A batch is slow if it waits this long, and half as long again as is usual.
 const SLOW: Duration = Duration::from_millis(10);
 
-/// The factor by which one heartbeat moves the usual wait. So that is a median, which no stall skews.
+/// Each heartbeat moves the usual wait towards the latest one by this factor, however far apart they
+/// are. The usual wait thus tracks the median, and one long stall hardly changes it.
 const DRIFT: f64 = 1.05;
 
 pub(super) struct Gearbox {

@@ -61,7 +61,8 @@ impl Reclaimer {
 
         let mut kept = self.shared.segments.within(0..current.end.segment);
         let mut kept_bytes = current.end.offset + size_of_all(&kept);
-        // Past their time, but pinned. They stay history until a later one goes and cuts them off.
+        // Segments that are due to expire, but that a reader pins. They remain readable as history
+        // until a later segment is removed. After that gap they are kept only for their readers.
         let mut overdue = VecDeque::new();
         while let Some(&name) = kept.front().filter(|_| !relocating) {
             let next = self.start_of(retained, manifest, name.segment_number() + 1)?;

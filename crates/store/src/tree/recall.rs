@@ -37,7 +37,8 @@ pub(super) struct Question<'a> {
     tag: [u64; 2],
 }
 
-/// From `since` on, the live keys from a scan's first through `stop` are at most `age` older.
+/// What one scan has shown: at every `seq` from `since` on, each live key between the scan's start
+/// and `stop` has a version of at least `since - age`. Older runs have nothing for it.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Fact {
     tag: [u64; 2],
