@@ -32,8 +32,10 @@ which the changelog says. A plain prefix expires by a range delete, which they d
 ## What promise 3 costs
 
 An expiry has no caller, so it returns no root, and observers must still be able to read the root before it. In a store that nobody
-commits to, the keys are gone for readers and their space stays until the next commit. That holds on a full disk too, where refused puts
-return no root. Letting retention release its own roots would mend that, and would show auditors roots that no caller ever had. It was not done.
+commits to, the keys are gone for readers and their space stays until the next commit. Refused puts return no root, so at first
+a full disk stayed full for ever, with all its keys expired. Letting retention release its own roots would mend that, and would show auditors roots
+that no caller ever had. So would a root in the refusal, which every client would have to learn to read. Instead a full disk takes the one put
+that follows an expiry. It comes out of the floor, and stops at half of it, in case expiries free less than those puts add.
 
 I first missed that this can also hang `compact`: an expiry that lands in a shard's log keeps it from being flushed. So a compaction holds
 retention back, and the command keeps making empty commits, since a follower cannot hold back its leader.

@@ -33,6 +33,10 @@ impl Encoded {
         !matches!(op, Op::Add { .. } | Op::Append { .. })
     }
 
+    pub fn size(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
     /// Encodes operations whose `add`s and `append`s have become puts.
     pub fn new(ops: &[Op]) -> Self {
         let room = ops.iter().map(|op| LABEL + entry::HEADER + OP_ROOM + op.bytes()).sum();

@@ -5,10 +5,10 @@
 //! another leader moves the fence, which these commits carry.
 //!
 //! These commits have no caller, so they return no root. Observers see them with the next commit
-//! that does.
+//! that does, and only then can their space come back. So even a full disk takes that commit.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,7 +20,7 @@ use crate::core::Core;
 use crate::env::Pool;
 use crate::pipeline::{Callback, Role};
 use crate::shared::Part;
-use crate::{Commit, Identity, Op, Outcome, Result};
+use crate::{Commit, Identity, Op, Outcome, Result, Seq};
 
 /// A slice ends after this long, or after so many pages.
 const SLICE: Duration = Duration::from_millis(10);
@@ -41,6 +41,8 @@ pub(crate) struct Expirer {
     has_failed: AtomicBool,
     /// A load has had its answer since the loads were last read.
     has_new_loads: Arc<AtomicBool>,
+    /// The last root that retention made, or may have made in an earlier run or on another leader.
+    last_root: AtomicU64,
 }
 
 /// Tells retention of a load, once that has its answer and this is dropped.
@@ -83,6 +85,7 @@ impl Expirer {
             is_busy: false.into(),
             has_failed: false.into(),
             has_new_loads: Arc::default(),
+            last_root: AtomicU64::new(0),
         }
     }
 
@@ -134,6 +137,11 @@ impl Core {
         }
     }
 
+    /// Whether the space of expired keys waits for a caller's commit to follow the root at `seq`.
+    pub fn expiry_awaits_return(&self, seq: Seq) -> bool {
+        self.expirer.last_root.load(SeqCst) == seq && self.returned.load(SeqCst) < seq
+    }
+
     /// `None` unless this copy takes commits, and nothing holds retention back.
     fn basis(&self) -> Option<Basis> {
         let changes = self.expirer.changes.lock();
@@ -152,7 +160,11 @@ impl Core {
             Ok(Some(commit)) if *changes == basis.changes => {
                 let core = Arc::downgrade(self);
                 let done = move |outcome: Outcome| {
-                    core.upgrade().inspect(|core| core.end_slice(outcome.is_err()));
+                    if let Some(core) = core.upgrade() {
+                        let root_seq = outcome.as_ref().map_or(0, |receipt| receipt.root_seq);
+                        core.expirer.last_root.fetch_max(root_seq, SeqCst);
+                        core.end_slice(outcome.is_err());
+                    }
                     false
                 };
                 self.admit(self.prepare(commit, None, Callback::Call(Box::new(done))));
@@ -181,6 +193,9 @@ impl Core {
         if work.basis != Some(basis) {
             let expiry = expiry()?;
             let rules = expiry.rules();
+            if !rules.is_empty() {
+                self.expirer.last_root.fetch_max(head, SeqCst);
+            }
             work.loaded =
                 rules.iter().map(|rule| LoadPasses::new(rule.clone(), expiry.loads())).collect();
             let passes = |rule| Passes::new(rule, self.info.shards, by_callers);

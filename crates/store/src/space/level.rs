@@ -6,6 +6,7 @@
 //! |---|---|
 //! | under 2 floors | The disk is *low*. Reclaiming hurries, and commits slow down while it runs |
 //! | under 1 floor | The disk is *short*. It is *full* once reclaiming has nothing more to give |
+//! | 1/2 floor | A full disk no longer takes even the put that follows an expiry |
 //! | 1/4 floor | Bookings stop here, except for one that may dig a full disk out |
 //! | 1/8 floor | Puts stop here, whatever reclaiming may yet give |
 //! | a checkpoint's room | Deletes, a leader's entries and all bookings stop here |
@@ -97,6 +98,12 @@ impl Level {
     /// Whether puts have gone so far under the floor that more would starve reclaiming.
     pub fn is_overdrawn(&self) -> bool {
         !(self.settled() + self.booked).covers(self.floor() * 3 / 4)
+    }
+
+    /// Whether a full disk can take a put of `bytes`, in its log and its record, for the sake of
+    /// the space that this sets free.
+    pub fn can_lend(&self, bytes: u64) -> bool {
+        self.own().covers(self.floor() / 2 + Room::file(2 * bytes))
     }
 
     /// From 0 to 1, as the disk goes from low to short.

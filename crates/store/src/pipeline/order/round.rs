@@ -215,7 +215,10 @@ impl<'a> Round<'a> {
             return Ok(Verdict::Unchanged);
         }
         let is_full = || (!core.space.has_room()).then(|| core.emit(Event::Full)).is_some();
-        if *self.disk_full.get_or_insert_with(is_full) && !encoded.only_deletes {
+        // A refusal returns no root, so refusing every put would keep expired keys' space for ever.
+        let frees_space =
+            || core.expiry_awaits_return(seq - 1) && core.space.level().can_lend(encoded.size());
+        if *self.disk_full.get_or_insert_with(is_full) && !encoded.only_deletes && !frees_space() {
             return refuse(
                 Cause::DiskFull,
                 "the disk is full; delete data or free space, and commits resume",

@@ -207,6 +207,47 @@ fn a_full_store_digs_itself_out_once_data_is_deleted() {
 }
 
 #[test]
+fn a_full_store_digs_itself_out_by_retention_when_only_puts_come() {
+    const AGE: Duration = Duration::from_secs(3600);
+    for crashes in [false, true] {
+        in_every_shape(|mut tight| {
+            tight.rig.store().commit(Commit::new().set_retention("k", AGE)).unwrap();
+            tight.fill();
+            let full = tight.live_bytes();
+            tight.rig.world.run_for(AGE + AGE / 2);
+            tight.versions.fill(None);
+            if crashes {
+                tight.rig.power_loss(Survival::Random);
+                tight.rig.open().unwrap();
+            }
+            for _ in 0..10 {
+                tight.add_keys().ok();
+                tight.rig.world.run_for(Duration::from_secs(1));
+            }
+            tight.fill_to(full / 2);
+            tight.check();
+        });
+    }
+}
+
+#[test]
+fn expiries_that_free_nothing_do_not_let_puts_fill_the_disk() {
+    let mut tight = Tight::new(1, 1 << 20, 1 << 20, 0);
+    tight.rig.store().commit(Commit::new().put(0, "brief", "")).unwrap();
+    tight.fill();
+    let store = tight.rig.store();
+    store.commit(Commit::new().set_retention("brief", Duration::from_secs(1))).unwrap();
+    let put_after_expiry = || {
+        tight.rig.world.run_for(Duration::from_secs(5));
+        let lasting = Vec::from_iter((0..8).flat_map(|_| tight.value()));
+        store.commit(Commit::new().put(0, "brief", "").append(0, "lasting/", lasting))
+    };
+    let taken = (0..200).take_while(|_| put_after_expiry().is_ok()).count();
+    assert!((1..200).contains(&taken), "{taken} puts were taken");
+    tight.check();
+}
+
+#[test]
 fn garbage_that_a_roomy_disk_could_afford_is_freed_when_the_disk_gets_tight() {
     let mut tight = Tight::new(4, 1 << 20, 1 << 20, 0);
     tight.fill_to(DISK / 2);
