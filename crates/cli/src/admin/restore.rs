@@ -29,6 +29,8 @@ pub struct Restore<'a> {
     pub rate: u64,
     /// A partition with no backup starts empty.
     pub accept_data_loss: bool,
+    /// The operator says that the old cluster is gone, so this one may have its name.
+    pub take_over: bool,
     pub patience: Patience,
 }
 
@@ -63,6 +65,14 @@ impl Restore<'_> {
     /// Gives the new map, and the roots of the partitions that did not serve before.
     pub fn run(&self) -> Result<(ClusterMap, BTreeMap<u32, Found>)> {
         let (topology, within) = (self.topology, self.patience.timeout.0);
+        // Nodes that do not answer here may only be out of reach, as they are from a drill's network.
+        ensure!(
+            self.take_over || !self.is_same_cluster(),
+            "nothing was changed: under the name \"{}\" this would replace that cluster, and its \
+             backups would stop if it still runs. If it is gone, add --take-over. For a drill, give \
+             the topology and the nodes another cluster name",
+            topology.cluster
+        );
         let machines = topology.partitions.concat();
         let nodes = block_on(create::meet(self.fleet, &topology.cluster, &machines, within))?;
         let mut rest = &nodes[..];

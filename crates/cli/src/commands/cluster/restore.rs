@@ -35,6 +35,9 @@ pub struct Args {
     /// Print what would be restored where, without calling any node
     #[arg(long)]
     dry_run: bool,
+    /// Replace the old cluster, under its name. Its places then refuse its old nodes
+    #[arg(long)]
+    take_over: bool,
     /// Let a partition that has no backup start empty
     #[arg(long)]
     accept_data_loss: bool,
@@ -59,6 +62,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         at: args.at,
         rate: args.rate.map_or(0, |size| size.0),
         accept_data_loss: args.accept_data_loss,
+        take_over: args.take_over,
         patience: args.patience,
     };
     let (map, roots) = match args.dry_run {

@@ -73,7 +73,8 @@ fn covers(rig: &Rig, machine: usize, time: SystemTime) {
 /// `cluster restore` onto the first machines.
 fn restore(rig: &Rig, partitions: usize, replicas: usize, from: &Path) -> Call {
     drop(rig.init(partitions, replicas));
-    shardroot(["cluster", "restore", "--from"]).args([from, &rig.path("topology.toml")])
+    shardroot(["cluster", "restore", "--take-over", "--from"])
+        .args([from, &rig.path("topology.toml")])
 }
 
 /// The backups of two lone partitions, which hold "zero" and "one", and their cluster.
@@ -136,11 +137,25 @@ fn a_copy_under_another_name_runs_beside_the_original_and_leaves_its_places_alon
         let serve = copy.serve(it).dir(copy.path(it)).args(["--cluster", "drill"]);
         serve.args(["--backup-to", from, "--metrics", &metrics_addr(&copy, it)]).spawn()
     });
-    let (restore, file) = (restore(&copy, 2, 1, all.path()), copy.path("topology.toml"));
+    drop(copy.init(2, 1));
+    let file = copy.path("topology.toml");
     fs::write(&file, fs::read_to_string(&file).unwrap().replace("'test'", "'drill'")).unwrap();
-    restore.run().success();
+    shardroot(["cluster", "restore", "--from"]).args([all.path(), &file]).run().success();
     assert_eq!([copy.get(1, 0), copy.get(0, 1)], ["zero", "one"]);
     eventually("it is refused", || metric(&copy, 0, "failures_total").filter(|&it| it > 0.0));
+    put_and_back_up(&original, 0, 0, "later", all.path());
+}
+
+#[test]
+fn a_drill_under_the_same_name_that_reaches_no_old_node_changes_nothing() {
+    let (all, original) = two_backed_up();
+    let drill = scheduled(2, all.path());
+    drop(drill.init(2, 1));
+    (0..2).for_each(|machine| original.signal(machine, Signal::STOP));
+    let restore = shardroot(["cluster", "restore", "--from"]);
+    restore.args([all.path(), &drill.path("topology.toml")]).run().fails_with("--take-over");
+    assert!(!drill.path(0).exists());
+    (0..2).for_each(|machine| original.signal(machine, Signal::CONT));
     put_and_back_up(&original, 0, 0, "later", all.path());
 }
 
@@ -155,7 +170,7 @@ fn s3_takes_a_cluster_s_backups_and_gives_it_back() {
     rig.start_all(0..3);
     rig.init(1, 3).run().success();
     let saved = rig.put(0, 0, "kept").run().success().last();
-    let restore = || seaweed.call(&["cluster", "restore", "--from", all], "secret");
+    let restore = || seaweed.call(&["cluster", "restore", "--take-over", "--from", all], "secret");
     let is_saved = |line: &Value| line["root"] == saved["root"];
     eventually("it is backed up", || {
         restore().args(["--dry-run"]).run().lines().pop().filter(is_saved)
@@ -271,7 +286,7 @@ fn an_interrupted_restore_onto_the_saved_map_is_finished_by_the_same_command() {
     (0..2).for_each(|machine| rig.destroy(machine));
     rig.start_all(0..2);
 
-    let restore = || shardroot(["cluster", "restore", "--from"]).args([all.path()]);
+    let restore = || shardroot(["cluster", "restore", "--take-over", "--from"]).args([all.path()]);
     let mut slow = restore().args(["--rate", "2KiB"]).spawn();
     let is_half_done =
         || rig.path(0).join("manifests").exists() && rig.path(1).join("restoring").exists();
