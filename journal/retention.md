@@ -35,7 +35,7 @@ An expiry has no caller, so it returns no root, and observers must still be able
 commits to, the keys are gone for readers and their space stays until the next commit. Refused puts return no root, so at first
 a full disk stayed full for ever, with all its keys expired. Letting retention release its own roots would mend that, and would show auditors roots
 that no caller ever had. So would a root in the refusal, which every client would have to learn to read. Instead a full disk takes the one put
-that follows an expiry. It comes out of the floor, and stops at half of it, in case expiries free less than those puts add.
+that follows an expiry. It comes out of the floor, and stops where all puts do, at an eighth of it, in case expiries free less than those puts add.
 
 I first missed that this can also hang `compact`: an expiry that lands in a shard's log keeps it from being flushed. So a compaction holds
 retention back, and the command keeps making empty commits, since a follower cannot hold back its leader.

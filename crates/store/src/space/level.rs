@@ -6,7 +6,6 @@
 //! |---|---|
 //! | under 2 floors | The disk is *low*. Reclaiming hurries, and commits slow down while it runs |
 //! | under 1 floor | The disk is *short*. It is *full* once reclaiming has nothing more to give |
-//! | 1/2 floor | A full disk no longer takes even the put that follows an expiry |
 //! | 1/4 floor | Bookings stop here, except for one that may dig a full disk out |
 //! | 1/8 floor | Puts stop here, whatever reclaiming may yet give |
 //! | a checkpoint's room | Deletes, a leader's entries and all bookings stop here |
@@ -103,7 +102,7 @@ impl Level {
     /// Whether a full disk can take a put of `bytes`, in its log and its record, for the sake of
     /// the space that this sets free.
     pub fn can_lend(&self, bytes: u64) -> bool {
-        self.own().covers(self.floor() / 2 + Room::file(2 * bytes))
+        self.own().covers(self.put_limit() + Room::file(2 * bytes))
     }
 
     /// From 0 to 1, as the disk goes from low to short.
@@ -144,7 +143,11 @@ impl Level {
 
     /// Whether puts must stop at once.
     pub(super) fn is_at_put_limit(&self) -> bool {
-        !self.own().covers(self.floor() / 8 + self.checkpoint)
+        !self.own().covers(self.put_limit())
+    }
+
+    fn put_limit(&self) -> Room {
+        self.floor() / 8 + self.checkpoint
     }
 
     /// Whether so little is free that the reserve must go. Puts stop before that.
