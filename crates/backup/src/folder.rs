@@ -1,10 +1,12 @@
 //! What a folder needs beyond object_store, since it may share its disk with the node.
 //!
-//! object_store writes `OBJECT` as a draft named `OBJECT#N`, and hides such names from every call.
-//! Packs are drafted under the same names here.
+//! All writes are made here. object_store would make a missing folder again, so if its volume were
+//! unmounted, backups would go on unnoticed on the disk beneath. `OBJECT` is written as a draft named
+//! `OBJECT#N`, which is a name that object_store hides from every call.
 
-use std::io;
-use std::path::Path;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
 use shardroot_store::disk::{Disk, Mode, OsDisk};
 use shardroot_store::observer::{Snapshot, TURN_BYTES};
@@ -16,11 +18,37 @@ impl Folder {
         Self(OsDisk::new(path))
     }
 
+    /// Writes an object durably and in one step. `name` links or renames its draft.
+    pub fn put(
+        &self,
+        object: &str,
+        bytes: &[u8],
+        name: fn(PathBuf, PathBuf) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (dir, root) = (self.make_dir_for(object)?, self.0.location());
+        let draft =
+            format!("{object}#{}", getrandom::u64().expect("Linux always has random bytes"));
+        let mut file = fs::File::create_new(root.join(&draft))?;
+        let written = file.write_all(bytes).and_then(|()| file.sync_all());
+        let named = written.and_then(|()| name(root.join(&draft), root.join(object)));
+        self.remove(&draft)?;
+        named.and_then(|()| self.sync(dir))
+    }
+
+    /// Makes the directory that `object` lies in, but never the place's own folder.
+    fn make_dir_for<'a>(&self, object: &'a str) -> io::Result<&'a str> {
+        let (dir, _) = object.split_once('/').expect("every object lies in a directory");
+        match fs::create_dir(self.0.location().join(dir)) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => Ok(dir),
+        }
+    }
+
     /// Writes an object whose name no one else uses, taking turns with the reads of `snapshot`.
     /// It appears whole and synced, but its name is durable only after [`sync`](Self::sync).
-    pub fn put(&self, object: &str, bytes: &[u8], snapshot: &Snapshot) -> io::Result<()> {
+    pub fn put_pack(&self, object: &str, bytes: &[u8], snapshot: &Snapshot) -> io::Result<()> {
         let (path, draft) = (Path::new(object), format!("{object}#1"));
-        self.0.create_dir(path.parent().unwrap_or(path))?;
+        self.make_dir_for(object)?;
         let file = self.0.open(draft.as_ref(), Mode::Create)?;
         let mut at = 0;
         while at < bytes.len() {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use std::{fmt, io};
+use std::{fmt, fs, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -109,8 +109,7 @@ impl Place {
     fn folder(path: &str) -> Result<Self> {
         expect_folder(path)?;
         let objects = LocalFileSystem::new_with_prefix(path).map_err(failure(path))?;
-        // By default object_store syncs nothing.
-        let place = Self::with(path, Arc::new(objects.with_fsync(true)))?;
+        let place = Self::with(path, Arc::new(objects))?;
         Ok(Self { folder: Some(Folder::new(path)), ..place })
     }
 
@@ -159,6 +158,9 @@ impl Place {
 
     /// Writes an object durably and in one step.
     pub(crate) fn put(&self, object: &str, bytes: Bytes) -> Result<()> {
+        if let Some(folder) = &self.folder {
+            return folder.put(object, &bytes, fs::rename).map_err(self.write_failure(object));
+        }
         let put = self.runtime.block_on(self.objects.put(&object.into(), bytes.into()));
         put.map(drop).map_err(self.write_failure(object))
     }
@@ -168,7 +170,7 @@ impl Place {
     pub(crate) fn put_pack(&self, object: &str, bytes: Bytes, snapshot: &Snapshot) -> Result<()> {
         self.check_not_halted()?;
         let Some(folder) = &self.folder else { return self.put(object, bytes) };
-        folder.put(object, &bytes, snapshot).map_err(failure(&format!("{self}/{object}")))
+        folder.put_pack(object, &bytes, snapshot).map_err(self.write_failure(object))
     }
 
     /// Makes every pack durable, also those of a backup that was killed.
@@ -185,6 +187,14 @@ impl Place {
     /// As [`put`](Self::put), but false if the name holds other bytes already.
     pub(crate) fn put_new(&self, object: &str, bytes: Bytes) -> Result<bool> {
         self.check_not_halted()?;
+        if let Some(folder) = &self.folder {
+            return match folder.put(object, &bytes, fs::hard_link) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                    Ok(self.get(object)? == bytes)
+                }
+                put => put.map(|()| true).map_err(self.write_failure(object)),
+            };
+        }
         let (path, payload) = (object.into(), bytes.clone().into());
         match self.runtime.block_on(self.objects.put_opts(&path, payload, PutMode::Create.into())) {
             Ok(_) => Ok(true),
@@ -224,7 +234,7 @@ impl Place {
         }
     }
 
-    fn write_failure(&self, object: &str) -> impl FnOnce(object_store::Error) -> Error {
+    fn write_failure<E: StdError + 'static>(&self, object: &str) -> impl FnOnce(E) -> Error {
         move |error| failure(&format!("{}/{object}", self.name))(error)
     }
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use shardroot_backup::{Made, Place, Result, Scope, Target, Work, backup, restore};
+use shardroot_backup::{Holder, Lease, Made, Place, Result, Scope, Target, Work, backup, restore};
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::format::Label;
@@ -114,4 +114,16 @@ fn a_time_after_the_last_backup_of_a_line_is_refused() {
     restore(&place, Target::default(), &next, &Work::default()).unwrap();
     back_up(&next, &place, true).unwrap();
     assert_invalid(Target::at(&place, time), "--backup 1 from before it, or --backup 2");
+}
+
+#[test]
+fn a_folder_that_goes_away_is_not_made_again() {
+    let mut subject = Subject::new(1, 2);
+    let place = subject.folder();
+    subject.work(3);
+    let holder = Holder::admitted(&place, "node", &subject.snapshot()).unwrap();
+    std::fs::rename(subject.path("place"), subject.path("unmounted")).unwrap();
+    Lease { holder, covered: None, map: Vec::new() }.succeed(&place, 0).unwrap_err();
+    subject.try_backup(&place, Scope::default()).unwrap_err();
+    assert!(!subject.path("place").exists());
 }
