@@ -19,8 +19,12 @@ fn a_node_in_no_cluster_grows_under_its_clients_observers_feeds_and_backups() {
     let observer = shardroot(["observe", "--follow"]).dir(rig.path(0)).spawn();
     let feed = rig.call(&["watch", "--from", "0"]).spawn();
     let backup = |rig: &Rig, machine: usize| {
-        let backup = shardroot(["backup", "--to"]).args([rig.path("backups")]);
-        backup.dir(rig.path(machine)).run().success().last()["seq"].as_u64().unwrap()
+        // Commits can resume before a follower has the new leader's word that it is current.
+        let ran = eventually("the directory is fresh", || {
+            let backup = shardroot(["backup", "--to"]).args([rig.path("backups")]);
+            Some(backup.dir(rig.path(machine)).run()).filter(|ran| !ran.stderr.contains("is stale"))
+        });
+        ran.success().last()["seq"].as_u64().unwrap()
     };
     backup(&rig, 0);
 
