@@ -40,7 +40,7 @@ was written from the design and the manual, without reading the code. It uses on
   and that is a floor for every request sent later. One pass is enough.
 - **Freshness without timing the machine.** When a line of `observe --follow` arrives says little on a busy machine.
   But a line is judged after the one before it was written, and that was after the pipe was last seen empty.
-- **The judge is tested in each run.** One good record is falsified in 36 ways, and each must fail the check
+- **The judge is tested in each run.** One good record is falsified in 39 ways, and each must fail the check
   that is meant to catch it. A scripted story records facts instead, and each rule about them has lies to reject.
 - **A cut is a relay that holds bytes back.** A paused node answers nothing, so it cannot answer wrongly. The relay
   finds its caller's process in `/proc`, and so can put a reader on the wrong side with the node. Without that, the
@@ -125,13 +125,47 @@ SIGHUP, which the product never sends, at about the moment when the shell that s
 1,746,886 saved commits, but still exited with 1: on a machine that was also running other tests, a check of load was never exercised ("three copies, catch-ups from an empty disk").
 It has not run since [the last fix to recovery](fault-tests.md#returned-is-not-synced-here).
 
+## The promises of 0.2.0
+
+A fourth tester, again without the code, listed what the design, the manual and the changelog now promise. These had no check.
+
+| Promise | Check |
+|---|---|
+| Returned | `strace` holds each of a node's socket writes for 3 s. The node is killed as soon as its observer shows the root, and the client must still get that receipt. After a kill before the reply, dumps, proofs and feeds must leave the root hidden |
+| An identity names one commit | One request in a hundred, in every scenario, is a saved commit with another tag. A story changes each part of a commit in turn: in flight, and after a crash, a compaction and an emptied disk |
+| `append` replaces nothing | A fifth of all commits append, put ahead of the `seq` or delete under one prefix. The model works out each number, and so each root |
+| Retention | Rules of 3 and 6 s, through kills, a compaction and an emptied disk. The feed is replayed, and must give every receipt's root and every copy's contents. No key goes early, keys that nearly match stay, an idle store writes nothing, and a removed rule expires nothing |
+| Wrong clocks | The wall clock jumps by years, both ways and over a restart. Keys, history and backups that are to last an hour all stay |
+| Purge | No file of any copy has a quarter of a value that was in a table, a log and history. With a pin or a dead copy, the command must fail or the value be gone |
+| The directory | It is moved, removed, replaced or loses its commit log under a node. Nothing is saved, the store in its place is untouched, and the moved one is whole |
+| A damaged copy | Under load, a bit flips in each table, log, manifest or segment of one copy, the last three with a restart of all. Nobody steps in |
+| Our own work | Half of a 128 MiB disk is written five times with no refusal. Data then fills it, and after a delete puts resume by themselves |
+| Growth | `add-replicas` under load, while the command and an old or a new node are killed. Then the first disk is lost. The usual judge reads it all, and scheduled backups must go on |
+| Schedules and `cluster restore` | Two partitions back up through kills and emptied disks. All six nodes are lost, and an interrupted restore gives the same roots, contents and receipts |
+| `dump` and `load` | A load that is killed with its leader is run again. A conflict fails it, an `append` goes after it, and its keys expire at the age that they came with |
+| Python's groups | 48 tasks on one `AsyncClient` commit together through kills and pauses, and the usual judge reads their receipts |
+
+Each new rule has lies to reject, and the judge has three more forgeries. Release 0.1.0 is a better test of the tests: it fails the
+stories of returned roots, identities, directories and our own work, each for the expected reason.
+
+`--short` runs eight scenarios and all the forgeries for `.ci/run`. It took 57 s on two shared cores, with the development build.
+
+### Where the rig was wrong this time
+
+- libfaketime moved the dates in the node's log, and every check of wrong clocks passed. But the commits' dates had not moved, since the
+  store does not ask libc. Only the rule that the clock *was* wrong showed it. `clock.c` now patches the process's own vDSO.
+- It took a clean `verify` for the end of a repair, but `verify` reads no table that a checkpoint has yet to name. The next fault then
+  took a second disk, and the partition rightly waited. It now waits until the damaged tables are gone.
+- The relay read all of `/proc/net/tcp` for each connection. On a crowded machine its callers then timed out for good,
+  probably for that reason. It now asks the kernel for one socket.
+
 ## Not covered
 
-TLS, S3, the Python and Rust clients as libraries, clock jumps, damage to logs and manifests, a disk that fills during a
-merge or while space is booked, history's default of an hour or 2%, `watch --since`, and the scrub. High rates last under a
+TLS, S3, the Rust client as a library, Python's reads and feeds, nodes whose clocks differ from each other, a disk that fills
+while space is booked, history's default of an hour or 2%, `watch --since`, and `cluster restore --at`. High rates last under a
 minute, on under 1 GB, and meet no network cut, pause or disk error. History is measured only at rest, and nothing counts how
 many reads the followers answered. Power loss is a file system shut down without a flush, which tears no sector. In tmpfs the
 kernel counts no written bytes, so there only the files' sizes and change times show that a resting node writes nothing.
 
 The seed fixes each client's random draws and the faults, but not the timing, so a failed scenario keeps its logs and its
-record. An observer that shows a synced root just before its reply is queued cannot be told apart from outside.
+record. Replies are held back only on a lone node.

@@ -170,7 +170,7 @@ def scheduled(scenario: Scenario) -> None:
     zones = "".join(f'zone{n} = ["{blank[n].addr}", "{blank[n + 3].addr}"]\n' for n in range(3))
     topology = rig.home / "restored.toml"
     topology.write_text(f'cluster = "promises"\nreplicas = 3\nshards = 8\n[zones]\n{zones}')
-    restore = ["cluster", "restore", "--from", place, topology]
+    restore = ["cluster", "restore", "--from", place, topology, "--take-over"]
     command = rig.spawn("cluster-restore", *restore)
     sleep(rig.random.uniform(0.1, 1))
     end(command)
