@@ -71,9 +71,8 @@ pub fn program(name: &str) -> Call {
     Call { command, input: Vec::new() }
 }
 
-/// Sends `signal` to a process that this test started.
-/// Sends a signal. A process goes on answering until the one thread that takes `STOP` gets a core, so
-/// after that signal this waits for all of its threads.
+/// Sends `signal` to a process that this test started. A process goes on answering until the one
+/// thread that takes `STOP` gets a core, so after that signal this waits for all of its threads.
 pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
     if signal == Signal::STOP {
