@@ -51,7 +51,7 @@ impl Ages {
         )
     }
 
-    /// A `seq` whose commits were all at least `age` old at the last [`advance`](Self::advance).
+    /// A `seq` whose commits were all at least `age` old when this was last brought up to date.
     pub fn seq_older_than(&self, age: Duration) -> Seq {
         let age = u64::try_from(age.as_micros()).unwrap_or(u64::MAX);
         self.stopwatch.micros().checked_sub(age).map_or(0, |time| self.points.seq_by(time))
