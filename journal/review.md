@@ -129,3 +129,33 @@ the quick read paths that a node tries first, since the simulated disk said that
   root, and a private `/tmp` and `/dev`. Those were set up by hand: it has not been run under systemd itself.
 
 No copy of the RustSec database was within reach, so advisories are still unchecked.
+
+## A reading of 0.2.0
+
+Again by a model that wrote none of it, and again for ways to lose data, answer wrongly or get stuck.
+
+| Bug | Harm | Fix | Shown |
+|---|---|---|---|
+| Neither an expiry nor a refusal returns a root, and only a returned root frees space | A full disk that got only puts stayed full for ever, with every key expired | It takes [the put that follows an expiry](retention.md) | yes |
+| `cluster restore` took silence from the old nodes to mean that they were gone | A drill under the same name ended the real cluster's backups | The old name needs `--take-over` | no |
+| A write to a backup's folder made any missing parents | After an unmount, backups went on, on the disk beneath, and were not overdue | A write makes only the one directory inside the place | once, by a race in an older test |
+
+The put after an expiry was first lent from the upper half of the floor. A store that had crashed while full stood below that, and stayed
+stuck. It now goes as low as any put may.
+
+The full-disk test on tmpfs failed in 2 of 140 runs on a busy machine, and in none of 168 on a quieter one. In both, and in no run that passed, the
+reserve was gone when the filler ended: the node had seen the disk fill, had given its reserve up, and the filler had taken that too.
+The guarantees exclude that, so the node is now paused while the disk is filled.
+
+### Left as it is
+
+- A node gives up its reserve as soon as its background work sees a full disk, and not when a delete first needs it. So a program
+  that keeps writing takes the reserve sooner than it has to.
+- Commits of 0.1.0 have their dates for ages. One that was saved under a clock that was behind can expire early.
+- If something else takes the last eighth of the floor, expired keys still wait for an empty commit.
+
+### Read, with nothing found
+
+Windows and padding against cuts, rollbacks and evicted handles. Floors through flushes and merges, rules that change under a slice,
+and loaded keys. Purging. Dismantling. Growth. Shared scans, which never cross a barrier, and hedges, which each take their own.
+The Python client's groups through partial answers. Leases and pruning. Sweeps and sealed runs were only skimmed.
