@@ -38,3 +38,9 @@ to fill the lanes, and there is now too little work to share. One piece of the w
 commit of several large values is hashed on one core, at the library's rate for long inputs.
 
 A hot shard's chain cannot use lanes, since each link needs the one before. Only its entries' digests do.
+
+## Sharing it among cores again
+
+At 300,000 commits/s on ten cores the library's write stage was 93% busy, and half of that was this one piece. So we let each core advance
+some shards' roots, and the last rehash the tree, as [spread-hashing.patch](spread-hashing.patch) does. In four alternating runs of 6 s on a
+busy machine, the p99 went from 12–20 ms to 29–35, and the median from 3.1–5.9 to 3.4–5.2. We did not find why. It stays one piece.
