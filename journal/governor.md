@@ -29,7 +29,7 @@ A slice is measured by its thread's processor time, because wall time also count
 the threads' priority: a thread inherits its niceness and cannot undo it, and any job may start a commit thread.
 
 Two costs went by design. The planner ran after every batch, and now runs every 25 ms, or sooner when the logs grow fast. And under
-load a shard that is mostly log is no longer surveyed, since that indexed the whole log to find garbage that its flush drops anyway.
+load a shard that is mostly log is not surveyed while that log fills, since that indexed the whole log to find garbage that its flush drops anyway.
 
 ## Figures
 
@@ -73,4 +73,8 @@ was 208 and 399. We did not find the cause, and did not measure the budget at th
   One-core machines showed no gain, at 53 and 63.
 - **The kernel's flusher.** A spike at about 45 s came 30 s after the first checkpoint, which is when dirty pages expire. A trace showed
   only routine write-back. It is the end of the third checkpoint, and is smaller now but still there.
+- **Every log is flushed in the end.** At first, a shard that was mostly log had no survey under load at all. But only the budget
+  flushes a log, and a light load never reaches it. The independent check deleted nine tenths of 48 MB and went on at 50 tiny commits
+  a second: nothing came back. Our own test had a budget so small that its shard was all tables. Now a survey is put off only for a
+  log that grew by an eighth since its last turn. The processor figures above are from before this.
 - **Removals at the budget's pace** went 500 a second when there were few. A test caught it, and they again take the time that they have.

@@ -179,10 +179,11 @@ impl Planner {
 
     /// Hears of a change to a shard's log.
     pub fn noticed(&mut self, shard: ShardId, status: Status, now: Duration) {
+        let grown = self.weigh(shard, status.weight);
         if status.is_changed {
             self.reviews.changed(shard, now);
+            self.reviews.grew(shard, grown);
         }
-        let grown = self.weigh(shard, status.weight);
         self.tally.grew(shard, grown, now);
     }
 
@@ -311,12 +312,9 @@ impl Planner {
         }
         let (shard, flushed) = loop {
             let (shard, flushed) = self.reviews.next(now, is_urgent)?;
-            if is_urgent
-                || reviews::is_worth_it_under_load(
-                    self.merges.table_bytes(shard),
-                    self.flushes.weight(shard),
-                )
-            {
+            let (tables, log) = (self.merges.table_bytes(shard), self.flushes.weight(shard));
+            let grown = self.reviews.take_growth(shard);
+            if is_urgent || !reviews::can_wait(tables, log, grown) {
                 break (shard, flushed);
             }
             self.reviews.give_back(shard, flushed);

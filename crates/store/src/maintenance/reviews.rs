@@ -2,8 +2,8 @@
 //!
 //! Flushes and merges follow new bytes, so by themselves they would never free a shard that was
 //! emptied by one small delete. Every change therefore leads to one review: within half a minute
-//! under load, and at once when the store is idle. A shard with no change gets none, unless the
-//! disk has become much tighter since some of its garbage was left.
+//! under load, unless a flush is on its way, and at once when the store is idle. A shard with no
+//! change gets none, unless the disk has become much tighter since some of its garbage was left.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -22,10 +22,15 @@ const GARBAGE_UNDER_LOAD: f64 = 0.42;
 /// On a tight disk the share falls, but no further than this. Less would cost too many writes.
 const LEAST_GARBAGE: f64 = 1.0 / 32.0;
 
-/// Whether a shard's tables are enough of it to hold what is acted on under load. Garbage in its log
-/// goes with the next flush anyway, and finding it would take an index of the whole log.
-pub(super) fn is_worth_it_under_load(table_bytes: u64, log_bytes: u64) -> bool {
-    table_bytes as f64 > GARBAGE_UNDER_LOAD * (table_bytes + log_bytes) as f64
+/// A log that has grown by this share of itself since its last turn is on its way to a flush.
+const FILLING: f64 = 1.0 / 8.0;
+
+/// Whether a review under load should wait for another [`DELAY`]. It should if the shard's tables are
+/// too little of it to hold what is acted on, and its log is filling. The log's garbage then goes with
+/// its flush, and finding it would take an index of the whole log. Any other log may never be flushed.
+pub(super) fn can_wait(table_bytes: u64, log_bytes: u64, grown: u64) -> bool {
+    table_bytes as f64 <= GARBAGE_UNDER_LOAD * (table_bytes + log_bytes) as f64
+        && grown as f64 > FILLING * log_bytes as f64
 }
 
 /// How much waste a shard may keep, as shares of its bytes and of its files.
@@ -81,6 +86,8 @@ pub(super) struct Reviews {
 struct Shard {
     /// What was flushed since the last survey.
     flushed: Unreviewed,
+    /// Bytes that its log has grown by since its last turn.
+    grown: u64,
     is_queued: bool,
     /// The last review found garbage, and waits to see what a flush or a merge does about it.
     is_suspect: bool,
@@ -110,6 +117,16 @@ impl Reviews {
         if !std::mem::replace(&mut self.shards.entry(shard).or_default().is_queued, true) {
             self.changed.push_back((now + DELAY, shard));
         }
+    }
+
+    /// Notes that a shard's log has grown.
+    pub fn grew(&mut self, shard: ShardId, bytes: u64) {
+        self.shards.entry(shard).or_default().grown += bytes;
+    }
+
+    /// What a shard's log has grown by since the last call.
+    pub fn take_growth(&mut self, shard: ShardId) -> u64 {
+        std::mem::take(&mut self.shards.entry(shard).or_default().grown)
     }
 
     /// Has a shard reviewed at `due`, and no sooner.

@@ -208,6 +208,31 @@ fn space_comes_back_while_other_shards_stay_busy() {
 }
 
 #[test]
+fn space_comes_back_from_a_log_that_a_light_load_will_never_fill() {
+    // A log that has just grown is given a second half minute.
+    for (rest, wait) in [(SETTLE, 30), (Duration::ZERO, 60)] {
+        for busy in [1, 2] {
+            let mut node = Node::new(1, 64 << 20);
+            node.fill(1, 0..2000);
+            node.world.run_for(rest);
+            node.commit(Commit::new().delete_range(1, key(0), key(1800)));
+            let (full, mut flushed_at) = (node.space(), None);
+            for second in 0..100 {
+                for _ in 0..2 {
+                    node.commit(Commit::new().add(busy, "counter", 1));
+                    node.world.run_for(Duration::from_millis(500));
+                }
+                let is_flushed = node.store.storage_stats().flushes > 0;
+                flushed_at = flushed_at.or(is_flushed.then_some(second));
+            }
+            assert!(flushed_at.is_some_and(|at| u64::abs_diff(at, wait) < 5), "{flushed_at:?}");
+            assert!(node.space() < full / 5, "{} of {full}", node.space());
+            node.check();
+        }
+    }
+}
+
+#[test]
 fn a_delete_just_before_a_restart_still_frees_its_space() {
     let mut node = Node::new(2, 1 << 20);
     node.fill(1, 0..2000);
