@@ -38,6 +38,27 @@ being alone, and one slow copy could make that last for hours.
 - One hazard has no cure. A copy of the first node's disk from before a second voter needs nobody's word. The model shows the
   loss, and the manual says so.
 
+## Backups
+
+The independent check lost the first node's disk right after a growth, and scheduled backups stopped for good, at seq 1,254 of 3,991.
+A node in no cluster owns its place as a directory. The partition became the owner only with that directory's next backup, and
+until then the other copies looked like strangers. A partition that a stopped lone store seeds had the same gap.
+
+Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Admit any partition that continues the last backup | A copy of the directory that is grown for a test would take its original's place |
+| Back up as a step of the growth | The node does not know the places that are filled by hand, and a growth would wait for a bucket |
+| Record the directory in the manifest | A copy that is fed the log from its start gets no manifest |
+| **Record it in the seat** | Chosen |
+
+The founder hashes its directory's inode and time of birth with its epoch. Peers take that origin with their seats, before they hold any data,
+and put it in their labels. A place whose last backup is of a directory in no partition admits the partition of that origin, and
+checks its history as it does anyone's. A grown copy has another origin. With the epoch in the hash, a store that is later restored into the
+founder's directory keeps a place that it has taken over. The price: a store that is restored into its old directory, and is grown and
+loses that disk before any backup in its new epoch, needs the one `--take-over` that any restored lone store does.
+
 ## Drains
 
 A drained node looks healthy until it stops, so two operators both passed the check. A reservation in the leader's memory would be

@@ -48,6 +48,7 @@ pub use backup::{Made, Scope, backup};
 pub use check::{Checked, Damage, Listed, State, check, list};
 pub use error::{Error, Result};
 pub use lease::{Covered, Holder, Lease};
+pub use line::origin_of;
 pub use place::Place;
 pub use prune::{Keep, Pruned, prune};
 pub use restore::{Found, Restored, Target, restore};

@@ -4,8 +4,11 @@
 //! of a store has the store's id and may well continue from its last backup, so roots alone cannot
 //! tell it from the original. Each record therefore names its owner. Only the owner adds a backup,
 //! and only one that continues the last, unless the operator has another take the place over.
+//!
+//! A partition inherits the place of the directory that it was founded on: see [`origin_of`].
 
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
@@ -15,7 +18,7 @@ use shardroot_store::format::Label;
 use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 
-use crate::record::Record;
+use crate::record::{self, Record};
 use crate::{Error, Place, Result, history};
 
 /// Where a backup was taken.
@@ -25,24 +28,47 @@ pub struct Owner {
     /// The directory is a node's of that partition, and not a copy or a restore of one.
     seated: bool,
     replicated: bool,
-    /// The directory's inode and time of birth. A rename keeps them, and a copy does not.
-    directory: (u64, Option<SystemTime>),
+    directory: Directory,
+}
+
+/// A directory's inode and time of birth. A rename keeps them, and a copy does not.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Directory(u64, Option<SystemTime>);
+
+/// The [`Label::origin`] of a partition that is founded on the store in `dir`, which is in `epoch`.
+///
+/// All the partition's nodes carry it, so they can go on with that directory's backups even once it
+/// is lost. A partition that is founded on a copy of the directory has another origin.
+pub fn origin_of(dir: &Path, epoch: u64) -> shardroot_store::Result<u64> {
+    Ok(Directory::of(dir)?.origin(epoch))
+}
+
+impl Directory {
+    fn of(dir: &Path) -> shardroot_store::Result<Self> {
+        let metadata = dir.metadata().map_err(failed(dir))?;
+        Ok(Self(metadata.ino(), metadata.created().ok()))
+    }
+
+    /// The epoch tells the founder's store from one that is restored into its directory later.
+    fn origin(self, epoch: u64) -> u64 {
+        let hash = blake3::hash(&record::serialized(&(self, epoch)));
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+fn failed(dir: &Path) -> impl FnOnce(std::io::Error) -> shardroot_store::Error {
+    |source| shardroot_store::Error::Io { file: dir.into(), source: source.into() }
 }
 
 impl Owner {
     pub fn of(snapshot: &Snapshot) -> Result<Self> {
         let disk = &snapshot.env().disk;
         let dir = disk.location();
-        let failed = |source: std::io::Error| shardroot_store::Error::Io {
-            file: dir.into(),
-            source: source.into(),
-        };
-        let metadata = dir.metadata().map_err(failed)?;
         Ok(Self {
             label: Label::read(&Files::new(disk.clone(), 0))?,
-            seated: dir.join("member").try_exists().map_err(failed)?,
+            seated: dir.join("member").try_exists().map_err(failed(dir))?,
             replicated: snapshot.catalog().overview.replicated,
-            directory: (metadata.ino(), metadata.created().ok()),
+            directory: Directory::of(dir)?,
         })
     }
 
@@ -66,6 +92,7 @@ impl Owner {
             }
             _ if self.directory == earlier.directory => None,
             (Some(_), Some(_)) => Some("holds the backups of another partition or cluster"),
+            (Some(ours), None) if ours.origin == earlier.directory.origin(last.info.epoch) => None,
             // A replica is never written but by its partition.
             _ if self.replicated && earlier.replicated && same_epoch => None,
             _ => Some("holds the backups of another copy of this store"),

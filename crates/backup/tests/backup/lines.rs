@@ -4,7 +4,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use shardroot_backup::{Holder, Lease, Made, Place, Result, Scope, Target, Work, backup, restore};
+use shardroot_backup::{
+    Holder, Lease, Made, Place, Result, Scope, Target, Work, backup, origin_of, restore,
+};
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::format::Label;
@@ -39,8 +41,19 @@ fn scene() -> (Subject, Place) {
 }
 
 fn seat(dir: &Path, partition: u32, generation: u64) {
+    seat_with(dir, Label { cluster: 7, partition, generation, origin: 0 });
+}
+
+/// Seats `dir` in a partition of `cluster` that was founded on `founder`.
+fn seat_from(dir: &Path, cluster: u64, founder: &Path) {
+    let epoch = Observer::open(founder).unwrap().snapshot().unwrap().info().epoch;
+    let origin = origin_of(founder, epoch).unwrap();
+    seat_with(dir, Label { cluster, partition: 0, generation: 0, origin });
+}
+
+fn seat_with(dir: &Path, label: Label) {
     let files = Files::new(Env::os(dir).disk, 1);
-    Label { cluster: 7, partition, generation }.write(&files).unwrap();
+    label.write(&files).unwrap();
     std::fs::write(dir.join("member"), "").unwrap();
 }
 
@@ -101,6 +114,33 @@ fn a_partition_owns_its_place_through_any_node_and_into_later_generations() {
     seat(&next, 5, 1);
     back_up(&next, &place, false).unwrap();
     assert_invalid(back_up(&peer, &place, false), "from after this partition was recovered");
+}
+
+#[test]
+fn a_partition_inherits_the_place_of_its_founder_and_not_of_the_founder_s_original() {
+    let (subject, place) = scene();
+    let [real, peer, copied] = ["store", "peer", "copied"].map(|name| subject.path(name));
+    for (dir, cluster, founder) in [(&peer, 7, &real), (&copied, 8, &copied)] {
+        copy(&real, dir);
+        put(dir, "k");
+        seat_from(dir, cluster, founder);
+    }
+    std::fs::remove_dir_all(&real).unwrap();
+    assert_invalid(back_up(&copied, &place, false), "another copy of this store");
+    assert_eq!(back_up(&peer, &place, false).unwrap().from_seq, 3);
+}
+
+#[test]
+fn a_partition_inherits_nothing_that_its_founder_s_directory_holds_later() {
+    let (subject, place) = scene();
+    let [real, peer] = ["store", "peer"].map(|name| subject.path(name));
+    copy(&real, &peer);
+    seat_from(&peer, 7, &real);
+    let empty = Command::new("find").arg(&real).args(["-mindepth", "1", "-delete"]).status();
+    assert!(empty.unwrap().success());
+    restore(&place, Target::default(), &real, &Work::default()).unwrap();
+    back_up(&real, &place, true).unwrap();
+    assert_invalid(back_up(&peer, &place, false), "another copy of this store");
 }
 
 #[test]

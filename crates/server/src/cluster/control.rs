@@ -45,7 +45,7 @@ impl Service {
             // A store gets its identity here and nowhere else, so a lost one is never made again.
             let recreated = seat.generation > 0;
             let found = blocking(move || first_store(env, options, recreated));
-            seat.store = Some(seat::store_id(found.await.map_err(status_of)?));
+            seat::found_on(shared, seat, found.await.map_err(status_of)?).await?;
             shared.absorb_map(map).await.map(drop)
         };
         shared.take_seat(seat, prepare).await?;
@@ -86,18 +86,7 @@ impl Cluster for Service {
         let me = hosts.iter().find(|host| host.addr == self.0.addr()).cloned();
         let pb::Host { id, addr, zone } = me.ok_or(Malformed("the placement lacks this node"))?;
         let (cluster, lone) = (map.cluster.clone(), hosts.len() == 1);
-        let seat = Seat {
-            cluster,
-            partition,
-            generation,
-            id,
-            addr,
-            zone,
-            store: None,
-            lone,
-            founder: true,
-            listen: String::new(),
-        };
+        let seat = Seat { cluster, partition, generation, id, addr, zone, lone, ..Seat::default() };
         self.found(seat, map, shards).await?;
         if lone {
             return Ok(Response::new(Done {}));

@@ -65,10 +65,10 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
     let seating = shared.seating.lock().await;
     let store = shared.lone_store().filter(|_| !shared.enrolled.initialized());
     if let Some(store) = store.as_ref().filter(|_| !shared.seat.initialized()) {
-        let (store, listen) = (seat::store_id(store.info()), shared.settings.advertise.clone());
-        let seat = Seat { cluster: cluster.clone(), id, addr, zone, listen, ..Seat::default() };
-        found_cluster(&shared, Seat { store: Some(store), lone: true, founder: true, ..seat })
-            .await?;
+        let (cluster, listen) = (cluster.clone(), shared.settings.advertise.clone());
+        let mut seat = Seat { cluster, id, addr, zone, listen, lone: true, ..Seat::default() };
+        seat::found_on(&shared, &mut seat, store.info()).await?;
+        found_cluster(&shared, seat).await?;
     }
     let seat = shared.seat()?;
     seat::check(seat, &Seat { cluster, id, ..seat.clone() })?;

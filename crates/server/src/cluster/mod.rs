@@ -296,9 +296,9 @@ impl Shared {
 
 /// What the node in `seat` says to open a stream to a peer.
 fn hello(seat: &Seat, id: NodeId, addr: &str) -> Hello {
-    let Seat { cluster, partition, generation, store, .. } = seat.clone();
+    let Seat { cluster, partition, generation, store, origin, .. } = seat.clone();
     let addr = addr.into();
-    let to = Seat { cluster, partition, generation, store, id, addr, ..Seat::default() };
+    let to = Seat { cluster, partition, generation, store, origin, id, addr, ..Seat::default() };
     Hello { version: seat::PEER_VERSION, from: seat.addr.clone(), to: Some(to) }
 }
 

@@ -7,6 +7,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use shardroot_backup::origin_of;
 use shardroot_store::disk::{Disk, Files, OsDisk};
 use shardroot_store::format::{Dir, Label, Name};
 use shardroot_store::{Error, Info, Result};
@@ -54,7 +55,8 @@ pub(super) fn label(shared: &Shared, seat: &Seat) {
     // An open store holds the lock for this process.
     let lock = || shared.lone_store().is_none().then(|| files.lock_writer()).transpose();
     let cluster = seat.cluster.as_ref().map_or(0, |cluster| cluster.nonce);
-    let label = Label { cluster, partition: seat.partition, generation: seat.generation };
+    let Seat { partition, generation, origin, .. } = *seat;
+    let label = Label { cluster, partition, generation, origin };
     if Label::read(&files).ok().flatten() != Some(label)
         && let Err(error) = lock().and_then(|_lock| label.write(&files))
     {
@@ -74,6 +76,14 @@ fn name(cluster: Option<&ClusterId>) -> &str {
 fn describe(seat: &Seat) -> String {
     let cluster = name(seat.cluster.as_ref());
     format!("node {} of cluster \"{cluster}\", partition {}", seat.addr, seat.partition)
+}
+
+/// Makes `seat` that of the node whose store, of `info`, its partition starts from.
+pub(super) async fn found_on(shared: &Shared, seat: &mut Seat, info: Info) -> Result<(), Status> {
+    let dir = shared.dir().to_owned();
+    let origin = blocking(move || origin_of(&dir, info.epoch)).await.map_err(status_of)?;
+    (seat.founder, seat.store, seat.origin) = (true, Some(store_id(info)), origin);
+    Ok(())
 }
 
 pub(super) fn store_id(Info { id, epoch, shards }: Info) -> StoreId {

@@ -16,6 +16,9 @@ pub struct Label {
     pub partition: u32,
     /// It rises each time that the partition is recreated.
     pub generation: u64,
+    /// Names the directory that the partition was founded on, whose backups it may continue. It is
+    /// 0 if that is not known.
+    pub origin: u64,
 }
 
 impl Label {

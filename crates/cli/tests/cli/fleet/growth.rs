@@ -3,11 +3,61 @@
 use std::fs;
 
 use super::rig::{Rig, copy_dir, reports};
-use crate::support::{Call, Signal, eventually, shardroot};
+use crate::support::{Call, Ran, Signal, eventually, shardroot};
 
 fn add_replicas(rig: &Rig, lone: usize, new: [usize; 2]) -> Call {
     let new = new.map(|machine| format!("z{}={}", machine % 3, rig.addr(machine)));
     rig.call_at(lone, &["cluster", "add-replicas"]).args(new)
+}
+
+fn try_backup(rig: &Rig, machine: usize) -> Ran {
+    // Commits can resume before a follower has the new leader's word that it is current.
+    eventually("the directory is fresh", || {
+        let backup = shardroot(["backup", "--to"]).args([rig.path("backups")]);
+        Some(backup.dir(rig.path(machine)).run()).filter(|ran| !ran.stderr.contains("is stale"))
+    })
+}
+
+fn backup(rig: &Rig, machine: usize) -> u64 {
+    try_backup(rig, machine).success().last()["seq"].as_u64().unwrap()
+}
+
+/// A stopped node in no cluster, with one backup.
+fn backed_up_alone() -> Rig {
+    let mut rig = Rig::blank(0, &[]);
+    rig.start_alone(0);
+    rig.put(0, 0, "alone").run().success();
+    backup(&rig, 0);
+    rig.take(0).stop(Signal::TERM);
+    rig
+}
+
+#[test]
+fn new_copies_continue_the_backups_of_a_lost_first_node_and_a_grown_copy_does_not() {
+    let mut rig = backed_up_alone();
+    copy_dir(&rig.path(0), &rig.path(3));
+    for first in [0, 3] {
+        rig.start_alone(first);
+        rig.start_all([first + 1, first + 2]);
+        add_replicas(&rig, first, [first + 1, first + 2]).run().success();
+        rig.put(first, 0, &format!("from {first}")).run().success();
+    }
+    for machine in 3..6 {
+        try_backup(&rig, machine).fails_with("another copy of this store");
+    }
+    rig.destroy(0);
+    backup(&rig, 1);
+    backup(&rig, 2);
+}
+
+#[test]
+fn a_seeded_partition_continues_the_backups_of_its_lost_seed() {
+    let mut rig = backed_up_alone();
+    rig.start_all(0..3);
+    rig.init(1, 3).run().success();
+    rig.healthy();
+    rig.destroy(0);
+    backup(&rig, 1);
 }
 
 #[test]
@@ -18,14 +68,6 @@ fn a_node_in_no_cluster_grows_under_its_clients_observers_feeds_and_backups() {
     let mut traffic = rig.traffic();
     let observer = shardroot(["observe", "--follow"]).dir(rig.path(0)).spawn();
     let feed = rig.call(&["watch", "--from", "0"]).spawn();
-    let backup = |rig: &Rig, machine: usize| {
-        // Commits can resume before a follower has the new leader's word that it is current.
-        let ran = eventually("the directory is fresh", || {
-            let backup = shardroot(["backup", "--to"]).args([rig.path("backups")]);
-            Some(backup.dir(rig.path(machine)).run()).filter(|ran| !ran.stderr.contains("is stale"))
-        });
-        ran.success().last()["seq"].as_u64().unwrap()
-    };
     backup(&rig, 0);
 
     rig.start_all(1..3);
