@@ -42,13 +42,15 @@ impl Storm {
         self.tell_leader(Request::AbandonGrowth);
     }
 
-    /// Lets node 0 lose its disk like any other, once that disk says that others vote.
+    /// Lets node 0 lose its disk like any other, once that disk says that others vote, or they
+    /// have replaced it.
     pub(super) fn note_growth(&mut self) {
-        let has_grown = |it: Status| {
-            it.members.iter().filter(|member| member.voter).count() > 1
-                && it.membership_index <= it.saved_index
-        };
-        self.cluster.nodes[0].is_sole &= !self.cluster.nodes[0].status().is_some_and(has_grown);
+        let is_saved = |it: &Status| it.membership_index <= it.saved_index;
+        let others_vote = |it: Status| it.members.iter().filter(|it| it.voter).count() > 1;
+        let has_grown = self.cluster.nodes[0].status().filter(is_saved).is_some_and(others_vote);
+        let is_replaced = self.cluster.status().filter(is_saved).is_some()
+            && !self.cluster.member_nodes().contains(&0);
+        self.cluster.nodes[0].is_sole &= !(has_grown || is_replaced);
     }
 
     /// Asks again until the partition has its members, as an operator would.
@@ -58,7 +60,10 @@ impl Storm {
         let has_begun =
             (0..=files).any(|_| self.cluster.nodes[0].lone.is_none() || self.cluster.enrol());
         assert!(has_begun, "a lone store on a sound disk cannot be enrolled");
+        let mut tries = 0;
         while self.cluster.nodes[0].is_sole {
+            tries += 1;
+            assert!(tries <= 5, "node 0 does not grow: {:?}", self.cluster.nodes[0].status());
             self.grow(0);
             self.cluster.wait_for("a growth to end, or be given up", |cluster: &Cluster| {
                 let voters = |it: &Status| it.members.iter().filter(|it| it.voter).count();
