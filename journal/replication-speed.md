@@ -119,3 +119,9 @@ gave up its answers as soon as it began to hand over. A commit that conflicts is
 answer its retry. Writing conflicts down would break the rule that they cost no disk work, so that was not built. The leader now stops
 ordering, and waits up to 25 ms for what is in flight. 150 seeds passed, the test keeps twelve, and a handover takes 24 ms.
 A leader whose disk is slow does not wait.
+
+That limit was too short, and 0.1.0 has it. On a very busy machine, the independent check once saw three conflicts end as superseded during
+drains. The simulator does the same with every job up to 10 ms late. The wait ends with the last answer, so a short limit gains nothing
+unless the partition has stalled. It is now 500 ms, and the heir's time starts after it. 300 seeds passed, and the test keeps twelve.
+With jobs 20 and 40 ms late some seeds still had a refusal. In those that we traced, the simulator's client had hung up, as it does after 250 ms, and
+so missed the answer. A client that loses its connection can always do that.

@@ -25,14 +25,16 @@ const STUCK: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// How long a healthy leader waits for the commits in flight before it hands over. One that changed
-/// nothing is in no log, so the next leader could not give its answer.
-pub(super) const LAST_ANSWERS: Duration = Duration::from_millis(25);
+/// nothing is in no log, so the next leader could not give its answer. The wait ends with the last
+/// of them, so its limit is only for a partition that has stalled.
+pub(super) const LAST_ANSWERS: Duration = STALLED;
 
 pub(super) struct Handover {
     to: NodeId,
     /// Commits still in flight then are answered *unknown*.
     answer_by: Duration,
-    /// The leader bids for a new term if nobody has taken over by then.
+    /// The leader bids for a new term if nobody has taken over by then. The wait for answers
+    /// does not count.
     until: Duration,
     /// The heir has been told.
     told: bool,
@@ -143,9 +145,10 @@ impl Replica {
     }
 
     fn wind_down(&mut self) {
-        let Some(Leader { serving: true, handover: Some(handover), .. }) = &self.leader else {
+        let Some(Leader { serving: true, handover: Some(handover), .. }) = &mut self.leader else {
             return;
         };
+        handover.until = self.now + self.config.timing.election;
         if self.now >= handover.answer_by || self.log().wind_down() {
             self.stop_serving();
         }

@@ -75,6 +75,25 @@ fn restart_each_node_twice(seed: u64) {
     cluster.finish();
 }
 
+/// A conflict is in no log, so only the leader that judged it can answer it. Commits here take
+/// many times as long as usual, but not so long that their clients hang up.
+#[test]
+fn a_handover_refuses_nothing_when_every_disk_is_slow() {
+    for seed in 0..12 {
+        let (mut cluster, _) = loaded(seed);
+        (0..3).for_each(|node| cluster.slow_down(node, ms(10)));
+        for _ in 0..6 {
+            cluster.run_for(ms(500));
+            let leader = cluster.await_health();
+            assert_eq!(cluster.request(leader, Request::HandOver(None)), Ok(()));
+        }
+        cluster.run_for(ms(500));
+        assert_eq!(elections(&cluster), 7, "seed {seed}");
+        assert_eq!(cluster.counts.get("refused"), None, "seed {seed}");
+        cluster.finish();
+    }
+}
+
 #[test]
 fn one_follower_in_trouble_slows_nothing() {
     let faults: [fn(&mut Cluster, usize); 4] = [
