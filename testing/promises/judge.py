@@ -199,12 +199,13 @@ class Judge:
                 self.check("Saved: not before its sync", seq <= self.ceiling(time), event)
                 self.floor.note(time, seq)
             else:
-                low, high = bounds[id(event)]
+                (low, high), sent = bounds[id(event)], event.sent
                 if is_change(event) and not self.is_first(event):
-                    low, high = 0, len(self.order)
+                    # A retry gives the first result, so its conflict may be the first attempt's.
+                    low, high, sent = 0, len(self.order), self.attempts[event.tag][0].sent
                 elif event.outcome == "ok" and event.request.get("ops"):
                     high = len(self.order)  # Found to be empty, it gets its whole batch's root.
-                low, high = max(low, self.floor.at(event.sent)), min(high, self.ceiling(time))
+                low, high = max(low, self.floor.at(sent)), min(high, self.ceiling(time))
                 self.floor.note(time, self.place(event, range(low, high + 1)))
         for seq, call in enumerate(self.order, 1):
             self.check("Commits: real-time order", seq > self.floor.at(call.sent), seq, call)
