@@ -8,7 +8,7 @@ from contextlib import suppress
 from itertools import count
 from time import monotonic, sleep
 
-from machine import Node, Process, Rig, end, lines, wait_until
+from machine import Node, Process, Rig, end, lines, tell, wait_until
 from record import Call, Feed, Json, Sighting
 from workload import Workload
 
@@ -58,7 +58,7 @@ class Client:
                     self.waiting.append(call)
                     self.rig.record.calls.append(call)
                     text += json.dumps(request) + "\n"
-                process.stdin.write(text.encode())
+                tell(process, text)
                 sleep(max(1, burst) / self.rate)
         reader.join()
 
@@ -88,10 +88,9 @@ class Session:
 
     def ask(self, request: Json) -> Json:
         """The answer of `apply`. If it exits instead, that is an error too."""
-        assert self.process.stdin
         known = len(self.lines)
         with suppress(BrokenPipeError):
-            self.process.stdin.write(json.dumps(request).encode() + b"\n")
+            tell(self.process, json.dumps(request) + "\n")
         wait_until("an answer", lambda: self.lines[known:] or not self.reader.is_alive())
         return self.lines[known] if self.lines[known:] else {"error": "exited"}
 

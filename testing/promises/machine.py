@@ -51,6 +51,14 @@ def end(process: Process | None, how: signal.Signals = signal.SIGKILL) -> None:
         process.wait(PATIENCE)
 
 
+def tell(process: Process, text: str) -> None:
+    """The pipe has no buffer, so one write may take only a part."""
+    assert process.stdin
+    data = text.encode()
+    while data:
+        data = data[process.stdin.write(data) :]
+
+
 def lines(process: Process) -> Iterator[tuple[float, float, Json]]:
     """Each line of output, with a time before it was written and a time after."""
     assert process.stdout

@@ -9,7 +9,7 @@ from time import monotonic, sleep
 from actors import observe
 from epochs import put, target
 from expiry import set_rule, summary
-from machine import Node, Rig, comes_true, end, wait_until
+from machine import Node, Rig, comes_true, end, tell, wait_until
 from resources import Contents
 from scenarios import SMALL, Plan, Scenario, Story
 
@@ -34,9 +34,8 @@ def dump_and_load(scenario: Scenario) -> None:
     dump = rig.run("dump", *source, "--shard", 1, "--prefix", "c/0/")
     loaded, leader = monotonic(), scenario.by_role()[0]
     load = rig.spawn("load", "load", *rig.target())
-    assert load.stdin
     for line in dump[: len(dump) // 2]:
-        load.stdin.write(json.dumps(line).encode() + b"\n")
+        tell(load, json.dumps(line) + "\n")
     leader.stop()
     end(load)
     leader.start()

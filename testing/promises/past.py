@@ -8,7 +8,7 @@ from math import ceil
 from signal import SIGTERM
 from time import sleep, time
 
-from machine import Node, end, system, wait_until
+from machine import Node, end, system, tell, wait_until
 from record import Json, digest
 from resources import Contents, entries_of
 from scenarios import MIXED, PLAIN, Plan, Scenario, Story
@@ -31,11 +31,10 @@ def torn(scenario: Scenario, then_power_loss: bool) -> None:
     node.start()
     scenario.heal()
     client = rig.spawn("apply", "apply", *rig.target())
-    assert client.stdin
     for n in range(300):  # Half of the shards have no file yet. With a carry limit, one is above.
         parts = {n % 32: MARK * 100, 32 + n % 32: MARK * 100, (n + 1) % 32: MARK}
         ops = [{"op": "put", "shard": s, "key": "kept", "value": v} for s, v in parts.items()]
-        client.stdin.write(json.dumps({"ops": ops}).encode() + b"\n")
+        tell(client, json.dumps({"ops": ops}) + "\n")
     wait_until("a new shard's log", lambda: log_sizes(node).keys() - sizes.keys())
     sleep(0.3)
     node.stop()
