@@ -150,6 +150,12 @@ stories of returned roots, identities, directories and our own work, each for th
 
 `--short` runs eight scenarios and all the forgeries for `.ci/run`. It took 57 s on two shared cores, with the development build.
 
+| Finding | Scenario |
+|---|---|
+| Under a light, steady load, deleted space did not come back: 48.6 MB for 4.8 MB of live data after 100 s, in 4 runs of 4. The check was old, and nothing had run it since 0.1.0. Fixed | `space-load` |
+| After `add-replicas`, the backup place still belonged to the first node's directory. If that disk was lost before its next backup, scheduled backups stopped for good. Fixed | `growth` |
+| On an overloaded machine, three conflicts came back from a `drain` as `superseded`. The leader waited only 25 ms for commits in flight, as in 0.1.0. It now waits 500 ms, so a longer stall can still do this | `three-planned` |
+
 ### Where the rig was wrong this time
 
 - libfaketime moved the dates in the node's log, and every check of wrong clocks passed. But the commits' dates had not moved, since the
@@ -158,6 +164,9 @@ stories of returned roots, identities, directories and our own work, each for th
   took a second disk, and the partition rightly waited. It now waits until the damaged tables are gone.
 - The relay read all of `/proc/net/tcp` for each connection. On a crowded machine its callers then timed out for good,
   probably for that reason. It now asks the kernel for one socket.
+- It required a retry's conflict to have a cause after the *retry* was sent. The manual says that a retry gives the first result, and
+  once it did, when the condition had since come true. The cause may now lie anywhere after the first attempt was sent.
+- A short write to a client's pipe cut a line in two.
 
 ## Not covered
 

@@ -115,8 +115,6 @@ def growth(scenario: Scenario, victim: int | None) -> None:
         observe(rig, node)
     scenario.heal()
     scenario.progress()
-    # As the manual says, this lets other copies go on with the backups that were made by hand.
-    rig.look("backup", "backup", "--dir", first.dir, "--to", rig.home / "backups")
     # From here on the first node's disk is one of three, and may be lost.
     first.stop()
     scenario.progress()
