@@ -51,3 +51,10 @@ are safe too, unless the caller's own clock is ahead of the node's. No server ca
   `SeqAt` now takes an age. An older node ignores it and answers 0, which deletes nothing.
 - **`restore --at` believed a backup that was dated ahead**, and gave its root for times after it, without the later commits.
   Such a date is now ignored if it is after the present or after a later backup's.
+
+## What the first release saved
+
+Its commits have dates and no ages. Believing the dates kept the first release's fault alive in upgraded stores: one commit dated a year
+back had re-dated all before it. Counting them all as new is safe, but the customer's 2 TB would then stop expiring for two and a half days,
+and fill the disk. So the upgrade adds up the gaps between dates, and leaves out any that is wider than a store in use would have. A clock that
+was put right leaves such a gap. So does an idle spell, whose commits then expire late. A jump hides only within 10 s, or 3% of its age.

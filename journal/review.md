@@ -151,7 +151,7 @@ The guarantees exclude that, so the node is now paused while the disk is filled.
 
 - A node gives up its reserve as soon as its background work sees a full disk, and not when a delete first needs it. So a program
   that keeps writing takes the reserve sooner than it has to.
-- Commits of 0.1.0 have their dates for ages. One that was saved under a clock that was behind can expire early.
+- Commits of 0.1.0 have their dates for ages. One that was saved under a clock that was behind could expire early. [Since fixed](clocks.md#what-the-first-release-saved), to 3%.
 - If something else takes the last eighth of the floor, expired keys still wait for an empty commit.
 
 ### Read, with nothing found

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Stopwatch;
-use super::points::{Points, SECOND};
+use super::points::{Points, SECOND, SPACING};
 use crate::Seq;
 use crate::env::Clock;
 
@@ -23,8 +23,23 @@ pub struct Ages {
 
 impl Ages {
     /// The ages of commits of which only `dates` are known, the last as of now.
-    pub(crate) fn dated(dates: Points) -> Self {
-        Self { stopwatch: Stopwatch::dated(dates.last().0), points: dates }
+    ///
+    /// A store in use has dates a second apart, or as far as thinning left them. A wider gap may be a
+    /// clock that was put right, so it counts as no time.
+    pub(crate) fn dated(dates: &Points) -> Self {
+        let (now, mut age) = (dates.last().0, 0);
+        let (mut later, mut aged) = (now, Vec::new());
+        for &(date, seq) in dates.all().iter().rev() {
+            let gap = later.saturating_sub(date);
+            if gap <= (2 * age / SPACING).max(10 * SECOND) {
+                age += gap;
+            }
+            later = date;
+            aged.push((now.saturating_sub(age), seq));
+        }
+        let mut points = Points::default();
+        aged.into_iter().rev().for_each(|(time, seq)| points.push(time, seq));
+        Self { stopwatch: Stopwatch::dated(now), points }
     }
 
     /// Lets time pass, and notes that the commits up to `seq` exist.
@@ -55,5 +70,43 @@ impl Ages {
     pub fn seq_older_than(&self, age: Duration) -> Seq {
         let age = u64::try_from(age.as_micros()).unwrap_or(u64::MAX);
         self.stopwatch.micros().checked_sub(age).map_or(0, |time| self.points.seq_by(time))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: u64 = 86_400;
+
+    /// A commit every five seconds, for `seconds`, dated by a clock that is `error` seconds off.
+    fn dated(seconds: u64, error: impl Fn(u64) -> i64) -> Ages {
+        let mut dates = Points::default();
+        for at in (0..=seconds).step_by(5) {
+            dates.push((20_000 * DAY + at).saturating_add_signed(error(at)) * SECOND, at + 1);
+        }
+        Ages::dated(&dates)
+    }
+
+    #[test]
+    fn the_dates_of_a_store_in_use_give_its_ages() {
+        let ages = dated(10 * DAY, |_| 0);
+        for age in [60, 3600, DAY, 9 * DAY] {
+            let early_by = 10 * DAY + 1 - age - ages.seq_older_than(Duration::from_secs(age));
+            assert!(early_by <= age / 50, "{early_by} s at {age}");
+        }
+    }
+
+    #[test]
+    fn dates_from_a_wrong_clock_make_no_commit_older() {
+        for error in [-365 * DAY as i64, -(DAY as i64), -3600, 3600, 365 * DAY as i64] {
+            // It was behind until an hour ago, or has been ahead since then.
+            let is_wrong = |at| (at < DAY - 3600) == (error < 0);
+            let ages = dated(DAY, |at| if is_wrong(at) { error } else { 0 });
+            for age in [1800, 7200, DAY / 2, 30 * DAY] {
+                let seq = ages.seq_older_than(Duration::from_secs(age));
+                assert!(seq <= (DAY + 1).saturating_sub(age), "{seq} at {age}, off by {error}");
+            }
+        }
     }
 }

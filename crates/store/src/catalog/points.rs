@@ -9,7 +9,7 @@ use crate::Seq;
 pub(super) const SECOND: u64 = 1_000_000;
 pub(super) const MOST_POINTS: usize = 4096;
 /// Thinning opens no gap wider than this fraction of its age.
-const SPACING: u64 = 64;
+pub(super) const SPACING: u64 = 64;
 
 /// Pairs of a time in microseconds and a `seq` that had been reached by then. Old ones are thinned
 /// out, which can only make an answer earlier: by up to 2% of the time's age.

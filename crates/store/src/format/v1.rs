@@ -81,7 +81,7 @@ impl Versioned for catalog::Overview {
         if position.head.seq > dates.last().1 {
             dates.push(position.time.max(dates.last().0), position.head.seq);
         }
-        let ages = catalog::Ages::dated(dates);
+        let ages = catalog::Ages::dated(&dates);
         let timeline = catalog::Timeline { points: timeline, behind_since: None };
         Self { info, replicated, salt, position, note, terms, forgotten, timeline, ages }
     }
