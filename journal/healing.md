@@ -67,3 +67,14 @@ record of progress ignored, all eight pass four times, where the test stops them
 
 20,000 storms pass, with 4,442 starts on a damaged store and 1,036 on a dismantled one. A storm's disk is tight only for a while, and its data is
 small. Disks that stay tight are in the scripted stories.
+
+## A second disk, lost during a repair
+
+One storm lost three saved commits (seed 39016, before the storms counted a repair as the one lost disk). A learner had just been promoted
+when the other follower was repaired. Its image was from before the promotion, so installing it dropped a change of members that the node had
+acknowledged. Before it caught up, all lost power and the leader lost its disk. The repaired node took itself and the empty one for all the
+voters, and was elected. The third node was up and held the commits, but as a learner it was not asked. It kept them, and said so.
+
+That is one disk rolled back and one lost, which the first release excluded too. But the rollback was our own, and the loss could have been
+noticed: the leader found that the third node had diverged before it served. Two cures are open, and neither was built or modelled. A repair could
+keep the end of its log, or an election by every voter could also hear the learners that answer.
