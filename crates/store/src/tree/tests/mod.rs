@@ -1,12 +1,14 @@
 //! A tree against a plain map, through every mix of appends, flushes, merges and reopens.
 
+mod scans;
+
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use proptest::test_runner::{Config, RngSeed, TestRunner};
+use proptest::test_runner::{Config, RngSeed};
 
 use super::merge::Stretch;
 use super::*;
@@ -401,151 +403,6 @@ fn thousands_of_range_deletes_read_right_at_every_seq() {
     }
     rig.flush(rig.last());
     rig.check_all();
-}
-
-#[test]
-fn a_second_scan_jumps_over_a_queues_deleted_entries() {
-    let mut rig = Rig::new(0, 1 << 20);
-    rig.commit(&put(1..2000));
-    rig.flush(1);
-    rig.commit(&[Change::Delete { keys: 1..1990 }]);
-    rig.flush(2);
-    let head = |rig: &Rig| {
-        let before = rig.forest.block_reads();
-        rig.tree.scan(&rig.forest, &Scan::all(SHARD).limit(1), rig.last(), Reach::Disk).unwrap();
-        rig.forest.block_reads() - before
-    };
-    assert!(head(&rig) > 1000);
-    assert!(head(&rig) < 30);
-    rig.commit(&put(700..701));
-    rig.check(Scan::all(SHARD), rig.last());
-}
-
-/// Five runs, each with the next hundred keys, and a key below and above them all.
-fn history() -> Rig {
-    let mut rig = Rig::new(1 << 22, 1 << 20);
-    for run in 1..=5 {
-        rig.commit(&[put(1..2), put(100 * run..100 * (run + 1)), put(900..901)].concat());
-        rig.flush(rig.last());
-    }
-    rig
-}
-
-/// Checks a scan of the latest `limit` in [`history`], and says whether it needs the oldest table.
-fn latest_needs_oldest(rig: &Rig, limit: usize) -> bool {
-    let scan = Scan::range(SHARD, key(99), key(800)).reverse().limit(limit);
-    rig.check(scan.clone(), rig.last());
-    // The same table, but with a top block that is not cached and cannot be read.
-    let (tables, flushed) = rig.tree.tables();
-    let mut oldest = tables.runs().last().unwrap().clone();
-    let mut table = TableMeta { pins: <_>::default(), ..oldest.tables[0].clone() };
-    table.top.offset = table.size;
-    oldest.tables = [table].into();
-    let broken = tables.dropping(&[oldest.tables[0].id]);
-    let broken = broken.with(oldest.seq, oldest.tables.to_vec(), false);
-    rig.tree.install(&rig.forest, broken, flushed);
-    let found = rig.tree.scan(&rig.forest, &scan, rig.last(), Reach::Disk);
-    rig.tree.install(&rig.forest, tables, flushed);
-    found.is_err()
-}
-
-#[test]
-fn a_second_scan_leaves_out_old_runs_until_it_needs_them() {
-    let mut rig = history();
-    assert!(!latest_needs_oldest(&rig, 20));
-    assert!(latest_needs_oldest(&rig, 450));
-    assert!(!latest_needs_oldest(&rig, 20));
-    rig.commit(&[Change::Delete { keys: 205..600 }]);
-    assert!(latest_needs_oldest(&rig, 20));
-}
-
-#[test]
-fn a_second_scan_leaves_out_expired_runs_only_while_they_are() {
-    let mut rig = history();
-    rig.commit(&[Change::DeleteRange { start: 100, end: Some(590), age: None }]);
-    assert!(!latest_needs_oldest(&rig, usize::MAX));
-    rig.act(Action::RollBack { age: 1 });
-    assert!(latest_needs_oldest(&rig, usize::MAX));
-}
-
-#[test]
-fn a_quick_read_leaves_the_files_alone_while_a_crowd_waits_for_the_disk() {
-    let rig = history();
-    let get = |reach| rig.tree.get(&rig.forest, &key(150), rig.last(), reach).unwrap();
-    let cache = rig.forest.reader(SHARD, Access::Memory).cache;
-    cache.waiting.store(100, Ordering::Relaxed);
-    assert_eq!((get(Reach::Memory), rig.forest.block_reads()), (Lookup::NeedsDisk, 0));
-    assert!(matches!(get(Reach::Disk), Lookup::Found(Some(_))));
-    assert_eq!(get(Reach::Memory), get(Reach::Disk));
-    assert_eq!(cache.waiting.load(Ordering::Relaxed), 100);
-}
-
-#[test]
-fn a_first_scan_of_rising_ids_reads_only_the_runs_that_it_needs() {
-    let rig = Rig::new(1 << 22, 1 << 20);
-    let message = |chat: u64, id: Seq| Bytes::from(format!("c/{chat}/m/{id:04}"));
-    for seq in 1..=9 {
-        let mut log = Vec::new();
-        entry::begin(&mut log, seq);
-        for key in (0..40).flat_map(|chat| [message(chat, seq), format!("c/{chat}/name").into()]) {
-            LoggedOp::Put { key: &key, value: b"" }.encode(&mut log);
-        }
-        entry::finish(&mut log, SHARD);
-        rig.tree.append(&rig.forest, &log);
-        rig.flush(seq);
-    }
-    let runs = rig.tree.tables().0.runs().to_vec();
-    for chat in 0..40 {
-        let scan = Scan::prefix(SHARD, format!("c/{chat}/m/")).reverse().limit(2);
-        let Ok(Lookup::Found(page)) = rig.tree.scan(&rig.forest, &scan, 9, Reach::Disk) else {
-            panic!("the scan of {chat} needed an old run");
-        };
-        assert_eq!(Vec::from_iter(page.entries.iter().map(|item| item.version)), [9, 8]);
-        assert_eq!(page.cursor, Some(message(chat, 7)));
-        // The first scan has pinned their top blocks, and no other block of theirs can be read.
-        for table in runs[4..].iter().flat_map(|run| run.tables.iter()) {
-            rig.forest.files().remove(table.name(SHARD)).unwrap();
-        }
-    }
-}
-
-#[test]
-fn conversations_read_right_whether_or_not_their_ids_rise() {
-    let mut rng = TestRunner::deterministic().new_rng();
-    let (rig, mut model) = (Rig::new(1 << 22, 2000), BTreeMap::new());
-    for seq in 1..=40 {
-        let mut log = Vec::new();
-        entry::begin(&mut log, seq);
-        for _ in 0..rng.random_range(1..150) {
-            let id = if rng.random_range(0..50) == 0 {
-                rng.random_range(0..500)
-            } else {
-                10 * seq + rng.random_range(0..10)
-            };
-            let key = Bytes::from(format!("c/{}/m/{id:03}", rng.random_range(0..12)));
-            if rng.random_range(0..5) == 0 {
-                LoggedOp::Delete { key: &key }.encode(&mut log);
-                model.remove(&key);
-            } else {
-                LoggedOp::Put { key: &key, value: b"" }.encode(&mut log);
-                model.insert(key, Versioned { value: Bytes::new(), version: seq });
-            }
-        }
-        entry::finish(&mut log, SHARD);
-        rig.tree.append(&rig.forest, &log);
-        rig.flush(seq);
-        if seq.is_multiple_of(15) {
-            rig.merge_all().unwrap();
-        }
-        for chat in 0..12 {
-            let scan = Scan::prefix(SHARD, format!("c/{chat}/m/")).reverse();
-            let older =
-                scan.clone().resume(format!("c/{chat}/m/{:03}", rng.random_range(0..500)).into());
-            for scan in [scan, older] {
-                rig.check_against(&model, scan.limit(rng.random_range(0..60)), seq);
-            }
-        }
-    }
 }
 
 #[test]
