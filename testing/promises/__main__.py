@@ -9,7 +9,8 @@ import shutil
 import sys
 import tempfile
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, wait
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from time import monotonic
@@ -31,7 +32,6 @@ from rules import check_facts
 from scenarios import PLANS, Scenario
 from verdict import report, required
 
-# They start in this order, so the high rates share the machine with stories that mostly wait.
 STORIES = busy.STORIES | resources.STORIES | quiet.STORIES | expiry.STORIES
 STORIES |= epochs.STORIES | scans.STORIES | past.STORIES | handing.STORIES | moves.STORIES
 NAMES = [*STORIES, *PLANS]
@@ -104,7 +104,12 @@ def main() -> int:
         args.only, args.seconds = SHORT, 30
     work, total = Path(tempfile.mkdtemp(prefix="promises-")), Tally()
     with ProcessPoolExecutor(3 if args.short else 20) as pool:
-        for playing in [pool.submit(play, name, args, work) for name in args.only]:
+        start = partial(play, args=args, work=work)
+        # The high rates get the machine to themselves until their load is over.
+        first = [pool.submit(start, name) for name in args.only if name in busy.STORIES]
+        wait(first, timeout=90)
+        rest = [pool.submit(start, name) for name in args.only if name not in busy.STORIES]
+        for playing in first + rest:
             total.add(playing.result())
     kept = report(total, required(args.only, full=args.only == NAMES))
     if total.violations:

@@ -378,6 +378,11 @@ class Scenario:
     def damaged_commit_log(self) -> None:
         self.damage("commits/*.commits", restart=True)
 
+    def damaged_after_a_checkpoint(self) -> None:
+        """The damaged records are mostly ones that the manifest covers, so the store opens."""
+        self.compact()
+        self.damaged_commit_log()
+
     def forgetful_majority(self) -> None:
         """Saves commits on two nodes. One dies, and the other forgets and meets the third."""
         forgetful = self.by_role()[-1]
@@ -532,6 +537,7 @@ PLANS = {
             S.damaged_logs,
             S.damaged_manifest,
             S.damaged_commit_log,
+            S.damaged_after_a_checkpoint,
             S.removed_directory,
         ],
     ),
