@@ -39,6 +39,10 @@ queue took 1 ms once and 14 ms once, which a store pays when it closes.
 A disturbed store writes nothing more, not even to void its last records, since the files may be another writer's by then. So the
 commits in flight end unknown. A replica opens its store again and repairs it, or exits if the claim is lost.
 
+That was too much when only `lock` had gone. With no last checkpoint nothing on disk said that the last root had been returned, so `dump`
+lacked a saved key until the next commit. It showed in 12 to 43% of a script's runs, when the tick noticed before a commit did. The
+watermark still keeps other writers out in that case, so the store saves no more commits but makes its last checkpoint.
+
 A user gets 128 inotify queues by default. Refusing to start without one would let any process of that user block a restart, and would
 cap a machine's nodes. Such a store keeps its descriptors and the `stat`, and `status` says what it lacks.
 

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use shardroot_store::env::Env;
+use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, CommitError, Error, Options, Outcome, Store};
 use tempfile::TempDir;
 
@@ -125,6 +126,20 @@ fn removing_the_lock_admits_no_second_writer() {
     let head = store.head();
     drop(store);
     assert_eq!(Store::open(&dir, options()).unwrap().head(), head);
+}
+
+#[test]
+fn a_store_that_lost_only_its_lock_still_shows_observers_what_it_returned() {
+    let (_home, dir, store) = open();
+    let seq = put(&store, 2).unwrap().seq;
+    fs::remove_file(dir.join("lock")).unwrap();
+    // No later record may vouch for that commit, so the idle store must notice by itself.
+    while store.check_directory().is_ok() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_stopped(&store, "lock removed");
+    drop(store);
+    assert_eq!(Observer::open(&dir).unwrap().snapshot().unwrap().head().seq, seq);
 }
 
 #[test]

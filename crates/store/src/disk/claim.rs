@@ -52,6 +52,14 @@ impl Claim {
         let lost = "it or its `lock` file was removed, moved or replaced while in use; start again";
         if is_ours { Ok(()) } else { Err(refusal(lost.into())) }
     }
+
+    /// Whether the path still leads to the directory, whatever has become of its `lock`.
+    pub fn is_in_place(&self) -> bool {
+        match (stat(self.lock_path.with_file_name(".")), fstat(&self.dir)) {
+            (Ok(found), Ok(ours)) => inode(&found) == inode(&ours),
+            _ => false,
+        }
+    }
 }
 
 /// An error that trying again will not end.

@@ -80,7 +80,8 @@ pub trait Disk: Send + Sync {
     }
 }
 
-/// A watch on a store's directory. Once it has found a disturbance, the disk refuses every change.
+/// A watch on a store's directory. Once it has found a disturbance, the disk refuses every change
+/// that could reach another writer's files.
 pub trait Watch: Send + Sync {
     /// Says what was removed, moved or replaced before this call, if anything was.
     fn look(&self) -> Option<&str>;

@@ -20,9 +20,16 @@ use super::Watch;
 use super::claim::{Claim, refusal};
 use crate::format::{Dir, Name};
 
-/// What was first noticed. From then on nothing is written, since another writer may have the files.
 #[derive(Default)]
-pub(super) struct Disturbance(OnceLock<String>);
+pub(super) struct Disturbance {
+    /// What was first noticed. From then on no commit is saved.
+    first: OnceLock<String>,
+    /// From this on nothing is written at all, since another writer may have the files.
+    ///
+    /// The loss of `lock` alone is not such a change: the watermark still keeps other writers out.
+    /// The store may then make its last checkpoint, which shows observers the last returned root.
+    grave: OnceLock<String>,
+}
 
 pub(super) struct OsWatch {
     claim: Arc<Claim>,
@@ -42,11 +49,16 @@ struct Queue {
 
 impl Disturbance {
     pub fn check(&self) -> io::Result<()> {
-        self.0.get().map_or(Ok(()), |what| Err(refusal(what.clone())))
+        self.grave.get().map_or(Ok(()), |what| Err(refusal(what.clone())))
     }
 
     fn note(&self, what: String) {
-        self.0.get_or_init(|| what);
+        self.first.get_or_init(|| what.clone());
+        self.grave.get_or_init(|| what);
+    }
+
+    fn note_lost_lock(&self, what: String) {
+        self.first.get_or_init(|| what);
     }
 }
 
@@ -103,9 +115,13 @@ impl OsWatch {
             } else if let Some(path) = queue.path_of(report.wd(), report.file_name())
                 && !own_changes.contains(&path)
             {
-                let path = path.display();
-                self.disturbance
-                    .note(format!("{path} was removed, moved or replaced while in use"));
+                let what =
+                    format!("{} was removed, moved or replaced while in use", path.display());
+                if path == Name::Lock.path() && report.events().contains(ReadFlags::DELETE) {
+                    self.disturbance.note_lost_lock(what);
+                } else {
+                    self.disturbance.note(what);
+                }
             }
         }
     }
@@ -114,10 +130,15 @@ impl OsWatch {
 impl Watch for OsWatch {
     fn look(&self) -> Option<&str> {
         if let Err(lost) = self.claim.check() {
-            self.disturbance.note(lost.to_string());
+            // With no queue, nothing shows that the other files are still in place.
+            if self.queue.is_ok() && self.claim.is_in_place() {
+                self.disturbance.note_lost_lock(lost.to_string());
+            } else {
+                self.disturbance.note(lost.to_string());
+            }
         }
         self.read_queue(&self.own_changes.lock());
-        self.disturbance.0.get().map(String::as_str)
+        self.disturbance.first.get().map(String::as_str)
     }
 }
 

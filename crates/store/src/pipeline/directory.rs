@@ -21,7 +21,7 @@ impl Core {
 
 impl Store {
     /// Fails if the directory, or a file that the store needs, was removed, moved or replaced since
-    /// the store was opened. Such a store writes nothing more: close it, and open it again.
+    /// the store was opened. Such a store saves nothing more: close it, and open it again.
     pub fn check_directory(&self) -> Result<()> {
         self.core.files.check_undisturbed()
     }
