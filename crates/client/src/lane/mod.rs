@@ -4,6 +4,7 @@
 //! stream fails, or a silent node has been succeeded, it sends every unanswered request again, in
 //! order, on a new stream.
 
+mod call;
 mod inbox;
 mod watch;
 
@@ -12,13 +13,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture};
-use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Response, Status, Streaming};
 
+use self::call::Call;
 use self::inbox::Inbox;
 use self::watch::{Alarm, Watch};
 use crate::route::{Backoff, Node, Route};
@@ -219,9 +221,7 @@ impl<T: Traffic> Pump<T> {
     async fn stream(&mut self, route: &Route, node: &Node, pause: &mut Backoff) -> Left {
         self.window.rewind();
         self.traffic.restart();
-        let (sender, batches) = mpsc::channel(2);
-        let call = T::open(node, ReceiverStream::new(batches));
-        let mut answers = pin!(call.map_ok(Response::into_inner).try_flatten_stream());
+        let (sender, mut call) = Call::<T>::open(route, node);
         // After a fault nothing more is sent. The node answers what it took, and ends the stream.
         let mut sender = Ok(sender);
         let mut gathering = pin!(Fuse::terminated());
@@ -232,7 +232,7 @@ impl<T: Traffic> Pump<T> {
             let wanted = if gathering.is_terminated() { 1 } else { 1 + share };
             let sending = sender.as_ref().ok().filter(|_| self.may_send()).cloned();
             tokio::select! {
-                answer = answers.next() => {
+                answer = call.next() => {
                     let Some(Ok(answer)) = answer else {
                         let status = answer.and_then(Result::err);
                         return Left::Failed(sender.err().unwrap_or_else(|| self.ended(status)));

@@ -7,15 +7,15 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use shardroot_client::{Client, Commit, Config, Read};
-use shardroot_server::{Node, Replica, Standing};
-use shardroot_store::Store;
+use shardroot_server::{Listener, Node, Replica, Standing};
+use shardroot_store::{Options, Store};
 use shardroot_wire::pb::{self, Role, store_client::StoreClient};
 use shardroot_wire::trailers;
 use tempfile::TempDir;
 
 use crate::proxy::{Flow, Proxy};
 use crate::support::{
-    assert_numbered, assert_says, eventually, loopback, numbered, open_store, request, serve,
+    assert_numbered, assert_says, eventually, loopback, numbered, open_store, request,
 };
 
 #[derive(Clone)]
@@ -61,6 +61,10 @@ struct Trio {
 impl Trio {
     /// Node 0 leads.
     async fn start(partition: u32, map: &Arc<Mutex<pb::PartitionMap>>) -> Self {
+        Self::with_memory(partition, map, Options::default().memory).await
+    }
+
+    async fn with_memory(partition: u32, map: &Arc<Mutex<pb::PartitionMap>>, memory: u64) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let store = open_store(&dir);
         let proxies = [Proxy::start().await, Proxy::start().await, Proxy::start().await];
@@ -77,7 +81,8 @@ impl Trio {
             let (standing, map) = (Arc::new(Mutex::new(standing)), map.clone());
             let (barriers, behind, asked) = Default::default();
             let puppet = Puppet { store: store.clone(), standing, map, barriers, behind, asked };
-            let node = serve(loopback(), puppet.clone()).await;
+            let listener = Listener::bind(loopback()).await.unwrap();
+            let node = listener.memory(memory).serve(Arc::new(puppet.clone()));
             proxy.point_at(Some(node.addr()));
             members.push((puppet, proxy, node));
         }
@@ -245,6 +250,35 @@ async fn a_read_does_not_wait_for_a_follower_that_is_up_but_behind() {
     .await;
     let gets = (0..1000).map(|_| client.get(1, "k"));
     assert!(try_join_all(gets).await.unwrap().iter().all(Option::is_some));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_that_leave_a_backlog_at_the_leader_do_not_block_its_commits() {
+    // With so little memory, two streams fill a connection's window.
+    let trio = Trio::with_memory(0, &Arc::default(), 16 << 20).await;
+    let (leader, key) = (&trio.members[0].0, "k".repeat(1000));
+    let put = |shard| Commit::new().put(shard, key.clone(), vec![0; 16 << 10]);
+    let client = trio.client(0, Config { follower_reads: true, ..Config::default() });
+    try_join_all([0, 1].map(|shard| client.commit(put(shard)))).await.unwrap();
+
+    // The leader stands in for both followers, and falls behind.
+    for follower in [1, 2] {
+        trio.members[follower].0.standing.lock().role = Role::Recovering;
+    }
+    let behind = leader.behind.write().await;
+    leader.barriers.store(0, SeqCst);
+    let get = |shard| client.read(vec![Read::Get { shard, key: key.clone().into() }]);
+    let reads = Vec::from_iter((0..8000).map(|number| get(number % 2)));
+    eventually("two streams wait", async || leader.barriers.load(SeqCst) >= 2).await;
+    trio.elect(0, 1, &[1, 2]);
+    for read in reads {
+        read.await.unwrap();
+    }
+
+    drop(behind);
+    for _ in 0..100 {
+        client.commit(put(2)).await.unwrap();
+    }
 }
 
 #[tokio::test]
