@@ -145,3 +145,27 @@ A run of 80 s on 9 machines at 36bcc0b, with an emptied disk among its faults, a
   spends only three quarters of a budget above 256 MiB. Side by side on 1 GiB, with the customer load overrunning
   both for 270 s, that took the peak from 1,548 to 1,324 MiB. The limit is 1,152, so it is still missed there.
 - **`cluster status` took 2.9 s for 999 nodes**, and with TLS it was wrong. See [its own entry](cluster-status.md).
+
+## Connections that stayed blocked after a rebuild
+
+Under the customer load with follower reads, one partition fell 13 s behind while a copy was rebuilt. Its generator
+then got almost nothing through for the last 45 s, although the partition was healthy and other clients went on
+committing, at about 20 a second.
+
+- **What the records said.** We guessed at a client that resends for ever, and that was wrong: it never resends to a
+  leader that is only slow. For 16 s each commit that timed out was matched by one that was saved, and 30 s later as many
+  timed out again. So two of the four connections seem to have been dead and two well, and the dead ones' requests filled
+  the generator's limit on requests in flight. `Locate` got no answer from a node that was serving others.
+- **The cause.** A lane for reads uses another replica while its own is away, and leaves it every 5 s to look again. It
+  left by dropping the answers. hyper does not reset a call whose request body is waiting for flow control, and h2 discards
+  a dropped call's answers without giving back the stream's window. So the node stopped answering, then stopped reading, and
+  the unread requests kept up to half of the connection's window for good. Two or more such calls block the connection, commits
+  included. Pings need no window, so nothing closed it.
+- **The fix.** A stream that is left is read to its end (`lane/call.rs`). The node then answers reads that no one wants: at
+  most a stream's window, 2 MiB, and a few batches each time. A reset would be cheaper, but hyper offers none at that point.
+  Closing the connection would disturb its commits.
+- **The test.** `reads_that_leave_a_backlog_at_the_leader_do_not_block_its_commits` scripts it. Before the fix it failed
+  with the run's own message, "gave no answer in 30s (last: …: no answer in 2s)".
+- **Not shown.** The nodes' logs were gone, so that this bug caused that run's stall is an inference. Three runs of the
+  overloaded customer load on one machine, with a follower dead, did not stall even without the fix. 0.1.0's client leaves
+  streams in the same way, but we did not run it.
