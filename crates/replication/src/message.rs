@@ -90,6 +90,9 @@ pub(crate) struct Report {
     pub last: Position,
     /// It holds nothing of the partition.
     pub blank: bool,
+    /// The last entry that it knows to be committed, and the store and epoch in which it was.
+    pub committed: Position,
+    pub store: Info,
 }
 
 /// A leader's heartbeat.

@@ -48,6 +48,10 @@ impl Peers {
         self.0.get_mut(&id)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Peer> {
+        self.0.values()
+    }
+
     /// Makes `member` known, if it is not.
     pub fn add(&mut self, member: &Member, random: &dyn Fn() -> u64) -> &mut Peer {
         self.0.entry(member.id).or_insert_with(|| Peer {

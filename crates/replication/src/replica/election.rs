@@ -13,10 +13,11 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::Replica;
 use super::leader::Leader;
-use crate::NodeId;
 use crate::log::Position;
 use crate::membership::Membership;
-use crate::message::{Envelope, Round};
+use crate::message::{Envelope, Report, Round};
+use crate::peers::Peer;
+use crate::{Member, NodeId};
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -213,7 +214,22 @@ impl Replica {
     fn has_won(&self) -> bool {
         let trusted = |id| self.grant_of(id).is_some_and(|grant| grant.trusted);
         (self.election.charter.is_none() && self.membership.is_quorum(trusted))
-            || self.is_unanimous()
+            || (self.is_unanimous() && self.holder_of_lost_commits().is_none())
+    }
+
+    /// A peer, voter or not, that has committed past the end of this log.
+    ///
+    /// While at most one disk is lost, whoever has every vote has every commit, so this bars
+    /// nobody. With two, this log may be too old to know who votes. A forced recovery is meant to
+    /// drop commits, so neither its bid nor a later epoch heeds them.
+    pub(super) fn holder_of_lost_commits(&self) -> Option<&Member> {
+        let ours = (self.store.info().id, self.log_epoch());
+        let is_ahead = |peer: &&Peer| {
+            let Report { store, committed, .. } = peer.report;
+            (store.id, store.epoch) == ours && committed > self.last()
+        };
+        let holder = self.peers.iter().find(is_ahead).filter(|_| self.election.charter.is_none());
+        holder.map(|peer| &peer.member)
     }
 
     /// Whether every voter has granted this round, and not too many of their disks are empty.

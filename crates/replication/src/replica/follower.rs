@@ -66,8 +66,7 @@ impl Replica {
     }
 
     pub(super) fn send_echo(&mut self, to: NodeId, round: u64) {
-        let (index, term) = self.raft.raft_log.commit_info();
-        let (committed, last) = (Position { term, index }, self.last());
+        let (committed, last) = (self.committed(), self.last());
         let due = self.trusted && self.now >= self.follower.asked + self.heartbeat() / 2;
         let ask = due.then(|| {
             self.follower.asked = self.now;

@@ -132,7 +132,12 @@ impl Replica {
             challenge: peer.challenge,
             response,
             wants_reply,
-            report: Report { last: self.last(), blank: self.is_blank() },
+            report: Report {
+                last: self.last(),
+                blank: self.is_blank(),
+                committed: self.committed(),
+                store: self.store.info(),
+            },
             removed: committed && self.membership.removed.contains(&to),
         };
         self.send(to, Body::Hello(hello));

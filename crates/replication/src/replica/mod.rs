@@ -274,6 +274,11 @@ impl Replica {
         Position { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
     }
 
+    fn committed(&self) -> Position {
+        let (index, term) = self.raft.raft_log.commit_info();
+        Position { term, index }
+    }
+
     /// The entry at `index`, if the log knows its term.
     fn position(&self, index: u64) -> Option<Position> {
         let term = raft::Storage::term(self.raft.store(), index).ok()?;

@@ -174,6 +174,13 @@ impl Replica {
                  their directories back; if they are gone for good, {force}",
                 blank.join(" and ")
             )
+        } else if let Some(holder) =
+            self.holder_of_lost_commits().filter(|holder| !self.membership.votes(holder.id))
+        {
+            format!(
+                "{holder} holds saved commits that this voter has lost. If no leader comes, \
+                 `cluster force-recover` goes on from the most complete log that it can reach"
+            )
         } else {
             "electing a leader".into()
         }

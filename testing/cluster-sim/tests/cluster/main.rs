@@ -5,6 +5,7 @@ mod clocks;
 mod epochs;
 mod growth;
 mod healing;
+mod losses;
 mod operations;
 mod pace;
 mod races;
