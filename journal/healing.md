@@ -70,11 +70,26 @@ small. Disks that stay tight are in the scripted stories.
 
 ## A second disk, lost during a repair
 
-One storm lost three saved commits (seed 39016, before the storms counted a repair as the one lost disk). A learner had just been promoted
+One storm lost three saved commits (seed 39016). A learner had just been promoted
 when the other follower was repaired. Its image was from before the promotion, so installing it dropped a change of members that the node had
 acknowledged. Before it caught up, all lost power and the leader lost its disk. The repaired node took itself and the empty one for all the
 voters, and was elected. The third node was up and held the commits, but as a learner it was not asked. It kept them, and said so.
 
 That is one disk rolled back and one lost, which the first release excluded too. But the rollback was our own, and the loss could have been
-noticed: the leader found that the third node had diverged before it served. Two cures are open, and neither was built or modelled. A repair could
-keep the end of its log, or an election by every voter could also hear the learners that answer.
+noticed: the leader found that the third node had diverged before it served. Our first answer was to keep the storms from taking a disk during a
+repair. That only hid the case, and was undone.
+
+| Cure | Judgement |
+|---|---|
+| A repaired node counts as an empty disk until it has caught up | Needs a durable mark, and stops a partition whose third node holds everything. Not built |
+| A repair refuses an image that ends before its own log | An image is of the last *returned* root, which on an idle partition may stay behind the log for ever. So one bad disk might never heal. Not built |
+| An election by every voter also needs the learners' votes | A learner that is gone would stop it, which is what demotion is there to prevent. One with unsaved entries would refuse. Not built |
+| A hello says how far its sender has *committed*, and an election by every voter is not won by a log that ends before that | Chosen |
+
+With one bad disk the winner holds every committed entry, so the rule never applies and costs no wait. It only refuses, so what the model
+shows of safety stands, though the model does not have it. In seed 39016 nothing is now lost. The stories in `losses.rs` script the case with an old disk in place of
+the image: the third node is elected, since its own log has its promotion.
+
+**What is left.** The loss goes unnoticed if the third node is not heard before the election, or does not know that its entries were committed, or
+if only the leader and the repaired node held them. So a repair still counts as the one lost disk, and a storm that takes a second in that time
+could still find one of these.
