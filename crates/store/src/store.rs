@@ -60,7 +60,13 @@ impl Store {
         events: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Store, ReplicaLog)> {
         let core = open::open(env, options, Some(Box::new(events)))?;
-        Ok((Self::owning(core.clone()), ReplicaLog(core)))
+        let log = ReplicaLog(core.clone());
+        // A replica starts from its unsaved entries. Finding them by index passes over records that
+        // recovery did not read, and damage there must fail the open like any other.
+        let bounds = log.bounds();
+        let unsaved = log.entries(bounds.saved_index + 1..bounds.last_index + 1, usize::MAX);
+        unsaved.inspect_err(|_| core.abandon())?;
+        Ok((Self::owning(core), log))
     }
 
     fn owning(core: Arc<Core>) -> Store {

@@ -116,6 +116,31 @@ fn a_damaged_commit_log_heals_after_a_power_loss_of_all() {
 }
 
 #[test]
+fn damage_before_the_checkpoint_that_hides_the_unsaved_records_heals() {
+    let mut cluster = Cluster::created(23);
+    let leader = cluster.await_health();
+    let (nodes, victim) = ([0, 1, 2], (leader + 1) % 3);
+    let commit = |cluster: &mut Cluster| {
+        cluster.nodes[leader].store().unwrap().submit(Commit::new().put(0, "key", "value"), drop);
+        cluster.run_for(ms(100));
+    };
+    commit(&mut cluster);
+    cluster.nodes[victim].store().unwrap().checkpoint().unwrap();
+    commit(&mut cluster);
+    nodes.into_iter().for_each(|node| cluster.power_loss(node, Survival::Everything));
+    // Recovery starts after this header, and a search by index starts at it.
+    let disk = cluster.nodes[victim].machine.disk();
+    let segments = disk.names().into_iter().filter(|name| name.segment_number() > 0);
+    segments.for_each(|segment| disk.flip_bit(segment.path(), 20, 0));
+    cluster.damage_file(victim, Name::Replica);
+    nodes.into_iter().for_each(|node| cluster.start(node));
+    let why = cluster.nodes[victim].waiting();
+    assert!(why.contains("cannot be found"), "{why}");
+    cluster.await_health();
+    assert_eq!(cluster.nodes[victim].store().unwrap().head().seq, 2);
+}
+
+#[test]
 fn two_damaged_copies_are_two_lost_disks_and_are_left_as_they_are() {
     let (mut cluster, nodes @ [whole, damaged @ ..]) = loaded(22);
     nodes.into_iter().for_each(|node| cluster.stop(node));
