@@ -158,7 +158,10 @@ impl Cluster {
         let leader = self.nodes[node].announced.as_ref().and_then(|status| status.leader.as_ref());
         let (fence, leader) = (store.fence(), leader.map(|leader| leader.id as usize - 1));
         let leader = leader.or(self.nodes[node].lone.as_ref().map(|_| node));
-        let saved = store.head().seq;
+        // The answer may be a lone store's, and `store` the replica that it has since become. Until
+        // that leads, its head may be short of what the lone store returned.
+        let returned = if self.nodes[node].is_sole { self.history.floor() } else { 0 };
+        let saved = store.head().seq.max(returned);
         self.agenda.after(delay, move |cluster| match outcome {
             _ if !cluster.is_current(at, attempt) => {}
             Err(CommitError::Unknown(cause, message)) => {
