@@ -44,7 +44,7 @@ impl Store {
 
     /// Leaves a [marked](Self::mark_replicated) store as [`open_replica`](Self::open_replica)
     /// would. The commits that were ordered are saved first, and the rest are turned away.
-    /// After an error the store takes no commits, and must be closed.
+    /// After an error the store must be closed.
     pub fn become_replica(
         &self,
         events: impl Fn(Event) + Send + Sync + 'static,
@@ -63,6 +63,9 @@ impl Core {
     fn follow_once_saved(self: Arc<Self>, events: Events, done: oneshot::Sender<Result<()>>) {
         let mut state = self.pipeline.state.lock();
         if state.is_stuck() || self.is_closing() {
+            // A close waits for the queued commits to be answered.
+            state.is_winding_down = false;
+            self.wake(state);
             let failed = Error::Unavailable("a write failed as the store became a replica".into());
             return drop(done.send(Err(failed)));
         } else if !state.owes_no_answer() || state.saved_index < state.ordered_index {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shardroot_cluster_sim::{Cluster, ms};
-use shardroot_replication::Request;
-use shardroot_sim::Survival;
+use shardroot_replication::{Replica, Request};
+use shardroot_sim::{CallKind, Fault, Survival};
 use shardroot_store::Commit;
 
 use crate::await_commit;
@@ -141,4 +141,24 @@ fn a_sole_voter_leads_again_wherever_a_power_cut_strikes_its_election() {
         cluster.start(0);
     }
     await_commit(&mut cluster);
+}
+
+#[test]
+fn a_store_that_fails_as_it_becomes_a_replica_still_closes() {
+    let mut cluster = Cluster::new(0);
+    cluster.create_alone();
+    let (node, members) = (&cluster.nodes[0], cluster.members());
+    let store = node.store().unwrap().clone();
+    Replica::enrol(&store, members[0].clone(), &members[1..]).unwrap();
+    node.process
+        .set_hook(|call| if call.kind == CallKind::Sync { Fault::Fail } else { Fault::None });
+    store.commit(Commit::new().put(0, "fails", "")).unwrap_err();
+    assert!(store.become_replica(drop).is_err());
+    // A store whose failure is behind it queues commits again.
+    node.process.clear_hook();
+    cluster.run_for(ms(3000));
+    let (answer, answered) = std::sync::mpsc::channel();
+    store.submit(Commit::new().put(0, "waits", ""), move |it| answer.send(it).unwrap());
+    drop(store.close());
+    assert!(answered.try_recv().is_ok(), "the queued commit has no answer");
 }
