@@ -261,11 +261,19 @@ impl Volume {
         let dir = self.find(path)?;
         let touches =
             |step: &Move| step.from == Some(dir) || step.to.as_ref().is_some_and(|to| to.0 == dir);
-        // A file's moves become durable in order, also when it came from another directory.
-        let mut moved = BTreeSet::new();
-        let mut due: Vec<bool> = (self.unsynced.iter().rev())
-            .map(|step| (touches(step) && moved.insert(step.node)) || moved.contains(&step.node))
-            .collect();
+        // A file's moves become durable in order, also when it came from another directory. So do
+        // the moves to one name, or a file that was replaced could later take the name back.
+        let (mut moved, mut taken) = (BTreeSet::new(), BTreeSet::new());
+        let is_due = |step: &Move| {
+            let is_replaced = step.to.as_ref().is_some_and(|to| taken.contains(to));
+            let is_due = touches(step) || moved.contains(&step.node) || is_replaced;
+            if is_due {
+                moved.insert(step.node);
+                taken.extend(step.to.clone());
+            }
+            is_due
+        };
+        let mut due: Vec<bool> = self.unsynced.iter().rev().map(is_due).collect();
         let steps: Vec<Move> = self.unsynced.extract_if(.., |_| due.pop() == Some(true)).collect();
         moved.extend(steps.into_iter().filter_map(|step| self.make_durable(step)));
         self.unsynced.iter().for_each(|step| _ = moved.remove(&step.node));

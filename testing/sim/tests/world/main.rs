@@ -101,6 +101,22 @@ fn a_rename_is_atomic_but_not_durable_until_its_directory_is_synced() {
 }
 
 #[test]
+fn a_replaced_file_does_not_take_its_name_back_when_its_directory_is_synced() {
+    let machine = World::new(1).machine();
+    let disk = machine.process().env().disk;
+    let [dir, name, draft] = ["d", "d/name", "draft"].map(Path::new);
+    disk.create_dir(dir).unwrap();
+    disk.open(name, Mode::Create).unwrap();
+    let file = disk.open(draft, Mode::Create).unwrap();
+    file.write_at(b"new", 0).unwrap();
+    file.sync().unwrap();
+    disk.rename(draft, name).unwrap();
+    [Path::new(""), dir].into_iter().for_each(|dir| disk.sync_dir(dir).unwrap());
+    machine.disk().power_loss(Survival::Nothing);
+    assert_eq!(machine.disk().read(name).unwrap(), b"new");
+}
+
+#[test]
 fn a_second_sync_succeeds_over_the_hole_that_the_first_left() {
     let world = World::new(1);
     let machine = world.machine();
