@@ -2,7 +2,7 @@
 
 All figures are the standard load through the library, with 1 ms added to each fsync, in single runs of 4 to 20 s.
 Stage times come from a throwaway build that timed each stage of the pipeline. Current figures are in
-[docs/performance.md](../docs/performance.md).
+[the figures of 0.1.0](figures-0.1.0.md).
 
 ## Following the bottleneck
 

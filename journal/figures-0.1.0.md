@@ -231,3 +231,161 @@ and images; only the simulation covers those.
 
 100,000 storms pass, in about six minutes on 8 threads. They hold 16 million saved commits, 10 million linearizable reads, 45
 million observer polls, 315,000 elections, 22,000 installed images, and about 41,000 attempts at each kind of fault.
+
+## The library, the network and other stores
+
+The number that matters is saved commits a second, per partition, while the slowest 1% wait at most 10 ms. In runs of
+60 s, Shardroot as a library holds 350,000, and 400,000 in one round of three. A tuned RocksDB holds 250,000. That is 1.4 times
+its rate, and **short of the target of twice it.** At RocksDB's 250,000, Shardroot's p99 is under half of its.
+
+![The slowest 1% of waits against load. Waits above a second are drawn at the top edge](latency.svg)
+
+### Method
+
+- **Machines.** One 32-core AMD EPYC virtual machine with 125 GiB and one ext4 disk with no journal, unless a table says otherwise.
+  Builds and tests ran on a third of its cores at times. 1 ms is added to every fsync. The generator and all nodes share the machine, over
+  loopback. Such machines differ: on one with a slower disk, 400,000 commits/s could not be held for more than 30 s.
+- **Load.** Each commit puts 2 to 5 keys in distinct shards out of 4,096, drawn Zipf(0.99): one value of 250 bytes
+  and the rest of 40. Commits are due at Poisson times, and a wait counts from then. A peak is closed loop, with
+  8,192 in flight. Answers are checked, and none was wrong.
+- **Settings.** Shardroot's defaults, at commit `4b738bc`, or `3ee22a0` at 200,000, 250,000 and 400,000 commits/s in the library.
+  [peers/README.md](../peers/README.md) has the peers'.
+- **Runs** start on a new store. One of 60 s has checkpoints, flushes and the first merges, but not the steady state of
+  compaction, which flatters every system. Ranges are over alternating rounds, and a lone figure is one run.
+
+### Targets
+
+| Measure | Target | Result | | What limits it |
+|---|---|---|---|---|
+| Library: highest rate with p99 ≤ 10 ms | 2× RocksDB | 1.4× | Missed | The disk's slow spells, at 700 MB/s. A commit's bytes go to its record, its shards' logs and then tables |
+| Library: peak | Ahead of RocksDB | 1.07–1.17× | Met | The disk, at 1.4 GB/s |
+| Library: CPU at 25,000/s | Half of RocksDB's | Level | Missed | An append to each dirty shard is a quarter of it, and hashing a tenth |
+| Three copies: highest rate with p99 ≤ 10 ms | 2× Valkey's peak, so 298,000/s | 150,000/s. The peak is 2.4–2.7× Valkey's | Missed | The three copies share one disk |
+| Cached reads | Level with RocksDB | Gets 1.04–1.07×, scans 1.4–1.6× | Met | |
+| Cold reads | Level with RocksDB | Gets 0.88–0.90×, scans 1.5–1.8× | Gets missed | Not found. Smaller blocks did not help |
+| 65,536 written shards against 64 | 0.9× | About 0.2× at the peak | Missed | A batch's commits share no appends, and files outnumber descriptors |
+| Customer load on 4 cores at 16,000 IOPS | Holds for 30 minutes | The rate holds, at a p99 of 21 to 23 ms, where about 13 is allowed | Missed | Cold reads and a leader that is two thirds busy |
+
+### The library beside RocksDB 11.8
+
+```sh
+peers/run --systems shardroot,rocksdb --parts ladder --rates 200000,250000,300000,350000,400000
+peers/run --systems shardroot,rocksdb --parts ladder,peak --rates 25000 --duration 30s
+```
+
+Three rounds each. Waits are in ms, and CPU includes the generator's.
+
+| Commits/s | Run | System | p50 | p99, by round | p99.9 | CPU µs a commit | Disk bytes a commit |
+|---|---|---|---|---|---|---|---|
+| 25,000 | 30 s | Shardroot | 2.5–2.6 | 3.5, 3.7, 3.7 | 4 | 22–25 | 1,890 |
+| | | RocksDB | 2.2–2.3 | 5.6, 6.0, 5.6 | 8–9 | 22–25 | 970–990 |
+| 200,000 | 60 s | Shardroot | 2.4–2.5 | 3.5, 3.6, 3.5 | 6–8 | 20–21 | 1,790 |
+| | | RocksDB | 2.7–2.9 | 8.4, 8.4, 7.5 | 14–17 | 18–19 | 1,530 |
+| 250,000 | 60 s | Shardroot | 2.5 | 3.8, 3.8, 4.3 | 7–10 | 20 | 1,840 |
+| | | RocksDB | 3.0–3.3 | 8.4, 9.6, 8.9 | 16–17 | 17–20 | 1,570 |
+| 300,000 | 60 s | Shardroot | 2.4–2.5 | 4.3, 6.3, 4.6 | 9–12 | 19–20 | 1,890 |
+| | | RocksDB | 3.2–3.5 | Falls seconds behind | | 19–20 | 1,630 |
+| 350,000 | 60 s | Shardroot | 2.5–2.6 | 6.8, 6.3, 6.1 | 12 | 20 | 1,940 |
+| 400,000 | 60 s | Shardroot | 2.7–3.2 | 12.0, 20.5, 7.3 | 13–35 | 20–24 | 1,940 |
+| Peak: 764,000–799,000 | 30 s | Shardroot | 7–8 | 48, 21, 36 | 30–107 | 17–19 | 1,880 |
+| Peak: 656,000–748,000 | | RocksDB | 8–10 | 48, 45, 48 | 76–88 | 19–20 | 2,190–2,280 |
+
+RocksDB's settings were tuned at 150,000 commits/s, and others might keep it from falling behind at 300,000. In a run of 50 s that ended
+before it did, its p99 there was 13.5 ms.
+
+An added sleep makes overlapping syncs look free. So these are three rounds of 60 s on 8-core machines whose disks are capped at 16,000 IOPS:
+
+| Commits/s | Shardroot's p99, ms | RocksDB's |
+|---|---|---|
+| 100,000 | 4.3, 4.3, 5.1 | 9.7, 8.8, 9.2 |
+| 150,000, on a quicker machine | 3.8, 3.8, 4.1 | 6.3, 6.1, 7.8 |
+
+From 200,000 commits/s up, Shardroot's process took 880 to 1,070 MiB, and RocksDB's 600 to 1,250. RocksDB does less for each
+commit: it keeps no log or root for each shard, and its readers can see data that is not yet durable.
+[The journal](commit-speed.md) measures what the shard logs cost.
+
+**Reads** of a million compacted commits, on eight threads, at commit `20b6d83`. Three rounds.
+
+```sh
+peers/run --systems shardroot,rocksdb --parts reads --read-commits 1000000
+```
+
+| Thousands of reads a second | Shardroot | RocksDB |
+|---|---|---|
+| Get, cached | 2,909–2,985 | 2,708–2,864 |
+| Get, cold | 71–75 | 80–85 |
+| Latest 50, cached | 595–640 | 405–429 |
+| Latest 50, cold | 29–31 | 17–20 |
+
+### Through the network
+
+```sh
+peers/run --systems shardroot-cluster --parts ladder --rates 25000,100000,150000,200000 --duration 30s --rounds 2
+```
+
+| Commits/s on three copies | p50 | p99, by round | p99.9 | Nodes' CPU µs a commit | Nodes' memory, MiB |
+|---|---|---|---|---|---|
+| 25,000 | 3.5 | 4.8, 4.9 | 6–8 | 92–94 | 1,370 |
+| 100,000 | 3.2 | 5.0, 4.9 | 9–11 | 66–68 | 2,400 |
+| 150,000 | 3.6–3.7 | 6.2, 5.4 | 9–12 | 66–69 | 2,460 |
+| 200,000 | 3.9–4.0 | 11.8, 27.6 | 20–48 | 64–65 | 2,630 |
+
+The first two peaks below are three alternating rounds of 15 s. The other figures are single runs of 8 s. The
+baseline is the library at commit `af65eb8`, which synced every dirty shard before each record.
+
+```sh
+peers/run --systems shardroot-cluster,valkey,etcd,baseline --baseline OLD/shardroot \
+  --parts ladder,peak --rates 5000,25000 --duration 15s
+```
+
+| System | p99 at 5,000/s | p99 at 25,000/s | Peak commits/s | Servers' CPU µs a commit at the peak |
+|---|---|---|---|---|
+| Shardroot, three copies | | above | 353,000–400,000 | 41–43 |
+| Valkey, three nodes | 9.3 ms | 12 ms | 148,000–152,000 | 12–13 |
+| etcd, three members | 16 ms | 70 ms | 30,600 | 182 |
+| The baseline, no network | 17 ms | cannot hold it | 14,400 | 515 |
+
+[The network path](#the-network-path) has one node, unary calls, 10,000 connections and overload. [The first section](#three-copies-under-faults) has
+waits during faults, and [scale.md](../docs/scale.md) has separate machines.
+
+### The customer load
+
+Two runs of 30 minutes at commit `4b738bc`, each on three 4-core machines with disks capped at 16,000 IOPS and the kernel's default
+settings. Each node, its observer and their page cache had 4 GiB. Backups ran back to back from one replica to S3, and the load came from another machine.
+
+```sh
+shardroot serve --cluster c --memory 1GiB --history 512MiB --pin-cap 3GiB --fsync-delay 1ms ...
+shardroot bench --addr A,B,C --workload customer --follower-reads --warmup 5s --duration 1800s
+```
+
+| Round trip, ms | Commits/s, reads/s | Commit p50, p99, p99.9 | Read p50, p99 | The p99s allowed | Backups |
+|---|---|---|---|---|---|
+| 1.7 | 24,999, 124,996 | 8.1, 23, 328 | 6.8, 18.4 | 13.4 and 18.4 | 150 |
+| 0.9 | 24,998, 124,994 | 7.3, 21, 237 | 6.0, 30 | 11.7 and 16.7 | 105 |
+
+Waits are in ms. There was no error or change of leader, the tables grew to 13.1 GiB, and a node took at most 1,133 MiB. The median second's
+commit p99 rose by about 2 ms once reads went to the disk. A few stalls lasted 0.3 to 1.2 s.
+[Storage](#commits-and-reads-together) has a lone store at the customer's ratio of data to memory.
+
+### Other traffic
+
+The library at commit `20b6d83`, at 25,000 commits/s unless a row says otherwise, with a limit of 20,000 open files. Three runs of 6 s, on a slower
+32-core machine whose host was busy during the first and the last.
+
+```sh
+shardroot bench --dir d --create --fsync-delay 1ms --warmup 2s --duration 6s --workload NAME
+```
+
+| Workload | p50 | p99, by run | CPU µs a commit | Memory, MiB |
+|---|---|---|---|---|
+| `even` | 4.2–4.3 | 6.7, 6.8, 6.8 | 56–58 | 150 |
+| `even --shards 64` (peaks 310,000, 418,000 and 94,000/s) | 3.2–3.5 | 4.9, 5.4, 4.8 | 25–28 | 140 |
+| `even --shards 65536` (peaks 65,000, 88,000 and 85,000/s) | 4.6–6.1 | 264, 9.7, 6.7 | 95–158 | 260 |
+| `hot`: nine commits in ten on one shard | 3.7–4.7 | 7.9, 6.0, 6.2 | 37–57 | 110 |
+| `bursts` of eight times the mean | 4.8–6.2 | 30, 16, 14 | 42–55 | 160 |
+| `queue` | 3.1–4.0 | 6.2, 4.6, 5.2 | 36–49 | 110 |
+| `conditions`: one in ten conflicts | 4.7–5.8 | 9.5, 7.4, 12.2 | 56–81 | 140 |
+| `wide --rate 300`: hundreds of shards a commit | 5.6–6.8 | 16, 14, 901 | 4,500–8,600 | 110 |
+| `big --rate 5000`: one value in a thousand is 8 MiB | 3.4–68 | 67, 43, 610 | 142–252 | 380–450 |
+
+Small commits wait behind an 8 MiB value, since batches are saved in order.

@@ -7,7 +7,7 @@ cores could not carry the customer load once its data outgrew memory. With 3 GB 
 CPU a read, and saved about 13,000 commits a second of the 25,000 offered. None of this had been profiled.
 
 Figures are from AMD EPYC virtual machines on shared hosts, with 1 ms added to each fsync. They are single runs
-unless they say otherwise. [The performance page](../docs/performance.md) has the final ones.
+unless they say otherwise. [The performance page](figures-0.1.0.md) has the final ones.
 
 ## Beside RocksDB
 

@@ -118,3 +118,11 @@ rule, a refusal after 2 s. Small ones are always let through, 256 KiB a stream, 
 but not bounded by the share. The last pieces of a stalled feed, in HTTP/2's buffers, are not counted.
 
 The work for each table is still more than linear in a shard's tables. Long keys just no longer make thousands of them.
+
+## The stall that is left
+
+On a quiet machine, at `c9d7407` and `da6caee`, the customer load often had one second with a commit p99 of 100 to 170 ms near its
+475,000th commit: after 19 s at 25,000/s on two cores, and after 9 s at 50,000/s on four. The standard load had none there. In one profile
+of all three copies, the first large flushes ran at about that point, and for 0.4 s of them the read threads' time doubled, in `Log::key`,
+`Order::push` and `Index::find`. Our guess is that a hot shard's reads move to a copy that must first index a log of up to 32 MiB.
+We did not show it. Runs of 15 s at 25,000/s end before this, and so had a read p99 of 5 ms where runs of 60 s have 350.

@@ -2,7 +2,7 @@
 
 Three copies at 25,000 commits/s had a p99 of 8.6 to 16 ms against a target of 10, and a median of 6.1 where the
 library's was 3.3. Nobody knew where the rest went. Current figures are in
-[performance](../docs/performance.md). Those here are single runs of 8 to 30 s, with 1 ms added to each fsync, and
+[performance](figures-0.1.0.md). Those here are single runs of 8 to 30 s, with 1 ms added to each fsync, and
 with the three nodes and the load on one machine and one disk.
 
 ## One commit's life
