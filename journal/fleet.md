@@ -169,3 +169,20 @@ committing, at about 20 a second.
 - **Not shown.** The nodes' logs were gone, so that this bug caused that run's stall is an inference. Three runs of the
   overloaded customer load on one machine, with a follower dead, did not stall even without the fix. 0.1.0's client leaves
   streams in the same way, but we did not run it.
+
+## The fleet of 0.2.0
+
+We meant to run 30, 300 and 900 machines. Of eight requests for machines, four were turned down outright and two were met in part, and the most that
+we held was 78, generators included. So the fault run had 15 nodes, and the others 18 to 39. The figures are in [scale](../docs/scale.md).
+
+- **One machine misled us.** Pinned to one core there, a node had a p99 near 10 ms. On one-core machines of its own it had 100 to 1,000. Their cores
+  are about half as quick, the tunnel takes a sixth, the host up to a fifth more, and each wake-up or disk request leaves the virtual machine. We
+  first measured there half way through the work, and should have started there.
+- **Reads are now the cost.** In a follower under the customer load, the read threads took 111 to 159% of a core, commits 29 to 48%, and the tunnel's
+  processes about 60%. We had spent most of the effort on commits.
+- **The rig passed a run in which a client was stuck** (above). It judges promises, and a request that is never sent breaks none. We found that stall by
+  reading the seconds. The same run after the fix did not stall, though the same partition fell as far behind.
+- **Both earlier fault runs passed too,** on loop devices at 1ec0b2e and on plain disks at da6caee. They saved 119,489 and 112,457 commits a second.
+- **The lost machine only lost power and stayed off.** A destroyed one might not have been given back. A machine that returns empty was covered by the
+  rig's emptied disk alone.
+- **Lone nodes at da6caee,** on 18 machines with two of four cores offline, had a p99 of 26 ms where there was no fault.
