@@ -168,6 +168,28 @@ stories of returned roots, identities, directories and our own work, each for th
   once it did, when the condition had since come true. The cause may now lie anywhere after the first attempt was sent.
 - A short write to a client's pipe cut a line in two.
 
+### The full runs of 0.2.0
+
+Each had 61 scenarios, with seed 1, in tmpfs on a shared 32-core machine. None found a commit lost, torn, doubled or misread. Saved
+commits are those of the scenarios that reached the judge.
+
+| Commit | Seconds | Random faults | Saved commits | Exit | Why |
+|---|---|---|---|---|---|
+| da6caee | 459 | 466 | 1,253,752 | 1 | A replica with a damaged record early in a segment exited at its start, so after a restart of all the partition waited for ever. Fixed in 054ebaf, and `damaged_after_a_checkpoint` now aims at it. The high rates were not reached either, so they now start first |
+| 054ebaf | 409 | 625 | 1,756,872 | 0 | |
+| 4a3edd9 | 406 | 578 | 929,174 | 1 | The two failures below |
+| 4a3edd9, unchanged | 391 | 642 | 1,709,656 | 0 | |
+
+The last run had 2,197,354 requests, 37,385 refusals, 23,842 retries that got their receipt, 5,975 other commits under a used identity,
+272,056 reads, 334,111 observed roots, 210,985 recomputed roots and 2,656,395 lines of feed. Every check was exercised, and all 39
+forgeries and 1,704 lies were caught. That it passed does not explain the run before it:
+
+- **Open: a slow fetch.** In `busy-three` an emptied node fetched 409 MB in about 4,096 files at a steady 28 files, or 2.8 MB, a second. It had
+  310 MB when the check gave up after 110 s, and easing the load had not helped. Elsewhere the whole catch-up took under 20 s. The third
+  audit saw a milder case. One file in 36 ms suggests a wait for a delayed acknowledgement, but that is a guess.
+- In `lone-power` a remount gave back the file system that had been shut down: the kernel's log shows no unmount. The Rust tests that
+  mount file systems ran in that second, so this is most likely the trap with mount namespaces above.
+
 ## Not covered
 
 TLS, S3, the Rust client as a library, Python's reads and feeds, nodes whose clocks differ from each other, a disk that fills
