@@ -32,7 +32,7 @@ being alone, and one slow copy could make that last for hours.
   the entry in which it votes alone, and elects itself. The quick bounds and thousands of storms had missed it. The sole survivor of a
   forced recovery has such an entry too. A sole voter now bids only if it has promised no term later than its log's. Its own promise therefore has to
   wait for its term's first entry, or a power cut would bar it for good. A story fails without either half.
-  With the rule, two campaigns, two restarts and one change pass (4,481,616 states). The search with two changes was stopped unfinished.
+  With the rule, two campaigns, two restarts and one change pass (4,481,616 states). So do two changes (62,742,732 states).
 - **The storms:** enrolment made an empty commit of its own, to bring out a root that a crash had hidden. Observers then showed a
   root that nobody had been given. The command now makes that commit, as a client.
 - One hazard has no cure. A copy of the first node's disk from before a second voter needs nobody's word. The model shows the

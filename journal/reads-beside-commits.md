@@ -112,6 +112,9 @@ about a quarter more memory in each log, and so more flushes. It was not built.
 | A million range deletes, budget 256 MiB | 929 MiB | 254 MiB | Each weighs 1 KiB from the start, so the log is flushed before its index is built |
 | Compacting 80,000 keys of 4 KiB | 38.8 s | 0.8 s | A block is at least 12 times its bound: 76 tables where there were 1,337 |
 
+The range deletes do not always keep to their limit of 384 MiB. Of 21 runs on a busy machine, 20 peaked at 202 to 352 MiB and one at 438.
+The cause was not found.
+
 A shared bound lets those who stall starve those who read. For feeds and dumps that would be a new fault, so their messages go
 to HTTP/2 in pieces, and one that is not read for a second while others wait is dropped. Large read answers keep their older
 rule, a refusal after 2 s. Small ones are always let through, 256 KiB a stream, so that much for each stalled stream is counted
