@@ -10,9 +10,11 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import grpc
 import pytest
 
 import shardroot
@@ -37,6 +39,22 @@ def run(*argv, **options):
     ran = subprocess.run(argv, capture_output=True, text=True, timeout=120, **options)
     assert ran.returncode == 0, ran.stderr
     return ran.stdout
+
+
+def free_addr():
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        return f"127.0.0.1:{free.getsockname()[1]}"
+
+
+def serve_proxy(handler, node, threads):
+    """The body of a fixture that serves `handler`, made from a channel to `node`."""
+    with grpc.insecure_channel(node.addr, [("grpc.enable_http_proxy", 0)]) as channel:
+        proxy = handler(channel)
+        server = grpc.server(ThreadPoolExecutor(threads), [proxy])
+        proxy.addr = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+        server.start()
+        yield proxy
+        server.stop(None).wait()
 
 
 class Processes(ExitStack):
@@ -83,8 +101,7 @@ class Cluster:
 
     def blank(self, dir):
         """Starts a node that belongs to no partition yet."""
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            addr = f"127.0.0.1:{free.getsockname()[1]}"
+        addr = free_addr()
         argv = next(iter(self.nodes.values()))["argv"]
         name = argv[argv.index("--cluster") + 1]
         argv = [SHARDROOT, "serve", "--dir", dir / addr, "--listen", addr, "--cluster", name]

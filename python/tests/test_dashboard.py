@@ -3,21 +3,15 @@
 import json
 import math
 import re
-import socket
 from pathlib import Path
 from urllib.error import HTTPError, URLError
 from urllib.parse import urlencode
 from urllib.request import urlopen
 
 import shardroot
-from conftest import Node, eventually
+from conftest import Node, eventually, free_addr
 
 DASHBOARD = Path(__file__).parents[2] / "deploy/dashboard.json"
-
-
-def free_addr():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        return f"127.0.0.1:{free.getsockname()[1]}"
 
 
 def values(prometheus, query):

@@ -2,12 +2,11 @@
 
 import asyncio
 import signal
-from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
 
-from conftest import Cluster
+from conftest import Cluster, serve_proxy
 from shardroot import AsyncClient, Client, Commit, Conflict, Invalid, Receipt, Unknown
 from shardroot.v1 import commit_pb2
 
@@ -36,13 +35,7 @@ class Proxy(grpc.GenericRpcHandler):
 
 @pytest.fixture
 def proxy(node):
-    with grpc.insecure_channel(node.addr, [("grpc.enable_http_proxy", 0)]) as channel:
-        proxy = Proxy(channel)
-        server = grpc.server(ThreadPoolExecutor(4), [proxy])
-        proxy.addr = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
-        server.start()
-        yield proxy
-        server.stop(None).wait()
+    yield from serve_proxy(Proxy, node, threads=4)
 
 
 def together(addr, commits, **options):

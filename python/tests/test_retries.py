@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 
-from conftest import Cluster, eventually
+from conftest import Cluster, eventually, serve_proxy
 from shardroot import Client, Commit, Error, Identity, Invalid, Unavailable, Unknown
 from shardroot._routing import ROUTE_SECONDS
 from shardroot._transport import Call
@@ -46,13 +46,7 @@ class LossyProxy(grpc.GenericRpcHandler):
 
 @pytest.fixture
 def proxy(node):
-    with grpc.insecure_channel(node.addr, [("grpc.enable_http_proxy", 0)]) as channel:
-        proxy = LossyProxy(channel)
-        server = grpc.server(ThreadPoolExecutor(2), [proxy])
-        proxy.addr = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
-        server.start()
-        yield proxy
-        server.stop(None).wait()
+    yield from serve_proxy(LossyProxy, node, threads=2)
 
 
 def test_a_commit_whose_replies_are_lost_applies_once(proxy, connect):
