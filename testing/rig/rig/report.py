@@ -30,14 +30,9 @@ def _speed(run: Run) -> Record:
     unhit = [load for load in loads if not run.blind(load["partition"])]
     p99s = sorted(percentile(run.by_partition["load", p], 0.99) for p in plan.partitions)
     rate = sum(second["commits"] for second in run.by_kind["second"]) / plan.duration
-    hours = (
-        sum(
-            {
-                it["host"]: it["cores"] for it in run.by_kind["start"] if it["host"] in plan.hosts
-            }.values()
-        )
-        / 3600
-    )
+    # A machine that lost power has started more than once.
+    cores = {it["host"]: it["cores"] for it in run.by_kind["start"] if it["host"] in plan.hosts}
+    hours = sum(cores.values()) / 3600
     worst = max(percentile(run.by_partition["load", p], 0.999) for p in plan.partitions)
     rates = [sum(it["commits"] for it in run.by_partition["second", p]) for p in plan.partitions]
     return {
