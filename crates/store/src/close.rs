@@ -28,10 +28,10 @@ impl Core {
         }
         if !self.closing.swap(true, Ordering::SeqCst) {
             if self.is_replica() {
-                self.follow(Cause::Closed);
+                self.pipeline.follow(Cause::Closed);
             }
             // One more try at voiding, if that is owed.
-            self.tick_pipeline();
+            self.pipeline.tick();
             let core = self.clone();
             self.env.spawn(Pool::Checkpoint, move || core.close_when_quiet());
         }
@@ -79,7 +79,7 @@ impl Core {
         self.maintenance.abandon_compactions();
         self.logs.release_all();
         self.files.forget_all();
-        self.watermark.lock().take();
+        self.pipeline.releaser.close();
         self.writer_lock.lock().take();
         let mut closer = self.closer.lock();
         closer.waiters.drain(..).for_each(|waiter| drop(waiter.send(result.clone())));

@@ -48,6 +48,7 @@ mod pipeline;
 mod prefetch;
 mod read;
 mod reclaim;
+mod release;
 mod replica;
 mod retention;
 pub mod roots;

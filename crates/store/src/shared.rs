@@ -54,7 +54,7 @@ pub(crate) struct Shared {
     /// Only a checkpoint changes it.
     pub published: Mutex<Arc<Published>>,
     /// The end of the commit log. It is locked before the ledger.
-    pub writer: Arc<Mutex<Writer>>,
+    pub writer: Mutex<Writer>,
     pub governor: Governor,
 
     /// A replica's listener. A lone store gets one if it becomes a replica.

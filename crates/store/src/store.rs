@@ -60,7 +60,7 @@ impl Store {
         events: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Store, ReplicaLog)> {
         let core = open::open(env, options, Some(Box::new(events)))?;
-        let log = ReplicaLog(core.clone());
+        let log = ReplicaLog(core.pipeline.clone());
         // A replica starts from its unsaved entries. Finding them by index passes over records that
         // recovery did not read, and damage there must fail the open like any other.
         let bounds = log.bounds();
@@ -124,7 +124,8 @@ impl Store {
         lane: Option<Arc<Lane>>,
         call: impl FnOnce(Outcome) -> bool + Send + 'static,
     ) {
-        self.core.admit(self.core.prepare(commit, lane, Callback::Call(Box::new(call))));
+        let pipeline = &self.core.pipeline;
+        pipeline.admit(pipeline.prepare(commit, lane, Callback::Call(Box::new(call))));
     }
 
     /// A new [`Stream`].
@@ -303,13 +304,13 @@ impl Stream {
         commits: impl IntoIterator<Item = (u64, Commit)>,
         recipient: Arc<dyn Recipient>,
     ) {
-        let (core, commits) = (&self.store.core, commits.into_iter());
+        let (pipeline, commits) = (&self.store.core.pipeline, commits.into_iter());
         let mut prepared = Vec::with_capacity(commits.size_hint().1.unwrap_or(0));
         for (tag, commit) in commits {
             let callback = Callback::Forward(recipient.clone(), tag);
-            prepared.extend(core.prepare(commit, Some(self.lane.clone()), callback));
+            prepared.extend(pipeline.prepare(commit, Some(self.lane.clone()), callback));
         }
-        core.admit(prepared);
+        pipeline.admit(prepared);
     }
 
     /// As [`Store::commit_async`].

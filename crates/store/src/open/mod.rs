@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::catalog::Catalog;
-use crate::core::{Core, Events};
+use crate::core::Core;
 use crate::disk::{Files, Handle};
 use crate::env::{Env, raise_descriptor_limit};
 use crate::format::Dir;
 use crate::layout::Layout;
 use crate::log::SYNC_LANES;
+use crate::shared::Events;
 use crate::space::SpaceGuard;
 use crate::{Error, Options, Result, image};
 

@@ -17,10 +17,12 @@ use crate::governor::Governor;
 use crate::layout::Layout;
 use crate::log::{Allowance, Segments, ShardLogs, Writer};
 use crate::maintenance::Maintenance;
-use crate::pipeline::{Pipeline, Role, State};
+use crate::pipeline::{Background, Pipeline, Role, State};
 use crate::reclaim::{Garbage, Reclaimer, Retained};
+use crate::release::Releaser;
 use crate::replica::Recent;
-use crate::retention::Expirer;
+use crate::retention::{Expirer, Notices};
+use crate::roots::HashTree;
 use crate::shared::{Published, Shared};
 use crate::stats::Counters;
 use crate::tree::Forest;
@@ -31,7 +33,9 @@ impl Opening {
         let Repaired { mut recovery, tail, mut orphans } = repaired;
         let segments = self.segments(&mut orphans)?;
         let first_index = first_index(&segments, &mut layout);
-        let pipeline = self.pipeline(&layout, &tail, &segments)?;
+        let (state, hash_tree) = (self.state(&layout, &tail), hash_tree(&layout, &tail)?);
+        let (salt, last) = (layout.manifest.overview.salt, layout.last());
+        let writer = Writer::new(self.files.clone(), segments.clone(), salt, last);
 
         let Self { env, options, events, descriptors, files, writer_lock, space, started } = self;
         let Layout { manifest, checkpointed, catalog, unreturned, .. } = layout;
@@ -72,7 +76,7 @@ impl Opening {
             returned: AtomicU64::new(ledger.returned()),
             ledger: Mutex::new(ledger),
             published: Mutex::new(Arc::new(published)),
-            writer: pipeline.writer.clone(),
+            writer: Mutex::new(writer),
             governor,
             events: events.map_or_else(OnceLock::new, OnceLock::from),
             counters: Counters::default(),
@@ -85,16 +89,24 @@ impl Opening {
         });
         let reclaimer = Reclaimer::new(shared.clone(), retained, tail.plant_trees(&shared));
         let checkpointer = Checkpointer::new(shared.clone(), reclaimer.clone(), started);
+        let maintenance = Maintenance::new(shared.clone(), checkpointer.clone(), started);
+        let notices = Arc::<Notices>::default();
+        let background = Background {
+            checkpointer: checkpointer.clone(),
+            reclaimer: reclaimer.clone(),
+            maintenance: maintenance.clone(),
+            retention: notices.clone(),
+        };
+        let releaser = Releaser::new(shared.clone(), watermark);
+        let pipeline = Pipeline::new(shared.clone(), releaser, background, state, last, hash_tree);
         let core = Arc::new(Core {
-            maintenance: Maintenance::new(shared.clone(), checkpointer.clone(), started),
             shared,
             recovery,
-            deliveries: Default::default(),
-            expirer: Expirer::new(started),
+            expirer: Expirer::new(pipeline.clone(), notices, started),
             pipeline,
             checkpointer,
             reclaimer,
-            watermark: Mutex::new(Some(watermark)),
+            maintenance,
             writer_lock: Mutex::new(Some(writer_lock)),
             closer: Mutex::default(),
         });
@@ -110,22 +122,22 @@ impl Opening {
         Ok(Arc::new(segments))
     }
 
-    fn pipeline(&self, layout: &Layout, tail: &Tail, segments: &Arc<Segments>) -> Result<Pipeline> {
-        let (manifest, last, hash_tree) =
-            (&layout.manifest, layout.last(), tail.durable.hash_tree());
-        if hash_tree.root() != last.head.root {
-            return Err(Name::Manifest(manifest.generation)
-                .damaged("its shard roots do not give the recorded root"));
-        }
+    fn state(&self, layout: &Layout, tail: &Tail) -> State {
         let records = layout.unreturned.iter().map(|(record, _)| record);
         let recent = Recent::new(&layout.catalog.overview, records);
         let role = if self.events.is_some() { Role::Following } else { Role::Alone };
         let saved_index = tail.saved.position().index;
-        let state = State::new(role, (self.env.random)(), saved_index, tail.flights(), recent);
-        let writer =
-            Writer::new(self.files.clone(), segments.clone(), manifest.overview.salt, last);
-        Ok(Pipeline::new(state, last, hash_tree, writer))
+        State::new(role, (self.env.random)(), saved_index, tail.flights(), recent)
     }
+}
+
+fn hash_tree(layout: &Layout, tail: &Tail) -> Result<HashTree> {
+    let hash_tree = tail.durable.hash_tree();
+    if hash_tree.root() != layout.last().head.root {
+        return Err(Name::Manifest(layout.manifest.generation)
+            .damaged("its shard roots do not give the recorded root"));
+    }
+    Ok(hash_tree)
 }
 
 /// The oldest record that history still has.

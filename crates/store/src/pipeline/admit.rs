@@ -6,10 +6,10 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
+use super::Pipeline;
 use super::encoded::Encoded;
 use super::finish::as_callback;
 use super::resolve::keys_read;
-use crate::core::Core;
 use crate::format::Digest;
 use crate::retention::{Hold, LoadNotice};
 use crate::{Cause, Commit, CommitError, Identity, Outcome, limits};
@@ -196,7 +196,7 @@ impl Queue {
 
 pub(super) const OVERLOADED: &str = "the commit queue is full; slow down and send it again";
 
-impl Core {
+impl Pipeline {
     /// Checks a commit, and does all the work on it that needs no `seq`. An invalid one is answered.
     pub fn prepare(
         &self,
@@ -204,10 +204,10 @@ impl Core {
         lane: Option<Arc<Lane>>,
         callback: Callback,
     ) -> Option<Pending> {
-        let valid = commit.validate(self.info.shards);
+        let valid = commit.validate(self.shared.info.shards);
         let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(&commit));
-        let _rule_change = self.expirer.note_rule_change(&commit);
-        let _load = self.expirer.note_load(&commit);
+        let _rule_change = self.background.retention.note_rule_change(&commit);
+        let _load = self.background.retention.note_load(&commit);
         let reply = Reply { id: commit.id.take(), digest, lane, callback, _rule_change, _load };
         if let Err(error) = valid {
             reply.send(Err(error));
@@ -227,13 +227,13 @@ impl Core {
 
     /// Queues commits that came together, so that they can share a batch.
     pub fn admit(self: &Arc<Self>, commits: impl IntoIterator<Item = Pending>) {
-        let most_weight = (self.options.memory as usize / 8).max(2 * limits::COMMIT_BYTES);
-        let mut state = self.pipeline.state.lock();
+        let most_weight = (self.shared.options.memory as usize / 8).max(2 * limits::COMMIT_BYTES);
+        let mut state = self.state.lock();
         for mut pending in commits {
             let queued = state.queued();
             let is_full = queued >= QUEUE_COMMITS
                 || state.queue.weight + state.parked.weight + pending.weight > most_weight;
-            let refusal = if self.is_closing() {
+            let refusal = if self.shared.is_closing() {
                 Some((Cause::Closed, "the store is closed"))
             } else if is_full && (pending.reply.id.is_none() || queued >= QUEUE_COMMITS / 2 * 3) {
                 Some((Cause::Overloaded, OVERLOADED))
@@ -244,7 +244,7 @@ impl Core {
                 // Answered before the next is queued, since it may break their stream.
                 self.wake(state);
                 pending.reply.turn_away(cause, message);
-                state = self.pipeline.state.lock();
+                state = self.state.lock();
                 continue;
             }
             if is_full {

@@ -3,15 +3,15 @@
 //! A record in a file that has lost its name is synced, and yet no restart will find it. So the
 //! sync stage looks before it counts a record as durable, and the tick looks for an idle store.
 
-use crate::core::Core;
+use super::Pipeline;
 use crate::{Result, Store};
 
-impl Core {
+impl Pipeline {
     /// Fails the pipeline if the directory was disturbed, and says whether it was. The rollback
     /// then fails too, so the batches in flight end unknown, and no later commit runs.
     pub(super) fn fail_if_disturbed(&self) -> bool {
-        let Err(error) = self.files.look_for_disturbance() else { return false };
-        let mut state = self.pipeline.state.lock();
+        let Err(error) = self.shared.files.look_for_disturbance() else { return false };
+        let mut state = self.state.lock();
         if !state.has_log_failed() {
             state.fail(&error, true);
         }

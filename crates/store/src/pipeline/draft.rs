@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::Pipeline;
 use super::encoded::Encoded;
-use crate::core::Core;
 use crate::format::Digest;
 use crate::format::batch::{Batch, ClientCommits, Identified, Part, Summary};
 use crate::{Head, Identity, Seq, ShardId};
@@ -92,11 +92,14 @@ impl Draft {
     }
 
     /// Puts the shard's entries so far into its tree, so that the next commit's reads see them.
-    pub fn show(&mut self, core: &Core, shard: ShardId) {
+    pub fn show(&mut self, pipeline: &Pipeline, shard: ShardId) {
         let entry = |at: u32| &self.entries[at as usize];
         let last = self.unshown[shard as usize].take().map(entry);
         let newest_first: Vec<_> = successors(last, |later| later.previous.map(entry)).collect();
-        newest_first.iter().rev().for_each(|drafted| core.show(shard, drafted.of(&self.commits)));
+        newest_first
+            .iter()
+            .rev()
+            .for_each(|drafted| pipeline.show(shard, drafted.of(&self.commits)));
     }
 
     /// Ends the batch. Its root is not yet known.

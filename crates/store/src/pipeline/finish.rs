@@ -3,14 +3,13 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
+use super::Pipeline;
 use super::admit::{Reply, Unflushed};
 use super::state::{Stage, State, Task};
-use crate::core::Core;
 use crate::ledger::Ledger;
+use crate::release::Releasing;
 use crate::replica::Event;
-use crate::watermark::Watermark;
 use crate::{Cause, CommitError, Head, Outcome, Receipt, Seq};
 
 /// What the order stage made of a commit. It holds only if all ordered before it is saved.
@@ -78,9 +77,9 @@ impl State {
     }
 }
 
-impl Core {
+impl Pipeline {
     pub(super) fn finish(self: &Arc<Self>) -> Option<Task> {
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         let (index, confirmed) = (state.savable().max(state.saved_index), state.confirmed);
         let count = (index - state.saved_index) as usize;
         let flights: Vec<_> = state.waiting(Stage::Finish).drain(..count).collect();
@@ -92,49 +91,52 @@ impl Core {
         let inherits = state.is_catching_up();
         drop(state);
 
-        flights.iter().flat_map(|it| &it.record).for_each(|it| self.enter_epoch(it.epoch()));
-        let mut ledger = self.ledger.lock();
+        flights
+            .iter()
+            .flat_map(|it| &it.record)
+            .for_each(|it| self.releaser.enter_epoch(it.epoch()));
+        let mut ledger = self.shared.ledger.lock();
         let was_silent = !ledger.knows_returned();
         for flight in flights {
             ledger.save(flight.record.expect("a durable batch has its record"));
         }
-        self.visible.store(ledger.saved().head);
+        self.shared.visible.store(ledger.saved().head);
         if inherits {
             ledger.inherited = ledger.saved().head.seq;
         }
         drop(ledger);
 
-        let (watermark, mut unflushed) = (self.watermark.lock(), Unflushed::default());
+        let (releasing, mut unflushed) = (self.releaser.hold(), Unflushed::default());
         for replies in due {
-            self.answer(replies, watermark.as_ref(), &mut unflushed);
+            self.answer(replies, &releasing, &mut unflushed);
         }
-        self.release(released.unwrap_or(0), watermark.as_ref());
-        drop(watermark);
+        releasing.release(released.unwrap_or(0));
+        drop(releasing);
         drop(unflushed);
-        if was_silent && !self.is_replica() {
+        if was_silent && !self.shared.is_replica() {
             // The first commit after a crash makes observers fresh now, and not at the next tick.
-            self.publish_time(self.now());
+            self.releaser.publish_time(self.shared.now());
         }
 
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         state.saved_index = index;
         state.recent.trim(index);
         if count > 0 {
-            self.emit(Event::Saved { index });
+            self.shared.emit(Event::Saved { index });
         }
         drop(state);
-        self.ledger.lock().absorb();
+        self.shared.ledger.lock().absorb();
         if count > 0 {
             self.after_batches();
         }
 
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         state.free(Stage::Finish);
         self.proceed(state)
     }
 
-    fn answer(&self, replies: Replies, watermark: Option<&Watermark>, unflushed: &mut Unflushed) {
-        let mut ledger = self.ledger.lock();
+    fn answer(&self, replies: Replies, releasing: &Releasing<'_>, unflushed: &mut Unflushed) {
+        let mut ledger = self.shared.ledger.lock();
         let head = ledger.saved_at(replies.index).head;
         let outcome = |(reply, verdict)| (outcome(&mut ledger, head, &reply, verdict), reply);
         let outcomes: Vec<(Outcome, Reply)> = replies.verdicts.into_iter().map(outcome).collect();
@@ -142,24 +144,13 @@ impl Core {
 
         let mut returned = None;
         for (outcome, reply) in outcomes {
-            self.counters.answered(&outcome);
+            self.shared.counters.answered(&outcome);
             let root_seq = outcome.as_ref().ok().map(|receipt| receipt.root_seq);
             if reply.deliver(outcome, unflushed) {
                 returned = returned.max(root_seq);
             }
         }
-        returned.into_iter().for_each(|seq| self.release(seq, watermark));
-    }
-
-    /// Lets observers show the root at `seq`, which was returned.
-    pub(crate) fn release(&self, seq: Seq, watermark: Option<&Watermark>) {
-        let returned = self.ledger.lock().release(seq);
-        if self.returned.load(Ordering::SeqCst) < returned {
-            match watermark.map_or(Ok(()), |watermark| watermark.raise(returned)) {
-                Ok(()) => self.returned.store(returned, Ordering::SeqCst),
-                Err(error) => tracing::warn!(%error, "observers will go stale"),
-            }
-        }
+        returned.into_iter().for_each(|seq| releasing.release(seq));
     }
 }
 

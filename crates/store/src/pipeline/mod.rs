@@ -17,6 +17,7 @@
 //! `state` decides what runs next and does no I/O. The other modules do the work.
 
 mod admit;
+mod backpressure;
 mod directory;
 mod draft;
 mod encoded;
@@ -24,6 +25,7 @@ mod finish;
 mod order;
 mod parking;
 mod resolve;
+mod role;
 mod rollback;
 mod seal;
 mod show;
@@ -32,7 +34,6 @@ mod syncs;
 mod write;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -45,20 +46,35 @@ pub(crate) use state::{Role, State};
 use self::order::Sequencer;
 use self::show::Shown;
 use self::state::Task;
-use crate::core::Core;
+use crate::checkpoint::Checkpointer;
 use crate::env::Pool;
 use crate::format::batch::Batch;
 use crate::format::record::{Placed, Position, Record};
-use crate::log::{OpenSegment, Writer};
+use crate::log::OpenSegment;
+use crate::maintenance::Maintenance;
+use crate::reclaim::Reclaimer;
+use crate::release::Releaser;
+use crate::retention::Notices;
 use crate::roots::HashTree;
+use crate::shared::Shared;
 
 pub(crate) struct Pipeline {
+    pub shared: Arc<Shared>,
+    pub releaser: Releaser,
+    background: Background,
     pub state: Mutex<State>,
     shown: Shown,
     // Each of these belongs to one stage, and to rollback, which runs alone.
     sequencer: Mutex<Sequencer>,
     hash_tree: Mutex<HashTree>,
-    pub writer: Arc<Mutex<Writer>>,
+}
+
+/// The parts that a pipeline makes work for.
+pub(crate) struct Background {
+    pub checkpointer: Arc<Checkpointer>,
+    pub reclaimer: Arc<Reclaimer>,
+    pub maintenance: Arc<Maintenance>,
+    pub retention: Arc<Notices>,
 }
 
 /// A batch on its way through the stages.
@@ -90,18 +106,25 @@ impl Flight {
 
 impl Pipeline {
     /// A pipeline whose last durable record is `last`.
-    pub fn new(state: State, last: Position, hash_tree: HashTree, writer: Writer) -> Self {
-        Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        releaser: Releaser,
+        background: Background,
+        state: State,
+        last: Position,
+        hash_tree: HashTree,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            shared,
+            releaser,
+            background,
             state: Mutex::new(state),
             shown: Shown::new(hash_tree.shards()),
             sequencer: Mutex::new(Sequencer::new(last, hash_tree.shards())),
             hash_tree: Mutex::new(hash_tree),
-            writer: Arc::new(Mutex::new(writer)),
-        }
+        })
     }
-}
 
-impl Core {
     /// Starts a job for each stage that can run.
     pub fn wake(self: &Arc<Self>, state: MutexGuard<'_, State>) {
         self.spawn_tasks(state, false);
@@ -136,8 +159,8 @@ impl Core {
 
     fn spawn_task(self: &Arc<Self>, task: Option<Task>) {
         if task.is_some() {
-            let core = self.clone();
-            self.env.spawn(Pool::Commit, move || core.run(task));
+            let pipeline = self.clone();
+            self.shared.env.spawn(Pool::Commit, move || pipeline.run(task));
         }
     }
 
@@ -152,37 +175,16 @@ impl Core {
                 Task::Finish => self.finish(),
                 Task::Rollback => self.rollback(),
             };
-            if self.env.scheduler.is_simulated() {
+            if self.shared.env.scheduler.is_simulated() {
                 self.spawn_task(next.take());
             }
         }
     }
 
-    /// Orders nothing for `delay`, and then for as long as maintenance pushes back.
-    pub fn hold_commits(self: &Arc<Self>, delay: Duration) {
-        if delay.is_zero() || std::mem::replace(&mut self.pipeline.state.lock().held, true) {
-            return;
-        }
-        self.clone().release_after(delay);
-    }
-
-    fn release_after(self: Arc<Self>, delay: Duration) {
-        let core = self.clone();
-        self.env.spawn_after(delay, Pool::Commit, move || {
-            let more = core.push_back();
-            if !more.is_zero() && !core.is_closing() {
-                return core.release_after(more);
-            }
-            let mut state = core.pipeline.state.lock();
-            state.held = false;
-            core.wake(state);
-        });
-    }
-
     /// Tries again a rollback that the disk would not allow, and ends a release's wait for a batch.
-    pub fn tick_pipeline(self: &Arc<Self>) {
+    pub fn tick(self: &Arc<Self>) {
         let is_disturbed = self.fail_if_disturbed();
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         if !is_disturbed {
             state.retry_rollback();
         }

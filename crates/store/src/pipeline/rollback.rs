@@ -6,17 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::Flight;
 use super::finish::Verdict;
 use super::state::{Failure, Role, Stage, State, Task};
-use crate::core::Core;
+use super::{Flight, Pipeline};
 use crate::format::record::{Position, Record};
 use crate::replica::Event;
 use crate::{Cause, CommitError, ShardId};
 
-impl Core {
+impl Pipeline {
     pub(super) fn rollback(self: &Arc<Self>) -> Option<Task> {
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         let (failure, truncate_to) = (state.failure.clone(), state.truncate_to);
         let keep = state.durable_index.min(truncate_to.unwrap_or(u64::MAX));
         let durable = state.waiting(Stage::Finish).iter().take_while(|flight| flight.index <= keep);
@@ -24,17 +23,18 @@ impl Core {
         drop(state);
 
         if failure.as_ref().is_some_and(|failure| failure.cause == Cause::DiskFull) {
-            self.space.give_up_reserve();
+            self.shared.space.give_up_reserve();
         }
-        let last = unsaved.last().map_or_else(|| self.ledger.lock().saved(), Record::position);
-        let undisturbed = self.files.look_for_disturbance();
-        let voided = undisturbed.and_then(|()| self.pipeline.writer.lock().void_after(last));
+        let last =
+            unsaved.last().map_or_else(|| self.shared.ledger.lock().saved(), Record::position);
+        let undisturbed = self.shared.files.look_for_disturbance();
+        let voided = undisturbed.and_then(|()| self.shared.writer.lock().void_after(last));
         if voided.is_ok() {
-            let dropped = self.pipeline.state.lock().take_above(keep);
+            let dropped = self.state.lock().take_above(keep);
             self.undo(&dropped, &unsaved, last);
         }
 
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         // Also if they could not be voided: a replica must not take them for their replacements.
         state.durable_index = keep;
         match &voided {
@@ -52,7 +52,7 @@ impl Core {
             // A peer may have the batch, or the disk may.
             Some(failure) => {
                 if !failure.stuck {
-                    self.emit(Event::Failed(failure.message.clone()));
+                    self.shared.emit(Event::Failed(failure.message.clone()));
                 }
                 unanswered = Some(state.give_up_replies(failure.cause, failure.message.clone()));
                 state.failure =
@@ -63,7 +63,7 @@ impl Core {
         drop(state);
         unanswered.into_iter().for_each(|answer| answer());
 
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         state.free(Stage::Rollback);
         self.proceed(state)
     }
@@ -81,7 +81,7 @@ impl Core {
             }
         }
 
-        let mut ledger = self.ledger.lock();
+        let mut ledger = self.shared.ledger.lock();
         ledger.inherited = ledger.inherited.min(last.head.seq);
         let root_of = |shard| {
             let part = unsaved.iter().rev().find_map(|record| record.part(shard));
@@ -93,16 +93,17 @@ impl Core {
         for &(shard, _) in &roots {
             self.unshow(shard, last.head.seq);
             // With no tail, the next part starts a new file, whatever becomes of the old one.
-            self.logs.reset(shard, None, last.head.seq, last.head.seq);
+            self.shared.logs.reset(shard, None, last.head.seq, last.head.seq);
         }
         for part in first_parts.into_values() {
             // No record names these bytes, so they do no harm until the next open removes them.
-            self.logs
+            self.shared
+                .logs
                 .cut(part)
                 .unwrap_or_else(|error| tracing::warn!(%error, "could not cut a shard's log back"));
         }
-        self.pipeline.hash_tree.lock().update(roots);
-        self.pipeline.sequencer.lock().rewind(last);
+        self.hash_tree.lock().update(roots);
+        self.sequencer.lock().rewind(last);
     }
 }
 

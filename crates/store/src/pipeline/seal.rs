@@ -5,9 +5,8 @@
 
 use std::sync::atomic::Ordering;
 
-use super::Flight;
 use super::state::Role;
-use crate::core::Core;
+use super::{Flight, Pipeline};
 use crate::format::batch::Batch;
 use crate::format::entry;
 use crate::replica::{Event, LogEntry};
@@ -35,10 +34,10 @@ impl Sealing {
     }
 }
 
-impl Core {
+impl Pipeline {
     /// Advances the roots of the batch's shards, and the global root above them.
     pub(super) fn seal(&self, sealing: &Sealing, batch: &Batch) -> Sealed {
-        let mut tree = self.pipeline.hash_tree.lock();
+        let mut tree = self.hash_tree.lock();
         let shards = batch.parts.iter().map(|part| part.shard);
         let mut roots: Vec<_> = shards.clone().map(|shard| tree.shard_root(shard)).collect();
         entry::advance_all(&mut roots, batch.parts.iter().map(|part| batch.entries(part)));
@@ -58,9 +57,9 @@ impl Core {
         }
         summary.head.root = root;
         if sealing.own && summary.commits > 0 {
-            summary.returned_seq = self.returned.load(Ordering::SeqCst);
+            summary.returned_seq = self.shared.returned.load(Ordering::SeqCst);
         }
-        if sealing.own && self.is_replica() {
+        if sealing.own && self.shared.is_replica() {
             let LogEntry { index, term, ref note, .. } = sealing.entry;
             self.propose(LogEntry::of(index, term, note.clone(), &batch));
         }
@@ -68,12 +67,12 @@ impl Core {
     }
 
     fn propose(&self, entry: LogEntry) {
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         if matches!(state.role, Role::Leading { term, .. } if term == entry.term)
             && state.failure.is_none()
         {
             state.recent.push(entry.clone());
-            self.emit(Event::Proposed(entry));
+            self.shared.emit(Event::Proposed(entry));
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use parking_lot::Mutex;
 
-use crate::core::Core;
+use super::Pipeline;
 use crate::format::batch::{Batch, Part};
 use crate::format::entry;
 use crate::prefetch::prefetch;
@@ -24,7 +24,7 @@ impl Shown {
     }
 }
 
-impl Core {
+impl Pipeline {
     /// Shows some of a batch's parts.
     pub(super) fn show_parts(&self, batch: &Batch, parts: &[Part]) {
         for parts in parts.chunks(PREFETCHED) {
@@ -36,24 +36,24 @@ impl Core {
     /// Prefetches what it takes to show each shard so many bytes.
     pub(super) fn prefetch_shards(&self, shards: impl Iterator<Item = (ShardId, usize)> + Clone) {
         for (shard, _) in shards.clone() {
-            prefetch(&self.pipeline.shown.0[shard as usize]);
-            prefetch(&self.trees[shard as usize]);
+            prefetch(&self.shown.0[shard as usize]);
+            prefetch(&self.shared.trees[shard as usize]);
         }
-        shards.clone().for_each(|(shard, _)| prefetch(self.tree(shard)));
-        shards.clone().for_each(|(shard, _)| self.tree(shard).prefetch_memtable());
-        shards.for_each(|(shard, len)| self.tree(shard).prefetch_end(len));
+        shards.clone().for_each(|(shard, _)| prefetch(self.shared.tree(shard)));
+        shards.clone().for_each(|(shard, _)| self.shared.tree(shard).prefetch_memtable());
+        shards.for_each(|(shard, len)| self.shared.tree(shard).prefetch_end(len));
     }
 
     /// Every earlier entry of the shard must have been shown.
     pub(super) fn show(&self, shard: ShardId, entries: &[u8]) {
-        let mut shown = self.pipeline.shown.0[shard as usize].lock();
+        let mut shown = self.shown.0[shard as usize].lock();
         let (mut skipped, known) = (0, *shown);
         for entry in entry::entries(entries) {
             skipped += if entry.seq <= known { entry.size() } else { 0 };
             *shown = known.max(entry.seq);
         }
         if skipped < entries.len() {
-            self.tree(shard).append(&self.forest, &entries[skipped..]);
+            self.shared.tree(shard).append(&self.shared.forest, &entries[skipped..]);
         }
     }
 
@@ -61,7 +61,7 @@ impl Core {
     pub(super) fn unshow(&self, shard: ShardId, last_seq: Seq) {
         // Not `last_seq`: a later rollback may go further back without touching this shard. Every
         // batch that stays has been written, so nothing is left to skip.
-        *self.pipeline.shown.0[shard as usize].lock() = 0;
-        self.tree(shard).truncate(&self.forest, last_seq);
+        *self.shown.0[shard as usize].lock() = 0;
+        self.shared.tree(shard).truncate(&self.shared.forest, last_seq);
     }
 }

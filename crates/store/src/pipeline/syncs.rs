@@ -8,9 +8,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::Flight;
 use super::state::{Stage, Task};
-use crate::core::Core;
+use super::{Flight, Pipeline};
 use crate::log::{OpenSegment, SYNC_LANES};
 use crate::replica::Event;
 
@@ -54,16 +53,16 @@ impl Syncs {
     }
 }
 
-impl Core {
+impl Pipeline {
     pub(super) fn sync(self: &Arc<Self>, Turn { lane, files }: Turn) -> Option<Task> {
-        let started = self.now();
+        let started = self.shared.now();
         let result = files.iter().try_for_each(|file| file.sync(lane));
-        let now = self.now();
-        self.counters.synced(now - started);
-        self.governor.congestion.synced(now - started, now);
+        let now = self.shared.now();
+        self.shared.counters.synced(now - started);
+        self.shared.governor.congestion.synced(now - started, now);
         self.fail_if_disturbed();
 
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         if let Err(error) = result {
             state.fail(&error, true);
         }
@@ -73,7 +72,7 @@ impl Core {
         {
             state.durable_index = index;
             if state.truncate_to.is_none_or(|kept| index <= kept) {
-                self.emit(Event::Durable { index, term });
+                self.shared.emit(Event::Durable { index, term });
             }
         }
         state.waiting(Stage::Finish).extend(flights);

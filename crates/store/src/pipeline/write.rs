@@ -3,11 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::Flight;
 use super::seal::{Sealed, Sealing};
 use super::state::{Stage, Task};
+use super::{Flight, Pipeline};
 use crate::Result;
-use crate::core::Core;
 use crate::env::Pool;
 use crate::format::Dir;
 use crate::format::batch::Batch;
@@ -24,7 +23,7 @@ const MOST_CORES: usize = 16;
 /// The write stage's work on one batch, cut into pieces that any core may do. The hashing comes
 /// first, so that the root is ready before the last append.
 struct Writing {
-    core: Arc<Core>,
+    pipeline: Arc<Pipeline>,
     batch: Arc<Batch>,
     carried: Vec<bool>,
     sealing: Sealing,
@@ -43,40 +42,41 @@ impl Writing {
     }
 
     fn work(&self, piece: usize) -> Piece {
-        let Self { core, batch, carried, sealing, chunk } = self;
+        let Self { pipeline, batch, carried, sealing, chunk } = self;
         let Some(at) = piece.checked_sub(1) else {
-            return Piece::Sealed(core.seal(sealing, batch).into());
+            return Piece::Sealed(pipeline.seal(sealing, batch).into());
         };
         let chunk = at * chunk..batch.parts.len().min((at + 1) * chunk);
-        Piece::Appended(core.append_parts(batch, carried, chunk))
+        Piece::Appended(pipeline.append_parts(batch, carried, chunk))
     }
 }
 
-impl Core {
+impl Pipeline {
     pub(super) fn write(self: &Arc<Self>, flight: Flight) -> Option<Task> {
         let batch = flight.batch.clone();
         let width = (batch.parts.len() + batch.data.len() / BYTES_PER_PART) / PARTS_PER_CORE;
-        let width = width.min(self.env.scheduler.cores()).min(MOST_CORES);
+        let width = width.min(self.shared.env.scheduler.cores()).min(MOST_CORES);
         let (carried, sealing) = (self.choose_carried(&batch), Sealing::of(&flight));
         let chunk = if width <= 1 { batch.parts.len().max(1) } else { APPEND_CHUNK };
-        let writing = Writing { core: self.clone(), batch, carried, sealing, chunk };
+        let writing = Writing { pipeline: self.clone(), batch, carried, sealing, chunk };
         let (pieces, work) = (writing.pieces(), move |piece| writing.work(piece));
         if width <= 1 {
             return self.written(flight, (0..pieces).map(work));
         }
-        let core = self.clone();
-        self.env.fan_out(Pool::Commit, width, pieces, work, move |pieces| {
+        let pipeline = self.clone();
+        self.shared.env.fan_out(Pool::Commit, width, pieces, work, move |pieces| {
             // Left to run here, a busy pipeline would nest one call in the next without end.
-            core.spawn_task(core.written(flight, pieces));
+            pipeline.spawn_task(pipeline.written(flight, pieces));
         });
         None
     }
 
     /// For each part, whether the record will carry a copy.
     fn choose_carried(&self, batch: &Batch) -> Vec<bool> {
-        let mut room = self.options.carry_cap;
-        let choose =
-            |len: u64| (len <= self.options.carry_limit.min(room)).then(|| room -= len).is_some();
+        let mut room = self.shared.options.carry_cap;
+        let choose = |len: u64| {
+            (len <= self.shared.options.carry_limit.min(room)).then(|| room -= len).is_some()
+        };
         batch.parts.iter().map(|part| part.range.len() as u64).map(choose).collect()
     }
 
@@ -85,7 +85,7 @@ impl Core {
         self.show_parts(batch, &batch.parts[range.clone()]);
         let parts = batch.parts[range.clone()].iter().zip(&carried[range]);
         let parts = parts.map(|(part, &carried)| (part.shard, batch.entries(part), carried));
-        self.logs.append(seqs, parts)
+        self.shared.logs.append(seqs, parts)
     }
 
     fn written(
@@ -118,32 +118,33 @@ impl Core {
         let parts = flight.placed.iter().zip(&batch.parts).filter(|(placed, _)| !placed.carried);
         let parts: Vec<_> = parts.map(|(placed, part)| (*placed, part.clone())).collect();
         let count = parts.len();
-        let (worker, core) = (self.clone(), self.clone());
-        let work =
-            move |at: usize| worker.logs.write_synced(&parts[at].0, batch.entries(&parts[at].1));
-        self.env.fan_out(Pool::Wait, self.sync_width, count, work, move |results| {
+        let (worker, pipeline) = (self.clone(), self.clone());
+        let work = move |at: usize| {
+            worker.shared.logs.write_synced(&parts[at].0, batch.entries(&parts[at].1))
+        };
+        self.shared.env.fan_out(Pool::Wait, self.shared.sync_width, count, work, move |results| {
             let mut result = results.into_iter().collect::<Result<()>>();
             if flight.needs_names {
-                result = result.and_then(|()| core.files.sync_dir(Dir::Logs));
+                result = result.and_then(|()| pipeline.shared.files.sync_dir(Dir::Logs));
             }
-            core.spawn_task(core.pass(Stage::Settle, flight, result, Stage::Record));
+            pipeline.spawn_task(pipeline.pass(Stage::Settle, flight, result, Stage::Record));
         });
         None
     }
 
     pub(super) fn record(self: &Arc<Self>, mut flight: Flight) -> Option<Task> {
         // Only what is saved is vouched for, since a replica may yet void the rest.
-        let vouched = self.pipeline.state.lock().savable();
-        let mut writer = self.pipeline.writer.lock();
+        let vouched = self.state.lock().savable();
+        let mut writer = self.shared.writer.lock();
         let end = writer.last().end;
         let appended =
             writer.append(flight.term, vouched, &flight.note, &flight.batch, &flight.placed);
         drop(writer);
         let result = appended.map(|(record, file)| {
             if record.start().segment != end.segment {
-                self.prepare_segments(end);
+                self.background.reclaimer.prepare_segments(end);
             }
-            self.counters.recorded(&record);
+            self.shared.counters.recorded(&record);
             (flight.record, flight.unsynced) = (Some(record), Some(file));
         });
         // A record that failed must not be synced. It waits here for the rollback.
@@ -158,7 +159,7 @@ impl Core {
         result: Result<()>,
         next: Stage,
     ) -> Option<Task> {
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         if let Err(error) = result {
             state.fail(&error, false);
         }

@@ -4,22 +4,15 @@
 //! meanwhile. Here the disk work comes first and runs beside the commits. They then stop only for
 //! as long as the batches in flight take.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures_channel::oneshot;
 
 use super::{Event, ReplicaLog};
-use crate::core::{Core, Events};
 use crate::disk::Files;
-use crate::env::{Env, Pool};
+use crate::env::Env;
 use crate::format::manifest::Manifest;
 use crate::layout::Layout;
-use crate::pipeline::Role;
 use crate::{Error, Result, Store};
-
-const POLL: Duration = Duration::from_micros(500);
 
 impl Store {
     /// Whether the store in `env` opens only with [`open_replica`](Self::open_replica).
@@ -53,32 +46,8 @@ impl Store {
         assert!(is_marked, "no record is made as a replica before a manifest says so");
         let (done, converted) = oneshot::channel();
         self.core.pipeline.state.lock().is_winding_down = true;
-        self.core.clone().follow_once_saved(Box::new(events), done);
+        self.core.pipeline.clone().follow_once_saved(Box::new(events), done);
         self.core.env.wait(converted).unwrap_or_else(|| Err(Error::closed()))?;
-        Ok(ReplicaLog(self.core.clone()))
-    }
-}
-
-impl Core {
-    fn follow_once_saved(self: Arc<Self>, events: Events, done: oneshot::Sender<Result<()>>) {
-        let mut state = self.pipeline.state.lock();
-        if state.is_stuck() || self.is_closing() {
-            // A close waits for the queued commits to be answered.
-            state.is_winding_down = false;
-            self.wake(state);
-            let failed = Error::Unavailable("a write failed as the store became a replica".into());
-            return drop(done.send(Err(failed)));
-        } else if !state.owes_no_answer() || state.saved_index < state.ordered_index {
-            drop(state);
-            let env = self.env.clone();
-            return env
-                .spawn_after(POLL, Pool::Commit, move || self.follow_once_saved(events, done));
-        }
-        assert!(self.events.set(events).is_ok(), "a store becomes a replica once");
-        // A lone store keeps no entries in memory. Those that it made all have one term.
-        (state.recent.last_index, state.commit_index) = (state.saved_index, state.saved_index);
-        (state.role, state.is_winding_down) = (Role::Following, false);
-        self.wake(state);
-        drop(done.send(Ok(())));
+        Ok(ReplicaLog(self.core.pipeline.clone()))
     }
 }

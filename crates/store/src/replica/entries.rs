@@ -12,7 +12,7 @@ use crate::{Error, Result};
 impl ReplicaLog {
     /// The store's memory account, which entries that are kept for peers are charged to.
     pub fn memory(&self) -> &crate::Memory {
-        &self.0.governor.memory
+        &self.0.shared.governor.memory
     }
 
     /// The first entries of `range`: at least one, and more until they pass `max_bytes`. Below
@@ -20,7 +20,7 @@ impl ReplicaLog {
     pub fn entries(&self, range: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>> {
         let mut taken = Taken { entries: Vec::new(), room: max_bytes, next: range.start };
         loop {
-            let state = self.0.pipeline.state.lock();
+            let state = self.0.state.lock();
             let (memory_index, end) =
                 (state.recent.memory_index(), range.end.min(state.recent.last_index + 1));
             if taken.next >= memory_index.min(end) || taken.is_full() {
@@ -38,9 +38,9 @@ impl ReplicaLog {
             // History may expire under the read, and that is not damage.
             self.read(&mut taken, memory_index.min(end)).map_err(|error| {
                 match first < self.bounds().first_index {
-                    true => {
-                        Error::TooOld { oldest: self.0.published().catalog.position().head.seq }
-                    }
+                    true => Error::TooOld {
+                        oldest: self.0.shared.published().catalog.position().head.seq,
+                    },
                     false => error,
                 }
             })?;
@@ -48,8 +48,8 @@ impl ReplicaLog {
     }
 
     fn read(&self, taken: &mut Taken, end: u64) -> Result<()> {
-        let (files, saved) = (&self.0.files, self.bounds().saved_index);
-        let mut reader = Reader::new(files.clone(), &self.0.published().manifest.overview);
+        let (files, saved) = (&self.0.shared.files, self.bounds().saved_index);
+        let mut reader = Reader::new(files.clone(), &self.0.shared.published().manifest.overview);
         let (mut record, mut copies) = self.find(&mut reader, taken.next)?;
         loop {
             let batch = batch_of(files, &record, &copies)?;
@@ -64,13 +64,13 @@ impl ReplicaLog {
             }
             (record, copies) = reader.next_saved(&record.position())?;
         }
-        let mut state = self.0.pipeline.state.lock();
+        let mut state = self.0.state.lock();
         state.recent.last_read = Some(record.position()).filter(|_| record.header.index <= saved);
         Ok(())
     }
 
     fn find(&self, reader: &mut Reader, index: u64) -> Result<(Record, Bytes)> {
-        let last_read = self.0.pipeline.state.lock().recent.last_read;
+        let last_read = self.0.state.lock().recent.last_read;
         // Its segment may have expired.
         let before = last_read.filter(|last| last.index + 1 == index);
         if let Some(Ok(Some(found))) = before.map(|before| reader.next(&before)) {

@@ -15,9 +15,8 @@ use bytes::Bytes;
 
 pub(crate) use recent::Recent;
 
-use crate::core::Core;
 use crate::format::batch::Batch;
-use crate::pipeline::{Role, State};
+use crate::pipeline::{Pipeline, Role, State};
 use crate::{Cause, Seq, ShardId};
 
 /// One entry of the replicated log.
@@ -79,7 +78,7 @@ pub struct Bounds {
 
 /// Replication's handle on a store. Only [`entries`](Self::entries) touches the disk.
 #[derive(Clone)]
-pub struct ReplicaLog(pub(crate) Arc<Core>);
+pub struct ReplicaLog(pub(crate) Arc<Pipeline>);
 
 impl LogEntry {
     pub(crate) fn of(index: u64, term: u64, note: Option<Bytes>, batch: &Batch) -> Self {
@@ -96,30 +95,15 @@ impl LogEntry {
     }
 }
 
-impl Core {
-    pub(crate) fn follow(self: &Arc<Self>, cause: Cause) {
-        let mut state = self.pipeline.state.lock();
-        if std::mem::replace(&mut state.role, Role::Following) != Role::Following {
-            // Batches that were ordered and never proposed must go.
-            let proposed = state.recent.last_index;
-            state.truncate(proposed);
-        }
-        state.notes.clear();
-        state.is_winding_down = false;
-        let answer = state.give_up_replies(cause, "this replica stopped leading".into());
-        self.wake(state);
-        answer();
-    }
-}
-
 impl ReplicaLog {
     /// How far the log reaches.
     pub fn bounds(&self) -> Bounds {
-        let state = self.0.pipeline.state.lock();
+        let state = self.0.state.lock();
         let memory_index = state.recent.memory_index();
         Bounds {
             first_index: self
                 .0
+                .shared
                 .first_index
                 .load(Ordering::SeqCst)
                 .min(memory_index)
@@ -133,13 +117,13 @@ impl ReplicaLog {
 
     /// Whether any commit waits to be proposed.
     pub fn has_work(&self) -> bool {
-        let state = self.0.pipeline.state.lock();
+        let state = self.0.state.lock();
         state.queued() > 0 || state.ordered_index > state.recent.last_index
     }
 
     /// An entry's term. It is 0 at index 0, and `None` past the end or too long ago.
     pub fn term(&self, index: u64) -> Option<u64> {
-        let recent = &self.0.pipeline.state.lock().recent;
+        let recent = &self.0.state.lock().recent;
         let term =
             recent.terms.iter().rfind(|&&(first, _)| first <= index).map_or(0, |&(_, term)| term);
         (recent.known_from..=recent.last_index).contains(&index).then_some(term)
@@ -147,7 +131,7 @@ impl ReplicaLog {
 
     /// The latest saved note, and its entry's index.
     pub fn note(&self) -> Option<(u64, Bytes)> {
-        self.0.ledger.lock().note()
+        self.0.shared.ledger.lock().note()
     }
 
     /// Takes a leader's entries, or a new leader's first. If the first is at or below the last
@@ -177,13 +161,13 @@ impl ReplicaLog {
     /// Starts to take commits in `term`, once every entry now in the log is saved. Append the
     /// term's first entry before this, and call it once in a term.
     pub fn lead(&self, term: u64) {
-        let mut ledger = self.0.ledger.lock();
+        let mut ledger = self.0.shared.ledger.lock();
         ledger.forget_verdicts();
         ledger.inherited = ledger.saved().head.seq;
         drop(ledger);
-        let fence = (self.0.env.random)();
+        let fence = (self.0.shared.env.random)();
         self.change(|state| {
-            if !self.0.is_closing() {
+            if !self.0.shared.is_closing() {
                 (state.role, state.fence) =
                     (Role::Leading { term, inherited: state.recent.last_index }, fence);
             }
@@ -193,7 +177,7 @@ impl ReplicaLog {
     /// Orders nothing more until [`follow`](Self::follow). Says whether every commit that was
     /// ordered has its answer, or is being given it.
     pub fn wind_down(&self) -> bool {
-        let mut state = self.0.pipeline.state.lock();
+        let mut state = self.0.state.lock();
         state.is_winding_down = state.role != Role::Following;
         state.owes_no_answer()
     }
@@ -211,7 +195,7 @@ impl ReplicaLog {
     /// Says that the partition has committed this log up to `index`. The commits that this saves
     /// may have their callbacks run within the call.
     pub fn commit(&self, index: u64) {
-        let mut state = self.0.pipeline.state.lock();
+        let mut state = self.0.state.lock();
         state.commit_index = state.commit_index.max(index.min(state.recent.last_index));
         self.0.wake_and_finish(state);
     }
@@ -223,16 +207,16 @@ impl ReplicaLog {
 
     /// The last root that observers of this replica may show.
     pub fn returned(&self) -> Seq {
-        self.0.returned.load(Ordering::SeqCst)
+        self.0.shared.returned.load(Ordering::SeqCst)
     }
 
     /// On a leader: the last root that any leader has returned, if this one can tell. If not, no
     /// observer in the partition is fresh until a commit returns one.
     pub fn last_returned(&self) -> Option<Seq> {
-        let state = self.0.pipeline.state.lock();
+        let state = self.0.state.lock();
         let leading = state.role != Role::Following && !state.is_catching_up();
         drop(state);
-        self.0.last_returned().filter(|_| leading)
+        self.0.releaser.last_returned().filter(|_| leading)
     }
 
     /// Says that a leader returned the root at `seq`. Observers get it once it is saved here.
@@ -244,13 +228,13 @@ impl ReplicaLog {
 
     /// Tells observers that all that was returned before `monotonic` has been released here.
     pub fn fresh_as_of(&self, monotonic: Duration) {
-        if !self.0.pipeline.state.lock().is_catching_up() {
-            self.0.publish_time(monotonic);
+        if !self.0.state.lock().is_catching_up() {
+            self.0.releaser.publish_time(monotonic);
         }
     }
 
     fn change(&self, change: impl FnOnce(&mut State)) {
-        let mut state = self.0.pipeline.state.lock();
+        let mut state = self.0.state.lock();
         change(&mut state);
         self.0.wake(state);
     }

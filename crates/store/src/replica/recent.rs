@@ -12,7 +12,7 @@ const RECENT_BYTES: usize = 8 << 20;
 
 /// The log as replication has been told of it, which the pipeline may not have caught up with.
 pub(crate) struct Recent {
-    pub(super) last_index: u64,
+    pub last_index: u64,
     /// The last entries.
     pub(super) entries: VecDeque<LogEntry>,
     bytes: usize,
@@ -74,7 +74,7 @@ impl Recent {
 }
 
 impl State {
-    pub(super) fn truncate(&mut self, last_index: u64) {
+    pub(crate) fn truncate(&mut self, last_index: u64) {
         assert!(last_index >= self.saved_index, "a saved entry is never replaced");
         let recent = &mut self.recent;
         recent.last_index = recent.last_index.min(last_index);

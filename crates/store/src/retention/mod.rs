@@ -6,6 +6,7 @@
 
 mod expirer;
 mod loads;
+mod notices;
 mod pass;
 pub(crate) mod pattern;
 
@@ -13,9 +14,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(crate) use expirer::{Expirer, Hold, LoadNotice};
+pub(crate) use expirer::Expirer;
 pub use loads::KeyAges;
 pub(crate) use loads::Loads;
+pub(crate) use notices::{Hold, LoadNotice, Notices};
 
 use crate::shared::Part;
 use crate::{Commit, Op, Result, ShardId, Store};

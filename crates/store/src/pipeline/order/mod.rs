@@ -18,9 +18,9 @@ use super::draft::Draft;
 use super::finish::{Replies, Verdict};
 use super::parking::Parked;
 use super::state::{Role, Stage, State, Task};
-use crate::core::Core;
 use crate::format::batch::{Batch, Summary};
 use crate::format::record::Position;
+use crate::pipeline::Pipeline;
 use crate::replica::{Event, LogEntry};
 use crate::{Cause, Error, Result, Seq, ShardId};
 
@@ -106,13 +106,13 @@ impl Sequencer {
     }
 
     /// Brings a shard's tree up to the last commit ordered.
-    fn show(&mut self, core: &Core, shard: ShardId) {
+    fn show(&mut self, pipeline: &Pipeline, shard: ShardId) {
         for batch in self.unsealed.iter().filter_map(Weak::upgrade) {
             if let Ok(at) = batch.parts.binary_search_by_key(&shard, |part| part.shard) {
-                core.show(shard, batch.entries(&batch.parts[at]));
+                pipeline.show(shard, batch.entries(&batch.parts[at]));
             }
         }
-        self.draft.show(core, shard);
+        self.draft.show(pipeline, shard);
     }
 
     /// The batch of an entry that has no commits.
@@ -141,14 +141,14 @@ impl Sequencer {
     }
 }
 
-impl Core {
+impl Pipeline {
     pub(super) fn order(self: &Arc<Self>) -> Option<Task> {
-        let mut sequencer = self.pipeline.sequencer.lock();
-        let state = self.pipeline.state.lock();
+        let mut sequencer = self.sequencer.lock();
+        let state = self.state.lock();
         let role = state.role;
         let ordered = self.order_next(&mut sequencer, state);
 
-        let mut state = self.pipeline.state.lock();
+        let mut state = self.state.lock();
         (state.ordered_index, state.parked) = (sequencer.index, sequencer.parked.load);
         drop(sequencer);
         let Ordered { flight, verdicts } =
@@ -159,7 +159,7 @@ impl Core {
         } else if !verdicts.is_empty() {
             // With no batch of its own to be saved, a leader must ask whether it still leads.
             let ticket = (flight.is_none() && role != Role::Alone).then(|| state.new_ticket());
-            ticket.into_iter().for_each(|ticket| self.emit(Event::Confirm(ticket)));
+            ticket.into_iter().for_each(|ticket| self.shared.emit(Event::Confirm(ticket)));
             let index = state.ordered_index;
             state.replies.push_back(Replies { index, ticket, verdicts });
         }
@@ -212,7 +212,7 @@ impl Core {
             drop(state);
             ordered.verdicts = Round::new(self, sequencer, fence).run(queued);
             if !sequencer.draft.is_empty() {
-                let batch = sequencer.draft.finish(self.env.clock.wall_micros());
+                let batch = sequencer.draft.finish(self.shared.env.clock.wall_micros());
                 ordered.flight = Some(sequencer.flight(term, None, batch, true));
             }
         }
@@ -223,7 +223,7 @@ impl Core {
     fn take_in(&self, sequencer: &mut Sequencer, entry: LogEntry) -> Result<Flight> {
         let batch = match entry.batch.is_empty() {
             true => Some(sequencer.empty_batch()),
-            false => Batch::decode(&entry.batch, self.info.shards),
+            false => Batch::decode(&entry.batch, self.shared.info.shards),
         };
         let follows = |batch: &Batch| {
             batch.summary.base_seq() == sequencer.seq && entry.index == sequencer.index + 1
@@ -234,9 +234,9 @@ impl Core {
                 entry.index
             ))
         })?;
-        self.space.mend_reserve();
+        self.shared.space.mend_reserve();
         if !entry.batch.is_empty() {
-            self.space.check_last_room()?;
+            self.shared.space.check_last_room()?;
         }
         Ok(sequencer.flight(entry.term, entry.note, batch, false))
     }

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use super::{BATCH, Decided, Sequencer};
 use crate::catalog::Catalog;
 use crate::commit::Number;
-use crate::core::Core;
 use crate::env::Pool;
 use crate::format::Digest;
+use crate::pipeline::Pipeline;
 use crate::pipeline::admit::{Body, OVERLOADED, Pending, Reply};
 use crate::pipeline::encoded::Encoded;
 use crate::pipeline::finish::Verdict;
@@ -26,7 +26,7 @@ const UNSETTLED: &str = "an earlier attempt must be settled first; retry on a ne
 
 /// The judging of one draft.
 pub(super) struct Round<'a> {
-    core: &'a Arc<Core>,
+    pipeline: &'a Arc<Pipeline>,
     sequencer: &'a mut Sequencer,
     fence: u64,
     disk_full: Option<bool>,
@@ -35,9 +35,9 @@ pub(super) struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    pub fn new(core: &'a Arc<Core>, sequencer: &'a mut Sequencer, fence: u64) -> Self {
-        let overfull = core.maintenance.overfull();
-        Self { core, sequencer, fence, disk_full: None, overfull, verdicts: Vec::new() }
+    pub fn new(pipeline: &'a Arc<Pipeline>, sequencer: &'a mut Sequencer, fence: u64) -> Self {
+        let overfull = pipeline.background.maintenance.overfull();
+        Self { pipeline, sequencer, fence, disk_full: None, overfull, verdicts: Vec::new() }
     }
 
     /// Judges the parked commits that are ready, and then `queued`.
@@ -79,13 +79,13 @@ impl<'a> Round<'a> {
                 shards.extend(keys_read(commit).take(2).map(|(shard, _)| (shard, 0)));
             }
         }
-        self.core.prefetch_shards(shards.iter().copied());
+        self.pipeline.prefetch_shards(shards.iter().copied());
     }
 
     fn unpark(&mut self) {
         let (warm, is_full) = self.sequencer.parked.take_warm(BATCH);
         if is_full {
-            self.core.pipeline.state.lock().warmed = true;
+            self.pipeline.state.lock().warmed = true;
         }
         for pending in warm {
             // Its keys were just read, so this waits for the disk only if they outgrow the cache.
@@ -150,7 +150,7 @@ impl<'a> Round<'a> {
         if let Some(highest) = highest {
             return (id.number <= highest).then_some(Verdict::Retry);
         }
-        let ledger = self.core.ledger.lock();
+        let ledger = self.pipeline.shared.ledger.lock();
         match ledger.highest(&id.client) {
             Some(highest) => (id.number <= highest).then_some(Verdict::Retry),
             None => {
@@ -189,23 +189,24 @@ impl<'a> Round<'a> {
     fn apply(&mut self, body: &mut Body, reply: &Reply, reach: Reach) -> Result<Verdict, Stop> {
         let refuse =
             |cause, message: &str| Err(Stop::Failed(CommitError::Refused(cause, message.into())));
-        let (core, sequencer) = (self.core, &mut *self.sequencer);
+        let (pipeline, sequencer) = (self.pipeline, &mut *self.sequencer);
         let seq = sequencer.draft.seq() + 1;
         if let Body::Unresolved(commit) = body {
-            keys_read(commit).for_each(|(shard, _)| sequencer.show(core, shard));
+            keys_read(commit).for_each(|(shard, _)| sequencer.show(pipeline, shard));
             for (shard, _) in appends(commit) {
                 if !sequencer.level[shard as usize] {
-                    sequencer.show(core, shard);
-                    let ahead = core.tree(shard).may_reach(&core.forest, seq, reach);
-                    sequencer.level[shard as usize] = !core.found(ahead)?;
+                    sequencer.show(pipeline, shard);
+                    let ahead =
+                        pipeline.shared.tree(shard).may_reach(&pipeline.shared.forest, seq, reach);
+                    sequencer.level[shard as usize] = !pipeline.found(ahead)?;
                 }
             }
             let last_number = |shard, prefix: &[u8]| match sequencer.level[shard as usize] {
                 true => Ok(None),
-                false => core.last_number(shard, prefix, seq, reach),
+                false => pipeline.last_number(shard, prefix, seq, reach),
             };
             let ops =
-                resolve(commit, seq, |shard, key| core.latest(shard, key, reach), last_number)?;
+                resolve(commit, seq, |shard, key| pipeline.latest(shard, key, reach), last_number)?;
             *body = Body::Encoded(Encoded::new(&ops));
         }
         let Body::Encoded(encoded) = std::mem::replace(body, Body::Overflowed) else {
@@ -214,18 +215,22 @@ impl<'a> Round<'a> {
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
         }
-        let is_full = || (!core.space.has_room()).then(|| core.emit(Event::Full)).is_some();
+        let is_full = || {
+            (!pipeline.shared.space.has_room()).then(|| pipeline.shared.emit(Event::Full)).is_some()
+        };
         // A refusal returns no root, so refusing every put would keep expired keys' space for ever.
-        let frees_space =
-            || core.expiry_awaits_return(seq - 1) && core.space.level().can_lend(encoded.size());
+        let frees_space = || {
+            pipeline.background.retention.awaits_return(seq - 1, &pipeline.shared)
+                && pipeline.shared.space.level().can_lend(encoded.size())
+        };
         if *self.disk_full.get_or_insert_with(is_full) && !encoded.only_deletes && !frees_space() {
             return refuse(
                 Cause::DiskFull,
                 "the disk is full; delete data or free space, and commits resume",
             );
         }
-        if !encoded.only_deletes && core.governor.refuses() {
-            core.emit(Event::Full);
+        if !encoded.only_deletes && pipeline.shared.governor.refuses() {
+            pipeline.shared.emit(Event::Full);
             let message = "checkpoints keep failing, and a restart could not replay more; \
                            the node's log says why, and commits resume once one succeeds";
             return refuse(Cause::Overloaded, message);
@@ -258,28 +263,28 @@ impl<'a> Round<'a> {
             return Arc::new(true.into());
         }
         let is_warm = Arc::new(AtomicBool::new(false));
-        let (core, done, seq) =
-            (self.core.clone(), is_warm.clone(), self.sequencer.draft.seq() + 1);
-        self.core.env.spawn(Pool::Wait, move || {
+        let (pipeline, done, seq) =
+            (self.pipeline.clone(), is_warm.clone(), self.sequencer.draft.seq() + 1);
+        self.pipeline.shared.env.spawn(Pool::Wait, move || {
             // The order stage meets any error again, and answers with it.
-            let read = metered(|shard, key| core.latest(shard, key, Reach::Disk));
+            let read = metered(|shard, key| pipeline.latest(shard, key, Reach::Disk));
             let _ = keys.iter().try_for_each(|(shard, key)| read(*shard, key).map(drop));
             let _ = prefixes.iter().try_for_each(|(shard, prefix)| {
-                core.last_number(*shard, prefix, seq, Reach::Disk).map(drop)
+                pipeline.last_number(*shard, prefix, seq, Reach::Disk).map(drop)
             });
             done.store(true, Ordering::SeqCst);
-            let mut state = core.pipeline.state.lock();
+            let mut state = pipeline.state.lock();
             state.warmed = true;
-            core.wake(state);
+            pipeline.wake(state);
         });
         is_warm
     }
 }
 
-impl Core {
+impl Pipeline {
     /// A key as every ordered commit leaves it.
     fn latest(&self, shard: ShardId, key: &[u8], reach: Reach) -> Result<Option<Versioned>, Stop> {
-        self.found(self.tree(shard).get(&self.forest, key, Seq::MAX, reach))
+        self.found(self.shared.tree(shard).get(&self.shared.forest, key, Seq::MAX, reach))
     }
 
     /// The highest number that every ordered commit leaves under `prefix`, if it is `seq` or more.
@@ -290,11 +295,11 @@ impl Core {
         seq: Seq,
         reach: Reach,
     ) -> Result<Option<Number>, Stop> {
-        self.found(self.tree(shard).last_number(&self.forest, prefix, seq, reach))
+        self.found(self.shared.tree(shard).last_number(&self.shared.forest, prefix, seq, reach))
     }
 
     fn found<T>(&self, lookup: Result<Lookup<T>>) -> Result<T, Stop> {
-        match lookup.inspect_err(|error| self.report(error))? {
+        match lookup.inspect_err(|error| self.shared.report(error))? {
             Lookup::Found(found) => Ok(found),
             Lookup::NeedsDisk | Lookup::Gone => Err(Stop::Cold),
         }

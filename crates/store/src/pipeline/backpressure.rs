@@ -1,0 +1,41 @@
+//! Tells the background work what was saved, and holds commits back while that work is behind.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Pipeline, Role};
+use crate::env::Pool;
+
+impl Pipeline {
+    /// Runs after batches are saved. It must be quick.
+    pub(super) fn after_batches(self: &Arc<Self>) {
+        self.shared.governor.note_batch(self.shared.now());
+        self.background.checkpointer.after_batches();
+        self.background.maintenance.after_batches();
+        let delay = self.push_back();
+        if !delay.is_zero() && !std::mem::replace(&mut self.state.lock().held, true) {
+            self.clone().release_after(delay);
+        }
+    }
+
+    /// How long commits must wait for background work, before this is asked again.
+    fn push_back(&self) -> Duration {
+        self.background.maintenance.report_logs();
+        let may_refuse = || self.state.lock().role != Role::Following;
+        self.shared.governor.hold(self.shared.forest.log_growth(), may_refuse, self.shared.now())
+    }
+
+    /// Ends a hold after `delay`, unless the background work still pushes back.
+    fn release_after(self: Arc<Self>, delay: Duration) {
+        let this = self.clone();
+        self.shared.env.spawn_after(delay, Pool::Commit, move || {
+            let more = this.push_back();
+            if !more.is_zero() && !this.shared.is_closing() {
+                return this.release_after(more);
+            }
+            let mut state = this.state.lock();
+            state.held = false;
+            this.wake(state);
+        });
+    }
+}
