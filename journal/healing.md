@@ -32,7 +32,7 @@ node votes as an empty disk does, under the rule that the model already checks, 
 The old store is marked *dismantled*, and loses each shard's files as the new ones become durable. The question was how it should then vote.
 Counted as empty, it would turn one truly lost disk into a stop. So it counts as an old disk, which is safe only if it held nothing that
 a quorum needs. That holds when the image's last record is not in its log, since a quorum then saved that record without it. Otherwise it
-waits for the leader's word that both others are healthy. The model does not cover images, so this rests on that argument and on the storms.
+waits for the leader's word that both others are healthy. That was [not enough](#a-repair-that-is-no-lost-disk).
 
 ## Progress
 
@@ -90,10 +90,33 @@ With one bad disk the winner holds every committed entry, so the rule never appl
 shows of safety stands, though the model does not have it. In seed 39016 nothing is now lost. The stories in `losses.rs` script the case with an old disk in place of
 the image: the third node is elected, since its own log has its promotion.
 
-**What is left.** The loss goes unnoticed if the third node is not heard before the election, or does not know that its entries were committed, or
-if only the leader and the repaired node held them. So a repair still counts as the one lost disk.
+## A repair that is no lost disk
 
-Storms that took a second disk in that time found the last of these once in over 30,000 (seed 75266 at 054ebaf). One follower had just lost power,
-and the leader still judged it healthy. The other began a repair on a tight disk and gave up its files, and then the leader's disk was emptied.
-No whole copy of eight saved commits was left, so no rule of election could have kept them. The repaired node did know that it had been further on, and could
-have stopped the partition; that is not built. The storms again take no disk during a repair, and the stories guard the cure.
+That cure needs the third node to be heard, and to hold the commits. Seed 75266 (at 054ebaf), one storm in over 30,000, had neither. One follower had
+just lost power, and the leader still judged it healthy, since health allows a lag of two heartbeats. The other began a repair on a tight disk and
+gave up its files, and then the leader's disk was emptied. Eight saved commits were lost, and nobody noticed.
+
+We first wrote that no rule of election could have kept them, and narrowed the storms again. The first half is true, but the fault came earlier: the
+repair itself destroyed one of only two copies. Two rules now make a repair cost nothing, and the storms take disks during repairs again.
+
+| Rule | Without it |
+|---|---|
+| The leader stops feeding a damaged follower, and sends it for an image only when a quorum without it holds all that it could have been sent | The commits are gone. The second rule then only makes the partition wait |
+| Before any fetch, the node writes its leader's commit position to its `replica` file. An election by every voter is not won by a log that ends before a voter's | A leader that returns on an old disk, from a time of two voters, is elected by itself and the node that has no log |
+
+The second case needs only one bad disk, and no storm had found it. We saw it while arguing for the first rule: a node that gives up its log also
+forgets which changes of voters it has acknowledged, and two other copies of those do not help if neither is asked.
+
+| Option | Judgement |
+|---|---|
+| Only remember, and wait | Loses the commits all the same, and needs an operator after one lost disk |
+| Remember the end of the node's own log | It may hold entries that were never saved. If the leader is then lost, no log reaches that far, and the partition waits for nothing. A *committed* position bars only a candidate that really lacks a commit |
+| Keep the records past the image | A tight disk gives up the shard logs that they name, and a damaged shard cannot replay them |
+| Wait for the others to catch up without stopping the feed | Under load, the damaged follower may always be ahead of the third |
+| Ask at the source, once the store is closed | Only a leader knows, and each refusal costs a close and an open |
+
+The price is one sync before a fetch, and a heartbeat more before a repair. If the third node stalls just then, commits wait until it is judged
+unhealthy and the feed resumes: under 400 ms in the stories. Before, they waited for the whole fetch.
+
+The model has a repair as a step (`--repairs`) that puts a node back to any earlier log, and does not count as the lost disk. Each rule is a weakening
+there, and a planted bug for the stories in `losses.rs`.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shardroot_store::{Event, LogEntry, ShardId};
 
+use crate::promise::Pledge;
 use crate::{Member, Message, NodeId, Status};
 
 /// Who a replica is. Its peers come from its log, or introduce themselves.
@@ -70,8 +71,8 @@ pub struct Internal {
 pub(crate) enum News {
     /// The store has queued events.
     Events,
-    /// A term was written, or failed to be.
-    Promised(shardroot_store::Result<u64>),
+    /// The `replica` file was written, or failed to be.
+    Promised(shardroot_store::Result<Pledge>),
     /// Old entries were read for a follower.
     History {
         follower: NodeId,

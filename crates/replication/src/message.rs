@@ -93,13 +93,15 @@ pub(crate) struct Report {
     /// The last entry that it knows to be committed, and the store and epoch in which it was.
     pub committed: Position,
     pub store: Info,
+    /// An entry that it knows to be committed, though a fetch may have taken it out of its log.
+    pub witnessed: Position,
 }
 
 /// A leader's heartbeat.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Beat {
     pub round: u64,
-    pub commit: u64,
+    pub commit: Position,
     /// The last `seq` that was returned to a caller.
     pub returned: Seq,
     /// The follower is trusted once it holds the leader's log up to this index.

@@ -1,4 +1,4 @@
-//! The `replica` file: whose directory this is, and the highest term that it has promised.
+//! The `replica` file: whose directory this is, and what it must remember even without its store.
 //!
 //! Raft also keeps the vote. That is not needed here, since a node that starts treats its vote in
 //! the term that it remembers as spent. The file has two slots, written in turn and in place, so a
@@ -13,6 +13,7 @@ use shardroot_store::env::{Env, Pool};
 use shardroot_store::format::{Name, checksum};
 use shardroot_store::{Error, Result};
 
+use crate::log::Position;
 use crate::{Config, NodeId};
 
 const SLOT: usize = 4096;
@@ -24,12 +25,23 @@ struct Owner {
     node: NodeId,
 }
 
+/// What the file says. Neither part ever falls, so of two the greater is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Pledge {
+    /// The highest term that the node has promised.
+    pub term: u64,
+    /// What a leader had committed when it last sent the node for an image. A fetch may drop
+    /// entries that the node has acknowledged, and this covers all of those that counted.
+    pub witnessed: Position,
+}
+
 pub(crate) struct Promise {
     owner: Owner,
     /// Taken away on close, so that a late job cannot write over a later start's term.
     file: Arc<Mutex<Option<Handle>>>,
     next_slot: usize,
-    durable: u64,
+    wanted: Pledge,
+    durable: Pledge,
     writing: bool,
 }
 
@@ -37,19 +49,19 @@ pub(crate) struct Promise {
 pub(crate) struct Claim {
     owner: Owner,
     files: Files,
-    /// The slot with the highest term, and that term.
-    latest: Option<(usize, u64)>,
+    /// The later slot, and what it says.
+    latest: Option<(usize, Pledge)>,
 }
 
 impl Owner {
-    fn slot(&self, term: u64) -> Vec<u8> {
-        let mut slot = postcard::to_stdvec(&(self, term)).expect("an owner always serializes");
+    fn slot(&self, pledge: Pledge) -> Vec<u8> {
+        let mut slot = postcard::to_stdvec(&(self, pledge)).expect("an owner always serializes");
         slot.resize(SLOT - 4, 0);
         slot.extend(checksum(&slot).to_le_bytes());
         slot
     }
 
-    fn from_slot(slot: &[u8]) -> Option<(Self, u64)> {
+    fn from_slot(slot: &[u8]) -> Option<(Self, Pledge)> {
         let (body, sum) = slot.split_last_chunk()?;
         (checksum(body) == u32::from_le_bytes(*sum)).then(|| postcard::from_bytes(body).ok())?
     }
@@ -77,62 +89,73 @@ impl Claim {
         let bytes = file.map(|file| file.read_all()).transpose()?.unwrap_or_default();
         let slots = bytes.chunks(SLOT).enumerate();
         let slots = slots.filter_map(|(slot, bytes)| Some((slot, Owner::from_slot(bytes)?)));
-        match slots.max_by_key(|(_, (_, term))| *term) {
+        match slots.max_by_key(|(_, (_, pledge))| *pledge) {
             Some((_, (found, _))) if found != owner => Err(Error::Invalid(format!(
                 "{} belongs to {}, and this is {}: start it on its own directory, or an empty one",
                 env.disk.location().display(),
                 found.name(),
                 owner.name(),
             ))),
-            latest => {
-                Ok(Self { owner, files, latest: latest.map(|(slot, (_, term))| (slot, term)) })
-            }
+            latest => Ok(Self { owner, files, latest: latest.map(|(slot, (_, it))| (slot, it)) }),
         }
     }
 
     /// Makes the file if it is missing, and its term durable. The caller must hold the store's lock.
     pub fn take(self) -> Result<Promise> {
         if self.latest.is_none() {
-            self.files.publish(Name::Replica, &self.owner.slot(0).repeat(2))?;
+            self.files.publish(Name::Replica, &self.owner.slot(Pledge::default()).repeat(2))?;
         }
         let file = self.files.open(Name::Replica, Mode::Write)?;
-        if let Some((slot, term)) = self.latest {
+        if let Some((slot, pledge)) = self.latest {
             // The slot and the file's name may be only in the cache, and after a failed sync a
             // second one would skip the slot. The other slot may hold the only durable term.
-            file.write(&self.owner.slot(term), (slot * SLOT) as u64)?;
+            file.write(&self.owner.slot(pledge), (slot * SLOT) as u64)?;
             file.sync()?;
             self.files.sync_dir(Name::Replica.dir())?;
         }
         let (slot, durable) = self.latest.unwrap_or_default();
         let file = Arc::new(Mutex::new(Some(file)));
-        Ok(Promise { owner: self.owner, file, next_slot: (slot + 1) % 2, durable, writing: false })
+        let (owner, next_slot) = (self.owner, (slot + 1) % 2);
+        Ok(Promise { owner, file, next_slot, wanted: durable, durable, writing: false })
     }
 }
 
 impl Promise {
-    /// The highest term on the disk.
-    pub fn durable(&self) -> u64 {
+    /// What is on the disk.
+    pub fn durable(&self) -> Pledge {
         self.durable
     }
 
-    /// Starts to write `term`, unless it is written or a write is under way. What `done` gets must
-    /// come back to [`written`](Self::written).
-    pub fn raise(&mut self, term: u64, env: &Env, done: impl FnOnce(Result<u64>) + Send + 'static) {
-        if self.writing || term <= self.durable {
+    /// Has the next [`raise`](Self::raise) record that `committed` is committed.
+    pub fn witness(&mut self, committed: Position) {
+        self.wanted.witnessed = self.wanted.witnessed.max(committed);
+    }
+
+    /// Starts to write `term` and what was witnessed, unless they are written or a write is under
+    /// way. What `done` gets must come back to [`written`](Self::written).
+    pub fn raise(
+        &mut self,
+        term: u64,
+        env: &Env,
+        done: impl FnOnce(Result<Pledge>) + Send + 'static,
+    ) {
+        self.wanted.term = self.wanted.term.max(term);
+        let pledge = self.wanted;
+        if self.writing || pledge == self.durable {
             return;
         }
         self.writing = true;
         let (file, slot, offset) =
-            (self.file.clone(), self.owner.slot(term), self.next_slot * SLOT);
+            (self.file.clone(), self.owner.slot(pledge), self.next_slot * SLOT);
         env.spawn(Pool::Wait, move || {
             if let Some(file) = &*file.lock() {
-                done(file.write(&slot, offset as u64).and_then(|()| file.sync()).map(|()| term));
+                done(file.write(&slot, offset as u64).and_then(|()| file.sync()).map(|()| pledge));
             }
         });
     }
 
-    pub fn written(&mut self, term: u64) {
-        (self.durable, self.next_slot, self.writing) = (term, (self.next_slot + 1) % 2, false);
+    pub fn written(&mut self, pledge: Pledge) {
+        (self.durable, self.next_slot, self.writing) = (pledge, (self.next_slot + 1) % 2, false);
     }
 }
 

@@ -1,7 +1,7 @@
 //! A model of the rules that replication adds to Raft, checked over every order of events.
 //!
 //! It has votes, delayed and repeated messages, restarts with the same, an old or an empty disk,
-//! and changes of voters, from one voter on. `docs/replication.md` states the rules. Each [`Weakening`] drops one, to
+//! repairs, and changes of voters, from one voter on. `docs/replication.md` states the rules. Each [`Weakening`] drops one, to
 //! show that the rule is needed and that the checks can fail.
 
 mod rules;
@@ -27,6 +27,9 @@ pub struct Bounds {
     /// A leader takes commits while its log is shorter than this.
     #[arg(long, default_value_t = 2)]
     pub commit_below: u8,
+    /// A restart may also end a repair, which drops any part of the log.
+    #[arg(long)]
+    pub repairs: bool,
 }
 
 /// A rule to drop.
@@ -54,6 +57,10 @@ pub enum Weakening {
     LearnersAskTooMuch,
     /// A node whose log names only itself as a voter bids, though it has heard of a later term.
     SoleVotersAlwaysBid,
+    /// A node is repaired before a quorum holds its log without it.
+    RepairAtOnce,
+    /// An election ignores what a repaired voter knew to be committed.
+    IgnoreWitnesses,
     /// Not a rule but the assumption: a second disk is lost before the first has caught up.
     TwoDisksLost,
     /// Nor this: a disk is lost, or comes back, from when its node was the only voter.
@@ -119,6 +126,7 @@ impl Partition {
         state.nodes.iter().enumerate().any(|(id, node)| {
             let mut voters = state::each(self.voters(&node.log).all());
             self.may_campaign(id, &node.log)
+                && self.satisfies_witnesses(state, &node.log)
                 && voters.all(|voter| self.bar(voter, &state.nodes[voter].log) <= node.log.rank())
         })
     }

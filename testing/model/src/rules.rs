@@ -1,6 +1,6 @@
 //! The steps that the system can take.
 
-use crate::state::{Entry, Log, Reign, Set, State, Voters, each, only};
+use crate::state::{Entry, Log, Node, Reign, Set, State, Voters, each, only};
 use crate::{Partition, Weakening};
 
 /// One step. A `reign` is a place in [`State::reigns`].
@@ -25,6 +25,8 @@ pub enum Step {
     Restart { node: usize },
     /// A node restarts with an older log, or none, and has forgotten its later terms.
     Lose { node: usize, log: Log },
+    /// A leader sends a node for a repair, and it restarts with an older log, or none.
+    Repair { reign: usize, node: usize, log: Log },
 }
 
 impl Partition {
@@ -106,6 +108,10 @@ impl Partition {
             if reign.live && reign.won {
                 steps.push(Step::Commit { reign: at });
                 steps.extend(others().map(|node| Step::Vouch { reign: at, node }));
+                for node in others().filter(|&node| self.may_repair(state, reign, node)) {
+                    let logs = older_logs(state, node);
+                    steps.extend(logs.map(|log| Step::Repair { reign: at, node, log }));
+                }
                 let proposals = self.proposals(state, reign);
                 steps.extend(
                     proposals.into_iter().map(|voters| Step::Propose { reign: at, voters }),
@@ -121,6 +127,28 @@ impl Partition {
     fn may_lose(&self, state: &State, node: usize, log: &Log) -> bool {
         let alone = |log: &Log| log.voters().all() == only(node);
         !(alone(log) || alone(&state.saved)) || self.weakened(Weakening::SoleVotersDiskLost)
+    }
+
+    /// Whether a quorum without `node` has acknowledged the whole of a leader's log. One of them may
+    /// have lost it since. A repair is not a lost disk, so it may come beside one.
+    fn may_repair(&self, state: &State, reign: &Reign, node: usize) -> bool {
+        let holds = |&other: &usize| state.nodes[other].log.holds(&reign.log);
+        let holders = each(self.up()).filter(holds).map(only).sum::<Set>() | state.lost;
+        let is_spare = self.voters(&reign.log).is_quorum(holders & !only(node));
+        self.bounds.repairs
+            && state.restarts < self.bounds.restarts
+            && state.nodes[node].term == reign.term
+            && reign.committed == reign.log.end()
+            && self.counts(state, reign, node)
+            && (is_spare || self.weakened(Weakening::RepairAtOnce))
+    }
+
+    /// Whether `log` reaches all that its voters have witnessed. Only a restart changes that, so it
+    /// is what they knew when they voted.
+    pub(crate) fn satisfies_witnesses(&self, state: &State, log: &Log) -> bool {
+        let end = (log.rank().0, log.end());
+        each(self.voters(log).all()).all(|voter| state.nodes[voter].witnessed <= end)
+            || self.weakened(Weakening::IgnoreWitnesses)
     }
 
     /// The voters that a leader's next entry may name. They change by one node at a time, to
@@ -157,9 +185,14 @@ impl Partition {
             Step::Vouch { reign, node } => self.vouch(&mut state, reign, node)?,
             Step::Restart { node } => self.restart(&mut state, node),
             Step::Lose { node, log } => {
-                state.nodes[node].term = log.rank().0;
-                state.nodes[node].log = log;
+                state.nodes[node] = Node { term: log.rank().0, log, ..Node::default() };
                 state.lost |= only(node);
+                self.restart(&mut state, node);
+            }
+            Step::Repair { reign, node, log } => {
+                let committed = &state.reigns[reign].log;
+                state.nodes[node].witnessed = (committed.rank().0, committed.end());
+                state.nodes[node].log = log;
                 self.restart(&mut state, node);
             }
         }
@@ -208,6 +241,7 @@ impl Partition {
 
     /// A candidate needs a quorum of trusted votes, or the vote of every voter.
     fn win(&self, state: &mut State, at: usize) -> Option<()> {
+        let is_complete = self.satisfies_witnesses(state, &state.reigns[at].log);
         let reign = &mut state.reigns[at];
         let voters = self.voters(&reign.log);
         let unanimous = voters.all() & !reign.votes == 0;
@@ -216,7 +250,7 @@ impl Partition {
         } else {
             reign.trusted_votes
         };
-        (unanimous || voters.is_quorum(counted)).then_some(())?;
+        ((unanimous && is_complete) || voters.is_quorum(counted)).then_some(())?;
         let vouched = if unanimous { reign.asked & !reign.trusted_votes } else { 0 };
         for node in each(vouched) {
             reign.vouched[node] = reign.log.end() + 1;

@@ -96,6 +96,8 @@ pub struct Node {
     pub trusted: bool,
     /// Its log.
     pub log: Log,
+    /// The [rank](Log::rank) of what was committed when it last went for a repair.
+    pub witnessed: (u8, u8),
 }
 
 /// One node's bid for a term, and its time as leader if it wins.
@@ -152,7 +154,8 @@ impl State {
     /// `nodes` trusted nodes with one log, led by node 0, of which `voters` vote.
     pub fn healthy(nodes: usize, voters: Set) -> Self {
         let log = Log([Entry { term: 1, voters: Voters::settled(voters) }].into_iter().collect());
-        let node = Node { term: 1, voted: true, trusted: true, log: log.clone() };
+        let node =
+            Node { term: 1, voted: true, trusted: true, log: log.clone(), witnessed: (0, 0) };
         let leader = Reign {
             term: 1,
             log: log.clone(),

@@ -6,7 +6,11 @@ use stateright::Model;
 const THREADS: usize = 2;
 
 fn bounds(campaigns: u8, restarts: u8, changes: u8) -> Bounds {
-    Bounds { campaigns, restarts, changes, commit_below: 0 }
+    Bounds { campaigns, restarts, changes, commit_below: 0, repairs: false }
+}
+
+fn with_repairs(bounds: Bounds) -> Bounds {
+    Bounds { repairs: true, ..bounds }
 }
 
 #[test]
@@ -16,6 +20,8 @@ fn the_rules_hold() {
         (3, bounds(1, 2, 1)),
         (2, bounds(1, 2, 1)),
         (3, Bounds { commit_below: 2, ..bounds(1, 2, 0) }),
+        (3, with_repairs(Bounds { commit_below: 2, ..bounds(1, 2, 0) })),
+        (2, with_repairs(bounds(1, 2, 1))),
     ] {
         let report = Partition::new(3, voters, bounds).explore(THREADS);
         assert_eq!(report.failure, None, "{voters} voters, {bounds:?}");
@@ -47,6 +53,8 @@ fn each_rule_is_needed() {
         (Weakening::LearnersCampaign, 2, bounds(2, 2, 0)),
         (Weakening::LearnersAskTooMuch, 3, bounds(0, 0, 1)),
         (Weakening::SoleVotersAlwaysBid, 1, bounds(2, 1, 1)),
+        (Weakening::RepairAtOnce, 3, with_repairs(bounds(1, 2, 0))),
+        (Weakening::IgnoreWitnesses, 2, with_repairs(bounds(1, 2, 1))),
         (Weakening::TwoDisksLost, 3, bounds(2, 2, 0)),
         (Weakening::SoleVotersDiskLost, 1, bounds(1, 1, 1)),
     ] {

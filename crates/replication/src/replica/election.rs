@@ -214,7 +214,21 @@ impl Replica {
     fn has_won(&self) -> bool {
         let trusted = |id| self.grant_of(id).is_some_and(|grant| grant.trusted);
         (self.election.charter.is_none() && self.membership.is_quorum(trusted))
-            || (self.is_unanimous() && self.holder_of_lost_commits().is_none())
+            || (self.is_unanimous()
+                && self.holder_of_lost_commits().is_none()
+                && self.witness_against(self.last()).is_none())
+    }
+
+    /// A voter, perhaps this one, that knew of commits past `end` when it went for an image. Its own
+    /// log may have lost them, and with them the knowledge of who votes.
+    ///
+    /// A forced recovery's bid does not heed it, and that recovery's entries outrank the old ones.
+    pub(super) fn witness_against(&self, end: Position) -> Option<&Member> {
+        let own = (&self.config.me, self.promise.durable().witnessed);
+        let voters = self.membership.voters().filter_map(|id| self.peers.get(id));
+        let mut all = voters.map(|peer| (&peer.member, peer.report.witnessed)).chain([own]);
+        let (witness, _) = all.find(|&(_, witnessed)| witnessed > end)?;
+        self.election.charter.is_none().then_some(witness)
     }
 
     /// A peer, voter or not, that has committed past the end of this log.

@@ -45,6 +45,8 @@ pub(super) struct Feed {
     allowance: Allowance,
     /// The last index and the size of each message that is in flight.
     in_flight: VecDeque<(u64, usize)>,
+    /// Where the log ended when the feed was stopped for a repair.
+    end: Option<u64>,
 }
 
 impl Feed {
@@ -104,16 +106,25 @@ impl Replica {
     pub(super) fn check_feed(&mut self, id: NodeId, echo: &Echo) {
         match self.tracked(id).map(|tracked| tracked.verdict) {
             Some(Verdict::Pending) => self.start_feed(id, echo),
-            Some(Verdict::Follow) if echo.damaged && self.can_spare(id) => {
-                // Installing an image drops the end of the log, so one node does it at a time.
-                self.set_verdict(id, Verdict::Repair);
-            }
             Some(Verdict::Follow) => {
                 // It may know that an earlier leader returned more than this one was told.
                 self.log().release(echo.returned);
                 self.resend_if_stuck(id);
+                self.prepare_repair(id, echo.damaged);
             }
             _ => {}
+        }
+    }
+
+    /// A repair drops the end of a log, or all of it. So the follower's feed ends first, and the
+    /// repair begins once a quorum holds all of that without it. It then costs no copy of a commit.
+    fn prepare_repair(&mut self, id: NodeId, is_damaged: bool) {
+        let (is_due, last) = (is_damaged && self.can_spare(id), self.raft.raft_log.last_index());
+        let Some(feed) = self.tracked(id).map(|tracked| &mut tracked.feed) else { return };
+        feed.end = is_due.then(|| feed.end.unwrap_or(last));
+        let Some(end) = feed.end else { return };
+        if self.membership.is_quorum(|voter| voter != id && self.matched(voter) >= end) {
+            self.set_verdict(id, Verdict::Repair);
         }
     }
 
@@ -212,8 +223,9 @@ impl Replica {
     fn next_to_send(&mut self, id: NodeId) -> Option<u64> {
         let progress = self.raft.prs().get(id).filter(|progress| !progress.is_paused())?;
         let (matched, next) = (progress.matched, progress.next_idx);
-        let is_there = next <= self.raft.raft_log.last_index();
-        (is_there && self.tracked(id)?.feed.has_room(matched, next)).then_some(next)
+        let last = self.raft.raft_log.last_index();
+        let feed = &mut self.tracked(id)?.feed;
+        (next <= last && feed.end.is_none() && feed.has_room(matched, next)).then_some(next)
     }
 
     /// Sends `id` its next `entries`, as one message.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
-use shardroot_store::{Bytes, Seq, ShardId};
+use shardroot_store::{Bytes, ShardId};
 
 use super::Replica;
 use crate::log::Position;
@@ -28,6 +28,8 @@ pub(super) struct Follower {
     leader_commit: u64,
     /// When it last asked on its observers' behalf.
     asked: Duration,
+    /// What the leader had committed when it first sent this node for an image.
+    dismissed_at: Option<Position>,
     image_asked: Option<Duration>,
 }
 
@@ -60,7 +62,7 @@ impl Replica {
         if self.follower.beat.is_none_or(|last| last.round <= beat.round) {
             self.follower.beat = Some(*beat);
         }
-        self.learn_commit(beat.commit);
+        self.learn_commit(beat.commit.index);
         beat.answer.into_iter().for_each(|answer| self.reads.answered(answer));
         self.send_echo(from, beat.round);
     }
@@ -133,7 +135,7 @@ impl Replica {
                 // An earlier start may have voted in this term.
                 self.raft.vote = leader;
             }
-            self.obey(leader, beat.verdict, beat.returned);
+            self.obey(leader, &beat);
         }
         if durable > self.follower.acknowledged || std::mem::take(&mut self.follower.repeat) {
             self.follower.acknowledged = durable;
@@ -145,7 +147,7 @@ impl Replica {
         self.damaged.iter().flatten().copied().collect()
     }
 
-    fn obey(&mut self, leader: NodeId, verdict: Verdict, returned: Seq) {
+    fn obey(&mut self, leader: NodeId, &Beat { verdict, returned, commit, .. }: &Beat) {
         let reason = match verdict {
             Verdict::Pending | Verdict::Diverged => return,
             Verdict::Follow => return self.log().release(returned),
@@ -158,6 +160,11 @@ impl Replica {
             }
             Verdict::Repair => format!("shards {:?} are damaged", self.damaged_shards()),
         };
+        // The log is about to lose its end, so the disk must first know how far the leader's went.
+        let committed = *self.follower.dismissed_at.get_or_insert(commit);
+        if self.promise.durable().witnessed < committed {
+            return self.promise.witness(committed);
+        }
         let due = self.follower.image_asked.is_none_or(|asked| self.now >= asked + IMAGE_REMINDER);
         if let Some(peer) = self.peers.get(leader).filter(|_| due) {
             self.follower.image_asked = Some(self.now);

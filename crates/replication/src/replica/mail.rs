@@ -137,6 +137,7 @@ impl Replica {
                 blank: self.is_blank(),
                 committed: self.committed(),
                 store: self.store.info(),
+                witnessed: self.promise.durable().witnessed,
             },
             removed: committed && self.membership.removed.contains(&to),
         };
@@ -205,9 +206,9 @@ impl Replica {
         self.send_raft_messages();
         if self.may_promise() {
             let post = self.post.clone();
-            self.promise.raise(self.raft.term, &self.env, move |term| post(News::Promised(term)));
+            self.promise.raise(self.raft.term, &self.env, move |it| post(News::Promised(it)));
         }
-        let durable = self.promise.durable();
+        let durable = self.promise.durable().term;
         let free = self.unsent.extract_if(.., |(term, _)| *term <= durable);
         self.outputs.extend(free.map(|(_, output)| output));
     }

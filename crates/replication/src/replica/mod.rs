@@ -145,7 +145,10 @@ impl Replica {
 
         let mut raft = new_raft(config.me.id, log);
         raft.raft_log.commit_to(saved_index);
-        raft.become_follower(promise.durable().max(raft.raft_log.last_term()), raft::INVALID_ID);
+        raft.become_follower(
+            promise.durable().term.max(raft.raft_log.last_term()),
+            raft::INVALID_ID,
+        );
         raft.vote = FORGOTTEN_VOTE;
 
         let now = env.clock.monotonic();
@@ -206,7 +209,7 @@ impl Replica {
                     let events = std::mem::take(&mut *self.events.lock());
                     self.act_on(events);
                 }
-                News::Promised(Ok(term)) => self.promise.written(term),
+                News::Promised(Ok(pledge)) => self.promise.written(pledge),
                 News::Promised(Err(error)) => self.fail(error.to_string()),
                 News::History { follower, term, range, entries } => {
                     self.send_history(follower, term, range, entries);

@@ -136,6 +136,8 @@ impl Replica {
         let blank = named(&|peer| peer.is_some_and(|peer| peer.report.blank));
         let is_away = |member: &&Member| self.reachable(member.id).is_none();
         let is_only_fetching = others().filter(is_away).all(|member| self.is_fetching(member.id));
+        let ends = others().filter_map(|member| Some(self.reachable(member.id)?.report.last));
+        let longest = ends.fold(self.last(), Ord::max);
         let force = "`cluster force-recover` goes on without them, and may lose saved commits";
         if let Some(stand_in) = &self.stand_in {
             format!(
@@ -180,6 +182,11 @@ impl Replica {
             format!(
                 "{holder} holds saved commits that this voter has lost. If no leader comes, \
                  `cluster force-recover` goes on from the most complete log that it can reach"
+            )
+        } else if let Some(witness) = self.witness_against(longest) {
+            format!(
+                "{witness} knows of saved commits that the voters have lost. Start any node that may \
+                 hold them, or put its directory back; if they are gone for good, {force}"
             )
         } else {
             "electing a leader".into()

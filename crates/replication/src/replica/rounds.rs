@@ -182,7 +182,7 @@ impl Replica {
         let Some(tracked) = followers.get_mut(&to) else { return };
         let (round, vouch, verdict) = (*round, tracked.vouch, tracked.verdict);
         let answer = tracked.answer.take();
-        let (commit, returned) = (self.raft.raft_log.committed, self.log().returned());
+        let (commit, returned) = (self.committed(), self.log().returned());
         self.send(to, Body::Beat(Beat { round, commit, returned, vouch, verdict, answer }));
     }
 }

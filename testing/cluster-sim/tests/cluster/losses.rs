@@ -1,8 +1,11 @@
-//! An election that lacks saved commits is refused when a node that was not asked has them.
+//! A repair costs no copy of a commit, and an election that lacks saved commits is refused whenever
+//! some node knows of them.
 
 use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::Request;
 use shardroot_sim::Survival;
+use shardroot_store::disk::Files;
+use shardroot_store::format::Name;
 
 use crate::{assert_stopped, await_commit, id, loaded};
 
@@ -18,7 +21,6 @@ fn with_a_learner(seed: u64) -> (Cluster, [usize; 3]) {
 }
 
 /// All lose power, `follower` goes back to before `third` was promoted, and the leader is emptied.
-/// A repair does that to a follower when its image is from before the promotion.
 fn with_a_forgotten_promotion(seed: u64) -> (Cluster, [usize; 3]) {
     let (mut cluster, nodes @ [leader, follower, third]) = with_a_learner(seed);
     let old = cluster.nodes[follower].machine.disk().copy();
@@ -78,4 +80,91 @@ fn a_learner_with_entries_that_were_never_saved_does_not_hold_up_an_election() {
     nodes.into_iter().for_each(|node| cluster.start(node));
     await_commit(&mut cluster);
     cluster.finish();
+}
+
+/// Asks for a repair of `node`, and says whether it begins within a second. If so, the node gives up
+/// its copy, as a fetch does first on a disk with no room for two, and is killed.
+fn dismantle(cluster: &mut Cluster, node: usize) -> bool {
+    assert_eq!(cluster.request(node, Request::Repair(0)), Ok(()));
+    let begins = cluster.run_until(ms(1000), |cluster| cluster.nodes[node].store().is_none());
+    if begins {
+        cluster.kill(node);
+        let files = Files::new(cluster.nodes[node].machine.process().env().disk, 1);
+        files.create_dir(Name::Dismantled.dir()).unwrap();
+        files.publish(Name::Dismantled, &[]).unwrap();
+    }
+    begins
+}
+
+fn black_out(cluster: &mut Cluster) {
+    (0..3).for_each(|node| cluster.power_loss(node, Survival::Everything));
+    cluster.network.heal();
+}
+
+/// The third node still looks healthy, and lacks the last commits.
+#[test]
+fn a_repair_drops_nothing_that_only_the_leader_also_holds() {
+    for seed in 0..8 {
+        let (mut cluster, nodes @ [leader, damaged, third]) = loaded(seed);
+        cluster.network.starved.insert(third);
+        await_commit(&mut cluster);
+        let (start, is_dismantled) = (cluster.world.now(), dismantle(&mut cluster, damaged));
+        let gap = cluster.history.longest_gap(start, cluster.world.now());
+        black_out(&mut cluster);
+        cluster.empty_disk(leader);
+        nodes.into_iter().for_each(|node| cluster.start(node));
+        cluster.finish();
+        assert!(!is_dismantled && gap < ms(400), "seed {seed}: commits stopped for {gap:?}");
+    }
+}
+
+#[test]
+fn a_disk_may_be_lost_during_a_repair() {
+    for seed in 0..8 {
+        let (mut cluster, nodes @ [leader, damaged, third]) = loaded(seed);
+        cluster.slow_down(third, ms(10));
+        assert!(dismantle(&mut cluster, damaged), "seed {seed}");
+        black_out(&mut cluster);
+        cluster.empty_disk([leader, third][seed as usize % 2]);
+        nodes.into_iter().for_each(|node| cluster.start(node));
+        cluster.finish();
+    }
+}
+
+/// The leader's old log names two voters, and the other of them has no log left to contradict it.
+#[test]
+fn a_node_that_gave_up_its_log_does_not_help_an_old_disk_to_win() {
+    let (mut cluster, [leader, follower, third]) = with_a_learner(8);
+    let old = cluster.nodes[leader].machine.disk().copy();
+    cluster.start(third);
+    assert_eq!(cluster.await_health(), leader);
+    await_commit(&mut cluster);
+    assert!(dismantle(&mut cluster, follower));
+    black_out(&mut cluster);
+    cluster.swap_disk(leader, old);
+    [leader, follower].into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(ms(3000));
+    let why = cluster.nodes[leader].waiting();
+    assert!(why.starts_with(&format!("node {}", id(follower))), "{why}");
+    cluster.start(third);
+    cluster.finish();
+}
+
+#[test]
+fn two_disks_that_are_lost_during_a_repair_are_noticed() {
+    let (mut cluster, nodes @ [leader, damaged, third]) = loaded(9);
+    let old = cluster.nodes[third].machine.disk().copy();
+    await_commit(&mut cluster);
+    cluster.stop_clients();
+    assert!(dismantle(&mut cluster, damaged));
+    black_out(&mut cluster);
+    cluster.empty_disk(leader);
+    cluster.swap_disk(third, old);
+    nodes.into_iter().for_each(|node| cluster.start(node));
+    assert!(!cluster.run_until(ms(12_000), |cluster| cluster.leader().is_some()));
+    let why = cluster.nodes[third].waiting();
+    assert!(why.contains("knows of saved commits") && why.contains("force-recover"), "{why}");
+
+    assert_eq!(cluster.request(third, Request::ForceRecover), Ok(()));
+    cluster.wait_for("a leader", |cluster| cluster.leader() == Some(third));
 }

@@ -331,8 +331,8 @@ fn a_node_may_fetch_quickly_only_while_commits_are_quick() {
     };
     assert_eq!(gear_after(&mut cluster, 2000), TOP_GEAR);
     let quick = std::mem::replace(&mut cluster.network.latency, ms(30));
-    assert_eq!(gear_after(&mut cluster, 500), FIRST_GEAR);
     // A heartbeat with no batch shifts up, so one instant shows nothing.
+    assert!(cluster.run_until(ms(500), |cluster| cluster.status().unwrap().gear == FIRST_GEAR));
     let mut gears: Vec<u32> = (0..100).map(|_| gear_after(&mut cluster, 100)).collect();
     gears.sort_unstable();
     assert!(gears[50] == FIRST_GEAR && gears[99] < 2 * FIRST_GEAR, "{gears:?}");
