@@ -46,6 +46,8 @@ impl WriterArgs {
             Place::Remote(remote) => {
                 let client = runtime::block_on(remote.connect())?;
                 let shards = runtime::block_on(client.shards())?;
+                // A command would rather wait for a slow partition than be refused.
+                runtime::block_on(client.ready());
                 let _entered = runtime::get().enter();
                 work(&Writer::Client { client, shards })
             }

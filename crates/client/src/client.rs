@@ -91,6 +91,9 @@ impl Client {
     }
 
     /// Waits until the queue has room for a commit. A full queue turns commits away as overloaded.
+    ///
+    /// Under a lasting overload the queue shrinks, so that waits stay short. A client that has called
+    /// this is a bulk loader, and keeps all of [`Config::queue_bytes`] from then on.
     pub async fn ready(&self) {
         self.commits().ready().await;
     }

@@ -9,7 +9,7 @@ use shardroot_wire::{EncodedBatch, EncodedCommit, parse_root, pb};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Response, Streaming};
 
-use crate::lane::{Lane, Traffic};
+use crate::lane::{Lane, TOO_FAST, Traffic};
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
 use crate::{Bytes, Cause, Commit, CommitError, Error, Op, Outcome, Receipt, Result, Seq};
@@ -61,8 +61,7 @@ impl Lane<Commits> {
         }
         let foreign = commit.id.is_some();
         if !self.has_room() {
-            let why = "the client's queue is full: wait for `ready`, or for some answers".into();
-            return done(Err(unsaved(foreign, Cause::Overloaded, why)));
+            return done(Err(unsaved(foreign, Cause::Overloaded, TOO_FAST.into())));
         }
         let may_be_void = !commit.ops.is_empty()
             && (commit.skip_unchanged
@@ -153,6 +152,10 @@ impl Traffic for Commits {
             }
             _ => unsaved(request.foreign || sends > 0, Cause::Unreachable, error.to_string()),
         }));
+    }
+
+    fn shed(Slot { request, .. }: Slot<Request>) {
+        (request.done)(Err(unsaved(request.foreign, Cause::Overloaded, TOO_FAST.into())));
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a client knows of one partition, and how a request reaches it.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ pub(crate) struct Route {
     pub partition: u32,
     /// Set if the caller named no partition.
     pub unnamed: Option<Unnamed>,
+    /// Its caller has waited for room, so it would rather wait than be refused under overload.
+    pub is_loader: AtomicBool,
     /// Addresses worth asking, the likeliest leader first.
     known: Mutex<Vec<String>>,
     /// The leader's place among the members, or too high for one.
@@ -55,10 +57,19 @@ pub(crate) struct Route {
 impl Route {
     pub fn new(fleet: Arc<Fleet>, named: Option<u32>) -> Arc<Self> {
         let (partition, unnamed) = (named.unwrap_or(0), named.is_none().then(Unnamed::default));
-        let (known, origin, seen, trouble) = Default::default();
+        let (is_loader, known, origin, seen, trouble) = Default::default();
         let leader = usize::MAX.into();
-        let route =
-            Arc::new(Self { fleet, partition, unnamed, known, leader, origin, seen, trouble });
+        let route = Arc::new(Self {
+            fleet,
+            partition,
+            unnamed,
+            is_loader,
+            known,
+            leader,
+            origin,
+            seen,
+            trouble,
+        });
         route.fleet.runtime.spawn(follow_members(Arc::downgrade(&route)));
         route
     }

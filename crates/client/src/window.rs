@@ -39,6 +39,15 @@ impl<T> Window<T> {
         self.slots.is_empty()
     }
 
+    /// How many requests have come since the oldest unanswered one, with that one.
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn oldest(&self) -> Option<&Slot<T>> {
+        self.slots.front()?.as_ref()
+    }
+
     /// Every request with a lower index has been answered.
     pub fn first_index(&self) -> u64 {
         self.first_index
@@ -103,7 +112,14 @@ impl<T> Window<T> {
 
     /// Removes the oldest request if `test` holds of it.
     pub fn take_oldest(&mut self, test: impl FnOnce(&Slot<T>) -> bool) -> Option<Slot<T>> {
-        test(self.slots.front()?.as_ref()?).then(|| self.remove(0))?
+        test(self.oldest()?).then(|| self.remove(0))?
+    }
+
+    /// Removes the requests that no stream has been given. They are the newest.
+    pub fn take_never_sent(&mut self) -> Vec<Slot<T>> {
+        let unsent = self.waiting_from(self.next_index).filter(|(_, slot)| slot.sends == 0);
+        let indexes: Vec<u64> = unsent.map(|(index, _)| index).collect();
+        indexes.into_iter().filter_map(|index| self.remove(self.offset(index)?)).collect()
     }
 
     pub fn take_freed(&mut self) -> usize {

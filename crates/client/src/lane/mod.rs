@@ -6,22 +6,25 @@
 
 mod call;
 mod inbox;
+mod load;
+mod overload;
 mod watch;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Response, Status, Streaming};
 
 use self::call::Call;
 use self::inbox::Inbox;
+use self::load::Load;
+use self::overload::Backlog;
 use self::watch::{Alarm, Watch};
 use crate::route::{Backoff, Node, Route};
 use crate::search::Want;
@@ -36,6 +39,9 @@ const BATCH_COST: usize = 256 << 10;
 const MESSAGES: usize = 8;
 /// How often deadlines and silence are checked.
 pub(crate) const TICK: Duration = Duration::from_millis(25);
+
+pub(crate) const TOO_FAST: &str = "requests come faster than the partition answers them, so the client's queue is full; \
+     send fewer, or await `ready` before each commit";
 
 /// What differs between commits and reads.
 pub(crate) trait Traffic: Send + 'static {
@@ -79,6 +85,11 @@ pub(crate) trait Traffic: Send + 'static {
 
     /// Tells a caller that no answer will come.
     fn abandon(slot: Slot<Self::Request>, error: &Error);
+
+    /// Tells a caller that its request was turned away by an overload, before it was sent.
+    fn shed(slot: Slot<Self::Request>) {
+        Self::abandon(slot, &Error::Unavailable(format!("overloaded: {TOO_FAST}")));
+    }
 }
 
 /// The callers' end of a lane. Its task ends once this is dropped and all is answered.
@@ -88,19 +99,13 @@ pub(crate) struct Lane<T: Traffic> {
     timeout: Duration,
 }
 
-/// The cost of all unanswered requests. It passes the limit by at most one request per caller.
-struct Load {
-    cost: AtomicUsize,
-    limit: usize,
-    fell: Notify,
-}
-
 impl<T: Traffic> Lane<T> {
     pub fn start(route: &Arc<Route>, want: Want, traffic: T) -> Self {
         let inbox = Arc::new(Inbox::new());
         let config = &route.fleet.config;
-        let (cost, fell) = Default::default();
-        let load = Arc::new(Load { cost, limit: config.queue_bytes.max(1), fell });
+        let load = Arc::new(Load::new(route.clone()));
+        // An instant cannot hold `Duration::MAX`, which callers use for "never".
+        let timeout = config.timeout.min(Duration::from_secs(1 << 30));
         let window = Window::new();
         let pump = Pump {
             want,
@@ -109,35 +114,31 @@ impl<T: Traffic> Lane<T> {
             has_callers: true,
             window,
             load: load.clone(),
+            timeout,
         };
         route.fleet.runtime.spawn(pump.run(route.clone()));
-        // An instant cannot hold `Duration::MAX`, which callers use for "never".
-        Self { inbox, load, timeout: config.timeout.min(Duration::from_secs(1 << 30)) }
+        Self { inbox, load, timeout }
     }
 
     /// The cost of its unanswered requests.
     pub fn cost(&self) -> usize {
-        self.load.cost.load(Ordering::Relaxed)
+        self.load.cost()
     }
 
+    /// See [`Load::has_room`].
     pub fn has_room(&self) -> bool {
-        self.cost() < self.load.limit
+        self.load.has_room()
     }
 
     pub async fn ready(&self) {
-        while !self.has_room() {
-            let fell = self.load.fell.notified();
-            if !self.has_room() {
-                fell.await;
-            }
-        }
+        self.load.ready().await;
     }
 
     pub fn push(&self, request: T::Request, cost: usize) {
-        self.load.cost.fetch_add(cost, Ordering::Relaxed);
+        self.load.add(cost);
         let slot = Slot { request, cost, deadline: Instant::now() + self.timeout, sends: 0 };
         if let Err(slot) = self.inbox.push(slot) {
-            self.load.cost.fetch_sub(cost, Ordering::Relaxed);
+            self.load.remove(cost);
             T::abandon(slot, &Error::stopped());
         }
     }
@@ -156,6 +157,7 @@ struct Pump<T: Traffic> {
     has_callers: bool,
     window: Window<T::Request>,
     load: Arc<Load>,
+    timeout: Duration,
 }
 
 /// Why a stream was left.
@@ -239,11 +241,10 @@ impl<T: Traffic> Pump<T> {
                     };
                     watch.note_answer();
                     gathering.set(Fuse::terminated());
-                    match self.traffic.settle(answer, &mut self.window, route) {
+                    match self.settle(answer, route) {
                         Ok(()) if sender.is_ok() => *pause = Backoff::default(),
                         settled => sender = sender.and_then(|sender| settled.map(|()| sender)),
                     }
-                    self.release();
                 }
                 Some(room) = reserve(sending) => {
                     room.send(self.batch(route, node));
@@ -267,6 +268,19 @@ impl<T: Traffic> Pump<T> {
             }
         }
         Left::Freely
+    }
+
+    fn settle(&mut self, answers: T::Answers, route: &Route) -> Result<()> {
+        let backlog = Backlog { count: self.window.len(), cost: self.load.cost() };
+        let made = self.window.oldest().map(|slot| slot.deadline - self.timeout);
+        let longest_wait = made.map_or(Duration::ZERO, |made| made.elapsed());
+        let settled = self.traffic.settle(answers, &mut self.window, route);
+        if self.load.answered(self.window.take_freed(), backlog, longest_wait) {
+            // They would wait for seconds, and keep all that come after them waiting too.
+            self.window.take_never_sent().into_iter().for_each(T::shed);
+            self.release();
+        }
+        settled
     }
 
     /// Why a stream ended. A node that turns one down has run none of its unanswered requests.
@@ -311,11 +325,7 @@ impl<T: Traffic> Pump<T> {
     }
 
     fn release(&mut self) {
-        let freed = self.window.take_freed();
-        if freed > 0 {
-            self.load.cost.fetch_sub(freed, Ordering::Relaxed);
-            self.load.fell.notify_waiters();
-        }
+        self.load.remove(self.window.take_freed());
     }
 }
 

@@ -8,6 +8,7 @@ mod failover;
 mod history;
 mod load;
 mod monitor;
+mod overload;
 mod proxy;
 mod retries;
 mod returned;

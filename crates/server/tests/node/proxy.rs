@@ -2,16 +2,20 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Flow {
     Open,
+    /// At most 64 KiB passes each way in 20 ms.
+    Slow,
     /// Requests arrive, and replies are held back.
     Deaf,
     /// Nothing moves, and nothing is closed: a paused node.
@@ -75,7 +79,7 @@ async fn relay(
         biased;
         _ = cuts.changed() => {}
         _ = copy(from_client, to_node, flow.clone(), |flow| *flow != Flow::Frozen) => {}
-        _ = copy(from_node, to_client, flow, |flow| *flow == Flow::Open) => {}
+        _ = copy(from_node, to_client, flow, |flow| matches!(flow, Flow::Open | Flow::Slow)) => {}
     }
 }
 
@@ -88,7 +92,9 @@ async fn copy(
     let mut buffer = vec![0; 64 << 10];
     loop {
         let count = from.read(&mut buffer).await.ok().filter(|&count| count > 0)?;
-        flow.wait_for(passes).await.ok()?;
+        if *flow.wait_for(passes).await.ok()? == Flow::Slow {
+            sleep(Duration::from_millis(20)).await;
+        }
         to.write_all(&buffer[..count]).await.ok()?;
     }
 }

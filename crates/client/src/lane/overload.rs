@@ -1,0 +1,221 @@
+//! Tells an overload from a burst, an outage and a caller that pipelines. It does no I/O.
+//!
+//! All four make requests wait. Only under overload does the backlog go on growing while answers
+//! come: a burst ends, an outage has no answers, and a pipeline stops at its own depth. Then waiting
+//! helps nobody, so the lane keeps just enough in flight for the node to stay busy, and turns the
+//! rest away before they are sent. That costs the node nothing, and such a commit can never apply.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The backlog is judged at the first answer after this long. Under overload a lane may hold what
+/// it gets answered in this time, so this is also about how long its requests then wait.
+const PERIOD: Duration = Duration::from_millis(250);
+/// An overload needs this many more periods of growth than of relief, and ends after as many of relief.
+const SUSTAINED: u32 = 8;
+/// It also needs a request that has waited this long.
+const LONG_WAIT: Duration = Duration::from_secs(1);
+
+/// A lane's unanswered requests. A pipeline's depth may bound either measure.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Backlog {
+    pub count: usize,
+    pub cost: usize,
+}
+
+/// One message of answers.
+pub(super) struct Answered {
+    /// The backlog just before it, and the wait of the oldest request there.
+    pub backlog: Backlog,
+    pub longest_wait: Duration,
+    /// The cost of the requests that it answered.
+    pub cost: usize,
+    /// Whether any request was turned away since the last message.
+    pub turned_away: bool,
+}
+
+pub(super) struct Overload {
+    period: Period,
+    /// The backlog that a period must pass to count as growth.
+    record: Backlog,
+    /// Periods of growth less periods of relief, up to [`SUSTAINED`].
+    growth: u32,
+    /// The cost that a period has had answered lately.
+    capacity: f64,
+    /// Set during an overload: the limit goes no lower. If the node takes over a period to answer
+    /// however little it is sent, a lower limit gets less answered, which would lower it again.
+    floor: Option<usize>,
+}
+
+struct Period {
+    began: Instant,
+    peak: Backlog,
+    answered: usize,
+    turned_away: bool,
+}
+
+impl Period {
+    fn new(began: Instant) -> Self {
+        Self { began, peak: Backlog::default(), answered: 0, turned_away: false }
+    }
+}
+
+impl Overload {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            period: Period::new(now),
+            record: Backlog::default(),
+            growth: 0,
+            capacity: 0.0,
+            floor: None,
+        }
+    }
+
+    /// The cost that the lane may hold, if it is overloaded.
+    pub fn limit(&self, now: Instant) -> Option<usize> {
+        let floor = self.floor.filter(|_| !self.has_lapsed(now))?;
+        Some(floor.max(self.capacity as usize))
+    }
+
+    /// Whether the lane has been idle, or its node away, for so long that the past says nothing.
+    fn has_lapsed(&self, now: Instant) -> bool {
+        now >= self.period.began + SUSTAINED * PERIOD
+    }
+
+    pub fn note(&mut self, answered: &Answered, now: Instant) {
+        if self.has_lapsed(now) {
+            *self = Self::new(now);
+        }
+        let period = &mut self.period;
+        period.peak.count = period.peak.count.max(answered.backlog.count);
+        period.peak.cost = period.peak.cost.max(answered.backlog.cost);
+        period.answered += answered.cost;
+        period.turned_away |= answered.turned_away;
+        if now >= period.began + PERIOD {
+            self.end_period(answered.longest_wait, now);
+        }
+    }
+
+    fn end_period(&mut self, longest_wait: Duration, now: Instant) {
+        let Period { began, peak, answered, turned_away } =
+            std::mem::replace(&mut self.period, Period::new(now));
+        let has_grown = peak.count > self.record.count && peak.cost > self.record.cost;
+        self.growth = match has_grown || turned_away {
+            true => SUSTAINED.min(self.growth + 1),
+            false => self.growth.saturating_sub(1),
+        };
+        if has_grown || self.growth == 0 {
+            self.record = peak;
+        }
+        let answered = answered as f64 * PERIOD.div_duration_f64(now - began);
+        self.capacity += (answered - self.capacity) / 3.0;
+        if self.growth == 0 {
+            self.floor = None;
+        } else if self.growth == SUSTAINED && longest_wait >= LONG_WAIT {
+            self.floor.get_or_insert(1 + self.capacity as usize / 2);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::ops::Range;
+
+    use super::*;
+
+    /// The requests that the node answers in a millisecond, and the most that the lane holds.
+    const CAPACITY: usize = 20;
+    const QUEUE: usize = 80_000;
+
+    /// What became of the requests that were made in one millisecond.
+    #[derive(Clone, Default)]
+    struct Fate {
+        answered: usize,
+        refused: usize,
+        longest_wait: usize,
+    }
+
+    /// Runs 30 s. `offered` gets the millisecond and the backlog, and `capacity` the millisecond.
+    fn run(
+        offered: impl Fn(usize, usize) -> usize,
+        capacity: impl Fn(usize) -> usize,
+    ) -> impl Fn(Range<usize>) -> Fate {
+        let (start, ms) = (Instant::now(), |count: usize| Duration::from_millis(count as u64));
+        let (mut overload, mut turned_away) = (Overload::new(start), false);
+        let (mut waiting, mut fates) = (VecDeque::new(), vec![Fate::default(); 30_000]);
+        for now in 0..fates.len() {
+            let limit = overload.limit(start + ms(now)).unwrap_or(QUEUE);
+            let offered = offered(now, waiting.len());
+            let taken = offered.min(limit.saturating_sub(waiting.len()));
+            waiting.extend(std::iter::repeat_n(now, taken));
+            fates[now].refused = offered - taken;
+            turned_away |= taken < offered;
+
+            let (count, cost) = (waiting.len(), capacity(now).min(waiting.len()));
+            if cost > 0 {
+                let (backlog, longest_wait) =
+                    (Backlog { count, cost: count }, ms(now - waiting[0]));
+                let turned_away = std::mem::take(&mut turned_away);
+                let answered = Answered { backlog, longest_wait, cost, turned_away };
+                overload.note(&answered, start + ms(now));
+            }
+            for made in waiting.drain(..cost) {
+                fates[made].answered += 1;
+                fates[made].longest_wait = now - made;
+            }
+        }
+        move |span| Fate {
+            answered: fates[span.clone()].iter().map(|fate| fate.answered).sum(),
+            refused: fates[span.clone()].iter().map(|fate| fate.refused).sum(),
+            longest_wait: fates[span].iter().map(|fate| fate.longest_wait).max().unwrap(),
+        }
+    }
+
+    #[test]
+    fn an_overload_is_shed_at_full_goodput_and_waits_recover_with_the_load() {
+        for excess in [CAPACITY * 6 / 5, CAPACITY * 3 / 2, CAPACITY * 2, CAPACITY * 4] {
+            let fate = run(|now, _| if now < 20_000 { excess } else { CAPACITY / 2 }, |_| CAPACITY);
+            let during = fate(10_000..20_000);
+            assert_eq!(during.answered, 10_000 * CAPACITY);
+            assert!(during.longest_wait <= 260, "{} ms at {excess}", during.longest_wait);
+            assert_eq!(fate(20_000..30_000).refused, 0);
+            assert_eq!(fate(20_600..30_000).longest_wait, 0);
+        }
+    }
+
+    #[test]
+    fn bursts_are_not_refused_even_after_an_overload() {
+        let bursts = |now: usize| if now % 5_000 < 900 { 4 * CAPACITY } else { CAPACITY / 4 };
+        let fate = run(|now, _| bursts(now), |_| CAPACITY);
+        assert_eq!(fate(0..30_000).refused, 0);
+        assert!(fate(0..30_000).longest_wait > 2_000);
+
+        for between in [0, CAPACITY / 4] {
+            let offered = |now, _| match now {
+                ..10_000 => 2 * CAPACITY,
+                10_000..15_000 => between,
+                _ => bursts(now),
+            };
+            let fate = run(offered, |_| CAPACITY);
+            assert!(fate(0..10_000).refused > 0);
+            assert_eq!(fate(10_000..30_000).refused, 0);
+        }
+    }
+
+    #[test]
+    fn an_outage_is_waited_out() {
+        let capacity = |now| if (1_000..5_000).contains(&now) { 0 } else { CAPACITY };
+        let fate = run(|_, _| CAPACITY * 3 / 4, capacity);
+        assert_eq!(fate(0..30_000).refused, 0);
+    }
+
+    #[test]
+    fn a_pipeline_is_never_refused_however_long_it_waits() {
+        let slowing = |now| CAPACITY - now / 2_000;
+        let fate = run(|_, backlog| (60_000 - backlog).min(5 * CAPACITY), slowing);
+        assert_eq!(fate(0..30_000).refused, 0);
+        assert!(fate(0..30_000).longest_wait > 3_000);
+    }
+}
