@@ -25,6 +25,8 @@ pub struct Forest {
     logs: Arc<AtomicU64>,
     /// Bytes that appends have ever added to them.
     growth: AtomicU64,
+    /// The store counts as being read until `growth` reaches this.
+    read_until: AtomicU64,
     /// Shards that have changed in a way that maintenance should hear of.
     notices: Mutex<BTreeSet<ShardId>>,
 }
@@ -49,6 +51,7 @@ impl Forest {
             recall: Recall::new(memory / 6),
             logs: Arc::default(),
             growth: 0.into(),
+            read_until: 0.into(),
             notices: Mutex::default(),
         })
     }
@@ -93,6 +96,20 @@ impl Forest {
 
     pub(super) fn add_growth(&self, bytes: u64) {
         self.growth.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    /// Notes a read that a caller waits for.
+    pub(super) fn note_read(&self) {
+        // It changes seldom, since every core reads it.
+        let until = self.log_growth().next_multiple_of(1 << 20).saturating_add(self.memory);
+        if until > self.read_until.load(Ordering::Relaxed) {
+            self.read_until.store(until, Ordering::Relaxed);
+        }
+    }
+
+    /// Whether there was such a read in the time that the logs took to grow by the whole budget.
+    pub(super) fn is_being_read(&self) -> bool {
+        self.log_growth() < self.read_until.load(Ordering::Relaxed)
     }
 
     pub(crate) fn files(&self) -> &Files {

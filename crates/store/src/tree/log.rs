@@ -5,9 +5,10 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 
 use crate::Seq;
+use crate::commit::limits::COMMIT_BYTES;
 use crate::commit::number_ahead;
 use crate::format::entry::{self, Entry, HEADER, LoggedOp};
-use crate::prefetch::prefetch_room;
+use crate::prefetch::{prefetch, prefetch_room};
 use crate::table::{Moment, Record};
 
 /// A log grows by about an eighth at a time, within these sizes, so a small one wastes little.
@@ -46,14 +47,50 @@ impl Ahead {
     }
 }
 
-/// Where an operation is. Later ones compare higher.
+/// Where an operation is: its chunk, its entry's offset in that, and its own among the entry's
+/// operations. Later ones compare higher.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Place {
-    chunk: u32,
-    /// From the start of the chunk.
-    entry: u32,
-    /// From the start of the entry's operations.
-    op: u32,
+pub(super) struct Place(u64);
+
+impl Place {
+    /// An entry starts within the largest usual chunk. It is not much larger than a commit.
+    const ENTRY_BITS: u32 = CHUNK_BYTES.end().ilog2();
+    const OP_BITS: u32 = COMMIT_BYTES.ilog2() + 2;
+
+    /// The start of the entry at `offset`, or of the next chunk if no entry can start there.
+    fn new(chunk: usize, offset: usize) -> Self {
+        let offset = offset.min(1 << Self::ENTRY_BITS);
+        Self((((chunk << Self::ENTRY_BITS) + offset) as u64) << Self::OP_BITS)
+    }
+
+    fn with_op(self, op: usize) -> Self {
+        assert!(op < 1 << Self::OP_BITS, "an entry is larger than any commit makes it");
+        Self(self.0 >> Self::OP_BITS << Self::OP_BITS | op as u64)
+    }
+
+    fn chunk(self) -> usize {
+        (self.0 >> (Self::ENTRY_BITS + Self::OP_BITS)) as usize
+    }
+
+    fn entry(self) -> usize {
+        (self.0 >> Self::OP_BITS) as usize % (1 << Self::ENTRY_BITS)
+    }
+
+    fn op(self) -> usize {
+        self.0 as usize % (1 << Self::OP_BITS)
+    }
+}
+
+impl From<u64> for Place {
+    fn from(bits: u64) -> Self {
+        Self(bits)
+    }
+}
+
+impl From<Place> for u64 {
+    fn from(place: Place) -> Self {
+        place.0
+    }
 }
 
 /// An operation, and where it is.
@@ -97,7 +134,9 @@ impl Log {
         prefetch_room(&self.open, len.min(8 * CACHE_LINE));
     }
 
-    pub fn append(&mut self, mut entries: &[u8]) {
+    /// Gives the number of operations in `entries`.
+    pub fn append(&mut self, mut entries: &[u8]) -> usize {
+        let mut ops = 0;
         for entry in entry::entries(entries) {
             let bytes = entries.split_off(..entry.size()).expect("the entry came from there");
             if bytes.len() > self.open.capacity() - self.open.len() {
@@ -106,6 +145,7 @@ impl Log {
             self.open.extend_from_slice(bytes);
             self.last_seq = entry.seq;
             for op in entry.decoded() {
+                ops += 1;
                 self.range_deletes += usize::from(matches!(op, LoggedOp::DeleteRange { .. }));
                 if let LoggedOp::Put { key, .. } = op
                     && let number @ 1.. = number_ahead(key, entry.seq)
@@ -117,6 +157,7 @@ impl Log {
                 self.seal();
             }
         }
+        ops
     }
 
     fn make_room(&mut self, len: usize) {
@@ -145,11 +186,11 @@ impl Log {
         let start = self.seek(seqs.start().saturating_sub(1));
         let end = self.seek(*seqs.end()).max(start);
         let mut log = Log::default();
-        for at in start.chunk..=end.chunk {
+        for at in start.chunk()..=end.chunk() {
             let chunk = self.chunk(at);
-            let from = if at == start.chunk { start.entry as usize } else { 0 };
-            let to = if at == end.chunk { end.entry as usize } else { chunk.len() };
-            match self.sealed.get(at as usize) {
+            let from = if at == start.chunk() { start.entry() } else { 0 };
+            let to = if at == end.chunk() { end.entry() } else { chunk.len() };
+            match self.sealed.get(at) {
                 Some(whole) if to - from == whole.len() => log.push(whole.clone()),
                 _ => log.push(Bytes::copy_from_slice(&chunk[from..to])),
             }
@@ -176,12 +217,12 @@ impl Log {
         self.ahead.add(earlier.ahead);
     }
 
-    fn chunk(&self, at: u32) -> &[u8] {
-        self.sealed.get(at as usize).map_or(&self.open, |chunk| chunk)
+    fn chunk(&self, at: usize) -> &[u8] {
+        self.sealed.get(at).map_or(&self.open, |chunk| chunk)
     }
 
     fn entry(&self, place: Place) -> Option<Entry<'_>> {
-        entry::entries(&self.chunk(place.chunk)[place.entry as usize..]).next()
+        entry::entries(&self.chunk(place.chunk())[place.entry()..]).next()
     }
 
     /// Where the entries above `seq` start.
@@ -189,9 +230,9 @@ impl Log {
         let starts_early =
             |chunk: &[u8]| entry::entries(chunk).next().is_some_and(|it| it.seq <= seq);
         let early = self.sealed.partition_point(|chunk| starts_early(chunk));
-        let chunk = (early + usize::from(starts_early(&self.open))).saturating_sub(1) as u32;
+        let chunk = (early + usize::from(starts_early(&self.open))).saturating_sub(1);
         let passed = entry::entries(self.chunk(chunk)).take_while(|entry| entry.seq <= seq);
-        Place { chunk, entry: passed.map(Entry::size).sum::<usize>() as u32, op: 0 }
+        Place::new(chunk, passed.map(Entry::size).sum())
     }
 
     /// The operations from `place` on.
@@ -201,33 +242,33 @@ impl Log {
 
     /// All its operations, for a log that is mostly not in the processor's cache.
     pub fn all_ops(&self) -> impl Iterator<Item = Logged<'_>> {
-        (0..=self.sealed.len() as u32).flat_map(move |chunk| {
-            let start = Place { chunk, entry: 0, op: 0 };
+        (0..=self.sealed.len()).flat_map(move |chunk| {
+            let start = Place::new(chunk, 0);
             self.touch(start, *CHUNK_BYTES.end());
-            self.ops(start).take_while(move |logged| logged.place.chunk == chunk)
+            self.ops(start).take_while(move |logged| logged.place.chunk() == chunk)
         })
     }
 
     fn first_from(&self, mut place: Place) -> Option<Logged<'_>> {
         loop {
             let Some(entry) = self.entry(place) else {
-                self.sealed.get(place.chunk as usize)?;
-                place = Place { chunk: place.chunk + 1, entry: 0, op: 0 };
+                self.sealed.get(place.chunk())?;
+                place = Place::new(place.chunk() + 1, 0);
                 continue;
             };
-            let mut rest = &entry.ops[place.op as usize..];
-            let after_entry = Place { entry: place.entry + entry.size() as u32, op: 0, ..place };
+            let mut rest = &entry.ops[place.op()..];
+            let after_entry = Place::new(place.chunk(), place.entry() + entry.size());
             let Some(op) = LoggedOp::decode(&mut rest) else {
                 place = after_entry;
                 continue;
             };
             let next = match rest.len() {
                 0 => after_entry,
-                left => Place { op: (entry.ops.len() - left) as u32, ..place },
+                left => place.with_op(entry.ops.len() - left),
             };
             return Some(Logged {
                 op,
-                moment: Moment { seq: entry.seq, op: place.op },
+                moment: Moment { seq: entry.seq, op: place.op() as u32 },
                 place,
                 next,
             });
@@ -237,8 +278,12 @@ impl Log {
     /// The key of the put or delete at `place`.
     pub fn key(&self, place: Place) -> &[u8] {
         // Every operation is a tag, then a key.
-        let start = (place.entry + place.op) as usize + HEADER + 1;
-        entry::take_bytes(&mut &self.chunk(place.chunk)[start..]).expect("an operation is there")
+        let start = place.entry() + place.op() + HEADER + 1;
+        entry::take_bytes(&mut &self.chunk(place.chunk())[start..]).expect("an operation is there")
+    }
+
+    pub fn seq(&self, place: Place) -> Seq {
+        self.entry(place).expect("an entry is there").seq
     }
 
     /// The put or delete at `place`.
@@ -248,18 +293,38 @@ impl Log {
         (moment, Record { seq: moment.seq, value })
     }
 
+    /// Prefetches the key at `place`, if it is of a usual length.
+    pub fn prefetch_key(&self, place: Place) {
+        self.prefetch_from(place, HEADER, CACHE_LINE / 2);
+    }
+
+    /// Prefetches the operation at `place`, likewise.
+    pub fn prefetch(&self, place: Place) {
+        self.prefetch_from(place, 0, 4 * CACHE_LINE);
+    }
+
+    /// Prefetches the next few operations from `place` on.
+    pub fn prefetch_ops(&self, place: Place) {
+        self.prefetch_from(place, 0, 48 * CACHE_LINE);
+    }
+
+    fn prefetch_from(&self, place: Place, skip: usize, len: usize) {
+        let rest = &self.chunk(place.chunk())[place.entry() + place.op() + skip..];
+        prefetch(&rest[..rest.len().min(len)]);
+    }
+
     /// Starts to bring `len` bytes from `place` into the processor's cache. Called for many places
     /// in a row, the misses overlap, where decoding one after another would wait for each.
     pub fn touch(&self, place: Place, len: usize) {
-        let entry = &self.chunk(place.chunk)[place.entry as usize..];
-        let bytes = &entry[place.op as usize..entry.len().min((place.op as usize) + HEADER + len)];
+        let entry = &self.chunk(place.chunk())[place.entry()..];
+        let bytes = &entry[place.op()..entry.len().min(place.op() + HEADER + len)];
         let lines = bytes.iter().step_by(CACHE_LINE).chain(bytes.last());
         std::hint::black_box(lines.fold(0, |all, byte| all | byte));
     }
 
     /// `part` of the operation at `place`, if it is large enough to be worth keeping its chunk for.
     pub fn share(&self, place: Place, part: &[u8]) -> Option<Bytes> {
-        let chunk = self.sealed.get(place.chunk as usize)?;
+        let chunk = self.sealed.get(place.chunk())?;
         (8 * part.len() > chunk.len()).then(|| chunk.slice_ref(part))
     }
 

@@ -1,4 +1,7 @@
 //! A shard's unflushed log with its index, charged to the memory budget.
+//!
+//! A read indexes whatever it needs. While any shard of the store is being read, appends keep every
+//! shard's index close to its log's end, so that is little even where no read has been before.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -8,13 +11,16 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use super::Forest;
 use super::forest::Charge;
 use super::gaps::Gap;
-use super::index::{Index, Need};
+use super::index::{Index, SLICE};
 use super::log::Log;
 use crate::table::{Access, Step, Stop};
 use crate::{Seq, ShardId};
 
 /// The slices that a read may index when it must be quick: a few hundred microseconds of work.
 const QUICK_SLICES: usize = 16;
+
+/// Appends index their operations once they have this many.
+const LAG: usize = if cfg!(test) { 8 } else { 64 };
 
 /// What a range delete takes once a read has indexed it, or while a flush sorts it. That is many
 /// times its size in the log, so it is charged from the start.
@@ -26,6 +32,8 @@ pub(super) struct Memtable {
     /// Whether anything was appended since the last survey. Maintenance is told when this is set.
     pub is_changed: bool,
     index: Option<Box<Index>>,
+    /// Operations appended since an append last had its turn to index.
+    lag: usize,
     charge: Charge,
 }
 
@@ -37,12 +45,18 @@ impl Memtable {
 
     pub fn append(&mut self, forest: &Forest, shard: ShardId, entries: &[u8]) {
         let (before, ranges) = (self.log.memory(), self.log.range_deletes());
-        self.log.append(entries);
+        self.lag += self.log.append(entries);
         let reserved = (self.log.range_deletes() - ranges) * RANGE_DELETE_BYTES;
         if self.log.memory() != before || reserved > 0 {
             forest.add_growth((self.log.memory().saturating_sub(before) + reserved) as u64);
             self.recharge(forest, shard);
         }
+        if self.lag >= LAG && forest.is_being_read() {
+            // Twice as many as came, so that an index which is far behind gains on its log.
+            let slices = (2 * self.lag).div_ceil(SLICE);
+            self.catch_up(forest, shard, self.log.last_seq(), slices);
+        }
+        self.lag %= LAG;
         if !std::mem::replace(&mut self.is_changed, true) {
             forest.notice(shard);
         }
@@ -50,7 +64,7 @@ impl Memtable {
 
     /// Puts `earlier` before the first entry.
     pub fn prepend(&mut self, forest: &Forest, shard: ShardId, earlier: Log) {
-        assert!(self.index.is_none(), "a cold log is not read");
+        self.index = None;
         self.log.prepend(earlier);
         self.recharge(forest, shard);
     }
@@ -93,8 +107,19 @@ impl Memtable {
         self.index.get_or_insert_default().gaps.learn(found, at);
     }
 
-    fn is_ready(&self, at: Seq, need: Need) -> bool {
-        self.index().map_or(self.log.last_seq() == 0, |index| index.is_ready(at, need))
+    fn is_ready(&self, at: Seq) -> bool {
+        self.index().map_or(self.log.last_seq() == 0, |index| index.is_ready(at))
+    }
+
+    /// Does up to so many `slices` of indexing, and says whether reads as of `at` can now be answered.
+    fn catch_up(&mut self, forest: &Forest, shard: ShardId, at: Seq, slices: usize) -> bool {
+        let index = self.index.get_or_insert_default();
+        let is_ready = (0..slices).any(|_| {
+            index.catch_up(&self.log, at);
+            index.is_ready(at)
+        });
+        self.recharge(forest, shard);
+        is_ready
     }
 
     fn recharge(&mut self, forest: &Forest, shard: ShardId) {
@@ -105,27 +130,26 @@ impl Memtable {
     }
 }
 
-/// Locks `memtable` once it has what `need` asks for, as of `at`.
+/// Locks `memtable` once it can answer reads as of `at`.
 /// The lock is handed on between slices, so that an append never waits for more than one.
 pub(super) fn indexed<'a>(
     memtable: &'a RwLock<Memtable>,
     forest: &Forest,
     (shard, access): (ShardId, Access),
     at: Seq,
-    need: Need,
 ) -> Step<RwLockReadGuard<'a, Memtable>> {
     let guard = memtable.read();
     let at = at.min(guard.log.last_seq());
-    if guard.is_ready(at, need) {
+    if guard.is_ready(at) {
         return Ok(guard);
     }
     drop(guard);
+    if access != Access::Once {
+        forest.note_read();
+    }
     let mut guard = memtable.write();
     for _ in 0..if access == Access::Memory { QUICK_SLICES } else { usize::MAX } {
-        let Memtable { log, index, .. } = &mut *guard;
-        index.get_or_insert_default().catch_up(log, at, need);
-        guard.recharge(forest, shard);
-        if guard.is_ready(at, need) {
+        if guard.catch_up(forest, shard, at, 1) {
             return Ok(RwLockWriteGuard::downgrade(guard));
         }
         RwLockWriteGuard::bump(&mut guard);

@@ -17,6 +17,7 @@ mod log_cursor;
 mod memtable;
 mod merge;
 mod merged;
+mod node;
 mod order;
 mod output;
 mod read;

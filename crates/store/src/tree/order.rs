@@ -1,182 +1,302 @@
-//! A sorted list of numbers that stand for keys: a B-tree of two levels.
+//! A log's keys in order: a B-tree that has the place of each, and leaves the key itself in the log.
 //!
-//! Looking a key up in the log costs two cache misses, so each number is kept with four bytes of
-//! its key, taken from where the keys of its leaf start to differ. For the same reason the
-//! fences between leaves have their digests side by side.
+//! Nearly all of its cost is cache misses. So keys are added many at a time, and each step is taken
+//! for all of them before the next, which lets their misses overlap.
 
+use super::log::{Log, Place};
+use super::node::{Node, Spot};
+use crate::format::entry::{put_bytes, take_bytes};
 use crate::prefetch::prefetch;
-use crate::table::{Direction, Edge, shared_prefix};
+use crate::table::{Direction, Span};
 
-const LEAF: usize = 128;
+/// The most keys that are added together.
+pub(super) const GROUP: usize = 32;
+
+/// A node is split once it has this many slots.
+const LEAF: usize = if cfg!(test) { GROUP } else { 64 };
+const BRANCH: usize = if cfg!(test) { 4 } else { 32 };
+
+/// The neighbour of the first and the last leaf.
+const NO_LEAF: u32 = u32::MAX;
 
 #[derive(Default)]
 pub(super) struct Order {
+    /// Empty while there is only one leaf.
+    root: Branch,
+    /// The levels of branches, the root's included.
+    height: usize,
+    branches: Vec<Branch>,
     leaves: Vec<Leaf>,
-    /// What the fences after the first all start with.
-    stem: Box<[u8]>,
-    /// Each of those fences' digest, taken after the stem.
-    fences: Vec<u64>,
-    len: usize,
+    /// What the nodes take beyond their places in those lists.
+    node_bytes: usize,
 }
 
-#[derive(Default)]
+/// Each slot's id is a [`Place`].
 struct Leaf {
-    /// Its keys are at or above this, and below the next leaf's.
-    fence: Box<[u8]>,
-    /// The length of the prefix that all keys between the two fences share.
-    shared: usize,
-    /// Each key's digest and number.
-    slots: Vec<(u32, u32)>,
+    node: Node,
+    lower: u32,
+    higher: u32,
 }
 
-/// The first `N` bytes of `key` after `shared`, padded so that it sorts as the key does.
-pub(super) fn digest<const N: usize>(key: &[u8], shared: usize) -> [u8; N] {
-    let (rest, mut digest) = (&key[shared..], [0; N]);
-    match rest.first_chunk() {
-        Some(whole) => digest = *whole,
-        None => digest[..rest.len()].copy_from_slice(rest),
-    }
-    digest
+/// Each slot's id is a child's number, and where that child's fence is. A child has the keys from
+/// its own fence up to the next one's.
+#[derive(Default)]
+struct Branch {
+    node: Node,
+    fences: Vec<u8>,
 }
 
-impl Leaf {
-    fn digest(&self, key: &[u8]) -> u32 {
-        u32::from_be_bytes(digest(key, self.shared))
+impl Branch {
+    fn memory(&self) -> usize {
+        self.node.memory() + self.fences.capacity()
     }
 
-    /// How many of its keys are below `key`, which is between its fences.
-    fn rank<'k>(&self, key: &[u8], key_of: impl Fn(u32) -> &'k [u8]) -> usize {
-        prefetch(&self.slots[..]);
-        let digest = self.digest(key);
-        let end = self.slots.partition_point(|slot| slot.0 <= digest);
-        let is_lower = |slot: &(u32, u32)| slot.0 < digest || key_of(slot.1) < key;
-        // A new key is most often the last of those that look like it.
-        match self.slots[..end].last() {
-            Some(last) if !is_lower(last) => self.slots[..end].partition_point(is_lower),
-            _ => end,
-        }
+    fn prefetch(&self) {
+        self.node.prefetch();
+        // A search looks at one fence, so long ones are not worth fetching all.
+        prefetch(&self.fences[..self.fences.len().min(512)]);
+    }
+
+    fn fence(&self, id: u64) -> &[u8] {
+        take_bytes(&mut &self.fences[(id >> 32) as usize..]).expect("a fence is there")
+    }
+
+    /// The number of the child that `key` belongs in.
+    fn child(&self, key: &[u8]) -> usize {
+        let at = match self.node.find(key, |id| self.fence(id)) {
+            Spot::At(at) => at,
+            vacant => vacant.rank() - 1,
+        };
+        self.node.slots[at].id as u32 as usize
+    }
+
+    fn add(&mut self, fence: &[u8], child: usize) {
+        let Spot::Vacant(vacancy) = self.node.find(fence, |id| self.fence(id)) else {
+            unreachable!("two children have one fence");
+        };
+        self.node.insert(vacancy, (self.fences.len() as u64) << 32 | child as u64);
+        put_bytes(&mut self.fences, fence);
+    }
+
+    fn halves(&self) -> [Branch; 2] {
+        let (lower, upper) = self.node.slots.split_at(self.node.slots.len() / 2);
+        [lower, upper].map(|slots| {
+            let mut half = Branch::default();
+            slots.iter().for_each(|slot| half.add(self.fence(slot.id), slot.id as u32 as usize));
+            half
+        })
     }
 }
 
 impl Order {
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    /// An estimate that changes seldom.
     pub fn memory(&self) -> usize {
-        let slots = match &self.leaves[..] {
-            [only] => only.slots.capacity(),
-            leaves => LEAF * leaves.len(),
+        self.node_bytes
+            + self.branches.capacity() * size_of::<Branch>()
+            + self.leaves.capacity() * size_of::<Leaf>()
+    }
+
+    /// Finds the leaf that each of `keys` belongs in, and prefetches it.
+    fn find_leaves(&self, keys: &[&[u8]], found: &mut [usize]) {
+        self.root.prefetch();
+        for level in (0..self.height).rev() {
+            for (key, at) in keys.iter().zip(&mut *found) {
+                let is_root = level + 1 == self.height;
+                *at = if is_root { &self.root } else { &self.branches[*at] }.child(key);
+                if level > 0 { prefetch(&self.branches[*at]) } else { prefetch(&self.leaves[*at]) }
+            }
+            if level > 0 {
+                found.iter().for_each(|&at| self.branches[at].prefetch());
+            }
+        }
+        found.iter().for_each(|&at| self.leaves[at].node.prefetch());
+    }
+
+    /// The leaf that `key` belongs in and its spot there, unless the order is empty.
+    fn find(&self, log: &Log, key: &[u8]) -> Option<(&Leaf, Spot)> {
+        self.leaves.first()?;
+        let mut found = [0];
+        self.find_leaves(&[key], &mut found);
+        let leaf = &self.leaves[found[0]];
+        let key_of = |id: u64| {
+            log.prefetch(id.into());
+            log.key(id.into())
         };
-        slots * size_of::<(u32, u32)>() + 2 * size_of::<Leaf>() * self.leaves.len()
+        Some((leaf, leaf.node.find(key, key_of)))
     }
 
-    /// The leaf that `key` belongs in, and how many of its keys are lower.
-    fn find<'k>(&self, key: &[u8], key_of: impl Fn(u32) -> &'k [u8]) -> (usize, usize) {
-        let leaf = self.leaf_of(key);
-        (leaf, self.leaves.get(leaf).map_or(0, |leaf| leaf.rank(key, key_of)))
+    /// The last place that was added for `key`.
+    pub fn get(&self, log: &Log, key: &[u8]) -> Option<Place> {
+        let (leaf, Spot::At(at)) = self.find(log, key)? else { return None };
+        Some(leaf.node.slots[at].id.into())
     }
 
-    fn leaf_of(&self, key: &[u8]) -> usize {
-        if self.fences.is_empty() || !key.starts_with(&self.stem) {
-            return if *key < *self.stem { 0 } else { self.fences.len() };
-        }
-        let digest = u64::from_be_bytes(digest(key, self.stem.len()));
-        let lower = self.fences.partition_point(|&fence| fence < digest);
-        let alike = self.fences[lower..].partition_point(|&fence| fence == digest);
-        lower + self.leaves[1 + lower..][..alike].partition_point(|leaf| &*leaf.fence <= key)
-    }
-
-    /// Notes the fence of the new leaf `at`.
-    fn add_fence(&mut self, at: usize) {
-        let (first, last) = (&self.leaves[1].fence, &self.leaves[self.leaves.len() - 1].fence);
-        let shared = shared_prefix(first, last);
-        let digest = |leaf: &Leaf| u64::from_be_bytes(digest(&leaf.fence, shared));
-        if self.fences.is_empty() || shared != self.stem.len() {
-            self.stem = first[..shared].into();
-            self.fences = self.leaves[1..].iter().map(digest).collect();
-        } else {
-            self.fences.insert(at - 1, digest(&self.leaves[at]));
-        }
-    }
-
-    /// Adds the next number, whose key is new.
-    pub fn push<'k>(&mut self, key_of: impl Fn(u32) -> &'k [u8]) {
+    /// Adds up to a [`GROUP`] of puts and deletes, in the log's order. `replaced` hears of each
+    /// whose key had a place already: the new place, then the old.
+    pub fn add(&mut self, log: &Log, places: &[Place], mut replaced: impl FnMut(Place, Place)) {
         if self.leaves.is_empty() {
-            self.leaves = vec![Leaf::default()];
+            self.leaves = vec![Leaf { node: Node::default(), lower: NO_LEAF, higher: NO_LEAF }];
         }
-        let (id, key) = (self.len as u32, key_of(self.len as u32));
-        let (at, rank) = self.find(key, &key_of);
-        let leaf = &mut self.leaves[at];
-        leaf.slots.insert(rank, (leaf.digest(key), id));
-        self.len += 1;
-        if leaf.slots.len() == LEAF {
-            let slots = leaf.slots.split_off(LEAF / 2);
-            let upper = Leaf { fence: key_of(slots[0].1).into(), shared: leaf.shared, slots };
-            self.leaves.insert(at + 1, upper);
-            self.add_fence(at + 1);
-            (at..=at + 1).for_each(|at| self.narrow(at, &key_of));
-        }
-    }
-
-    /// Takes a leaf's digests from further along its keys, now that its fences are closer.
-    fn narrow<'k>(&mut self, at: usize, key_of: impl Fn(u32) -> &'k [u8]) {
-        let [leaf, next, ..] = &mut self.leaves[at..] else { return };
-        let shared = shared_prefix(&leaf.fence, &next.fence);
-        if std::mem::replace(&mut leaf.shared, shared) != shared {
-            for slot in &mut leaf.slots {
-                slot.0 = u32::from_be_bytes(digest(key_of(slot.1), shared));
+        let (mut keys, mut found) = ([&[][..]; GROUP], [0; GROUP]);
+        let (keys, found) = (&mut keys[..places.len()], &mut found[..places.len()]);
+        keys.iter_mut().zip(places).for_each(|(key, &place)| *key = log.key(place));
+        self.find_leaves(keys, found);
+        if places.len() > 1 {
+            for (key, &at) in keys.iter().zip(&*found) {
+                let node = &self.leaves[at].node;
+                node.slots.get(node.nearest(key)).inspect(|it| log.prefetch_key(it.id.into()));
             }
         }
+        for ((key, &at), &place) in keys.iter().zip(&*found).zip(places) {
+            let node = &mut self.leaves[at].node;
+            match node.find(key, |id| log.key(id.into())) {
+                Spot::At(at) => {
+                    replaced(place, node.slots[at].id.into());
+                    node.slots[at].id = place.into();
+                }
+                Spot::Vacant(vacancy) => {
+                    self.node_bytes -= node.memory();
+                    node.insert(vacancy, place.into());
+                    self.node_bytes += node.memory();
+                }
+            }
+        }
+        // Only now, since a split changes which leaf a key belongs in.
+        found.iter().for_each(|&at| self.split_if_full(log, at));
     }
 
-    /// The numbers beyond `edge`, in `direction`.
-    pub fn from<'k>(
-        &self,
-        edge: &Edge,
-        direction: Direction,
-        key_of: impl Fn(u32) -> &'k [u8],
-    ) -> impl Iterator<Item = u32> {
-        let end = || {
-            (self.leaves.len().saturating_sub(1), self.leaves.last().map_or(0, |it| it.slots.len()))
+    fn split_if_full(&mut self, log: &Log, at: usize) {
+        let (new, leaf) = (self.leaves.len(), &mut self.leaves[at]);
+        if leaf.node.slots.len() < LEAF {
+            return;
+        }
+        self.node_bytes -= leaf.node.memory();
+        let node = leaf.node.split();
+        self.node_bytes += leaf.node.memory() + node.memory();
+        // The shortest key that is above all of the lower half.
+        let fence = &log.key(node.slots[0].id.into())[..=node.slots[0].shared()];
+        let higher = std::mem::replace(&mut leaf.higher, new as u32);
+        if let Some(higher) = self.leaves.get_mut(higher as usize) {
+            higher.lower = new as u32;
+        }
+        self.leaves.push(Leaf { node, lower: at as u32, higher });
+        self.adopt(0, fence, new);
+    }
+
+    /// Gives a new `child` to a branch, which is `level` levels above the lowest.
+    fn adopt(&mut self, level: usize, fence: &[u8], child: usize) {
+        if self.height == 0 {
+            self.root.add(b"", 0);
+            (self.height, self.node_bytes) = (1, self.node_bytes + self.root.memory());
+        }
+        let descend = |at: Option<usize>, _| {
+            Some(at.map_or(&self.root, |at| &self.branches[at]).child(fence))
         };
-        let (mut leaf, below) = edge.key().map_or_else(end, |key| self.find(key, key_of));
-        let mut at = direction.first(below);
+        let (at, new) = ((level + 1..self.height).fold(None, descend), self.branches.len());
+        let branch = at.map_or(&mut self.root, |at| &mut self.branches[at]);
+        self.node_bytes -= branch.memory();
+        branch.add(fence, child);
+        if branch.node.slots.len() < BRANCH {
+            self.node_bytes += branch.memory();
+            return;
+        }
+        let [lower, upper] = branch.halves();
+        let fence = upper.fence(upper.node.slots[0].id).to_vec();
+        self.node_bytes += lower.memory() + upper.memory();
+        *branch = lower;
+        self.branches.push(upper);
+        if at.is_none() {
+            self.branches.push(std::mem::take(&mut self.root));
+            self.root.add(b"", new + 1);
+            (self.height, self.node_bytes) =
+                (self.height + 1, self.node_bytes + self.root.memory());
+        }
+        self.adopt(level + 1, &fence, new);
+    }
+
+    /// The places of the keys in `span`, in `direction`, and then perhaps of some beyond it.
+    pub fn within(
+        &self,
+        log: &Log,
+        span: &Span,
+        direction: Direction,
+    ) -> impl Iterator<Item = Place> + use<'_> {
+        let start = match direction.entry(span).key() {
+            Some(key) => self.find(log, key).map(|(leaf, spot)| (leaf, spot.rank())),
+            None => self.last_leaf().map(|leaf| (leaf, leaf.node.slots.len())),
+        };
+        let mut next = start.map(|(leaf, below)| (leaf, direction.first(below)));
+        let prefix = span.prefix().len();
         std::iter::from_fn(move || {
-            while at >= self.leaves.get(leaf)?.slots.len() {
-                leaf = direction.step(leaf);
-                at = direction.start(self.leaves.get(leaf)?.slots.len());
+            let (mut leaf, mut at) = next.take()?;
+            while at >= leaf.node.slots.len() {
+                let beyond = if direction == Direction::Forward { leaf.higher } else { leaf.lower };
+                leaf = self.leaves.get(beyond as usize)?;
+                at = direction.start(leaf.node.slots.len());
             }
-            let (_, id) = self.leaves[leaf].slots[at];
-            at = direction.step(at);
-            Some(id)
+            // Two neighbours that differ within the span's prefix are not both in the span.
+            let then = direction.step(at);
+            let leaves_span =
+                leaf.node.slots.get(at.max(then)).is_some_and(|it| it.shared() < prefix);
+            next = (!leaves_span).then_some((leaf, then));
+            Some(leaf.node.slots[at].id.into())
         })
+    }
+
+    fn last_leaf(&self) -> Option<&Leaf> {
+        let last = |branch: &Branch| branch.node.slots.last().map_or(0, |it| it.id as u32 as usize);
+        self.leaves.get((1..self.height).fold(last(&self.root), |at, _| last(&self.branches[at])))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
+    use crate::format::entry::{self, LoggedOp};
+    use crate::table::Edge;
+
+    /// Keys that are often equal, or start alike, or are prefixes of one another.
+    fn key(rng: &mut fastrand::Rng) -> Vec<u8> {
+        let stems: [&[u8]; 4] = [b"", b"\0", b"conversation/", &[b'c'; 300]];
+        let tail = Vec::from_iter((0..rng.usize(..7)).map(|_| [0, 1, b'c', 255][rng.usize(..4)]));
+        [stems[rng.usize(..4)], &tail].concat()
+    }
 
     #[test]
-    fn keys_come_out_in_order_from_any_edge_as_their_shared_start_shrinks() {
-        let stems = ["conversation/7/messages/", "conversation/8/", "conversation/", "c", "d", ""];
-        let numbers = || (0..700u32).map(|number| number * 263 % 700);
-        let keys = stems.iter().flat_map(|stem| numbers().map(move |it| format!("{stem}{it:012}")));
-        let (keys, mut order) = (Vec::from_iter(keys), Order::default());
-        let key_of = |id: u32| keys[id as usize].as_bytes();
-        for count in (350..=keys.len()).step_by(350) {
-            (order.len()..count).for_each(|_| order.push(key_of));
-            let mut sorted = Vec::from_iter(0..count as u32);
-            sorted.sort_by_key(|&id| key_of(id));
-            assert!(order.from(&Edge::START, Direction::Forward, key_of).eq(sorted.clone()));
-            for edge in keys.iter().map(String::as_str).chain(stems) {
-                let below = sorted.partition_point(|&id| key_of(id) < edge.as_bytes());
-                let found =
-                    order.from(&Edge::before(edge.as_bytes()), Direction::Reverse, key_of).next();
-                assert_eq!(found, sorted[..below].last().copied(), "{edge}");
+    fn it_finds_and_walks_keys_as_a_map_does() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut log, mut order, mut map) = (Log::default(), Order::default(), BTreeMap::new());
+        for seq in 1..600 {
+            let (mut bytes, keys) = (Vec::new(), rng.usize(1..=GROUP));
+            entry::begin(&mut bytes, seq);
+            (0..keys).for_each(|_| LoggedOp::Delete { key: &key(&mut rng) }.encode(&mut bytes));
+            entry::finish(&mut bytes, 0);
+            log.append(&bytes);
+            let places = Vec::from_iter(log.ops(log.seek(seq - 1)).map(|logged| logged.place));
+            let insert = |&place| Some((place, map.insert(log.key(place).to_vec(), place)?));
+            let (expected, mut replaced) =
+                (Vec::from_iter(places.iter().filter_map(insert)), vec![]);
+            order.add(&log, &places, |new, old| replaced.push((new, old)));
+            assert_eq!(replaced, expected);
+
+            let (start, end) = (key(&mut rng), key(&mut rng));
+            assert_eq!(order.get(&log, &start), map.get(&start).copied());
+            for end in [Edge::before(&end), Edge::after_prefix(start.clone()), Edge::End] {
+                let span = Span { start: Edge::before(&start), end };
+                let inside = || map.values().copied().filter(|&it| span.contains(log.key(it)));
+                let walk = |direction| {
+                    order
+                        .within(&log, &span, direction)
+                        .take_while(|&it| span.contains(log.key(it)))
+                };
+                assert!(walk(Direction::Forward).eq(inside()));
+                assert!(walk(Direction::Reverse).eq(inside().rev()));
             }
         }
+        assert!(order.height > 3);
+        let branches = order.branches.iter().chain([&order.root]).map(Branch::memory);
+        let leaves = order.leaves.iter().map(|leaf| leaf.node.memory());
+        assert_eq!(order.node_bytes, branches.chain(leaves).sum());
     }
 }

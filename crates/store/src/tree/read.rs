@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use parking_lot::{RwLock, RwLockReadGuard};
 
-use super::index::Need;
 use super::memtable::{Memtable, indexed};
 use super::{Forest, TableSet};
 use crate::table::{Moment, Reader, Record, Sought, Step, key_hash};
@@ -20,20 +19,19 @@ pub(super) struct View<'a> {
 }
 
 impl View<'_> {
-    pub fn indexed(&self, at: Seq, need: Need) -> Step<RwLockReadGuard<'_, Memtable>> {
-        indexed(&self.memtable, self.forest, (self.reader.shard, self.reader.access), at, need)
+    pub fn indexed(&self, at: Seq) -> Step<RwLockReadGuard<'_, Memtable>> {
+        indexed(&self.memtable, self.forest, (self.reader.shard, self.reader.access), at)
     }
 
     pub fn get(&self, key: &[u8], at: Seq) -> Step<Option<Versioned>> {
-        let hash = key_hash(key);
         let mut below = Moment::of(self.tables.expiry.below(key));
-        let memtable = self.indexed(at, Need::Points)?;
+        let memtable = self.indexed(at)?;
         if let Some(index) = memtable.index() {
             let log = &memtable.log;
             let floor = Moment::of(index.floors.below(key, at));
             below = below.max(floor).max(index.deletes.below(key, at));
             if let Some(place) =
-                index.find(log, key, hash).and_then(|id| index.version(log, id, at))
+                index.order.get(log, key).and_then(|newest| index.version(log, newest, at))
             {
                 let (moment, Record { seq: version, value }) = log.record(place);
                 let value = value.filter(|_| moment >= below);
@@ -42,7 +40,7 @@ impl View<'_> {
         }
         drop(memtable);
 
-        let sought = Sought::new(key, hash);
+        let sought = Sought::new(key, key_hash(key));
         let mut tables = self.tables.runs().iter().filter_map(|run| run.find(key)).peekable();
         while let Some(table) = tables.next() {
             if table.horizon <= below.seq {

@@ -3,7 +3,6 @@
 use super::copies::Copies;
 use super::cover::Cover;
 use super::gaps::{self, Gap, WORTH_A_JUMP};
-use super::index::Need;
 use super::merged::Merged;
 use super::read::View;
 use super::recall::Question;
@@ -63,7 +62,7 @@ impl View<'_> {
             return Ok(Walk::default());
         }
 
-        let memtable = self.indexed(at, Need::Order(0))?;
+        let memtable = self.indexed(at)?;
         let layers = memtable.index().map_or(Vec::new(), |index| index.deletes.touching(&span, at));
         let known = memtable.index().map(|index| index.gaps.list());
         let mut expiry = self.tables.expiry.clone();
@@ -71,7 +70,7 @@ impl View<'_> {
         drop(memtable);
 
         let cover = Cover::within(self.reader, layers, runs, &span)?.with(expiry);
-        let log = self.log_cursors(at, &span, direction, scan.limit)?;
+        let log = vec![self.log_cursor(at, &span, direction, scan.limit)];
         let keys = Merged::new(log, self.reader, runs, &span, direction, scan.limit)?;
         let dead = DeadKeys { direction, at, streak: None, found: Vec::new() };
         take_page(keys, cover, dead, known.as_deref().map_or(&[], Vec::as_slice), scan)

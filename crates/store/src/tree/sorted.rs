@@ -10,7 +10,6 @@ use bytes::Bytes;
 use super::expiry::Expiry;
 use super::log::{Log, Place};
 use super::merged::Source;
-use super::order;
 use super::output::Ticker;
 use crate::format::entry::LoggedOp;
 use crate::table::{Edge, Moment, Ranges, Record, Step, shared_prefix};
@@ -36,7 +35,11 @@ struct Slot {
 }
 
 fn digest(key: &[u8], shared: usize) -> [u64; 3] {
-    let bytes: [u8; 24] = order::digest(key, shared);
+    let (rest, mut bytes) = (&key[shared..], [0; 24]);
+    match rest.first_chunk() {
+        Some(whole) => bytes = *whole,
+        None => bytes[..rest.len()].copy_from_slice(rest),
+    }
     std::array::from_fn(|at| u64::from_be_bytes(bytes.as_chunks().0[at]))
 }
 

@@ -4,7 +4,6 @@
 //! overwrite leaves no tombstone at all. So the survey picks bytes of the shard at even steps, and
 //! asks of each whether the version that it belongs to is still the current one.
 
-use super::index::Need;
 use super::log::Place;
 use super::memtable::indexed;
 use super::output::Ticker;
@@ -95,7 +94,7 @@ impl Tree {
 
         // The first read would index the whole log at once.
         let quick = (self.shard, Access::Memory);
-        while indexed(&view.memtable, forest, quick, log.last_seq(), Need::Points).is_err() {
+        while indexed(&view.memtable, forest, quick, log.last_seq()).is_err() {
             pause();
         }
         let (mut dead, mut taken) = (0, 0);
