@@ -109,7 +109,7 @@ fn windows_match_the_model_through_expiry_compaction_and_power_cuts() {
         node.options.largest_table = [600, 1 << 20][seed as usize / 3];
         let mut deepest = 0;
         for life in 0..4 {
-            node.chat_for(200, 400, EXPIRIES[seed as usize % 3], Node::check_a_message);
+            node.chat_for(300, 600, EXPIRIES[seed as usize % 3], Node::check_a_message);
             deepest = deepest.max(node.store.storage_stats().deepest);
             if life == 2 {
                 node.store.compact(None).unwrap();
