@@ -7,7 +7,7 @@ import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from . import check, plot
+from . import check, plot, targets
 from .records import Record
 from .run import Outage, Run
 
@@ -53,7 +53,9 @@ def _speed(run: Run) -> Record:
         "p99.9 ms, worst partition": worst,
         "read p99 ms": _spread([load.get("read_p99_ms") or 0 for load in loads]),
         "generators' lateness, p99 ms": _spread([load["late_p99_ms"] for load in loads]),
-        "errors": sum(second["errors"] for second in run.by_kind["second"]),
+        "longest wait at a fault, ms": max((_longest(run, o) for o in run.outages), default=0),
+        "errors": sum(load["errors"] for load in loads),
+        "errors, partitions with no fault": sum(load["errors"] for load in unhit),
     }
 
 
@@ -127,16 +129,23 @@ def _checks(run: Run) -> Record:
     }
 
 
-def _outage_row(run: Run, outage: Outage) -> str:
+def _during(run: Run, outage: Outage) -> list[Record]:
     seconds = run.by_partition["second", outage.partition]
-    own = [second for second in seconds if outage.at - 1 < second["second"] <= outage.healed]
+    return [second for second in seconds if outage.at - 1 < second["second"] <= outage.healed]
+
+
+def _longest(run: Run, outage: Outage) -> int:
+    return round(max((second["max_ms"] for second in _during(run, outage)), default=0.0))
+
+
+def _outage_row(run: Run, outage: Outage) -> str:
     cells = [
         outage.what,
         outage.partition,
         f"{outage.at:.0f} to {outage.until:.0f}",
         f"{outage.healed:.0f}",
-        f"{max((second['max_ms'] for second in own), default=0):.0f}",
-        sum(second["errors"] for second in own),
+        _longest(run, outage),
+        sum(second["errors"] for second in _during(run, outage)),
     ]
     return _row(cells)
 
@@ -188,6 +197,8 @@ def main(args: argparse.Namespace) -> int:
     runs = [Run(folder) for folder in args.runs]
     args.to.mkdir(parents=True, exist_ok=True)
     figures = [_speed(run) | _isolation(run) | _faults(run) | _checks(run) for run in runs]
+    for run, each in zip(runs, figures, strict=True):
+        each["targets missed"] = targets.missed(each, run.plan.replicas, args.round_trip)
     lines = [_row(["", *(run.name for run in runs)]), _row(["---"] * (len(runs) + 1))]
     lines += [_row([key, *(each[key] for each in figures)]) for key in figures[0]]
     for run, each in zip(runs, figures, strict=True):
