@@ -60,6 +60,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [untrusted-start](untrusted-start.md) | Surviving a disk that was emptied or rolled back |
 | [replication-speed](replication-speed.md) | Making three copies fast |
 | [catching-up](catching-up.md) | The pace of a replay or a fetch |
+| [slow-fetch](slow-fetch.md) | A fetch that waited once for each file, or each part of one |
 | [healing](healing.md) | Repairing a copy with no operator |
 | [reading-round-damage](reading-round-damage.md) | Answering reads while a copy is damaged |
 | [growing](growing.md) | From one copy to three while serving, drains that reserve, and the upgrade from 0.1.0 |

@@ -184,9 +184,9 @@ The last run had 2,197,354 requests, 37,385 refusals, 23,842 retries that got th
 272,056 reads, 334,111 observed roots, 210,985 recomputed roots and 2,656,395 lines of feed. Every check was exercised, and all 39
 forgeries and 1,704 lies were caught. That it passed does not explain the run before it:
 
-- **Open: a slow fetch.** In `busy-three` an emptied node fetched 409 MB in about 4,096 files at a steady 28 files, or 2.8 MB, a second. It had
+- **A slow fetch.** In `busy-three` an emptied node fetched 409 MB in about 4,096 files at a steady 28 files, or 2.8 MB, a second. It had
   310 MB when the check gave up after 110 s, and easing the load had not helped. Elsewhere the whole catch-up took under 20 s. The third
-  audit saw a milder case. One file in 36 ms suggests a wait for a delayed acknowledgement, but that is a guess.
+  audit saw a milder case. We guessed at a delayed acknowledgement. [The cause](slow-fetch.md) was in how a source reads its logs after a power loss, and is fixed.
 - In `lone-power` a remount gave back the file system that had been shut down: the kernel's log shows no unmount. The Rust tests that
   mount file systems ran in that second, so this is most likely the trap with mount namespaces above.
 

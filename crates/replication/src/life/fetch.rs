@@ -12,7 +12,7 @@ use futures_util::future::try_join_all;
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use shardroot_store::env::Env;
-use shardroot_store::image::{Image, Request, Staging, Steps};
+use shardroot_store::image::{Image, Piece, Request, Staging, Steps};
 use shardroot_store::{Bytes, Error, ShardId};
 
 use super::pace::Pace;
@@ -24,7 +24,7 @@ use crate::Member;
 const LINES: u64 = 8;
 /// How many neighbouring requests a connection takes at a time.
 const RUN: usize = 16;
-/// How many answers are written at once. One may hold a hundred small files, each with its own sync.
+/// How many pieces are written at once. One answer may hold hundreds of files, each with its own sync.
 const WRITERS: usize = 32;
 /// How long a source may take over one request. A connection's pings do not notice a hung disk.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -153,8 +153,10 @@ impl<H: Host> Round<'_, H> {
             let Some(requests) = requests? else { return Ok(steps) };
             self.errands.lock().requests = requests.into_iter();
             let answers = stream::select_all(lines.iter_mut().map(|it| Box::pin(self.carry(it))));
+            let at_hand = stream::iter(steps.at_hand()).map(|piece| (piece, Bytes::new()));
+            let pieces = at_hand.chain(answers.flat_map(stream::iter));
             // After a failure too, every write is awaited, since it holds the directory's lock.
-            answers.for_each_concurrent(WRITERS, |it| self.stage(steps.staging(), it)).await;
+            pieces.for_each_concurrent(WRITERS, |it| self.stage(steps.staging(), it)).await;
 
             let Some(failure) = self.errands.lock().failure.take() else { continue };
             let has_gained = lacking(&steps) < self.total;
@@ -166,8 +168,8 @@ impl<H: Host> Round<'_, H> {
         }
     }
 
-    /// Takes a run of requests whenever `line` is free, and gives each with its answer.
-    fn carry(&self, line: &mut H::Line) -> impl Stream<Item = (Request, Bytes)> {
+    /// Takes a run of requests whenever `line` is free, and gives the pieces of each answer.
+    fn carry(&self, line: &mut H::Line) -> impl Stream<Item = Vec<(Piece, Bytes)>> {
         stream::unfold((line, Vec::new().into_iter()), |(line, mut run)| async {
             let request = self.errands.lock().next(&mut run)?;
             let wait = self.fetcher.pace.lock().book(request.bytes(), self.fetcher.now());
@@ -176,15 +178,16 @@ impl<H: Host> Round<'_, H> {
             let fail = |why| self.errands.lock().fail(Failure::Interrupted(why));
             let (bytes, gear) = answer.map_err(fail).ok()?;
             self.fetcher.pace.lock().gear = gear;
-            Some(((request, bytes), (line, run)))
+            let pieces = request.split(bytes).map_err(|it| self.errands.lock().fail(it.into()));
+            Some((pieces.ok()?, (line, run)))
         })
     }
 
-    async fn stage(&self, staging: &Arc<Staging>, (request, bytes): (Request, Bytes)) {
-        let (staging, len) = (staging.clone(), request.bytes());
-        let put = self.host.blocking(move || staging.put(&request, &bytes)).await;
+    async fn stage(&self, staging: &Arc<Staging>, (piece, bytes): (Piece, Bytes)) {
+        let staging = staging.clone();
+        let put = self.host.blocking(move || staging.put_piece(&piece, &bytes)).await;
         let mut errands = self.errands.lock();
-        errands.done += len;
+        errands.done += piece.len;
         put.unwrap_or_else(|error| errands.fail(error.into()));
         let (address, done, total) = (&self.source.address, errands.done >> 20, self.total >> 20);
         self.host.show_progress(format!("it is fetching from {address}: {done} of {total} MiB"));

@@ -58,7 +58,7 @@ pub trait Host {
     /// Tells clients and operators why the store is closed.
     fn show(&self, why: String);
 
-    /// Tells them how far a fetch has come. It is called for each request.
+    /// Tells them how far a fetch has come. It is called for each piece.
     fn show_progress(&self, detail: String);
 
     /// An image has been installed, with these shards fetched whole.

@@ -108,8 +108,9 @@ impl Reader {
     /// The bytes that the peer's `request` asks for. It reads the disk. The replica must have
     /// agreed to an [`Input::Fetching`](crate::Input::Fetching) first.
     pub fn read(&mut self, request: &[u8]) -> Result<Vec<u8>> {
-        let mut bytes = Vec::new();
-        for piece in Request::decode(request)?.0 {
+        let (request, mut bytes) = (Request::decode(request)?, Vec::new());
+        self.pin.source.prefetch(&request);
+        for piece in request.0 {
             match self.log_piece(&piece)? {
                 Some(part) => bytes.extend_from_slice(part),
                 None => self.pin.source.read_piece(&piece, &mut bytes)?,

@@ -1,5 +1,6 @@
 //! How a destination asks for an image's bytes.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result, Root, ShardId, format};
@@ -43,6 +44,15 @@ impl Request {
     /// How many bytes it asks for.
     pub fn bytes(&self) -> u64 {
         self.0.iter().fold(0, |sum, piece| sum.saturating_add(piece.len))
+    }
+
+    /// Cuts its `answer` into each piece's bytes.
+    pub fn split(self, mut answer: Bytes) -> Result<Vec<(Piece, Bytes)>> {
+        let (got, asked) = (answer.len() as u64, self.bytes());
+        if got != asked {
+            return Err(Error::Invalid(format!("{got} bytes came for a request of {asked}")));
+        }
+        Ok(self.0.into_iter().map(|piece| (piece, answer.split_to(piece.len as usize))).collect())
     }
 
     /// The request as one message.

@@ -2,7 +2,9 @@
 
 use super::describe::blobs_of;
 use super::{Blob, BlobKind, Image, Piece, Request};
-use crate::observer::Snapshot;
+use crate::disk::Mode;
+use crate::format::Name;
+use crate::observer::{Snapshot, TURN_BYTES};
 use crate::{Map, Result, Root, ShardId};
 
 /// The side that has the data. It holds its snapshot's pin until it is dropped.
@@ -27,9 +29,23 @@ impl Source {
 
     /// The bytes that `request` asks for. They are not checked here: whoever takes them does that.
     pub fn read(&self, request: &Request) -> Result<Vec<u8>> {
+        self.prefetch(request);
         let mut bytes = Vec::new();
         request.0.iter().try_for_each(|piece| self.read_piece(piece, &mut bytes))?;
         Ok(bytes)
+    }
+
+    /// Asks the disk for all the small blobs of `request` at once, so that reading them one by one
+    /// waits for it only once.
+    pub fn prefetch(&self, request: &Request) {
+        let blobs = request.0.iter().filter_map(|piece| self.blobs.get(&(piece.shard, piece.blob)));
+        let small = blobs.filter(|blob| blob.len <= TURN_BYTES as u64);
+        for (name, len) in small.flat_map(|blob| self.files_of(blob)) {
+            // The read will say what is wrong.
+            if let Ok(file) = self.snapshot.files().open(name, Mode::Read) {
+                file.prefetch(0..len);
+            }
+        }
     }
 
     /// All of `shard`'s log blob, checked against the shard's root. That check lets it trust the log's
@@ -48,15 +64,8 @@ impl Source {
         let blob = self.blobs.get(&(piece.shard, piece.blob));
         let end = piece.offset.saturating_add(piece.len);
         let blob = blob.filter(|blob| end <= blob.len).ok_or_else(|| piece.unknown())?;
-        let files = match blob.kind {
-            BlobKind::Table => vec![(blob.file, blob.len)],
-            BlobKind::Log => {
-                let logs = self.image.catalog.shard(blob.shard).logs.iter();
-                logs.map(|log| (log.extent(blob.shard).file, log.len)).collect()
-            }
-        };
         let mut start = 0;
-        for (file, len) in files {
+        for (file, len) in self.files_of(blob) {
             let (from, to) = (piece.offset.max(start), end.min(start + len));
             if from < to {
                 out.extend_from_slice(&self.snapshot.read_file(file, from - start, to - from)?);
@@ -64,5 +73,16 @@ impl Source {
             start += len;
         }
         Ok(())
+    }
+
+    /// The files that `blob` is made of, each with its length.
+    fn files_of(&self, blob: &Blob) -> Vec<(Name, u64)> {
+        match blob.kind {
+            BlobKind::Table => vec![(blob.file, blob.len)],
+            BlobKind::Log => {
+                let logs = self.image.catalog.shard(blob.shard).logs.iter();
+                logs.map(|log| (log.extent(blob.shard).file, log.len)).collect()
+            }
+        }
     }
 }

@@ -82,8 +82,12 @@ impl Staging {
     }
 
     pub(super) fn lacking_in(&self, shard: ShardId) -> impl Iterator<Item = Piece> {
-        let lacking = self.unstaged_in(shard).filter(|want| want.offset < want.source.len);
-        lacking.map(|Want { source, offset, .. }| Piece {
+        self.rests_in(shard).filter(|piece| piece.len > 0)
+    }
+
+    /// What each of `shard`'s unstaged files lacks. That is nothing for a log of the store's own bytes.
+    pub(super) fn rests_in(&self, shard: ShardId) -> impl Iterator<Item = Piece> {
+        self.unstaged_in(shard).map(|Want { source, offset, .. }| Piece {
             shard: source.shard,
             blob: source.id,
             offset: *offset,
@@ -97,14 +101,9 @@ impl Staging {
     }
 
     /// Takes the answer to one of [`requests`](Self::requests), as [`put_piece`](Self::put_piece).
-    pub fn put(&self, request: &Request, mut bytes: &[u8]) -> Result<()> {
-        if bytes.len() as u64 != request.bytes() {
-            let (got, asked) = (bytes.len(), request.bytes());
-            return Err(Error::Invalid(format!("{got} bytes came for a request of {asked}")));
-        }
-        request.0.iter().try_for_each(|piece| {
-            self.put_piece(piece, bytes.split_off(..piece.len as usize).unwrap_or_default())
-        })
+    pub fn put(&self, request: &Request, bytes: &[u8]) -> Result<()> {
+        let pieces = request.clone().split(bytes.to_vec().into())?;
+        pieces.iter().try_for_each(|(piece, bytes)| self.put_piece(piece, bytes))
     }
 
     /// Takes lacking bytes, in any order, from any thread, and any number of times. When they

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::progress::{Entry, Progress};
-use super::{Request, Staging};
+use super::{Piece, Request, Staging};
 use crate::disk::Files;
 use crate::env::Env;
 use crate::format::{Dir, Name};
@@ -93,11 +93,10 @@ impl Steps {
         self.keep()?;
         assert!(self.current.is_empty(), "a step ends before the next begins");
         let Some(&first) = self.waiting.front() else { return Ok(None) };
-        self.make_room_for(first)?;
-        let (mut taken, spare) = (Room::NONE, self.space.look().spare());
+        let (mut taken, room) = (Room::NONE, self.make_room_for(first)?);
         while let Some(&shard) = self.waiting.front() {
             taken = taken + self.need(shard);
-            let fits = taken.bytes <= self.step_bytes && spare.covers(taken);
+            let fits = taken.bytes <= self.step_bytes && room.covers(taken);
             if !fits && !self.current.is_empty() {
                 break;
             }
@@ -105,6 +104,13 @@ impl Steps {
         }
         let pieces = self.current.iter().flat_map(|&shard| self.staging.lacking_in(shard));
         Ok(Some(Request::gather(pieces, self.request_bytes)))
+    }
+
+    /// The present step's files that need no fetching, as empty pieces. A caller that puts them
+    /// can overlap their syncs. Otherwise the step's end stages them, one by one.
+    pub fn at_hand(&self) -> Vec<Piece> {
+        let rests = self.current.iter().flat_map(|&shard| self.staging.rests_in(shard));
+        rests.filter(|piece| piece.len == 0).collect()
     }
 
     /// Records the present step's shards that have all come, and removes what they supersede. Call
@@ -139,11 +145,11 @@ impl Steps {
         wants.fold(Room::NONE, |sum, want| sum + Room::file(want.size()))
     }
 
-    /// Sees to it that the first of the waiting shards fits.
-    fn make_room_for(&mut self, shard: ShardId) -> Result<()> {
-        let need = self.need(shard);
-        if self.space.look().spare().covers(need) {
-            return Ok(());
+    /// Sees to it that the first of the waiting shards fits, and gives the room for its step.
+    fn make_room_for(&mut self, shard: ShardId) -> Result<Room> {
+        let (need, spare) = (self.need(shard), self.space.look().spare());
+        if spare.covers(need) {
+            return Ok(spare);
         }
         let all = self.waiting.iter().fold(Room::NONE, |sum, &shard| sum + self.need(shard));
         let available = self.space.level().for_tables() + self.superseded_room()?;
@@ -161,15 +167,13 @@ impl Steps {
             self.release(other, |name| !read.contains(&name))?;
         }
         let available = self.space.look().for_tables();
-        if available.covers(need) {
-            return Ok(());
-        }
         // Another shard's turn may free more than it takes.
         match self.waiting.iter().position(|&other| available.covers(self.need(other))) {
             Some(at) => self.waiting.rotate_left(at),
             None => return Err(no_room(need, available, STAYS)),
         }
-        Ok(())
+        // The rest is for the record of its progress.
+        Ok(available / 2)
     }
 
     fn superseded_room(&self) -> Result<Room> {

@@ -4,8 +4,9 @@
 //! them is less how much such a job moves than how much it has queued. Beside a live node it keeps
 //! to one small step at a time, and rests between them as its [`Pace`] says.
 //!
-//! It also leaves the page cache as large as it found it. A cache that grows must evict the node's
-//! pages, or on a virtual machine wait for the host to supply new ones, and the disk waits with it.
+//! It also leaves the page cache about as large as it found it. A cache that grows must evict the
+//! node's pages, or on a virtual machine wait for the host to supply new ones, and the disk waits
+//! with it. Only what is small, or what the job itself has prefetched, stays.
 
 use std::io;
 use std::ops::Range;
@@ -48,8 +49,10 @@ struct FileInTurns {
     turns: Arc<Turns>,
     /// What the last turn fetched.
     fetched: Mutex<Option<Range<u64>>>,
-    /// Some of it had to come from the device, and so is cached for this job's sake alone.
+    /// Some turn's bytes had to come from the device, and so are cached for this job's sake alone.
     was_cold: AtomicBool,
+    /// The job has prefetched more than it reads now, and will come back for the rest.
+    is_wanted: AtomicBool,
 }
 
 /// Lowers the CPU priority of this thread and of those that it starts, for good. Eight such threads
@@ -107,21 +110,20 @@ impl FileInTurns {
     /// Each read is of bytes that were asked for first. Otherwise the kernel would read ahead by
     /// itself, megabytes at a time.
     fn read_fetched(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let wanted = buffer.len();
+        let (wanted, mut fetched) = (buffer.len(), self.fetched.lock());
+        let is_small = fetched.is_none() && wanted <= SMALL_BYTES;
         let mut read = |end: u64| {
             let buffer = &mut buffer[..wanted.min((end - offset) as usize)];
             if self.inner.read_resident(buffer, offset) {
                 return Ok(buffer.len());
             }
             let len = self.inner.read_at(buffer, offset)?;
-            self.was_cold.fetch_or(len == buffer.len(), Ordering::Relaxed);
+            self.was_cold.fetch_or(!is_small && len == buffer.len(), Ordering::Relaxed);
             Ok(len)
         };
-        let mut fetched = self.fetched.lock();
         if let Some(range) = fetched.as_ref().filter(|range| range.contains(&offset)) {
             return read(range.end);
         }
-        let is_small = fetched.is_none() && wanted <= SMALL_BYTES;
         let end = offset.saturating_add(if is_small { wanted } else { TURN_BYTES } as u64);
         *fetched = Some(offset..end);
         let mut step = || {
@@ -134,7 +136,7 @@ impl FileInTurns {
 
 impl Drop for FileInTurns {
     fn drop(&mut self) {
-        if *self.was_cold.get_mut() {
+        if *self.was_cold.get_mut() && !*self.is_wanted.get_mut() {
             self.inner.uncache();
         }
     }
@@ -147,6 +149,17 @@ impl File for FileInTurns {
             false => self.inner.read_at(buffer, offset),
         };
         read.inspect(|&bytes| self.turns.count(bytes))
+    }
+
+    fn read_resident(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let is_read = self.inner.read_resident(buffer, offset);
+        self.turns.count(if is_read { buffer.len() } else { 0 });
+        is_read
+    }
+
+    fn prefetch(&self, range: Range<u64>) {
+        self.is_wanted.store(true, Ordering::Relaxed);
+        self.inner.prefetch(range);
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
@@ -189,7 +202,8 @@ impl File for FileInTurns {
 impl Disk for DiskInTurns {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>> {
         let (inner, turns) = (self.inner.open(path, mode)?, self.turns.clone());
-        Ok(Box::new(FileInTurns { inner, turns, fetched: None.into(), was_cold: false.into() }))
+        let (fetched, was_cold, is_wanted) = Default::default();
+        Ok(Box::new(FileInTurns { inner, turns, fetched, was_cold, is_wanted }))
     }
 
     fn location(&self) -> &Path {

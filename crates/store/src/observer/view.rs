@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use super::TURN_BYTES;
 use super::pin::{Fingerprint, Pin, moved_on};
 use super::source::Source;
 use crate::catalog::{Catalog, LogFile, ShardState};
 use crate::disk::{Files, Handle, Mode};
 use crate::format::manifest::Manifest;
-use crate::format::{Extent, entry};
+use crate::format::{Extent, Name, entry};
 use crate::layout::Copies;
 use crate::{Error, Head, Result, Root, ShardId};
 
@@ -150,11 +151,24 @@ fn read_extents(files: &Files, extents: &[Extent], range: Range<u64>) -> Result<
         if !wanted.is_empty() {
             let same = open.take().filter(|open| open.name() == extent.file);
             let file = open.insert(same.map_or_else(|| files.open(extent.file, Mode::Read), Ok)?);
-            let mut piece = file
-                .read(extent.offset + wanted.start - start, (wanted.end - wanted.start) as usize)?;
+            let (offset, len) = (extent.offset + wanted.start - start, wanted.end - wanted.start);
+            let mut piece = match extent.file {
+                Name::Segment { .. } => read_copy(file, offset, len as usize),
+                _ => file.read(offset, len as usize),
+            }?;
             if bytes.is_empty() { bytes = piece } else { bytes.append(&mut piece) }
         }
         start += extent.len;
     }
     Ok(bytes)
+}
+
+/// A shard's copies lie all over the commit log, a few hundred bytes at a time, between those of the
+/// other shards. So one that is not cached brings in its neighbours, and they stay for those shards.
+fn read_copy(segment: &Handle, offset: u64, len: usize) -> Result<Vec<u8>> {
+    segment.read_resident(offset, len).map(Ok).unwrap_or_else(|| {
+        let start = offset - offset % TURN_BYTES as u64;
+        segment.prefetch(start..start + TURN_BYTES as u64);
+        segment.read(offset, len)
+    })
 }

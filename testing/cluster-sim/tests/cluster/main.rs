@@ -12,6 +12,7 @@ mod races;
 mod reservations;
 mod rollbacks;
 mod storms;
+mod waits;
 
 use shardroot_cluster_sim::{Cluster, ms};
 
