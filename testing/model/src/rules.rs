@@ -129,11 +129,10 @@ impl Partition {
         !(alone(log) || alone(&state.saved)) || self.weakened(Weakening::SoleVotersDiskLost)
     }
 
-    /// Whether a quorum without `node` has acknowledged the whole of a leader's log. One of them may
-    /// have lost it since. A repair is not a lost disk, so it may come beside one.
+    /// Whether a quorum without `node` has acknowledged the whole of a leader's log. A repair is not a
+    /// lost disk, so one of them may have lost it since, as long as the leader has not heard of that.
     fn may_repair(&self, state: &State, reign: &Reign, node: usize) -> bool {
-        let holds = |&other: &usize| state.nodes[other].log.holds(&reign.log);
-        let holders = each(self.up()).filter(holds).map(only).sum::<Set>() | state.lost;
+        let holders = reign.level | only(reign.node as usize);
         let is_spare = self.voters(&reign.log).is_quorum(holders & !only(node));
         self.bounds.repairs
             && state.restarts < self.bounds.restarts
@@ -190,6 +189,7 @@ impl Partition {
                 self.restart(&mut state, node);
             }
             Step::Repair { reign, node, log } => {
+                state.reigns[reign].level &= !only(node);
                 let committed = &state.reigns[reign].log;
                 state.nodes[node].witnessed = (committed.rank().0, committed.end());
                 state.nodes[node].log = log;
@@ -274,6 +274,9 @@ impl Partition {
         if reign.live && len > reign.committed {
             reign.matched[node] = reign.matched[node].max(len);
         }
+        if reign.live && len == reign.log.end() && self.bounds.repairs {
+            reign.level |= only(node);
+        }
         if target > 0 && (len >= target || self.weakened(Weakening::TrustBeforeCatchingUp)) {
             state.trust(node);
         }
@@ -317,6 +320,7 @@ impl Partition {
         confirmed.then_some(())?;
         let term = reign.term;
         state.reigns[at].vouched[node] = reign.log.end();
+        state.reigns[at].level &= !only(node);
         each(voters.all() & confirmers & !only(node)).for_each(|voter| state.hear(voter, term));
         Some(())
     }
@@ -330,6 +334,7 @@ fn record_vote(reign: &mut Reign, node: usize, trusted: bool) {
 fn propose(state: &mut State, at: usize, voters: Voters) {
     let reign = &mut state.reigns[at];
     state.changes += u8::from(voters.incoming != reign.log.voters().incoming);
+    reign.level = 0;
     reign.log.0.push(Entry { term: reign.term, voters });
     state.nodes[reign.node as usize].log = reign.log.clone();
 }

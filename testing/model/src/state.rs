@@ -125,6 +125,8 @@ pub struct Reign {
     pub asked: Set,
     /// How many entries each node has acknowledged.
     pub matched: [u8; NODES],
+    /// The nodes that have acknowledged its whole log, since it last vouched for them or had them repaired.
+    pub level: Set,
     /// How many entries it knows to be committed.
     pub committed: u8,
     /// For each node's present start, how many entries it must hold to be trusted; 0 if not told.
