@@ -60,15 +60,42 @@ fn hash(bytes: &[u8]) -> Root {
     Root(blake3::hash(bytes).into())
 }
 
-impl PageRef {
-    /// Adds `value` to `out`, which will be the file of `generation`.
-    fn write(value: &impl Serialize, generation: u64, out: &mut Vec<u8>) -> Self {
-        let offset = out.len();
-        super::serialize(value, out);
-        let bytes = &out[offset..];
-        Self { generation, offset: offset as u64, len: bytes.len() as u64, hash: hash(bytes) }
+/// The `.pages` file of a generation, while it is put together.
+struct PageFile {
+    generation: u64,
+    bytes: Vec<u8>,
+}
+
+impl PageFile {
+    fn add(&mut self, value: &impl Serialize) -> PageRef {
+        let (generation, offset) = (self.generation, self.bytes.len());
+        super::serialize(value, &mut self.bytes);
+        let bytes = &self.bytes[offset..];
+        PageRef { generation, offset: offset as u64, len: bytes.len() as u64, hash: hash(bytes) }
     }
 
+    /// Adds those of `pages` that `base` lacks, and says where each of them all lies.
+    fn add_changed<T: Clone + Serialize>(
+        &mut self,
+        pages: &Pages<T>,
+        base: Base<T>,
+        as_stored: fn(&T) -> Cow<'_, T>,
+    ) -> Vec<Option<PageRef>> {
+        let place = |(number, page): (usize, &Option<Arc<T>>)| {
+            let page = page.as_ref()?;
+            if let Some((places, old)) = base
+                && let Some(Some(old)) = old.get(number)
+                && Arc::ptr_eq(old, page)
+            {
+                return places[number];
+            }
+            Some(self.add(&*as_stored(page)))
+        };
+        pages.iter().enumerate().map(place).collect()
+    }
+}
+
+impl PageRef {
     /// Not through the cache of handles, where it would hold the file's space once it is removed.
     fn open(&self, files: &Files) -> Result<Handle> {
         files.open(Name::Pages(self.generation), Mode::Read)
@@ -93,7 +120,7 @@ impl Manifest {
         base: Option<(&Manifest, &Catalog)>,
     ) -> (Manifest, Vec<u8>) {
         assert!(base.is_none_or(|(base, _)| base.version == VERSION), "pages have one format");
-        let mut pages = Vec::new();
+        let mut file = PageFile { generation, bytes: Vec::new() };
         let old_shards =
             base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
         let old_clients =
@@ -106,30 +133,12 @@ impl Manifest {
             vouched: catalog.overview.position.index,
             next_table: 0,
             overview: catalog.overview.clone(),
-            shard_pages: write_pages(
-                &catalog.shards,
-                old_shards,
-                lists::without_long,
-                generation,
-                &mut pages,
-            ),
-            directories: lists::write(catalog, base, generation, &mut pages),
-            client_pages: write_pages(
-                catalog.clients.pages(),
-                old_clients,
-                whole,
-                generation,
-                &mut pages,
-            ),
-            trace_pages: write_pages(
-                &catalog.clients.traces.pages,
-                old_traces,
-                whole,
-                generation,
-                &mut pages,
-            ),
+            shard_pages: file.add_changed(&catalog.shards, old_shards, lists::without_long),
+            directories: lists::write(catalog, base, &mut file),
+            client_pages: file.add_changed(catalog.clients.pages(), old_clients, whole),
+            trace_pages: file.add_changed(&catalog.clients.traces.pages, old_traces, whole),
         };
-        (manifest, pages)
+        (manifest, file.bytes)
     }
 
     /// Makes `pages` durable, and then this manifest. Every file that it names must be durable.
@@ -243,26 +252,6 @@ type Base<'a, T> = Option<(&'a [Option<PageRef>], &'a Pages<T>)>;
 
 fn whole<T: Clone>(page: &T) -> Cow<'_, T> {
     Cow::Borrowed(page)
-}
-
-fn write_pages<T: Clone + Serialize>(
-    pages: &Pages<T>,
-    base: Base<T>,
-    as_stored: fn(&T) -> Cow<'_, T>,
-    generation: u64,
-    out: &mut Vec<u8>,
-) -> Vec<Option<PageRef>> {
-    let write = |(number, page): (usize, &Option<Arc<T>>)| {
-        let page = page.as_ref()?;
-        if let Some((places, old)) = base
-            && let Some(Some(old)) = old.get(number)
-            && Arc::ptr_eq(old, page)
-        {
-            return places[number];
-        }
-        Some(PageRef::write(&*as_stored(page), generation, out))
-    };
-    pages.iter().enumerate().map(write).collect()
 }
 
 fn read_pages<T: Versioned>(

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Manifest, PageRef};
+use super::{Manifest, PageFile, PageRef};
 use crate::catalog::{Catalog, ShardPage, ShardState};
 use crate::disk::Files;
 use crate::format::Name;
@@ -65,9 +65,9 @@ fn stored<'a>(
 pub(super) fn write(
     catalog: &Catalog,
     base: Option<(&Manifest, &Catalog)>,
-    generation: u64,
-    out: &mut Vec<u8>,
+    file: &mut PageFile,
 ) -> Vec<Option<Directory>> {
+    let generation = file.generation;
     // A file that is kept for a list also keeps its other pages. Those must not outgrow the lists.
     let sharing = base.map_or(1, |(manifest, _)| {
         let lists: u64 = manifest.directories.iter().flatten().map(|it| it.bytes).sum();
@@ -86,11 +86,11 @@ pub(super) fn write(
             let old = stored(base, number, shard);
             let same =
                 old.filter(|(at, tables)| at.generation >= oldest && **tables == state.tables);
-            (shard, same.map_or_else(|| PageRef::write(&state.tables, generation, out), |it| it.0))
+            (shard, same.map_or_else(|| file.add(&state.tables), |it| it.0))
         };
         let places: Places = page.iter().filter(|(_, state)| is_long(state)).map(place).collect();
         (!places.is_empty()).then(|| Directory {
-            place: PageRef::write(&places, generation, out),
+            place: file.add(&places),
             files: places.values().map(|place| place.generation).collect(),
             bytes: places.values().map(|place| place.len).sum(),
             places: Arc::new(places).into(),
