@@ -61,11 +61,6 @@ impl Store {
     ) -> Result<(Store, ReplicaLog)> {
         let core = open::open(env, options, Some(Box::new(events)))?;
         let log = ReplicaLog(core.pipeline.clone());
-        // A replica starts from its unsaved entries. Finding them by index passes over records that
-        // recovery did not read, and damage there must fail the open like any other.
-        let bounds = log.bounds();
-        let unsaved = log.entries(bounds.saved_index + 1..bounds.last_index + 1, usize::MAX);
-        unsaved.inspect_err(|_| core.abandon())?;
         Ok((Self::owning(core), log))
     }
 

@@ -11,6 +11,7 @@ use shardroot_store::{Error, Result, Store};
 
 use super::Replica;
 use super::requests::{Progress, done_if};
+use crate::log::Log;
 use crate::membership::Membership;
 use crate::promise::Claim;
 use crate::{Config, Input, Member, Refusal};
@@ -45,7 +46,7 @@ impl Replica {
         let adopted = Claim::check(&env, &config).and_then(Claim::take).and_then(|promise| {
             Self::start(env, config, post, |listener| {
                 let log = store.become_replica(move |event| listener(event))?;
-                Ok(((store.clone(), log, None), promise))
+                Ok(((store.clone(), Log::open(log)?, None), promise))
             })
         });
         adopted.inspect_err(|_| drop(store.close()))

@@ -38,7 +38,7 @@ use self::handover::DiskWatch;
 use self::leader::Leader;
 use self::reads::Reads;
 use self::requests::Pending;
-use self::stand_in::{StandIn, open_store};
+use self::stand_in::{Opened, StandIn, open_store};
 use self::steps::{new_raft, read_membership};
 use crate::driver::{Events, News};
 use crate::log::{self, Log, Position};
@@ -52,9 +52,6 @@ const FORGOTTEN_VOTE: NodeId = NodeId::MAX;
 
 /// How long a failed replica stays closed, so that a full or broken disk does not spin.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
-
-/// A store, its log, and why it only stands in for the directory's, if it does.
-type Opened = (Store, ReplicaLog, Option<StandIn>);
 
 /// One copy of a partition.
 ///
@@ -139,8 +136,7 @@ impl Replica {
                 wake(News::Events);
             }
         }))?;
-        let saved_index = log.bounds().saved_index;
-        let log = Log::open(log)?;
+        let saved_index = log.store.bounds().saved_index;
         let (membership_index, membership) = read_membership(&log)?;
 
         let mut raft = new_raft(config.me.id, log);

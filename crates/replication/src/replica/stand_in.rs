@@ -11,9 +11,13 @@ use std::sync::Arc;
 
 use shardroot_store::disk::{Files, Handle};
 use shardroot_store::env::Env;
-use shardroot_store::{Error, Event, Options, ReplicaLog, Result, ShardId, Store, image};
+use shardroot_store::{Error, Event, Options, Result, ShardId, Store, image};
 
 use super::memory_disk::MemoryDisk;
+use crate::log::Log;
+
+/// A store, its log, and why it only stands in for the directory's, if it does.
+pub(super) type Opened = (Store, Log, Option<StandIn>);
 
 /// Why a blank store stands in.
 pub(super) struct StandIn {
@@ -32,25 +36,36 @@ pub(super) fn open_store(
     env: &Env,
     options: Options,
     listener: impl Fn(Event) + Clone + Send + Sync + 'static,
-) -> Result<(Store, ReplicaLog, Option<StandIn>)> {
+) -> Result<Opened> {
     let options = Options { create: true, ..options };
-    let (why, shard, is_dismantled) =
-        match Store::open_replica(env.clone(), options, listener.clone()) {
-            Ok((store, log)) => return Ok((store, log, None)),
-            Err(Error::Damaged { file, shard, detail }) => {
-                (format!("{} is damaged: {detail}", file.display()), shard, false)
-            }
-            Err(Error::Unavailable(_)) if image::is_dismantled(env)? => {
-                ("its old copy has made room for a peer's".into(), None, true)
-            }
-            Err(error) => return Err(error),
-        };
+    let (why, shard, is_dismantled) = match open_with_log(env.clone(), options, listener.clone()) {
+        Ok((store, log)) => return Ok((store, log, None)),
+        Err(Error::Damaged { file, shard, detail }) => {
+            (format!("{} is damaged: {detail}", file.display()), shard, false)
+        }
+        Err(Error::Unavailable(_)) if image::is_dismantled(env)? => {
+            ("its old copy has made room for a peer's".into(), None, true)
+        }
+        Err(error) => return Err(error),
+    };
     tracing::error!("this node has no store until it has fetched one: {why}");
     let lock = Files::new(env.disk.clone(), 1).lock_writer()?;
     let memory = Env { disk: Arc::new(MemoryDisk::default()), ..env.clone() };
     let blank = Options { shards: Some(1), descriptors: Some(64), ..Options::creating() };
-    let (store, log) = Store::open_replica(memory, blank, listener)?;
+    let (store, log) = open_with_log(memory, blank, listener)?;
     Ok((store, log, Some(StandIn { why, shard, is_dismantled, _lock: lock })))
+}
+
+/// Finding the unsaved entries by index passes over records that recovery did not read. Damage
+/// there fails the open like any other, and the files stay as they are.
+fn open_with_log(
+    env: Env,
+    options: Options,
+    listener: impl Fn(Event) + Send + Sync + 'static,
+) -> Result<(Store, Log)> {
+    let (store, log) = Store::open_replica(env, options, listener)?;
+    let log = Log::open(log).inspect_err(|_| store.abandon())?;
+    Ok((store, log))
 }
 
 impl super::Replica {
