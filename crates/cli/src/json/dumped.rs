@@ -4,7 +4,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use shardroot_store::{Bytes, ShardId};
 
-use super::request::Spelled;
+use super::request::{Spelled, in_plain_words};
 
 /// An entry that `dump` printed.
 pub struct Dumped {
@@ -32,8 +32,9 @@ struct RawLine {
 impl Dumped {
     /// Parses one line. A dump's first, which names its root, gives `None`.
     pub fn parse(text: &[u8]) -> Result<Option<Self>, String> {
-        let raw: RawLine = serde_json::from_slice(text)
-            .map_err(|error| format!("not a line that `dump` prints: {error}"))?;
+        let raw: RawLine = serde_json::from_slice(text).map_err(|error| {
+            format!("not a line that `dump` prints: {}", in_plain_words(&error))
+        })?;
         if raw.root.is_some() && raw.shard.is_none() {
             return Ok(None);
         }

@@ -207,7 +207,19 @@ fn explain(text: &str, error: &serde_json::Error) -> String {
     if error.is_eof() {
         return "the JSON ends early: each request must be on one line".into();
     }
-    let message = [
+    let message = in_plain_words(error);
+    let again = &mut serde_json::Deserializer::from_str(text);
+    match serde_path_to_error::deserialize::<_, RawLine>(again) {
+        Err(at) if at.path().iter().any(|step| matches!(step, Segment::Map { .. })) => {
+            format!("{}: {message}", at.path())
+        }
+        _ => message,
+    }
+}
+
+/// The parser's message, without its jargon, or the line number that it counts from this line.
+pub(super) fn in_plain_words(error: &serde_json::Error) -> String {
+    [
         (" at line 1 column ", " at column "),
         ("trailing characters", "more after the request, where LF or CRLF should end the line,"),
         ("expected u32", "expected a shard's number"),
@@ -217,14 +229,7 @@ fn explain(text: &str, error: &serde_json::Error) -> String {
         ("expected f64", "expected a number"),
     ]
     .iter()
-    .fold(error.to_string(), |message, (jargon, words)| message.replace(jargon, words));
-    let again = &mut serde_json::Deserializer::from_str(text);
-    match serde_path_to_error::deserialize::<_, RawLine>(again) {
-        Err(at) if at.path().iter().any(|step| matches!(step, Segment::Map { .. })) => {
-            format!("{}: {message}", at.path())
-        }
-        _ => message,
-    }
+    .fold(error.to_string(), |message, (jargon, words)| message.replace(jargon, words))
 }
 
 /// Tells a field that is `null` from one that is missing.

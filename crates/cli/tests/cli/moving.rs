@@ -79,6 +79,7 @@ fn a_bad_load_is_named_and_changes_nothing() {
         (entry(8, "k", 1), "line 2"),
         (entry(1, "a", 2), "given before"),
         (r#"{"shard":1,"key":"z","val"#.into(), "line 2"),
+        (r#"{"shard":1,"key":7}"#.into(), "expected a string at column 18"),
     ] {
         load(entry(1, "a", 1) + &last).run().fails_with(cause);
     }
