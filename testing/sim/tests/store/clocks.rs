@@ -1,41 +1,18 @@
 //! A wrong wall clock may delay a deletion, and never hastens one.
 
-use std::time::Duration;
+use shardroot_sim::Survival;
+use shardroot_store::{Commit, Options, Seq};
 
-use shardroot_sim::{Machine, Survival, World};
-use shardroot_store::observer::Observer;
-use shardroot_store::{Commit, Options, Seq, Store};
-
+use super::node::{MINUTE, Node, YEAR};
 use super::roomy_options;
 
-const MINUTE: Duration = Duration::from_secs(60);
-const YEAR: i64 = 365 * 86_400 * 1_000_000;
-
-struct Node {
-    world: World,
-    machine: Machine,
-    store: Store,
-    options: Options,
-}
-
 impl Node {
-    fn new(options: Options) -> Self {
-        let world = World::new(1);
-        let machine = world.machine();
-        let store = Store::open_in(machine.process().env(), options.clone()).unwrap();
-        Self { world, machine, store, options }
-    }
-
     /// Commits, and lets a minute pass, `count` times.
     fn commit_each_minute(&self, count: u32) {
         for _ in 0..count {
             self.store.commit(Commit::new().append(0, "m/", vec![0; 20_000])).unwrap();
             self.world.run_for(MINUTE);
         }
-    }
-
-    fn reopen(&mut self) {
-        self.store = Store::open_in(self.machine.process().env(), self.options.clone()).unwrap();
     }
 
     /// The last commit that is over so many minutes and a half old. A program that works out a
@@ -49,10 +26,7 @@ impl Node {
     }
 
     fn history_start(&self) -> Seq {
-        Observer::open_in(self.machine.process().env(), Default::default())
-            .unwrap()
-            .history_start()
-            .unwrap()
+        self.observer().history_start().unwrap()
     }
 }
 

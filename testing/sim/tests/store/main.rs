@@ -11,6 +11,7 @@ mod forwarding;
 mod full_disk;
 mod identities;
 mod model;
+mod node;
 mod overlapping_syncs;
 mod retention;
 mod steady;

@@ -6,38 +6,21 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use shardroot_sim::{Fault, Machine, Model, Process, SimDisk, Survival, World, tiny_options};
-use shardroot_store::observer::{Cursor, Observer};
-use shardroot_store::{Commit, CommitError, Op, Options, Retention, Scan, Store};
+use shardroot_sim::{Fault, Model, Survival, tiny_options};
+use shardroot_store::observer::Cursor;
+use shardroot_store::{Commit, CommitError, Op, Options, Retention, Scan};
 
+use super::node::{MINUTE, Node, YEAR};
 use super::{Context, roomy_options};
 
 const SHARDS: u32 = 3;
 const MESSAGES: &str = "c/*/m/";
 const SECOND: Duration = Duration::from_secs(1);
-const MINUTE: Duration = Duration::from_secs(60);
-const YEAR: i64 = 365 * 86_400 * 1_000_000;
-
-struct Node {
-    store: Store,
-    process: Process,
-    machine: Machine,
-    world: World,
-}
 
 impl Node {
-    fn on(disk: SimDisk, options: Options, crash: Option<Survival>) -> Self {
-        let world = World::new(1);
-        let machine = world.machine_with(disk);
-        crash.into_iter().for_each(|survival| machine.power_loss(survival));
-        let process = machine.process();
-        let store = Store::open_in(process.env(), options).unwrap();
-        Self { store, process, machine, world }
-    }
-
     /// A new store, whose messages expire `after`.
-    fn new(options: Options, after: Duration) -> Self {
-        let node = Self::on(SimDisk::new(1), options, None);
+    fn retaining(options: Options, after: Duration) -> Self {
+        let node = Self::new(options);
         node.store.commit(Commit::new().set_retention(MESSAGES, after)).unwrap();
         node
     }
@@ -66,19 +49,9 @@ impl Node {
         count(0)
     }
 
-    fn observer(&self) -> Observer {
-        Observer::open_in(self.machine.process().env(), Default::default()).unwrap()
-    }
-
     fn writes_within(&self, time: Duration) -> bool {
         let ((), calls) = self.process.trace(|| self.world.run_for(time));
         calls.iter().any(|call| call.kind.changes_disk())
-    }
-}
-
-impl Drop for Node {
-    fn drop(&mut self) {
-        self.process.kill();
     }
 }
 
@@ -89,7 +62,7 @@ fn roomy() -> Options {
 #[test]
 fn keys_of_the_kind_go_at_their_age_whatever_the_clock_says() {
     for (at_commit, later) in [(0, 0), (0, YEAR), (-YEAR, 0), (YEAR, 0)] {
-        let node = Node::new(roomy(), 10 * MINUTE);
+        let node = Node::retaining(roomy(), 10 * MINUTE);
         node.machine.jump_wall_clock(at_commit);
         node.chat(20);
         node.machine.jump_wall_clock(later - at_commit);
@@ -106,7 +79,7 @@ fn keys_of_the_kind_go_at_their_age_whatever_the_clock_says() {
 
 #[test]
 fn the_feed_replays_to_the_same_root_and_keys() {
-    let node = Node::new(roomy(), 5 * SECOND);
+    let node = Node::retaining(roomy(), 5 * SECOND);
     node.store.commit(Commit::new().set_retention("c/3/", 2 * SECOND)).unwrap();
     for _ in 0..10 {
         node.chat(5);
@@ -130,7 +103,7 @@ fn the_feed_replays_to_the_same_root_and_keys() {
 
 #[test]
 fn with_nothing_due_it_writes_nothing() {
-    let node = Node::new(roomy(), 2 * MINUTE);
+    let node = Node::retaining(roomy(), 2 * MINUTE);
     node.store.commit(Commit::new().set_retention("none/*/such/", SECOND)).unwrap();
     node.chat(3);
     node.world.run_for(MINUTE / 2);
@@ -142,7 +115,7 @@ fn with_nothing_due_it_writes_nothing() {
 
 #[test]
 fn observers_see_an_expiry_only_once_a_commit_returns_it() {
-    let node = Node::new(roomy(), SECOND);
+    let node = Node::retaining(roomy(), SECOND);
     node.chat(3);
     let returned = node.store.head();
     node.world.run_for(MINUTE);
@@ -155,7 +128,7 @@ fn observers_see_an_expiry_only_once_a_commit_returns_it() {
 #[test]
 fn no_expiry_follows_the_removal_of_its_rule() {
     let start = || {
-        let node = Node::new(roomy(), SECOND);
+        let node = Node::retaining(roomy(), SECOND);
         node.chat(2);
         (node.store.head(), node)
     };
@@ -176,7 +149,7 @@ fn no_expiry_follows_the_removal_of_its_rule() {
 
 #[test]
 fn expired_keys_give_their_space_back_unasked() {
-    let node = Node::new(tiny_options(SHARDS, 1 << 20), MINUTE);
+    let node = Node::retaining(tiny_options(SHARDS, 1 << 20), MINUTE);
     node.chat(600);
     node.world.run_for(MINUTE / 2);
     let bytes = || {
@@ -193,7 +166,7 @@ fn expired_keys_give_their_space_back_unasked() {
 
 #[test]
 fn loaded_keys_go_at_their_own_age_also_after_a_crash() {
-    let node = Node::new(roomy(), 10 * MINUTE);
+    let node = Node::retaining(roomy(), 10 * MINUTE);
     node.chat(2);
     for minutes in [30, 8, 4] {
         let mut load = Commit::new();
@@ -225,7 +198,7 @@ fn loaded_keys_go_at_their_own_age_also_after_a_crash() {
 
 #[test]
 fn a_mistaken_rule_is_invalid() {
-    let node = Node::new(roomy(), MINUTE);
+    let node = Node::retaining(roomy(), MINUTE);
     for (pattern, after) in [("", MINUTE), ("c*/", MINUTE), ("c/", Duration::ZERO)] {
         let outcome = node.store.commit(Commit::new().set_retention(pattern, after));
         assert!(matches!(outcome, Err(CommitError::Invalid(_))), "{outcome:?}");
@@ -234,7 +207,7 @@ fn a_mistaken_rule_is_invalid() {
 
 /// A node with 40 messages in each shard that are about to expire, and 5 that are much younger.
 fn about_to_expire() -> Node {
-    let node = Node::new(tiny_options(SHARDS, 150), 10 * SECOND);
+    let node = Node::retaining(tiny_options(SHARDS, 150), 10 * SECOND);
     node.chat(40);
     node.world.run_for(9 * SECOND);
     node.chat(5);
