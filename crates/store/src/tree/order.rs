@@ -102,7 +102,6 @@ impl Order {
             for (key, at) in keys.iter().zip(&mut *found) {
                 let is_root = level + 1 == self.height;
                 *at = if is_root { &self.root } else { &self.branches[*at] }.child(key);
-                if level > 0 { prefetch(&self.branches[*at]) } else { prefetch(&self.leaves[*at]) }
             }
             if level > 0 {
                 found.iter().for_each(|&at| self.branches[at].prefetch());
@@ -140,12 +139,12 @@ impl Order {
         let (keys, found) = (&mut keys[..places.len()], &mut found[..places.len()]);
         keys.iter_mut().zip(places).for_each(|(key, &place)| *key = log.key(place));
         self.find_leaves(keys, found);
-        if places.len() > 1 {
-            for (key, &at) in keys.iter().zip(&*found) {
-                let node = &self.leaves[at].node;
-                node.slots.get(node.nearest(key)).inspect(|it| log.prefetch_key(it.id.into()));
-            }
+        let mut nearest = [None; GROUP];
+        for ((key, &at), nearest) in keys.iter().zip(&*found).zip(&mut nearest) {
+            let node = &self.leaves[at].node;
+            *nearest = node.slots.get(node.nearest(key)).map(|slot| Place::from(slot.id));
         }
+        nearest.iter().flatten().for_each(|&place| log.prefetch_key(place));
         for ((key, &at), &place) in keys.iter().zip(&*found).zip(places) {
             let node = &mut self.leaves[at].node;
             match node.find(key, |id| log.key(id.into())) {
