@@ -1,7 +1,6 @@
 //! What a caller asks to have saved, and what it gets back.
 
 use std::collections::BTreeSet;
-use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +35,9 @@ pub(crate) const NUMBER_DIGITS: usize = 20;
 
 /// What the last [`NUMBER_DIGITS`] of a key spell. It can be more than a `seq` holds.
 pub(crate) type Number = u128;
+
+/// A number is handled as two halves of ten digits, which each fit in a word.
+const HALF_NUMBER: Number = 10_000_000_000;
 
 /// Conditions and operations on any shards of one store, applied all or not at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -145,7 +147,14 @@ pub fn appended_key(prefix: &[u8], seq: Seq) -> Vec<u8> {
 pub(crate) fn numbered_key(prefix: &[u8], number: Number) -> Vec<u8> {
     let mut key = Vec::with_capacity(prefix.len() + NUMBER_DIGITS);
     key.extend_from_slice(prefix);
-    write!(key, "{number:0NUMBER_DIGITS$}").expect("a Vec takes any length");
+    key.resize(prefix.len() + NUMBER_DIGITS, 0);
+    let (high, low) = key[prefix.len()..].split_at_mut(NUMBER_DIGITS / 2);
+    for (digits, half) in [(high, number / HALF_NUMBER), (low, number % HALF_NUMBER)] {
+        let mut rest = half as u64;
+        for digit in digits.iter_mut().rev() {
+            (*digit, rest) = (b'0' + (rest % 10) as u8, rest / 10);
+        }
+    }
     key
 }
 
@@ -156,7 +165,7 @@ pub(crate) fn split_number(key: &[u8]) -> Option<(&[u8], Number)> {
     // Without an early exit, the compiler checks all the digits at once.
     digits.iter().fold(true, |all, byte| all & byte.is_ascii_digit()).then(|| {
         let (high, low) = digits.split_at(NUMBER_DIGITS / 2);
-        (prefix, Number::from(value(high)) * 10_000_000_000 + Number::from(value(low)))
+        (prefix, Number::from(value(high)) * HALF_NUMBER + Number::from(value(low)))
     })
 }
 

@@ -131,10 +131,7 @@ impl Summary {
     /// For each commit in turn, the shards of its operations, in the caller's order.
     pub fn op_order(&self) -> impl Iterator<Item = Vec<ShardId>> {
         let mut input = &self.op_shards[..];
-        std::iter::from_fn(move || {
-            let count = take_varint(&mut input)?;
-            (0..count).map(|_| take_varint(&mut input)?.try_into().ok()).collect()
-        })
+        std::iter::from_fn(move || take_op_order(&mut input))
     }
 }
 
@@ -142,6 +139,11 @@ impl Summary {
 pub(crate) fn put_op_order(out: &mut Vec<u8>, shards: impl ExactSizeIterator<Item = ShardId>) {
     put_varint(out, shards.len() as u64);
     shards.for_each(|shard| put_varint(out, shard.into()));
+}
+
+/// Takes what [`put_op_order`] wrote off the front of `input`.
+pub(crate) fn take_op_order(input: &mut &[u8]) -> Option<Vec<ShardId>> {
+    (0..take_varint(input)?).map(|_| take_varint(input)?.try_into().ok()).collect()
 }
 
 impl Batch {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::Pipeline;
 use super::encoded::Encoded;
 use super::finish::as_callback;
-use super::resolve::keys_read;
+use super::resolve::Request;
 use crate::format::Digest;
 use crate::retention::{Hold, LoadNotice};
 use crate::{Cause, Commit, CommitError, Identity, Outcome, limits};
@@ -69,17 +69,10 @@ pub(crate) struct Reply {
 
 /// A commit that waits to be ordered. Its identity has moved to `reply`.
 pub(crate) struct Pending {
-    pub(super) body: Body,
+    /// `None` if it found the queue full, and stays only to learn whether an earlier attempt was saved.
+    pub(super) request: Option<Request>,
     pub(super) reply: Reply,
     pub(super) weight: usize,
-}
-
-pub(super) enum Body {
-    Encoded(Encoded),
-    /// Its operations depend on its `seq` or on what it reads.
-    Unresolved(Commit),
-    /// It found the queue full, and stays only to learn whether an earlier attempt was saved.
-    Overflowed,
 }
 
 /// An amount of commits.
@@ -215,14 +208,9 @@ impl Pipeline {
         }
         let weight =
             commit.bytes() + OP_OVERHEAD * (1 + commit.ops.len() + commit.conditions.len());
-        let is_plain =
-            keys_read(&commit).next().is_none() && commit.ops.iter().all(Encoded::is_early);
-        let body = if is_plain {
-            Body::Encoded(Encoded::new(&commit.ops))
-        } else {
-            Body::Unresolved(commit)
-        };
-        Some(Pending { body, reply, weight })
+        let Commit { conditions, ops, skip_unchanged, .. } = commit;
+        let request = Request { conditions, ops: Encoded::new(&ops), skip_unchanged };
+        Some(Pending { request: Some(request), reply, weight })
     }
 
     /// Queues commits that came together, so that they can share a batch.
@@ -248,7 +236,7 @@ impl Pipeline {
                 continue;
             }
             if is_full {
-                (pending.body, pending.weight) = (Body::Overflowed, 0);
+                (pending.request, pending.weight) = (None, 0);
             }
             state.queue.weight += pending.weight;
             state.queue.commits.push_back(pending);

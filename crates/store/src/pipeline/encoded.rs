@@ -1,13 +1,13 @@
 //! A commit's log entries, encoded before it has a `seq`.
 //!
 //! The order stage is serial, and following a commit's many small allocations from another core
-//! was most of its work. So a commit that reads nothing is encoded on its caller's thread, into
-//! one buffer, and ordering only stamps it.
+//! was most of its work. So every commit is encoded on its caller's thread, into one buffer.
+//! Ordering only stamps it, once any `add` or `append` in it has been [resolved](super::resolve).
 
 use std::ops::Range;
 
 use crate::commit::number_ahead;
-use crate::format::batch::put_op_order;
+use crate::format::batch::{put_op_order, take_op_order};
 use crate::format::entry::{self, LoggedOp};
 use crate::prefetch::prefetch;
 use crate::retention::micros;
@@ -18,46 +18,104 @@ const LABEL: usize = 8;
 /// Room for an operation's tag, lengths and shard.
 const OP_ROOM: usize = 16;
 
+/// These come before a put that stands for an `add` or an `append`. No log has them.
+const ADD: u8 = 0xfe;
+const APPEND: u8 = 0xff;
+
+#[derive(Default)]
 pub(super) struct Encoded {
     /// The order of the operations, then the labelled entries.
     bytes: Vec<u8>,
     entries_at: u32,
-    pub only_deletes: bool,
+    /// It has an `add` or an `append`, so it cannot be logged as it is.
+    pub has_holes: bool,
+    pub has_puts: bool,
     /// The highest number that any key of its puts ends in, or 0.
     pub highest_number: Seq,
 }
 
+/// An operation as its commit asks for it.
+#[derive(Clone, Copy)]
+pub(super) enum Asked<'a> {
+    Logged(LoggedOp<'a>),
+    Add { key: &'a [u8], by: i64 },
+    Append { prefix: &'a [u8], value: &'a [u8] },
+}
+
 impl Encoded {
-    /// Whether `op` can be encoded with no `seq` and no read.
-    pub fn is_early(op: &Op) -> bool {
-        !matches!(op, Op::Add { .. } | Op::Append { .. })
-    }
-
-    pub fn size(&self) -> u64 {
-        self.bytes.len() as u64
-    }
-
-    /// Encodes operations whose `add`s and `append`s have become puts.
     pub fn new(ops: &[Op]) -> Self {
         let room = ops.iter().map(|op| LABEL + entry::HEADER + OP_ROOM + op.bytes()).sum();
         let mut bytes = Vec::with_capacity(room);
         put_op_order(&mut bytes, ops.iter().map(Op::shard));
-        let entries_at = bytes.len() as u32;
-        let mut by_shard: Vec<&Op> = ops.iter().collect();
-        by_shard.sort_by_key(|op| op.shard());
-        for run in by_shard.chunk_by(|a, b| a.shard() == b.shard()) {
-            let start = bytes.len();
-            bytes.extend_from_slice(&[0; LABEL]);
-            entry::begin(&mut bytes, 0);
-            run.iter().for_each(|op| encode(op, &mut bytes));
-            let label =
-                [run[0].shard(), (bytes.len() - start - LABEL) as u32].map(u32::to_le_bytes);
-            bytes[start..start + LABEL].copy_from_slice(label.as_flattened());
+        let mut encoded = Self { entries_at: bytes.len() as u32, bytes, ..Self::default() };
+        let mut by_shard: Vec<(ShardId, &Op)> = ops.iter().map(|op| (op.shard(), op)).collect();
+        by_shard.sort_by_key(|&(shard, _)| shard);
+        for run in by_shard.chunk_by(|a, b| a.0 == b.0) {
+            let start = encoded.begin_entry();
+            run.iter().for_each(|(_, op)| encoded.push(Asked::of(op)));
+            encoded.end_entry(run[0].0, start);
         }
-        let only_deletes = !ops.iter().any(|op| matches!(op, Op::Put { .. }));
-        let number = |op: &Op| if let Op::Put { key, .. } = op { number_ahead(key, 0) } else { 0 };
-        let highest_number = ops.iter().map(number).max().unwrap_or(0);
-        Self { bytes, entries_at, only_deletes, highest_number }
+        encoded
+    }
+
+    /// One with the same order of operations, and no entries yet.
+    pub fn blank(&self) -> Self {
+        let mut bytes = Vec::with_capacity(self.bytes.capacity());
+        bytes.extend_from_slice(self.op_order());
+        Self { bytes, entries_at: self.entries_at, ..Self::default() }
+    }
+
+    /// Starts the entry of a higher shard than the last, and gives where its operations start.
+    pub fn begin_entry(&mut self) -> usize {
+        self.bytes.extend_from_slice(&[0; LABEL]);
+        entry::begin(&mut self.bytes, 0);
+        self.bytes.len()
+    }
+
+    pub fn push(&mut self, asked: Asked<'_>) {
+        let (hole, key, value) = match asked {
+            Asked::Add { key, by } => (ADD, key, &by.to_le_bytes()[..]),
+            Asked::Append { prefix, value } => (APPEND, prefix, value),
+            Asked::Logged(op) => {
+                if let LoggedOp::Put { key, .. } = op {
+                    self.has_puts = true;
+                    self.highest_number = self.highest_number.max(number_ahead(key, 0));
+                }
+                return op.encode(&mut self.bytes);
+            }
+        };
+        self.has_holes = true;
+        self.bytes.push(hole);
+        LoggedOp::Put { key, value }.encode(&mut self.bytes);
+    }
+
+    /// The operations so far of the entry that began at `start`.
+    pub fn ops_from(&self, start: usize) -> &[u8] {
+        &self.bytes[start..]
+    }
+
+    /// Ends the entry that began at `start`. One that has no operations is left out.
+    pub fn end_entry(&mut self, shard: ShardId, start: usize) {
+        let (at, len) = (start - entry::HEADER - LABEL, self.bytes.len() - start);
+        if len == 0 {
+            return self.bytes.truncate(at);
+        }
+        let label = [shard, (entry::HEADER + len) as u32].map(u32::to_le_bytes);
+        self.bytes[at..at + LABEL].copy_from_slice(label.as_flattened());
+    }
+
+    /// Leaves in the order of operations only those whose shards `keep` accepts, in turn.
+    pub fn retain_in_order(&mut self, mut keep: impl FnMut(ShardId) -> bool) {
+        let mut shards = take_op_order(&mut self.op_order()).expect("it was encoded here");
+        shards.retain(|&shard| keep(shard));
+        let mut order = Vec::new();
+        put_op_order(&mut order, shards.into_iter());
+        let before = std::mem::replace(&mut self.entries_at, order.len() as u32);
+        self.bytes.splice(..before as usize, order);
+    }
+
+    pub fn size(&self) -> u64 {
+        self.bytes.len() as u64
     }
 
     pub fn prefetch(&self) {
@@ -74,10 +132,22 @@ impl Encoded {
         &self.bytes[..self.entries_at as usize]
     }
 
-    /// The shards that it has entries for.
-    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+    /// Each shard that it has an entry for, and the operations there.
+    pub fn entries(&self) -> impl Iterator<Item = (ShardId, impl Iterator<Item = Asked<'_>>)> {
         let first = self.label(self.entries_at as usize);
-        std::iter::successors(first, |(_, entry)| self.label(entry.end)).map(|(shard, _)| shard)
+        std::iter::successors(first, |(_, entry)| self.label(entry.end)).map(|(shard, entry)| {
+            let mut ops = &self.bytes[entry][entry::HEADER..];
+            (shard, std::iter::from_fn(move || Asked::decode(&mut ops)))
+        })
+    }
+
+    /// Its operations, by shard.
+    pub fn ops(&self) -> impl Iterator<Item = (ShardId, Asked<'_>)> {
+        self.entries().flat_map(|(shard, ops)| ops.map(move |op| (shard, op)))
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.entries().map(|(shard, _)| shard)
     }
 
     /// The shard that the label at `at` names, and where its entry lies.
@@ -89,6 +159,7 @@ impl Encoded {
 
     /// Gives the entries their `seq` and checksum, and tells `each` where they lie.
     pub fn stamp(&mut self, seq: Seq, mut each: impl FnMut(ShardId, Range<u32>)) {
+        assert!(!self.has_holes, "it was resolved");
         let mut at = self.entries_at as usize;
         while let Some((shard, Range { start, end })) = self.label(at) {
             at = end;
@@ -104,28 +175,38 @@ impl Encoded {
     }
 }
 
-fn encode(op: &Op, out: &mut Vec<u8>) {
-    match op {
-        Op::Put { key, value, .. } => LoggedOp::Put { key, value }.encode(out),
-        Op::Delete { key, .. } => LoggedOp::Delete { key }.encode(out),
-        Op::DeleteRange { start, end, before_seq, .. } => {
-            LoggedOp::DeleteRange {
-                start,
-                end: end.as_deref(),
-                before_seq: before_seq.unwrap_or(Seq::MAX),
+impl<'a> Asked<'a> {
+    fn of(op: &'a Op) -> Self {
+        Self::Logged(match *op {
+            Op::Add { ref key, by, .. } => return Self::Add { key, by },
+            Op::Append { ref prefix, ref value, .. } => return Self::Append { prefix, value },
+            Op::Put { ref key, ref value, .. } => LoggedOp::Put { key, value },
+            Op::Delete { ref key, .. } => LoggedOp::Delete { key },
+            Op::DeleteRange { ref start, ref end, before_seq, .. } => {
+                let (end, before_seq) = (end.as_deref(), before_seq.unwrap_or(Seq::MAX));
+                LoggedOp::DeleteRange { start, end, before_seq }
             }
-            .encode(out);
+            Op::Expire { ref pattern, before_seq, .. } => LoggedOp::Expire { pattern, before_seq },
+            Op::SetRetention { ref pattern, after } => {
+                LoggedOp::SetRetention { pattern, after_micros: micros(after) }
+            }
+            Op::Backdate { of_shard, ref first, ref last, age } => {
+                LoggedOp::Backdate { of_shard, first, last, age_micros: age.as_micros() as u64 }
+            }
+        })
+    }
+
+    fn decode(input: &mut &'a [u8]) -> Option<Self> {
+        let (&tag, rest) = input.split_first()?;
+        if let ADD | APPEND = tag {
+            *input = rest;
         }
-        Op::Expire { pattern, before_seq, .. } => {
-            LoggedOp::Expire { pattern, before_seq: *before_seq }.encode(out);
-        }
-        Op::SetRetention { pattern, after } => {
-            LoggedOp::SetRetention { pattern, after_micros: micros(*after) }.encode(out);
-        }
-        Op::Backdate { of_shard, first, last, age } => {
-            let (of_shard, age_micros) = (*of_shard, age.as_micros() as u64);
-            LoggedOp::Backdate { of_shard, first, last, age_micros }.encode(out);
-        }
-        Op::Add { .. } | Op::Append { .. } => unreachable!("resolve turns these into puts"),
+        Some(match (tag, LoggedOp::decode(input)?) {
+            (ADD, LoggedOp::Put { key, value }) => {
+                Self::Add { key, by: i64::from_le_bytes(value.try_into().ok()?) }
+            }
+            (APPEND, LoggedOp::Put { key, value }) => Self::Append { prefix: key, value },
+            (_, op) => Self::Logged(op),
+        })
     }
 }

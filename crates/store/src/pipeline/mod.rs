@@ -23,6 +23,7 @@ mod draft;
 mod encoded;
 mod finish;
 mod order;
+mod own_writes;
 mod parking;
 mod resolve;
 mod role;
@@ -114,13 +115,14 @@ impl Pipeline {
         last: Position,
         hash_tree: HashTree,
     ) -> Arc<Self> {
+        let memory = shared.governor.memory.clone();
         Arc::new(Self {
             shared,
             releaser,
             background,
             state: Mutex::new(state),
             shown: Shown::new(hash_tree.shards()),
-            sequencer: Mutex::new(Sequencer::new(last, hash_tree.shards())),
+            sequencer: Mutex::new(Sequencer::new(last, hash_tree.shards(), memory)),
             hash_tree: Mutex::new(hash_tree),
         })
     }

@@ -1,16 +1,52 @@
 //! The part of a commit that reads: its conditions, its `add`s and `append`s, and `skip_unchanged`.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::io::Write;
 
-use bytes::Bytes;
-
+use super::encoded::{Asked, Encoded};
+use super::own_writes::OwnWrites;
 use crate::commit::{NUMBER_DIGITS, Number, numbered_key, split_number};
+use crate::format::entry::LoggedOp;
 use crate::table::Moment;
-use crate::tree::{Deletes, LogFloors};
-use crate::{
-    Cause, Commit, CommitError, Condition, Error, Expect, Op, Seq, ShardId, Versioned, limits,
-};
+use crate::{Cause, CommitError, Condition, Error, Expect, Seq, ShardId};
+
+/// The most characters in a counter.
+pub(super) const COUNTER_BYTES: usize = 20;
+
+/// A commit that waits to be ordered.
+pub(super) struct Request {
+    pub conditions: Vec<Condition>,
+    pub ops: Encoded,
+    pub skip_unchanged: bool,
+}
+
+/// The state that all earlier commits leave.
+pub(super) trait Earlier {
+    fn get(&mut self, shard: ShardId, key: &[u8], need: Need) -> Result<Option<Stored<'_>>, Stop>;
+
+    /// The highest number under `prefix`, if it is `seq` or more.
+    fn last_number(
+        &mut self,
+        shard: ShardId,
+        prefix: &[u8],
+        seq: Seq,
+    ) -> Result<Option<Number>, Stop>;
+}
+
+/// How much of a key a read needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    Version,
+    Value,
+}
+
+/// A key that has a value.
+#[derive(Clone, Copy)]
+pub(super) struct Stored<'a> {
+    pub version: Seq,
+    /// It may be empty if only the version was needed.
+    pub value: &'a [u8],
+}
 
 /// Why a commit could not be resolved.
 pub(super) enum Stop {
@@ -27,98 +63,151 @@ impl From<Error> for Stop {
     }
 }
 
-/// The stored keys that resolving `commit` may read.
-pub(super) fn keys_read(commit: &Commit) -> impl Iterator<Item = (ShardId, &Bytes)> {
-    let by_ops = commit.ops.iter().filter_map(|op| match op {
-        Op::Add { shard, key, .. } => Some((*shard, key)),
-        Op::Put { shard, key, .. } | Op::Delete { shard, key } if commit.skip_unchanged => {
-            Some((*shard, key))
-        }
-        _ => None,
-    });
-    commit.conditions.iter().map(|condition| (condition.shard, &condition.key)).chain(by_ops)
-}
+impl Request {
+    /// The stored keys that resolving it may read.
+    pub fn keys_read(&self) -> impl Iterator<Item = (ShardId, &[u8], Need)> {
+        let by_ops = self.ops_to_resolve().filter_map(|(shard, op)| match op {
+            Asked::Add { key, .. } => Some((shard, key, Need::Value)),
+            Asked::Logged(LoggedOp::Put { key, .. } | LoggedOp::Delete { key }) => {
+                self.skip_unchanged.then_some((shard, key, Need::Value))
+            }
+            _ => None,
+        });
+        self.conditions.iter().map(|it| (it.shard, &it.key[..], need_of(it))).chain(by_ops)
+    }
 
-/// The shard and prefix of each of its appends.
-pub(super) fn appends(commit: &Commit) -> impl Iterator<Item = (ShardId, &Bytes)> {
-    commit.ops.iter().filter_map(|op| match op {
-        Op::Append { shard, prefix, .. } => Some((*shard, prefix)),
-        _ => None,
-    })
-}
+    /// The shard and prefix of each of its appends.
+    pub fn appends(&self) -> impl Iterator<Item = (ShardId, &[u8])> {
+        self.ops_to_resolve().filter_map(|(shard, op)| match op {
+            Asked::Append { prefix, .. } => Some((shard, prefix)),
+            _ => None,
+        })
+    }
 
-/// Wraps a way to read stored keys, so that it fails once one commit has read too much.
-pub(super) fn metered(
-    stored: impl Fn(ShardId, &[u8]) -> Result<Option<Versioned>, Stop>,
-) -> impl Fn(ShardId, &[u8]) -> Result<Option<Versioned>, Stop> {
-    let (bytes, limit) = (Cell::new(0), limits::COMMIT_READ_BYTES);
-    move |shard, key| {
-        let found = stored(shard, key)?;
-        bytes.update(|bytes| bytes + found.as_ref().map_or(0, |found| found.value.len()));
-        if bytes.get() > limit {
-            return Err(Stop::Failed(CommitError::Invalid(format!(
-                "commit too large: the values that it reads pass the limit of {limit} bytes; split it"
-            ))));
+    /// Checks the conditions, and gives the entries to log if the commit becomes `seq`. That uses
+    /// the request up. After a stop it is as it was.
+    pub fn resolve(&mut self, seq: Seq, earlier: &mut impl Earlier) -> Result<Encoded, Stop> {
+        for (at, condition) in self.conditions.iter().enumerate() {
+            check(
+                at,
+                condition,
+                earlier.get(condition.shard, &condition.key, need_of(condition))?,
+            )?;
         }
-        Ok(found)
+        if self.is_final() {
+            return Ok(std::mem::take(&mut self.ops));
+        }
+        let mut out = self.ops.blank();
+        // With `skip_unchanged`: for each shard, whether each of its operations stays.
+        let mut stays: BTreeMap<ShardId, VecDeque<bool>> = BTreeMap::new();
+        for (shard, ops) in self.ops.entries() {
+            let mut entry = Resolving::begin(&mut out, shard, seq, self.skip_unchanged);
+            for op in ops {
+                let is_kept = entry.take(op, earlier)?;
+                if self.skip_unchanged {
+                    stays.entry(shard).or_default().push_back(is_kept);
+                }
+            }
+            entry.end();
+        }
+        if self.skip_unchanged {
+            out.retain_in_order(|shard| {
+                stays.get_mut(&shard).and_then(VecDeque::pop_front) == Some(true)
+            });
+        }
+        Ok(out)
+    }
+
+    /// Whether its operations are logged just as they were asked for.
+    fn is_final(&self) -> bool {
+        !self.ops.has_holes && !self.skip_unchanged
+    }
+
+    fn ops_to_resolve(&self) -> impl Iterator<Item = (ShardId, Asked<'_>)> {
+        (!self.is_final()).then(|| self.ops.ops()).into_iter().flatten()
     }
 }
 
-/// Checks the conditions, and gives the operations to log if the commit becomes `seq`. `stored`
-/// reads a key as all earlier commits leave it. `last_number` gives the highest number that they
-/// leave under a prefix, if that is `seq` or more.
-pub(super) fn resolve(
-    commit: &Commit,
+/// One shard's entry, while its operations are resolved in turn.
+struct Resolving<'a> {
+    out: &'a mut Encoded,
+    start: usize,
+    shard: ShardId,
     seq: Seq,
-    stored: impl Fn(ShardId, &[u8]) -> Result<Option<Versioned>, Stop>,
-    last_number: impl Fn(ShardId, &[u8]) -> Result<Option<Number>, Stop>,
-) -> Result<Vec<Op>, Stop> {
-    let stored = metered(stored);
-    for (at, condition) in commit.conditions.iter().enumerate() {
-        check(at, condition, stored(condition.shard, &condition.key)?)?;
+    skip_unchanged: bool,
+    /// The numbers of `seq` or more that the entry has put so far, by prefix.
+    numbers: BTreeMap<&'a [u8], Number>,
+    /// Made when an operation first reads.
+    own: Option<OwnWrites>,
+}
+
+impl<'a> Resolving<'a> {
+    fn begin(out: &'a mut Encoded, shard: ShardId, seq: Seq, skip_unchanged: bool) -> Self {
+        let start = out.begin_entry();
+        Self { out, start, shard, seq, skip_unchanged, numbers: BTreeMap::new(), own: None }
     }
-    let mut own =
-        OwnWrites { seq, ops: Vec::with_capacity(commit.ops.len()), ..OwnWrites::default() };
-    // The numbers of `seq` or more that this commit has put so far, by shard and prefix.
-    let mut own_numbers = BTreeMap::new();
-    for op in &commit.ops {
-        if let Op::Put { shard, key, .. } | Op::Add { shard, key, .. } = op
+
+    fn end(self) {
+        self.out.end_entry(self.shard, self.start);
+    }
+
+    /// Logs what `asked` comes to, and says whether that is anything.
+    fn take(&mut self, asked: Asked<'a>, earlier: &mut impl Earlier) -> Result<bool, Stop> {
+        let Self { shard, seq, skip_unchanged, .. } = *self;
+        if let Asked::Logged(LoggedOp::Put { key, .. }) | Asked::Add { key, .. } = asked
             && let Some((prefix, number)) = split_number(key).filter(|it| it.1 >= seq.into())
         {
-            let last = own_numbers.entry((*shard, prefix)).or_insert(number);
+            let last = self.numbers.entry(prefix).or_insert(number);
             *last = number.max(*last);
         }
-        let mut current = |shard: ShardId, key: &Bytes| own.current(shard, key, &stored);
-        let op = match op {
-            Op::Put { shard, key, value }
-                if commit.skip_unchanged && current(*shard, key)?.as_ref() == Some(value) =>
-            {
-                continue;
+        let (mut counter, numbered) = ([0; COUNTER_BYTES], &mut Vec::new());
+        let op = match asked {
+            Asked::Logged(op) => op,
+            Asked::Add { key, by } => {
+                let sum = add(shard, key, self.current(key, earlier)?, by)?;
+                LoggedOp::Put { key, value: decimal(sum, &mut counter) }
             }
-            Op::Delete { shard, key }
-                if commit.skip_unchanged && current(*shard, key)?.is_none() =>
-            {
-                continue;
+            Asked::Append { prefix, value } => {
+                let own_last = self.numbers.get(prefix).copied();
+                let last = earlier.last_number(shard, prefix, seq)?.max(own_last);
+                *numbered = next_key(shard, prefix, seq, last)?;
+                LoggedOp::Put { key: numbered, value }
             }
-            Op::Add { shard, key, by } => {
-                let before = current(*shard, key)?;
-                let value = add(*shard, key, before.as_deref(), *by)?;
-                if commit.skip_unchanged && before.as_ref() == Some(&value) {
-                    continue;
-                }
-                Op::Put { shard: *shard, key: key.clone(), value }
-            }
-            Op::Append { shard, prefix, value } => {
-                let own_last = own_numbers.get(&(*shard, &prefix[..])).copied();
-                let key =
-                    next_key(*shard, prefix, seq, last_number(*shard, prefix)?.max(own_last))?;
-                Op::Put { shard: *shard, key, value: value.clone() }
-            }
-            other => other.clone(),
         };
-        own.ops.push(op);
+        let is_kept = match op {
+            _ if !skip_unchanged || matches!(asked, Asked::Append { .. }) => true,
+            LoggedOp::Put { key, value } => self.current(key, earlier)? != Some(value),
+            LoggedOp::Delete { key } => self.current(key, earlier)?.is_some(),
+            _ => true,
+        };
+        if is_kept {
+            self.out.push(Asked::Logged(op));
+        }
+        Ok(is_kept)
     }
-    Ok(own.ops)
+
+    /// The value of `key` after the operations so far.
+    fn current<'b>(
+        &'b mut self,
+        key: &[u8],
+        earlier: &'b mut impl Earlier,
+    ) -> Result<Option<&'b [u8]>, Stop> {
+        let (ops, seq) = (self.out.ops_from(self.start), self.seq);
+        let own = self.own.get_or_insert_default();
+        own.index(ops, seq);
+        let found = match own.last_write(ops, key) {
+            Some((at, value)) => value.map(|value| (Moment { seq, op: at }, value)),
+            None => {
+                let stored = earlier.get(self.shard, key, Need::Value)?;
+                stored.map(|stored| (Moment::of(stored.version), stored.value))
+            }
+        };
+        Ok(found.filter(|&(moment, _)| moment >= own.below(key, seq)).map(|(_, value)| value))
+    }
+}
+
+fn need_of(condition: &Condition) -> Need {
+    if let Expect::Value(_) = condition.expect { Need::Value } else { Need::Version }
 }
 
 fn conflict(shard: ShardId, key: &[u8], what: String) -> Stop {
@@ -128,11 +217,11 @@ fn conflict(shard: ShardId, key: &[u8], what: String) -> Stop {
     )))
 }
 
-fn check(at: usize, condition: &Condition, found: Option<Versioned>) -> Result<(), Stop> {
+fn check(at: usize, condition: &Condition, found: Option<Stored<'_>>) -> Result<(), Stop> {
     let wanted = match (&condition.expect, &found) {
         (Expect::Absent, None) | (Expect::Present, Some(_)) => return Ok(()),
         (Expect::Version(version), Some(found)) if found.version == *version => return Ok(()),
-        (Expect::Value(value), Some(found)) if found.value == value => return Ok(()),
+        (Expect::Value(value), Some(found)) if found.value == &value[..] => return Ok(()),
         (Expect::Absent, _) => "it absent".into(),
         (Expect::Present, _) => "it present".into(),
         (Expect::Version(version), _) => format!("version {version}"),
@@ -148,80 +237,32 @@ fn check(at: usize, condition: &Condition, found: Option<Versioned>) -> Result<(
 }
 
 /// The key for an append of commit `seq`, which must go after the number `last`.
-fn next_key(shard: ShardId, prefix: &[u8], seq: Seq, last: Option<Number>) -> Result<Bytes, Stop> {
+fn next_key(
+    shard: ShardId,
+    prefix: &[u8],
+    seq: Seq,
+    last: Option<Number>,
+) -> Result<Vec<u8>, Stop> {
     let number = last.map_or(seq.into(), |last| last + 1);
     if number == Number::pow(10, NUMBER_DIGITS as u32) {
         let why = "has the highest number there is, so append cannot go after it".into();
         return Err(conflict(shard, &numbered_key(prefix, number - 1), why));
     }
-    Ok(numbered_key(prefix, number).into())
+    Ok(numbered_key(prefix, number))
 }
 
-fn add(shard: ShardId, key: &[u8], counter: Option<&[u8]>, by: i64) -> Result<Bytes, Stop> {
+fn add(shard: ShardId, key: &[u8], counter: Option<&[u8]>, by: i64) -> Result<i64, Stop> {
     let before = counter.map_or(Some(0), |text| str::from_utf8(text).ok()?.parse::<i64>().ok());
     let before = before
         .ok_or_else(|| conflict(shard, key, "is not a counter, so add cannot change it".into()))?;
-    let after = before
+    before
         .checked_add(by)
-        .ok_or_else(|| conflict(shard, key, format!("is {before}; adding {by} overflows")))?;
-    Ok(after.to_string().into())
+        .ok_or_else(|| conflict(shard, key, format!("is {before}; adding {by} overflows")))
 }
 
-/// A commit's operations so far, which its later ones must see.
-#[derive(Default)]
-struct OwnWrites {
-    seq: Seq,
-    ops: Vec<Op>,
-    /// How many of `ops` are in the indexes below.
-    indexed: usize,
-    /// Places in `ops`.
-    last_write: BTreeMap<(ShardId, Bytes), usize>,
-    range_deletes: BTreeMap<ShardId, Deletes>,
-    floors: BTreeMap<ShardId, LogFloors>,
-}
-
-impl OwnWrites {
-    fn current(
-        &mut self,
-        shard: ShardId,
-        key: &Bytes,
-        stored: impl Fn(ShardId, &[u8]) -> Result<Option<Versioned>, Stop>,
-    ) -> Result<Option<Bytes>, Stop> {
-        self.index();
-        let written = self.last_write.get(&(shard, key.clone())).copied();
-        let found = match written.map(|at| (at, &self.ops[at])) {
-            Some((at, Op::Put { value, .. })) => Some((moment(self.seq, at), value.clone())),
-            Some(_) => None,
-            None => stored(shard, key)?.map(|found| (Moment::of(found.version), found.value)),
-        };
-        let below = self.range_deletes.get(&shard).map(|deletes| deletes.below(key, self.seq));
-        let floor = self.floors.get(&shard).map(|floors| Moment::of(floors.below(key, self.seq)));
-        Ok(found.filter(|&(moment, _)| Some(moment) >= below.max(floor)).map(|(_, value)| value))
-    }
-
-    fn index(&mut self) {
-        for (at, op) in self.ops.iter().enumerate().skip(self.indexed) {
-            match op {
-                Op::Put { shard, key, .. } | Op::Delete { shard, key } => {
-                    self.last_write.insert((*shard, key.clone()), at);
-                }
-                Op::DeleteRange { shard, start, end, before_seq } => {
-                    let (moment, before_seq) =
-                        (moment(self.seq, at), before_seq.unwrap_or(Seq::MAX));
-                    let deletes = self.range_deletes.entry(*shard).or_default();
-                    deletes.push(moment, start, end.as_deref(), before_seq);
-                }
-                Op::Expire { shard, pattern, before_seq } => {
-                    self.floors.entry(*shard).or_default().push(pattern, *before_seq, self.seq);
-                }
-                Op::SetRetention { .. } | Op::Backdate { .. } => {}
-                Op::Add { .. } | Op::Append { .. } => unreachable!("these have become puts"),
-            }
-        }
-        self.indexed = self.ops.len();
-    }
-}
-
-fn moment(seq: Seq, at: usize) -> Moment {
-    Moment { seq, op: at as u32 }
+fn decimal(number: i64, text: &mut [u8; COUNTER_BYTES]) -> &[u8] {
+    let mut rest = &mut text[..];
+    write!(rest, "{number}").expect("any counter fits");
+    let len = COUNTER_BYTES - rest.len();
+    &text[..len]
 }

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use shardroot_sim::{CARRY_LIMITS, Call, CallKind, Fault, Rig, Survival, tiny_options};
 use shardroot_store::env::Pool;
 use shardroot_store::format::{Dir, Name};
-use shardroot_store::{Commit, Options};
+use shardroot_store::{Commit, CommitError, Expect, Options};
 
 use crate::{Context, on_commit_log, on_log, put_in, roomy_options, strike_once};
 
@@ -243,4 +243,16 @@ fn no_reply_goes_out_before_its_sync() {
         rig.kill();
         rig.recover();
     });
+}
+
+#[test]
+fn a_refused_commit_is_not_seen_by_later_counters_and_conditions() {
+    let rig = Rig::opened(1, roomy_options(4, CARRY_LIMITS[2]));
+    let (store, count) = (rig.store(), || Commit::new().add(0, "count", 1));
+    let claim = || count().when(1, "name", Expect::Absent).put(1, "name", "taken");
+    store.commit(count()).unwrap();
+    let struck = strike_once(&rig.process, Fault::Fail, |call| on_commit_log(call, CallKind::Sync));
+    assert!(matches!(store.commit(claim()), Err(CommitError::Refused(..))) && struck());
+    store.commit(claim()).unwrap();
+    assert_eq!(store.get(0, "count").unwrap().unwrap().value, "2");
 }

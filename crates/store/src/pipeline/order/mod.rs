@@ -3,6 +3,8 @@
 //! Nothing is answered here. Even a conflict waits until the commits that it was judged against
 //! are saved, so that no answer reveals state that may yet be rolled back.
 
+mod key_cache;
+mod latest;
 mod round;
 
 use std::collections::{HashMap, VecDeque};
@@ -11,6 +13,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 
+use self::key_cache::KeyCache;
 use self::round::Round;
 use super::Flight;
 use super::admit::{Load, Reply};
@@ -22,7 +25,7 @@ use crate::format::batch::{Batch, Summary};
 use crate::format::record::Position;
 use crate::pipeline::Pipeline;
 use crate::replica::{Event, LogEntry};
-use crate::{Cause, Error, Result, Seq, ShardId};
+use crate::{Cause, Error, Memory, Result, Seq, ShardId};
 
 /// A batch takes up to this much from the queue, and as much again of parked commits.
 const BATCH: Load = Load { commits: 4096, weight: 4 << 20 };
@@ -40,10 +43,11 @@ pub(super) struct Sequencer {
     unsealed: VecDeque<Weak<Batch>>,
     /// Counts the drafts.
     round: u64,
-    /// What `clients` and `level` are true for.
+    /// What `clients`, `keys` and `level` are true for.
     role: Option<Role>,
     clients: HashMap<Bytes, Decided, foldhash::fast::RandomState>,
     prune_at: usize,
+    keys: KeyCache,
     /// For each shard, whether it is known to have no key with a number above `seq`. Its appends
     /// then take their commit's `seq`, without a look at its tree.
     level: Vec<bool>,
@@ -70,7 +74,7 @@ struct Ordered {
 }
 
 impl Sequencer {
-    pub fn new(last: Position, shards: u32) -> Self {
+    pub fn new(last: Position, shards: u32, memory: Memory) -> Self {
         Self {
             index: last.index,
             seq: last.head.seq,
@@ -81,6 +85,7 @@ impl Sequencer {
             role: None,
             clients: HashMap::default(),
             prune_at: CLIENTS_KEPT,
+            keys: KeyCache::new(memory),
             level: vec![false; shards as usize],
             parked: Parked::default(),
         }
@@ -91,6 +96,7 @@ impl Sequencer {
         (self.index, self.seq, self.time) = (last.index, last.head.seq, last.time);
         self.unsealed.clear();
         self.level.fill(false);
+        self.keys.clear();
         for client in self.clients.values_mut() {
             client.saved_by.take_if(|index| *index > last.index);
         }
@@ -204,6 +210,7 @@ impl Pipeline {
             if sequencer.role.replace(role) != Some(role) {
                 sequencer.clients.clear();
                 sequencer.level.fill(false);
+                sequencer.keys.clear();
             } else if sequencer.prune(state.saved_index) {
                 state.fence = state.fence.wrapping_add(1);
             }
@@ -234,6 +241,10 @@ impl Pipeline {
                 entry.index
             ))
         })?;
+        if !sequencer.keys.is_empty() {
+            // A follower does not keep them true, so their memory can go back.
+            sequencer.keys.clear();
+        }
         self.shared.space.mend_reserve();
         if !entry.batch.is_empty() {
             self.shared.space.check_last_room()?;
@@ -248,7 +259,8 @@ mod tests {
 
     #[test]
     fn failed_clients_are_forgotten_while_batches_are_in_flight() {
-        let mut sequencer = Sequencer::new(Position { index: 9, ..Position::default() }, 1);
+        let mut sequencer =
+            Sequencer::new(Position { index: 9, ..Position::default() }, 1, Memory::new(0));
         for number in 0..CLIENTS_KEPT as u64 {
             let name = Bytes::from(number.to_string());
             let last_batch = if number == 0 { 9 } else { 8 };

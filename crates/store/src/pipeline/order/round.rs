@@ -6,21 +6,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 
+use super::latest::{Latest, TreeReader};
 use super::{BATCH, Decided, Sequencer};
 use crate::catalog::Catalog;
-use crate::commit::Number;
 use crate::env::Pool;
 use crate::format::Digest;
 use crate::pipeline::Pipeline;
-use crate::pipeline::admit::{Body, OVERLOADED, Pending, Reply};
-use crate::pipeline::encoded::Encoded;
+use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
+use crate::pipeline::encoded::Asked;
 use crate::pipeline::finish::Verdict;
-use crate::pipeline::resolve::{Stop, appends, keys_read, metered, resolve};
+use crate::pipeline::resolve::{Request, Stop};
 use crate::pipeline::show::PREFETCHED;
-use crate::prefetch::prefetch;
 use crate::replica::Event;
-use crate::tree::{Lookup, Reach};
-use crate::{Cause, CommitError, Identity, Result, Seq, ShardId, Versioned, ledger};
+use crate::tree::Reach;
+use crate::{Cause, CommitError, Identity, Result, ShardId, ledger};
 
 const UNSETTLED: &str = "an earlier attempt must be settled first; retry on a new stream";
 
@@ -57,7 +56,7 @@ impl<'a> Round<'a> {
                 false => self.judge(pending, Reach::Memory),
             };
             if let Some(pending) = waiting {
-                let is_warm = self.warm(&pending.body);
+                let is_warm = self.warm(pending.request.as_ref());
                 self.sequencer.parked.park(pending, is_warm);
             }
         }
@@ -66,20 +65,11 @@ impl<'a> Round<'a> {
 
     /// The commits were made on other cores, and the shards that they read are mostly cold.
     fn prefetch(&self, commits: &[Pending]) {
-        let mut shards = Vec::new();
-        for pending in commits {
-            match &pending.body {
-                Body::Encoded(encoded) => encoded.prefetch(),
-                Body::Unresolved(commit) => prefetch(&commit.ops[..commit.ops.len().min(8)]),
-                Body::Overflowed => {}
-            }
-        }
-        for pending in commits {
-            if let Body::Unresolved(commit) = &pending.body {
-                shards.extend(keys_read(commit).take(2).map(|(shard, _)| (shard, 0)));
-            }
-        }
-        self.pipeline.prefetch_shards(shards.iter().copied());
+        let requests = commits.iter().flat_map(|pending| &pending.request);
+        requests.clone().for_each(|request| request.ops.prefetch());
+        let keys = requests.flat_map(|request| request.keys_read().take(2));
+        let missed = self.sequencer.keys.prefetch(keys.map(|(shard, key, _)| (shard, key)));
+        self.pipeline.prefetch_shards(missed.iter().map(|&shard| (shard, 0)));
     }
 
     fn unpark(&mut self) {
@@ -113,7 +103,7 @@ impl<'a> Round<'a> {
         let verdict = match id.and_then(|id| self.recognize(id)) {
             Some(verdict) => verdict,
             None => {
-                let verdict = match self.apply(&mut pending.body, &pending.reply, reach) {
+                let verdict = match self.apply(pending.request.as_mut(), &pending.reply, reach) {
                     Ok(verdict) => verdict,
                     Err(Stop::Failed(error)) => Verdict::Failed(error),
                     Err(Stop::Cold) => return Some(pending),
@@ -185,33 +175,19 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Puts a commit into the draft. If it stops at a cold read, `body` is left as it was.
-    fn apply(&mut self, body: &mut Body, reply: &Reply, reach: Reach) -> Result<Verdict, Stop> {
+    /// Puts a commit into the draft. If it stops at a cold read, `request` is left as it was.
+    fn apply(
+        &mut self,
+        request: Option<&mut Request>,
+        reply: &Reply,
+        reach: Reach,
+    ) -> Result<Verdict, Stop> {
         let refuse =
             |cause, message: &str| Err(Stop::Failed(CommitError::Refused(cause, message.into())));
         let (pipeline, sequencer) = (self.pipeline, &mut *self.sequencer);
         let seq = sequencer.draft.seq() + 1;
-        if let Body::Unresolved(commit) = body {
-            keys_read(commit).for_each(|(shard, _)| sequencer.show(pipeline, shard));
-            for (shard, _) in appends(commit) {
-                if !sequencer.level[shard as usize] {
-                    sequencer.show(pipeline, shard);
-                    let ahead =
-                        pipeline.shared.tree(shard).may_reach(&pipeline.shared.forest, seq, reach);
-                    sequencer.level[shard as usize] = !pipeline.found(ahead)?;
-                }
-            }
-            let last_number = |shard, prefix: &[u8]| match sequencer.level[shard as usize] {
-                true => Ok(None),
-                false => pipeline.last_number(shard, prefix, seq, reach),
-            };
-            let ops =
-                resolve(commit, seq, |shard, key| pipeline.latest(shard, key, reach), last_number)?;
-            *body = Body::Encoded(Encoded::new(&ops));
-        }
-        let Body::Encoded(encoded) = std::mem::replace(body, Body::Overflowed) else {
-            return refuse(Cause::Overloaded, OVERLOADED);
-        };
+        let Some(request) = request else { return refuse(Cause::Overloaded, OVERLOADED) };
+        let encoded = request.resolve(seq, &mut Latest::new(pipeline, sequencer, reach))?;
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
         }
@@ -223,13 +199,13 @@ impl<'a> Round<'a> {
             pipeline.background.retention.awaits_return(seq - 1, &pipeline.shared)
                 && pipeline.shared.space.level().can_lend(encoded.size())
         };
-        if *self.disk_full.get_or_insert_with(is_full) && !encoded.only_deletes && !frees_space() {
+        if *self.disk_full.get_or_insert_with(is_full) && encoded.has_puts && !frees_space() {
             return refuse(
                 Cause::DiskFull,
                 "the disk is full; delete data or free space, and commits resume",
             );
         }
-        if !encoded.only_deletes && pipeline.shared.governor.refuses() {
+        if encoded.has_puts && pipeline.shared.governor.refuses() {
             pipeline.shared.emit(Event::Full);
             let message = "checkpoints keep failing, and a restart could not replay more; \
                            the node's log says why, and commits resume once one succeeds";
@@ -249,16 +225,23 @@ impl<'a> Round<'a> {
         if encoded.highest_number > seq {
             encoded.shards().for_each(|shard| sequencer.level[shard as usize] = false);
         }
+        if !sequencer.keys.is_empty() {
+            for (shard, op) in encoded.ops() {
+                let Asked::Logged(op) = op else { unreachable!("it was resolved") };
+                sequencer.keys.apply(shard, op, seq);
+            }
+        }
         Ok(Verdict::Applied(sequencer.draft.add(encoded)))
     }
 
     /// Reads what a commit needs into memory on another thread, and gives a flag that says when.
-    fn warm(&self, body: &Body) -> Arc<AtomicBool> {
-        let Body::Unresolved(commit) = body else { return Arc::new(true.into()) };
-        let own = |(shard, key): (ShardId, &Bytes)| (shard, key.clone());
-        let keys: Vec<_> = keys_read(commit).map(own).collect();
-        let unsure = appends(commit).filter(|&(shard, _)| !self.sequencer.level[shard as usize]);
-        let prefixes: Vec<_> = unsure.map(own).collect();
+    fn warm(&self, request: Option<&Request>) -> Arc<AtomicBool> {
+        let Some(request) = request else { return Arc::new(true.into()) };
+        let Sequencer { keys: cache, level, .. } = &*self.sequencer;
+        let missed = request.keys_read().filter(|&(shard, key, need)| !cache.has(shard, key, need));
+        let keys: Vec<_> = missed.map(|(shard, key, _)| (shard, key.to_vec())).collect();
+        let unsure = request.appends().filter(|&(shard, _)| !level[shard as usize]);
+        let prefixes: Vec<_> = unsure.map(|(shard, prefix)| (shard, prefix.to_vec())).collect();
         if keys.is_empty() && prefixes.is_empty() {
             return Arc::new(true.into());
         }
@@ -267,41 +250,16 @@ impl<'a> Round<'a> {
             (self.pipeline.clone(), is_warm.clone(), self.sequencer.draft.seq() + 1);
         self.pipeline.shared.env.spawn(Pool::Wait, move || {
             // The order stage meets any error again, and answers with it.
-            let read = metered(|shard, key| pipeline.latest(shard, key, Reach::Disk));
-            let _ = keys.iter().try_for_each(|(shard, key)| read(*shard, key).map(drop));
-            let _ = prefixes.iter().try_for_each(|(shard, prefix)| {
-                pipeline.last_number(*shard, prefix, seq, Reach::Disk).map(drop)
-            });
+            let mut trees = TreeReader::new(&pipeline.shared, Reach::Disk);
+            let _ = keys.iter().try_for_each(|(shard, key)| trees.get(*shard, key).map(drop));
+            let _ = prefixes
+                .iter()
+                .try_for_each(|(shard, prefix)| trees.last_number(*shard, prefix, seq).map(drop));
             done.store(true, Ordering::SeqCst);
             let mut state = pipeline.state.lock();
             state.warmed = true;
             pipeline.wake(state);
         });
         is_warm
-    }
-}
-
-impl Pipeline {
-    /// A key as every ordered commit leaves it.
-    fn latest(&self, shard: ShardId, key: &[u8], reach: Reach) -> Result<Option<Versioned>, Stop> {
-        self.found(self.shared.tree(shard).get(&self.shared.forest, key, Seq::MAX, reach))
-    }
-
-    /// The highest number that every ordered commit leaves under `prefix`, if it is `seq` or more.
-    fn last_number(
-        &self,
-        shard: ShardId,
-        prefix: &[u8],
-        seq: Seq,
-        reach: Reach,
-    ) -> Result<Option<Number>, Stop> {
-        self.found(self.shared.tree(shard).last_number(&self.shared.forest, prefix, seq, reach))
-    }
-
-    fn found<T>(&self, lookup: Result<Lookup<T>>) -> Result<T, Stop> {
-        match lookup.inspect_err(|error| self.shared.report(error))? {
-            Lookup::Found(found) => Ok(found),
-            Lookup::NeedsDisk | Lookup::Gone => Err(Stop::Cold),
-        }
     }
 }

@@ -1,0 +1,282 @@
+//! The keys that commits have lately read, as every ordered commit leaves them.
+//!
+//! Commits read the same few keys again and again: counters, heads of conversations, memberships.
+//! Finding one in its tree takes a dozen cache misses in the serial stage, and once its log has
+//! been flushed, perhaps the disk. Here it takes one probe. Every ordered write passes through, so
+//! an entry is never stale.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+
+use crate::format::entry::LoggedOp;
+use crate::governor::{Charge, Memory, Use};
+use crate::pipeline::resolve::{COUNTER_BYTES, Need, Stored};
+use crate::prefetch::prefetch;
+use crate::retention::pattern;
+use crate::{Seq, ShardId};
+
+/// Of a longer value, only the version is kept.
+const SHORT_VALUE: usize = COUNTER_BYTES;
+/// What an entry takes beside its key's bytes, with the room that both indexes leave spare.
+const ENTRY_BYTES: u64 = 176;
+/// An eviction passes over at most this many entries that are in use.
+const MOST_SPARED: usize = 4;
+
+type Name = (ShardId, Arc<[u8]>);
+
+pub(super) struct KeyCache {
+    entries: HashTable<Entry>,
+    hasher: RandomState,
+    /// The same keys in order, for range deletes and eviction.
+    names: BTreeSet<Name>,
+    /// The last name that eviction looked at.
+    hand: Name,
+    bytes: u64,
+    memory: Memory,
+    charge: Charge,
+}
+
+struct Entry {
+    hash: u64,
+    name: Name,
+    state: State,
+    /// It was read again since the hand last passed.
+    is_used: bool,
+}
+
+/// What is known of a key.
+#[derive(Clone, Copy)]
+pub(super) enum State {
+    Absent,
+    Short { version: Seq, len: u8, bytes: [u8; SHORT_VALUE] },
+    Long { version: Seq, len: u32 },
+}
+
+impl State {
+    pub fn of(stored: Option<Stored<'_>>) -> Self {
+        let Some(Stored { version, value }) = stored else { return Self::Absent };
+        let mut bytes = [0; SHORT_VALUE];
+        let Some(room) = bytes.get_mut(..value.len()) else {
+            return Self::Long { version, len: value.len() as u32 };
+        };
+        room.copy_from_slice(value);
+        Self::Short { version, len: value.len() as u8, bytes }
+    }
+
+    pub fn stored(&self) -> Option<Stored<'_>> {
+        match *self {
+            Self::Absent => None,
+            Self::Short { version, len, ref bytes } => {
+                Some(Stored { version, value: &bytes[..len.into()] })
+            }
+            Self::Long { version, .. } => Some(Stored { version, value: &[] }),
+        }
+    }
+
+    pub fn value_bytes(&self) -> usize {
+        match *self {
+            Self::Absent => 0,
+            Self::Short { len, .. } => len.into(),
+            Self::Long { len, .. } => len as usize,
+        }
+    }
+
+    fn meets(&self, need: Need) -> bool {
+        need == Need::Version || !matches!(self, Self::Long { .. })
+    }
+}
+
+impl Entry {
+    fn is(&self, shard: ShardId, key: &[u8]) -> bool {
+        self.name.0 == shard && *self.name.1 == *key
+    }
+}
+
+impl KeyCache {
+    pub fn new(memory: Memory) -> Self {
+        Self {
+            entries: HashTable::new(),
+            hasher: RandomState::default(),
+            names: BTreeSet::new(),
+            hand: Name::default(),
+            bytes: 0,
+            charge: memory.force(Use::Keys, 0),
+            memory,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.memory.clone());
+    }
+
+    /// Prefetches the entries of `keys`, and gives the shards of those that surely have none.
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (ShardId, &'a [u8])>) -> Vec<ShardId> {
+        let hashes: Vec<_> = keys.map(|name| (name.0, self.hasher.hash_one(name))).collect();
+        let (mut likely, mut missed) = (Vec::with_capacity(hashes.len()), Vec::new());
+        for (shard, hash) in hashes {
+            match self.entries.iter_hash(hash).next() {
+                Some(entry) => prefetch(*likely.push_mut(entry)),
+                None => missed.push(shard),
+            }
+        }
+        likely.iter().for_each(|entry| prefetch(&*entry.name.1));
+        missed
+    }
+
+    /// Whether [`get`](Self::get) would answer.
+    pub fn has(&self, shard: ShardId, key: &[u8], need: Need) -> bool {
+        let entry = self.entries.find(self.hasher.hash_one((shard, key)), |it| it.is(shard, key));
+        entry.is_some_and(|entry| entry.state.meets(need))
+    }
+
+    /// The key's state, if enough of it is known.
+    pub fn get(&mut self, shard: ShardId, key: &[u8], need: Need) -> Option<State> {
+        let entry = self.find(shard, key).filter(|entry| entry.state.meets(need))?;
+        entry.is_used = true;
+        Some(entry.state)
+    }
+
+    /// Keeps what a tree said of a key, which must be as every ordered commit leaves it.
+    pub fn insert(&mut self, shard: ShardId, key: &[u8], state: State) {
+        if self.find(shard, key).is_some() {
+            return;
+        }
+        let (hash, name) = (self.hasher.hash_one((shard, key)), (shard, Arc::from(key)));
+        self.bytes += weight(&name);
+        while self.bytes > self.memory.limit(Use::Keys) {
+            self.evict();
+        }
+        self.names.insert(name.clone());
+        self.entries.insert_unique(hash, Entry { hash, name, state, is_used: false }, |it| it.hash);
+        if self.bytes > self.charge.bytes() {
+            self.charge.resize(self.bytes);
+        }
+    }
+
+    /// Takes in an operation of commit `seq`. What a range may have deleted is forgotten.
+    pub fn apply(&mut self, shard: ShardId, op: LoggedOp<'_>, seq: Seq) {
+        let (key, stored) = match op {
+            LoggedOp::Put { key, value } => (key, Some(Stored { version: seq, value })),
+            LoggedOp::Delete { key } => (key, None),
+            LoggedOp::DeleteRange { start, end, .. } => {
+                return self.forget(shard, start, |key| end.is_none_or(|end| key < end));
+            }
+            LoggedOp::Expire { pattern, .. } => {
+                let prefix = pattern::prefix(pattern);
+                return self.forget(shard, prefix, |key| key.starts_with(prefix));
+            }
+            LoggedOp::SetRetention { .. } | LoggedOp::Backdate { .. } => return,
+        };
+        if let Some(entry) = self.find(shard, key) {
+            entry.state = State::of(stored);
+        }
+    }
+
+    fn find(&mut self, shard: ShardId, key: &[u8]) -> Option<&mut Entry> {
+        self.entries.find_mut(self.hasher.hash_one((shard, key)), |entry| entry.is(shard, key))
+    }
+
+    /// Forgets a shard's keys from `start` on, for as long as they are `inside`.
+    fn forget(&mut self, shard: ShardId, start: &[u8], inside: impl Fn(&[u8]) -> bool) {
+        let names = self.names.range((shard, Arc::from(start))..);
+        let names: Vec<_> =
+            names.take_while(|it| it.0 == shard && inside(&it.1)).cloned().collect();
+        names.iter().for_each(|name| self.remove(name));
+    }
+
+    /// The hand goes round in key order, so a simulation evicts the same keys in every run.
+    fn evict(&mut self) {
+        for _ in 0..=MOST_SPARED {
+            let next = self.names.range((Excluded(&self.hand), Unbounded)).next();
+            let name = next.or(self.names.first()).expect("any one key fits").clone();
+            let entry = self.find(name.0, &name.1).expect("each name has its entry");
+            let is_used = std::mem::take(&mut entry.is_used);
+            self.hand = name;
+            if !is_used {
+                break;
+            }
+        }
+        self.remove(&self.hand.clone());
+    }
+
+    fn remove(&mut self, name: &Name) {
+        let (shard, key) = (name.0, &*name.1);
+        let entry =
+            self.entries.find_entry(self.hasher.hash_one((shard, key)), |it| it.is(shard, key));
+        entry.ok().expect("each name has its entry").remove();
+        self.names.remove(name);
+        self.bytes -= weight(name);
+    }
+}
+
+fn weight((_, key): &Name) -> u64 {
+    ENTRY_BYTES + key.len() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_map_and_keeps_to_its_share() {
+        let (memory, mut rng) = (Memory::new(0), fastrand::Rng::with_seed(1));
+        let mut cache = KeyCache::new(memory.clone());
+        let mut truth: BTreeMap<(ShardId, Vec<u8>), (Seq, Vec<u8>)> = BTreeMap::new();
+        let (mut hits, mut most) = (0, 0);
+        for seq in 1..100_000 {
+            let (shard, number) = (rng.u32(..3), rng.u32(..3000));
+            let [key, end] = [number, number + 5].map(|it| format!("{it:04}").into_bytes());
+            let (key, name) = (&key[..], (shard, key.clone()));
+            match rng.u8(..100) {
+                0 => {
+                    let op = LoggedOp::DeleteRange { start: key, end: Some(&end), before_seq: seq };
+                    cache.apply(shard, op, seq);
+                    truth.retain(|it, _| it.0 != shard || !(key..&end).contains(&&it.1[..]));
+                }
+                1 => {
+                    let pattern = &key[..3];
+                    cache.apply(shard, LoggedOp::Expire { pattern, before_seq: seq }, seq);
+                    truth.retain(|it, _| it.0 != shard || !it.1.starts_with(pattern));
+                }
+                2..10 => {
+                    cache.apply(shard, LoggedOp::Delete { key }, seq);
+                    truth.remove(&name);
+                }
+                10..40 => {
+                    let value = vec![seq as u8; rng.usize(..2 * SHORT_VALUE)];
+                    cache.apply(shard, LoggedOp::Put { key, value: &value }, seq);
+                    truth.insert(name, (seq, value));
+                }
+                _ => {
+                    let need = if rng.bool() { Need::Value } else { Need::Version };
+                    let real = truth.get(&name).map(|it| Stored { version: it.0, value: &it.1 });
+                    let Some(state) = cache.get(shard, key, need) else {
+                        cache.insert(shard, key, State::of(real));
+                        continue;
+                    };
+                    hits += 1;
+                    assert_eq!(state.stored().map(|it| it.version), real.map(|it| it.version));
+                    if need == Need::Value {
+                        assert_eq!(state.stored().map(|it| it.value), real.map(|it| it.value));
+                    }
+                }
+            }
+            most = most.max(memory.held(Use::Keys));
+        }
+        assert!(hits > 1000, "{hits} hits");
+        assert!(memory.limit(Use::Keys) - most < 2 * ENTRY_BYTES, "{most} bytes");
+        cache.clear();
+        assert_eq!(memory.held(Use::Keys), 0);
+    }
+}

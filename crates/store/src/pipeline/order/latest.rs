@@ -1,0 +1,117 @@
+//! Reads keys as every ordered commit leaves them, saved or not.
+
+use super::Sequencer;
+use super::key_cache::State;
+use crate::commit::Number;
+use crate::pipeline::Pipeline;
+use crate::pipeline::resolve::{Earlier, Need, Stop, Stored};
+use crate::shared::Shared;
+use crate::tree::{Lookup, Reach};
+use crate::{CommitError, Result, Seq, ShardId, Versioned, limits};
+
+/// The reads of the commit that is being ordered.
+pub(super) struct Latest<'a> {
+    pipeline: &'a Pipeline,
+    sequencer: &'a mut Sequencer,
+    trees: TreeReader<'a>,
+    /// The last answer, from the cache or from a tree.
+    cached: State,
+    read: Option<Versioned>,
+}
+
+/// One commit's reads of the trees, which have only what they were shown.
+pub(super) struct TreeReader<'a> {
+    shared: &'a Shared,
+    reach: Reach,
+    bytes: usize,
+}
+
+impl<'a> Latest<'a> {
+    pub fn new(pipeline: &'a Pipeline, sequencer: &'a mut Sequencer, reach: Reach) -> Self {
+        let trees = TreeReader::new(&pipeline.shared, reach);
+        Self { pipeline, sequencer, trees, cached: State::Absent, read: None }
+    }
+}
+
+impl Earlier for Latest<'_> {
+    fn get(&mut self, shard: ShardId, key: &[u8], need: Need) -> Result<Option<Stored<'_>>, Stop> {
+        if let Some(state) = self.sequencer.keys.get(shard, key, need) {
+            self.trees.count(state.value_bytes())?;
+            self.cached = state;
+            return Ok(self.cached.stored());
+        }
+        self.sequencer.show(self.pipeline, shard);
+        self.read = self.trees.get(shard, key)?;
+        let stored = self.read.as_ref().map(|it| Stored { version: it.version, value: &it.value });
+        self.sequencer.keys.insert(shard, key, State::of(stored));
+        Ok(stored)
+    }
+
+    fn last_number(
+        &mut self,
+        shard: ShardId,
+        prefix: &[u8],
+        seq: Seq,
+    ) -> Result<Option<Number>, Stop> {
+        if !self.sequencer.level[shard as usize] {
+            self.sequencer.show(self.pipeline, shard);
+            if self.trees.may_reach(shard, seq)? {
+                return self.trees.last_number(shard, prefix, seq);
+            }
+            self.sequencer.level[shard as usize] = true;
+        }
+        Ok(None)
+    }
+}
+
+impl<'a> TreeReader<'a> {
+    pub fn new(shared: &'a Shared, reach: Reach) -> Self {
+        Self { shared, reach, bytes: 0 }
+    }
+
+    pub fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Versioned>, Stop> {
+        let forest = &self.shared.forest;
+        let found = self.found(self.shared.tree(shard).get(forest, key, Seq::MAX, self.reach))?;
+        self.count(found.as_ref().map_or(0, |found| found.value.len()))?;
+        Ok(found)
+    }
+
+    /// Fails once the commit has read too much. Cached keys count too, so that what is cached
+    /// never decides an outcome.
+    fn count(&mut self, value_bytes: usize) -> Result<(), Stop> {
+        self.bytes += value_bytes;
+        let limit = limits::COMMIT_READ_BYTES;
+        if self.bytes > limit {
+            return Err(Stop::Failed(CommitError::Invalid(format!(
+                "commit too large: the values that it reads pass the limit of {limit} bytes; split it"
+            ))));
+        }
+        Ok(())
+    }
+
+    /// The highest number under `prefix`, if it is `seq` or more.
+    pub fn last_number(
+        &self,
+        shard: ShardId,
+        prefix: &[u8],
+        seq: Seq,
+    ) -> Result<Option<Number>, Stop> {
+        self.found(self.shared.tree(shard).last_number(
+            &self.shared.forest,
+            prefix,
+            seq,
+            self.reach,
+        ))
+    }
+
+    fn may_reach(&self, shard: ShardId, seq: Seq) -> Result<bool, Stop> {
+        self.found(self.shared.tree(shard).may_reach(&self.shared.forest, seq, self.reach))
+    }
+
+    fn found<T>(&self, lookup: Result<Lookup<T>>) -> Result<T, Stop> {
+        match lookup.inspect_err(|error| self.shared.report(error))? {
+            Lookup::Found(found) => Ok(found),
+            Lookup::NeedsDisk | Lookup::Gone => Err(Stop::Cold),
+        }
+    }
+}
