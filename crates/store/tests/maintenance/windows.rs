@@ -181,8 +181,8 @@ fn a_get_reads_one_window_and_a_shard_whose_ids_do_not_rise_has_none() {
 #[test]
 fn a_fault_at_any_step_of_a_seal_a_sweep_or_their_checkpoint_loses_nothing() {
     let mut scene = Node::new(4, MEMORY / 4);
-    scene.chat_for(150, 1000, Expiry::Pattern, |_| {});
-    scene.commit(Expiry::Pattern.commit(45));
+    scene.chat_for(200, 1000, Expiry::Pattern, |_| {});
+    scene.commit(Expiry::Pattern.commit(60));
     (0..6).for_each(|_| scene.chat());
     scene.store.close().unwrap();
     let (disk, before) = (scene.machine.disk(), scene.space());
