@@ -68,7 +68,7 @@ pub fn share_arenas() {
     // SAFETY: it only sets a limit, and no other thread is allocating.
     #[cfg(target_env = "gnu")]
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 4)
+        libc::mallopt(libc::M_ARENA_MAX, 1)
     };
 }
 

@@ -19,7 +19,7 @@ mod windows;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -29,6 +29,7 @@ pub use stats::{ShardStats, StorageStats};
 
 use self::planner::Planner;
 use self::policy::Budget;
+use self::resident::Heap;
 use crate::ShardId;
 use crate::checkpoint::Checkpointer;
 use crate::env::Pool;
@@ -51,12 +52,7 @@ pub(crate) struct Maintenance {
     overfull: Mutex<BTreeSet<ShardId>>,
     /// A job is on its way to the planner.
     is_poked: AtomicBool,
-    /// When the heap was last trimmed, in microseconds.
-    last_trim: AtomicU64,
-    /// The most that the process has lately had resident.
-    resident_peak: AtomicU64,
-    /// How many shards the planner has heard of.
-    written_shards: AtomicU64,
+    heap: Mutex<Heap>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -68,6 +64,8 @@ struct Planned {
     /// Flushes keep the logs under this.
     limit: u64,
     least_lag: f64,
+    /// How many shards it has heard of.
+    written_shards: u64,
     /// A timer will run the planner again.
     is_timed: bool,
 }
@@ -89,9 +87,7 @@ impl Maintenance {
             planned: Mutex::default(),
             overfull: Mutex::default(),
             is_poked: AtomicBool::new(false),
-            last_trim: AtomicU64::new(0),
-            resident_peak: AtomicU64::new(0),
-            written_shards: AtomicU64::new(0),
+            heap: Mutex::default(),
         });
         let weak = Arc::downgrade(&this);
         this.checkpointer.on_room(move || weak.upgrade().iter().for_each(Self::poke));
@@ -116,11 +112,16 @@ impl Maintenance {
         }
     }
 
+    /// The budget, less what is withheld for the rest of the process.
+    fn spendable(&self) -> Budget {
+        Budget(self.shared.forest.memory() - self.shared.forest.withheld())
+    }
+
     /// Tells the governor how far flushes are behind.
     pub fn report_logs(&self) {
         let (forest, planned) = (&self.shared.forest, self.planned.lock());
         let logs = forest.log_memory().saturating_sub(planned.stuck);
-        let push_back = Budget(forest.memory()).push_back(forest.withheld());
+        let push_back = self.spendable().push_back();
         // Flushes have the whole machine well before commits must wait for them.
         let lag = ramp(logs, planned.limit..planned.limit.midpoint(push_back.start));
         let behind = Behind { lag: lag.max(planned.least_lag), pressure: ramp(logs, push_back) };
@@ -172,14 +173,13 @@ impl Maintenance {
         for shard in self.shared.forest.take_notices() {
             planner.noticed(shard, self.shared.tree(shard).status(&self.shared.forest), now);
         }
-        self.written_shards.store(planner.reviews.shards() as u64, Ordering::Relaxed);
 
         // Reads make logs weigh more and the cache larger, but alone they must not cause a write.
-        let withheld = self.shared.forest.withheld();
-        let push_back = planner.budget.push_back(withheld).start;
+        let spendable = self.spendable();
+        let push_back = spendable.push_back().start;
         let limit = match self.shared.governor.is_untouched() {
             true => push_back,
-            false => planner.budget.logs(self.shared.forest.cache_memory(), withheld),
+            false => spendable.logs(self.shared.forest.cache_memory()),
         };
         planner.choose_logs(limit, now);
         self.close_logs(&mut planner, now);
@@ -196,7 +196,8 @@ impl Maintenance {
         let room = self.shared.forest.memory().min(planner.level.spare().bytes);
         let (due_at, stuck) =
             (self.shared.forest.log_growth() + room / PLAN_GROWTH, planner.flushes.damaged);
-        *planned = Planned { due_at, stuck, limit, least_lag: planner.least_lag(), ..*planned };
+        let (least_lag, written_shards) = (planner.least_lag(), planner.reviews.shards() as u64);
+        *planned = Planned { due_at, stuck, limit, least_lag, written_shards, ..*planned };
         drop((planned, planner));
         self.report_logs();
 

@@ -36,18 +36,14 @@ const FILTER_BYTES: f64 = 1.23;
 pub(super) struct Budget(pub u64);
 
 impl Budget {
-    /// Flushing keeps all logs together under this. They borrow what the cache does not use, and
-    /// give way to what is `withheld` once the cache has.
-    pub fn logs(self, cached: u64, withheld: u64) -> u64 {
-        let room = (self.0 / 4 * 3).saturating_sub(withheld);
-        room.saturating_sub(cached).clamp(room.min(self.0 / 8 * 3), self.0 / 8 * 5)
+    /// Flushing keeps all logs together under this. They borrow what the cache does not use.
+    pub fn logs(self, cached: u64) -> u64 {
+        (self.0 / 4 * 3).saturating_sub(cached).clamp(self.0 / 8 * 3, self.0 / 8 * 5)
     }
 
-    /// Commits slow down from nothing to a crawl as the logs grow through this range. It falls as
-    /// memory is `withheld`, which is half at most, and stays above where flushes start.
-    pub fn push_back(self, withheld: u64) -> Range<u64> {
-        let start = self.0 / 4 * 3 - withheld / 8 * 7;
-        start..start + self.0 / 8
+    /// Commits slow down from nothing to a crawl as the logs grow through this range.
+    pub fn push_back(self) -> Range<u64> {
+        self.0 / 4 * 3..self.0 / 8 * 7
     }
 
     /// One shard's log is flushed at this size, which bounds what a read must load and index.

@@ -1,28 +1,30 @@
 //! Keeps the whole process within the budget and its allowance, if the store was asked to.
 //!
-//! The store's accounts are close, but an allocator keeps a tenth to a third more than is in use,
-//! depending on the traffic, and the rest of the process has buffers too. So what the store spends
-//! falls steeply as the process nears its limit: the holes that this frees stop the growth.
+//! The store's accounts are close, but an allocator takes more than is asked of it, and the rest of
+//! the process has buffers too. The store leaves that *overhead* unspent.
+//!
+//! What the store frees stays resident, ready for its next use. So the overhead is measured from
+//! the most that the store has spent. Measured from what it spends now, each cut would look like
+//! more overhead, and call for the next.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::Maintenance;
 use crate::env::{Pool, trim_heap};
 use crate::shared::Part;
 
-/// How far above its budget a process is when the store has given up all that it will. It is short
-/// of the 128 MiB that are promised, since memory is looked at only now and then.
+/// How far above its budget a process may be without a trim. It is short of the 128 MiB that are
+/// promised, since memory is looked at only now and then.
 const ALLOWANCE: u64 = 104 << 20;
+
+/// This part of the budget is room for bursts, so that they need no trim.
+const HEADROOM: u64 = 8;
 
 /// A trim holds up other threads' allocations for up to 300 ms a gigabyte. So it comes only this far
 /// above the budget, and then this seldom.
 const TRIMS: [(u64, Duration); 2] =
     [(ALLOWANCE, Duration::from_secs(30)), (116 << 20, Duration::from_secs(1))];
-
-/// How fast a past resident size is forgotten, in bytes a tick.
-const PEAK_DECAY: u64 = 32 << 10;
 
 /// What a written shard takes outside the budget, with a table or two, at the height of a checkpoint.
 const SHARD_BYTES: u64 = 2 << 10;
@@ -30,12 +32,29 @@ const SHARD_BYTES: u64 = 2 << 10;
 /// The allowance has room for that much of so many shards.
 const FREE_SHARDS: u64 = 8192;
 
-/// How much of `budget` to leave unspent in a process of `resident` bytes: at most half. Room for
-/// `shards` is left beforehand, since a heap that has once held the whole budget does not shrink.
-fn withheld(budget: u64, resident: u64, shards: u64) -> u64 {
-    let calm = (budget / 8 * 7).saturating_add(ALLOWANCE);
-    let for_shards = shards.saturating_sub(FREE_SHARDS) * SHARD_BYTES;
-    (4 * resident.saturating_sub(calm) + for_shards).min(budget / 2)
+/// What is known of the heap.
+#[derive(Default)]
+pub(super) struct Heap {
+    /// The most that the store has spent since the last trim.
+    most_spent: u64,
+    trimmed_at: Duration,
+}
+
+impl Heap {
+    /// How much of `budget` to leave unspent in a process of `resident` bytes: at most half. Room
+    /// for `shards` is left beforehand, since the heap does not shrink when a checkpoint needs it.
+    fn withheld(&mut self, budget: u64, spent: u64, resident: u64, shards: u64) -> u64 {
+        self.most_spent = self.most_spent.max(spent);
+        let overhead = resident.saturating_sub(self.most_spent);
+        let for_shards = shards.saturating_sub(FREE_SHARDS) * SHARD_BYTES;
+        ((overhead + budget / HEADROOM).saturating_sub(ALLOWANCE) + for_shards).min(budget / 2)
+    }
+
+    /// Whether to trim now, in a process that is `excess` bytes above its budget.
+    fn starts_trim(&mut self, excess: u64, now: Duration) -> bool {
+        let is_due = |&(above, gap)| excess > above && now >= self.trimmed_at + gap;
+        TRIMS.iter().any(is_due).then(|| *self = Self { most_spent: 0, trimmed_at: now }).is_some()
+    }
 }
 
 impl Maintenance {
@@ -43,21 +62,13 @@ impl Maintenance {
         let Some(resident) = self.shared.options.resident.map(|resident| resident()) else {
             return;
         };
-        let budget = self.shared.options.memory;
-        let shards = self.written_shards.load(Ordering::Relaxed);
-        // A trim lowers the resident size at once. Spending that would bring on the next trim.
-        let peak = &self.resident_peak;
-        let recent = resident.max(peak.load(Ordering::Relaxed).saturating_sub(PEAK_DECAY));
-        // More would withhold no more, and only take longer to forget.
-        peak.store(recent.min(budget.saturating_add(ALLOWANCE)), Ordering::Relaxed);
-        self.shared.forest.withhold(withheld(budget, recent, shards));
+        let (forest, shards) = (&self.shared.forest, self.planned.lock().written_shards);
+        let (budget, mut heap) = (forest.memory(), self.heap.lock());
+        let lent = self.shared.governor.memory.total();
+        let spent = forest.log_memory() + forest.cache_memory() + lent;
+        forest.withhold(heap.withheld(budget, spent, resident, shards));
 
-        // After a burst, the allocator may be holding on to far more than the store can give up.
-        let last_trim = &self.last_trim;
-        let since = now.saturating_sub(Duration::from_micros(last_trim.load(Ordering::Relaxed)));
-        if TRIMS.iter().any(|&(above, gap)| resident.saturating_sub(above) > budget && since >= gap)
-        {
-            last_trim.store(now.as_micros() as u64, Ordering::Relaxed);
+        if heap.starts_trim(resident.saturating_sub(budget), now) {
             self.spawn(Pool::Background, |this| {
                 this.shared.forest.rebalance();
                 trim_heap();
@@ -68,18 +79,26 @@ impl Maintenance {
 
 #[cfg(test)]
 mod tests {
-    use super::super::policy::Budget;
     use super::*;
 
+    const MIB: u64 = 1 << 20;
+    const BUDGET: u64 = 1024 * MIB;
+
     #[test]
-    fn however_much_is_withheld_logs_are_flushed_before_commits_wait_and_fit_the_rest() {
-        let budget = Budget(256 << 20);
-        for (resident, shards) in (0..500).flat_map(|mib| [(mib << 20, 4096), (mib << 20, 65_536)])
-        {
-            let withheld = withheld(budget.0, resident, shards);
-            let push_back = budget.push_back(withheld);
-            assert!(budget.logs(0, withheld) < push_back.start);
-            assert!(push_back.end + withheld <= budget.0);
-        }
+    fn a_burst_costs_the_store_no_more_than_it_takes_and_only_while_it_lasts() {
+        let (mut heap, mut spent, mut kept) = (Heap::default(), 0, 0);
+        // The allocator gives nothing back, and the rest of the process takes `others`.
+        let mut settle = |others: u64| {
+            for _ in 0..100 {
+                spent = BUDGET - heap.withheld(BUDGET, spent, kept + others, 4096);
+                kept = kept.max(spent);
+                assert!(!heap.starts_trim((kept + others).saturating_sub(BUDGET), Duration::MAX));
+            }
+            spent
+        };
+        let calm = settle(100 * MIB);
+        assert_eq!(calm, 900 * MIB);
+        assert_eq!(settle(200 * MIB), calm - 100 * MIB);
+        assert_eq!(settle(100 * MIB), calm);
     }
 }
