@@ -1,8 +1,8 @@
 //! Finds a key's table from its id, with no filter.
 //!
-//! A key's *id* is what follows its last separator, if that starts with a digit. Where ids rise with
-//! time, each run's ids lie above those of all older runs. So a table notes that *band* for each
-//! [shape](super::ceilings) of key. The bands of different runs are disjoint, and a key lies in one.
+//! Where [ids](super::forms) rise with time, each run's ids lie above those of all older runs. So a
+//! table notes that *band* for each shape of key. The bands of different runs are disjoint, and a
+//! key lies in one.
 //!
 //! Any other key is a *stray*: a counter, a late edit, an import. Only strays need a filter, and
 //! theirs is small enough to stay in memory. Keys that follow no such plan are all strays.
@@ -16,23 +16,16 @@ use serde::{Deserialize, Serialize};
 
 use xorf::{Filter, Xor8};
 
-use super::ceilings::{SHAPES, SUFFIX_BYTES, Shape, shapes};
+use super::forms::{Digits, Forms, Id, Prefix, SHAPES, Shape, digits, learn};
 use super::{Span, TableMeta, key_hash};
 use crate::Map;
 
-/// An id, cut or filled with zeros to one length. That never reverses the order of two ids.
-type Digits = [u8; SUFFIX_BYTES];
-
-/// A key's id, and the shape of what comes before it.
-#[derive(Clone, Copy)]
-pub(crate) struct Id {
-    shape: Shape,
-    digits: Digits,
-}
-
 /// A table's bands. It says nothing of a shape that has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Bands(Arc<[Band]>);
+pub(crate) struct Bands {
+    pub forms: Forms,
+    list: Arc<[Band]>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Band {
@@ -66,31 +59,19 @@ enum Mark {
 /// The marks of which a filter has at least one, if its partition has any key of some span.
 pub(super) struct Marks([u64; 2]);
 
-/// The highest id of each shape in some tables.
+/// What a new table must know of its shard.
 #[derive(Default)]
-pub(crate) struct HighestIds(Map<Shape, Digits>);
+pub(crate) struct Backdrop {
+    pub forms: Forms,
+    /// The highest id of each shape in older runs.
+    highest: Map<Shape, Digits>,
+}
 
 /// The bands of the table that is being written.
 pub(super) struct Builder<'a> {
-    older: &'a HighestIds,
+    backdrop: &'a Backdrop,
     is_sparse: bool,
     bands: Vec<Band>,
-}
-
-impl Id {
-    pub fn of(key: &[u8]) -> Option<Self> {
-        Self::after(key, shapes(key).last()?)
-    }
-
-    fn after(key: &[u8], (len, shape): (usize, Shape)) -> Option<Self> {
-        key.get(len)?.is_ascii_digit().then(|| Self { shape, digits: digits(&key[len..]) })
-    }
-}
-
-fn digits(id: &[u8]) -> Digits {
-    let (mut digits, len) = (Digits::default(), id.len().min(SUFFIX_BYTES));
-    digits[..len].copy_from_slice(&id[..len]);
-    digits
 }
 
 impl Mark {
@@ -116,14 +97,20 @@ impl Band {
 }
 
 impl Bands {
-    pub(super) fn fit(&self, id: Option<&Id>) -> Fit {
-        id.and_then(|id| Some(self.of(id.shape)?.fit(id))).unwrap_or(Fit::Stray)
+    /// Where `key` lies. `known` is its id by the default forms, which most tables have.
+    pub(super) fn fit(&self, key: &[u8], known: Option<&Id>) -> Fit {
+        let fit = |id: &Id| Some(self.of(id.prefix.shape)?.fit(id));
+        let found = match self.forms == Forms::default() {
+            true => known.and_then(fit),
+            false => self.forms.id(key).as_ref().and_then(fit),
+        };
+        found.unwrap_or(Fit::Stray)
     }
 
     /// `None` if marks cannot rule `span` out.
     pub(super) fn marks(&self, span: &Span, is_sparse: bool) -> Option<Marks> {
         let shared = span.prefix();
-        let (len, shape) = shapes(shared).last()?;
+        let Prefix { len, shape } = self.forms.owner(shared)?;
         let (after, prefix) = (self.of(shape)?.after?, &shared[..len]);
         let is_earlier =
             span.end.key()?.strip_prefix(prefix).is_some_and(|end| digits(end) <= after);
@@ -132,47 +119,55 @@ impl Bands {
     }
 
     fn of(&self, shape: Shape) -> Option<&Band> {
-        self.0.iter().find(|band| band.shape == shape)
+        self.list.iter().find(|band| band.shape == shape)
     }
 }
 
-impl HighestIds {
-    pub fn of<'t>(tables: impl Iterator<Item = &'t TableMeta>) -> Self {
-        let mut highest = Self::default();
-        for band in tables.flat_map(|table| table.bands.0.iter()) {
-            let last = highest.0.entry(band.shape).or_default();
+impl Backdrop {
+    /// For a table with these `forms`, over the `older` ones.
+    pub fn new<'t>(forms: Forms, older: impl Iterator<Item = &'t TableMeta>) -> Self {
+        let mut highest = Map::<Shape, Digits>::default();
+        for band in older.flat_map(|table| table.bands.list.iter()) {
+            let last = highest.entry(band.shape).or_default();
             *last = band.last.max(*last);
         }
-        highest
+        Self { forms, highest }
+    }
+
+    /// Takes other forms, if they suit keys like those of `sample` far better.
+    pub fn learn(&mut self, sample: &[&[u8]]) {
+        self.forms = learn(sample, self.forms, |shape| self.highest.get(&shape).copied());
     }
 }
 
 impl<'a> Builder<'a> {
-    /// For a table that lies over runs with these ids.
-    pub fn new(older: &'a HighestIds, is_sparse: bool) -> Self {
-        Self { older, is_sparse, bands: Vec::new() }
+    pub fn new(backdrop: &'a Backdrop, is_sparse: bool) -> Self {
+        Self { backdrop, is_sparse, bands: Vec::new() }
     }
 
-    /// Takes in `key`, adds its `marks`, and says where it will lie in the finished bands.
-    pub fn add(&mut self, key: &[u8], marks: &mut Vec<u64>) -> Fit {
-        let (mut prefixes, mut fit) = (shapes(key).peekable(), Fit::Stray);
-        while let Some(prefix @ (len, shape)) = prefixes.next() {
-            if prefixes.peek().is_none() {
-                fit = Id::after(key, prefix).map_or(Fit::Stray, |id| self.widen(id));
-            }
-            let mark = match fit {
-                Fit::Within => self.is_sparse.then_some(Mark::Id),
-                _ => self.older.0.contains_key(&shape).then_some(Mark::Other),
+    /// Takes in `key`, and says where it will lie in the finished bands. It sets the key's
+    /// `prefixes`, and adds their `marks`.
+    pub fn add(&mut self, key: &[u8], prefixes: &mut Vec<Prefix>, marks: &mut Vec<u64>) -> Fit {
+        let Backdrop { forms, highest } = self.backdrop;
+        let id = forms.split(key, prefixes);
+        let fit = id.map_or(Fit::Stray, |id| self.widen(id));
+        let within = id.filter(|_| fit == Fit::Within).map(|id| id.prefix);
+        for &prefix in &*prefixes {
+            let mark = match within == Some(prefix) {
+                true => self.is_sparse.then_some(Mark::Id),
+                false => highest.contains_key(&prefix.shape).then_some(Mark::Other),
             };
-            marks.extend(mark.map(|mark| mark.of(&key[..len])));
+            marks.extend(mark.map(|mark| mark.of(&key[..prefix.len])));
         }
         fit
     }
 
-    fn widen(&mut self, id @ Id { shape, digits }: Id) -> Fit {
+    fn widen(&mut self, id @ Id { prefix: Prefix { shape, .. }, digits }: Id) -> Fit {
         let known = self.bands.iter().position(|band| band.shape == shape);
-        if known.is_none() && self.bands.len() < SHAPES {
-            self.bands.push(Band { shape, after: self.older.0.get(&shape).copied(), last: digits });
+        let is_formed = || self.backdrop.forms.shapes().any(|formed| formed == shape);
+        if known.is_none() && (self.bands.len() < SHAPES || is_formed()) {
+            let after = self.backdrop.highest.get(&shape).copied();
+            self.bands.push(Band { shape, after, last: digits });
         }
         self.bands.iter_mut().find(|band| band.shape == shape).map_or(Fit::Stray, |band| {
             band.last = band.last.max(digits);
@@ -181,6 +176,6 @@ impl<'a> Builder<'a> {
     }
 
     pub fn finish(self) -> Bands {
-        Bands(self.bands.into())
+        Bands { forms: self.backdrop.forms, list: self.bands.into() }
     }
 }

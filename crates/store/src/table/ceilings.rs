@@ -2,26 +2,20 @@
 //!
 //! No index can say that an old run has no later message of one conversation. But where ids rise
 //! with time, as [`Op::Append`](crate::Op::Append)'s do, it has no later message of any. So a
-//! partition notes the highest bytes that follow each *shape* of prefix. `c/7/m/` and `c/81/m/` have
-//! one shape, and `c/7/name/` has another.
+//! partition notes the highest bytes that follow each [shape](super::forms) of prefix.
 //!
 //! A shape depends only on the prefix's bytes, so a ceiling holds whatever the keys mean. Keys that
 //! follow no such plan only get ceilings that are too high to help.
 
-use super::Edge;
+use super::forms::{Forms, ID_BYTES, Prefix, SHAPES, Shape};
+use super::{Edge, shared_prefix};
 use crate::format::entry::{put_bytes, take_bytes};
 
-/// The most shapes that a partition or a table notes. It says nothing of later ones.
-pub(super) const SHAPES: usize = 8;
-
-/// How much of a suffix is kept: an appended `seq`, and a little more.
-pub(super) const SUFFIX_BYTES: usize = 24;
-
-pub(super) type Shape = [u8; 2];
-
 /// The ceilings of the partition that is being written.
-#[derive(Default)]
-pub(super) struct Ceilings(Vec<Ceiling>);
+pub(super) struct Ceilings {
+    forms: Forms,
+    noted: Vec<Ceiling>,
+}
 
 struct Ceiling {
     shape: Shape,
@@ -30,47 +24,34 @@ struct Ceiling {
     is_useful: bool,
 }
 
-fn is_separator(byte: &u8) -> bool {
-    !byte.is_ascii_alphanumeric()
-}
-
-/// The length and shape of each prefix of `key` that ends with a separator. A word of letters counts
-/// toward the shape, and any other word is taken for an id.
-pub(super) fn shapes(key: &[u8]) -> impl Iterator<Item = (usize, Shape)> {
-    let mix = |hash: u32, &byte: &u8| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
-    let pieces = key.split_inclusive(is_separator).take(SHAPES);
-    pieces.scan((0, 1), move |(len, hash), piece| {
-        let (separator, word) = piece.split_last().filter(|(last, _)| is_separator(last))?;
-        let label = if word.iter().all(u8::is_ascii_alphabetic) { word } else { &[] };
-        (*len, *hash) = (*len + piece.len(), label.iter().chain([separator]).fold(*hash, mix));
-        Some((*len, (*hash as u16).to_le_bytes()))
-    })
-}
-
 impl Ceilings {
-    /// Takes in `key`. That is no work if the partition's `next` key will raise the same ceilings.
-    pub fn add(&mut self, key: &[u8], next: Option<&[u8]>) {
-        let Some(last) = key.iter().rposition(is_separator) else { return };
-        if next.is_some_and(|next| next.starts_with(&key[..=last])) {
-            return;
-        }
-        for (len, shape) in shapes(key) {
-            let suffix = &key[len..key.len().min(len + SUFFIX_BYTES)];
-            let is_useful = next.is_some_and(|next| !next.starts_with(&key[..len]));
-            if let Some(noted) = self.0.iter_mut().find(|noted| noted.shape == shape) {
+    /// The shapes of the `forms` are sure of a place.
+    pub fn new(forms: Forms) -> Self {
+        let noted = forms.shapes().map(|shape| Ceiling { shape, suffix: vec![], is_useful: false });
+        Self { forms, noted: noted.collect() }
+    }
+
+    /// Takes in those of `key`'s `prefixes` that the partition's `next` key will not raise too.
+    pub fn add(&mut self, key: &[u8], prefixes: &[Prefix], next: Option<&[u8]>) {
+        let shared = next.map(|next| shared_prefix(key, next));
+        for &Prefix { len, shape } in prefixes.iter().filter(|it| Some(it.len) > shared) {
+            let suffix = &key[len..key.len().min(len + ID_BYTES)];
+            let is_useful = next.is_some();
+            if let Some(noted) = self.noted.iter_mut().find(|noted| noted.shape == shape) {
                 noted.is_useful |= is_useful;
                 if *noted.suffix < *suffix {
                     suffix.clone_into(&mut noted.suffix);
                 }
-            } else if self.0.len() < SHAPES {
-                self.0.push(Ceiling { shape, suffix: suffix.to_vec(), is_useful });
+            } else if self.noted.len() < SHAPES {
+                self.noted.push(Ceiling { shape, suffix: suffix.to_vec(), is_useful });
             }
         }
     }
 
     /// Appends them to `out`, and starts anew.
     pub fn finish(&mut self, out: &mut Vec<u8>) {
-        for Ceiling { shape, suffix, .. } in self.0.drain(..).filter(|noted| noted.is_useful) {
+        let Self { noted, .. } = std::mem::replace(self, Self::new(self.forms));
+        for Ceiling { shape, suffix, .. } in noted.into_iter().filter(|noted| noted.is_useful) {
             out.extend_from_slice(&shape);
             put_bytes(out, &suffix);
         }
@@ -78,8 +59,8 @@ impl Ceilings {
 }
 
 /// An edge above every key that starts with `prefix`, in the partition that has these `ceilings`.
-pub(super) fn ceiling(mut ceilings: &[u8], prefix: &[u8]) -> Option<Edge> {
-    let (len, shape) = shapes(prefix).last()?;
+pub(super) fn ceiling(mut ceilings: &[u8], forms: Forms, prefix: &[u8]) -> Option<Edge> {
+    let Prefix { len, shape } = forms.owner(prefix)?;
     loop {
         let (noted, suffix) =
             (ceilings.split_off(..size_of::<Shape>())?, take_bytes(&mut ceilings)?);
@@ -93,12 +74,15 @@ pub(super) fn ceiling(mut ceilings: &[u8], prefix: &[u8]) -> Option<Edge> {
 mod tests {
     use proptest::prelude::*;
 
+    use super::super::forms::tests::{any_forms, any_key};
     use super::*;
 
-    fn encode(keys: &[Vec<u8>]) -> Vec<u8> {
-        let (mut ceilings, mut out) = (Ceilings::default(), Vec::new());
+    fn encode(keys: &[Vec<u8>], forms: Forms) -> Vec<u8> {
+        let (mut ceilings, mut out) = (Ceilings::new(forms), Vec::new());
         for (at, key) in keys.iter().enumerate() {
-            ceilings.add(key, keys.get(at + 1).map(Vec::as_slice));
+            let mut prefixes = Vec::new();
+            forms.split(key, &mut prefixes);
+            ceilings.add(key, &prefixes, keys.get(at + 1).map(Vec::as_slice));
         }
         ceilings.finish(&mut out);
         out
@@ -107,22 +91,23 @@ mod tests {
     #[test]
     fn other_kinds_of_key_and_widths_of_id_leave_a_ceiling_low() {
         let keys = ["c/7/m/0012", "c/7/m/0031", "c/7/name", "c/81/m/0020", "c/81/read/zed"];
-        let ceilings = encode(&keys.map(Vec::from));
-        assert_eq!(ceiling(&ceilings, b"c/81/m/"), Some(Edge::before(b"c/81/m/0032")));
+        let ceilings = encode(&keys.map(Vec::from), Forms::default());
+        assert_eq!(
+            ceiling(&ceilings, Forms::default(), b"c/81/m/"),
+            Some(Edge::before(b"c/81/m/0032"))
+        );
     }
 
     proptest! {
         #[test]
         fn no_key_is_above_its_prefixs_ceiling(
-            keys in prop::collection::btree_set(
-                prop::collection::vec(prop::sample::select(&b"\0//0011ab\xff"[..]), 0..40),
-                0..60,
-            ),
+            keys in prop::collection::btree_set(any_key(), 0..60),
+            forms in any_forms(),
         ) {
             let keys = Vec::from_iter(keys);
-            let ceilings = encode(&keys);
+            let ceilings = encode(&keys, forms);
             for key in &keys {
-                for edge in (0..=key.len()).filter_map(|len| ceiling(&ceilings, &key[..len])) {
+                for edge in (0..=key.len()).filter_map(|len| ceiling(&ceilings, forms, &key[..len])) {
                     prop_assert!(edge.is_above(key));
                 }
             }

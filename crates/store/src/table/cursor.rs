@@ -110,7 +110,8 @@ impl<'a> Cursor<'a> {
         let top = self.reader.top(table)?;
         let number = around(&top.partitions, (&self.span.end).min(&table.span.end));
         let partition = self.reader.partition(table, &top, number)?;
-        let Some(own) = partition.and_then(|it| ceiling(it.ceilings, self.span.prefix())) else {
+        let (forms, prefix) = (table.bands.forms, self.span.prefix());
+        let Some(own) = partition.and_then(|it| ceiling(it.ceilings, forms, prefix)) else {
             return Ok(Some(table.span.end.clone()));
         };
         let earlier = number.checked_sub(1).map(|at| Edge::after(&top.partitions.key(at)));

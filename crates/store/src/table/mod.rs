@@ -14,6 +14,7 @@ mod block;
 mod cache;
 mod ceilings;
 mod cursor;
+mod forms;
 mod frame;
 mod parts;
 mod pins;
@@ -26,10 +27,11 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use bands::HighestIds;
+pub(crate) use bands::Backdrop;
 pub(crate) use block::shared_prefix;
 pub(crate) use cache::Cache;
 pub(crate) use cursor::Cursor;
+pub(crate) use forms::{Forms, SAMPLE_KEYS};
 pub(crate) use frame::Location;
 pub(crate) use parts::{Record, key_hash};
 pub(crate) use ranges::{Moment, Ranges};

@@ -8,9 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use xorf::{Filter, Xor8};
 
-use super::bands::{Fit, Id};
+use super::bands::Fit;
 use super::block::Block;
 use super::cache::Rank;
+use super::forms::{Forms, Id};
 use super::frame::{self, Location};
 use super::parts::{Part, Partition, Top};
 use super::{Cache, Moment, Record, Span, TableMeta, key_hash};
@@ -99,7 +100,7 @@ impl<'a> Sought<'a> {
     /// `hash` is the key's [`key_hash`].
     pub fn new(key: &'a [u8], hash: u64) -> Self {
         debug_assert_eq!(hash, key_hash(key));
-        Self { key, hash, id: Id::of(key) }
+        Self { key, hash, id: Forms::default().id(key) }
     }
 }
 
@@ -110,7 +111,7 @@ impl Reader<'_> {
     /// band. Those filters are most of all filters, so they are fetched only as reads turn out to miss.
     pub fn probe(&self, table: &TableMeta, sought: &Sought<'_>, last: bool) -> Step<Probe> {
         let (&Sought { key, hash, ref id }, mut probe) = (sought, Probe::default());
-        let fit = table.bands.fit(id.as_ref());
+        let fit = table.bands.fit(key, id.as_ref());
         let is_absent = fit == Fit::Above || (fit == Fit::Stray && table.strays == 0);
         if is_absent && !table.has_ranges {
             return Ok(probe);
@@ -222,6 +223,8 @@ impl Reader<'_> {
 
     /// The key and version that take up about the byte at `offset` of the file.
     pub fn sample(&self, table: &TableMeta, offset: u64) -> Step<Option<(Vec<u8>, Seq)>> {
+        // A top block with no range deletes lives as long as the keys that it leads to.
+        let offset = if table.has_ranges { offset } else { offset % table.top.offset.max(1) };
         let top = self.top(table)?;
         for at in 0..top.partitions.len() {
             let partition = self.partition(table, &top, at)?;

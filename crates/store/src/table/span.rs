@@ -82,9 +82,14 @@ impl Span {
     pub fn prefix(&self) -> &[u8] {
         let (Some(start), Some(end)) = (self.start.key(), self.end.key()) else { return &[] };
         let shared = shared_prefix(start, end);
-        // The range of a prefix ends at that prefix with its last byte raised.
+        // The range of a prefix ends at that prefix with its last byte raised, once any
+        // bytes that cannot be raised are cut off.
         let raised = start.get(shared).and_then(|byte| byte.checked_add(1));
-        &start[..shared + usize::from(raised.is_some_and(|byte| end[shared..] == [byte]))]
+        if raised.is_none_or(|byte| end[shared..] != [byte]) {
+            return &start[..shared];
+        }
+        let highest = start[shared + 1..].iter().take_while(|&&byte| byte == u8::MAX).count();
+        &start[..shared + 1 + highest]
     }
 
     /// The keys that are in both.

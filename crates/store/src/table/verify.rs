@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use xorf::{Filter, Xor8};
 
-use super::bands::{Fit, Id};
+use super::bands::Fit;
 use super::block::Block;
 use super::ceilings::ceiling;
 use super::parts::Top;
@@ -38,6 +38,7 @@ pub fn verify_table(files: &Files, shard: ShardId, table: &TableMeta) -> Result<
 fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
     let top: Arc<Top> = reader.part(table, table.top)?;
     let (mut previous, mut records, mut strays) = (None, 0, 0);
+    let forms = table.bands.forms;
     for number in 0.. {
         let Some(partition) = reader.partition(table, &top, number)? else { break };
         let filter: Arc<Xor8> = reader.part(table, partition.filter)?;
@@ -48,13 +49,14 @@ fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
             let data: Block = reader.part(table, location)?;
             for at in 0..data.len() {
                 let key = data.key(at);
-                let (hash, fit) = (key_hash(&key), table.bands.fit(Id::of(&key).as_ref()));
+                let (hash, fit) = (key_hash(&key), table.bands.fit(&key, forms.id(&key).as_ref()));
                 let sound = previous.is_none_or(|previous| previous < key)
                     && (top.partitions.rank(&key), index.rank(&key)) == (number, block)
                     && filter.contains(&hash)
                     && fit != Fit::Above
                     && (fit == Fit::Within || few.as_ref().is_none_or(|few| few.contains(&hash)))
-                    && ceiling(partition.ceilings, &key).is_none_or(|edge| edge.is_above(&key))
+                    && ceiling(partition.ceilings, forms, &key)
+                        .is_none_or(|edge| edge.is_above(&key))
                     && Record::decode(data.entry(at).1).is_some_and(|it| it.seq < table.horizon);
                 if !sound {
                     return Err(reader.malformed(table));

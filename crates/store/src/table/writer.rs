@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 
-use super::bands::{self, Fit, HighestIds};
+use super::bands::{self, Backdrop, Fit};
 use super::block::{self, Builder, shared_prefix};
 use super::ceilings::Ceilings;
+use super::forms::Prefix;
 use super::frame::{self, Location};
 use super::parts::{Partition, encode_filter};
 use super::pins::Pins;
@@ -48,6 +49,8 @@ pub(crate) struct Writer<'a> {
     range_bytes: usize,
     first_key: Option<Bytes>,
     last_key: Vec<u8>,
+    /// Of the last key.
+    prefixes: Vec<Prefix>,
     /// Scratch space for the block being finished.
     body: Vec<u8>,
 }
@@ -66,13 +69,13 @@ struct Output<'a> {
 }
 
 impl<'a> Writer<'a> {
-    /// Table `id` of `shard`, with data blocks of about `block_bytes`, over runs with `older` ids.
+    /// Table `id` of `shard`, with data blocks of about `block_bytes`.
     pub fn new(
         files: &'a Files,
         shard: ShardId,
         id: u64,
         block_bytes: usize,
-        older: &'a HighestIds,
+        backdrop: &'a Backdrop,
         is_sparse: bool,
     ) -> Self {
         let salt = key_hash([id, shard.into()].map(u64::to_le_bytes).as_flattened()) as u32;
@@ -116,12 +119,13 @@ impl<'a> Writer<'a> {
             hashes: Vec::new(),
             stray_hashes: Vec::new(),
             marks: Vec::new(),
-            bands: bands::Builder::new(older, is_sparse),
-            ceilings: Ceilings::default(),
+            bands: bands::Builder::new(backdrop, is_sparse),
+            ceilings: Ceilings::new(backdrop.forms),
             ranges: Ranges::default(),
             range_bytes: 0,
             first_key: None,
             last_key: Vec::new(),
+            prefixes: Vec::new(),
             body: Vec::new(),
         }
     }
@@ -142,12 +146,12 @@ impl<'a> Writer<'a> {
             self.finish_data(Some(key))?;
         }
         if !self.hashes.is_empty() {
-            self.ceilings.add(&self.last_key, Some(key));
+            self.ceilings.add(&self.last_key, &self.prefixes, Some(key));
         }
         self.data.add(key, |out| record.encode(out));
         let hash = key_hash(key);
         self.hashes.push(hash);
-        if self.bands.add(key, &mut self.marks) == Fit::Stray {
+        if self.bands.add(key, &mut self.prefixes, &mut self.marks) == Fit::Stray {
             self.stray_hashes.push(hash);
             self.meta.strays += 1;
         }
@@ -236,7 +240,7 @@ impl<'a> Writer<'a> {
             self.marks.clear();
             self.index.finish(&mut self.body);
             let index = self.output.frame(&mut self.body, false)?;
-            self.ceilings.add(&self.last_key, None);
+            self.ceilings.add(&self.last_key, &self.prefixes, None);
             self.ceilings.finish(&mut self.body);
             self.top
                 .add(bound, |out| Partition { filter, index, ceilings: &self.body }.encode(out));

@@ -8,8 +8,11 @@ use super::merged::{Merged, Source};
 use super::output::{Input, Ticker, discard};
 use super::sorted::Sorted;
 use super::{Forest, Output, TableSet, Tree};
-use crate::table::{Direction, HighestIds, Span, TableMeta};
+use crate::table::{Backdrop, Direction, SAMPLE_KEYS, Span, TableMeta};
 use crate::{Result, Seq};
+
+/// A shard whose ids never rise would search for them in vain, so only one flush in so many does.
+const RUNS_PER_LESSON: usize = 4;
 
 /// Synced tables that hold a stretch of log, and are not yet part of the tree.
 pub(crate) struct Flushed {
@@ -36,6 +39,10 @@ impl Tree {
         let log = view.memtable.read().log.slice(0..=seq);
         let mut expiry = view.tables.expiry.clone();
         let (sorted, ranges) = Sorted::of(&log, &mut expiry, &Ticker::new(&|| (output.pause)(0)));
+        let mut backdrop = Backdrop::new(view.tables.forms(), view.tables.tables());
+        if view.tables.depth().is_multiple_of(RUNS_PER_LESSON) {
+            backdrop.learn(&sorted.sample(SAMPLE_KEYS));
+        }
         let sorted: Box<dyn Source> = Box::new(sorted);
         let is_oldest = view.tables.depth() == 0;
         let mut input = Input {
@@ -44,7 +51,7 @@ impl Tree {
             is_oldest,
             with_newer: None,
             is_flush: true,
-            older: &HighestIds::of(view.tables.tables()),
+            backdrop: &backdrop,
         };
 
         let (mut rest, mut tables) = (Span::ALL, Vec::new());

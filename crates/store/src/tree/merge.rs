@@ -13,7 +13,7 @@ use super::merged::Merged;
 use super::output::{Input, discard};
 use super::run::Run;
 use super::{Forest, Output, TableSet, Tree};
-use crate::table::{Access, Direction, Edge, HighestIds, Span, TableMeta};
+use crate::table::{Access, Backdrop, Direction, Edge, Span, TableMeta};
 use crate::{Result, Seq, ShardId};
 
 /// A merge in progress. Others may run beside it, on other runs.
@@ -149,10 +149,10 @@ impl Tree {
         let cover = |runs| Cover::new(reader, Vec::new(), runs).with(set.expiry.clone());
         let (others, older) =
             set.runs().split_at(set.runs().partition_point(|run| run.seq >= *merge.runs.start()));
-        let older = &HighestIds::of(older.iter().flat_map(|run| run.tables.iter()));
+        let backdrop = &Backdrop::new(set.forms(), older.iter().flat_map(|run| run.tables.iter()));
         let with_newer = merge.is_sweep.then(|| cover(others));
         let mut input =
-            Input { keys, cover: cover(runs), with_newer, is_oldest, is_flush: false, older };
+            Input { keys, cover: cover(runs), with_newer, is_oldest, is_flush: false, backdrop };
         let (table, end) = output.write_table(forest, self.shard, &mut input, &span)?;
         let written = table.as_ref().map_or(0, |table| table.size);
         Ok(Stretch {

@@ -7,7 +7,7 @@ use super::Forest;
 use super::cover::Cover;
 use super::merged::Merged;
 use crate::format::Name;
-use crate::table::{Edge, HighestIds, Span, Step, TableMeta, Writer};
+use crate::table::{Backdrop, Edge, Span, Step, TableMeta, Writer};
 use crate::{Error, Result, ShardId};
 
 /// Bytes of input from one pause to the next.
@@ -57,8 +57,7 @@ pub(super) struct Input<'a> {
     /// Whether nothing older exists, so that deletes have nothing left to hide.
     pub is_oldest: bool,
     pub is_flush: bool,
-    /// The ids in the runs that are older than all of it.
-    pub older: &'a HighestIds,
+    pub backdrop: &'a Backdrop,
 }
 
 impl Output<'_> {
@@ -72,8 +71,14 @@ impl Output<'_> {
         span: &Span,
     ) -> Result<(Option<TableMeta>, Edge)> {
         let id = (self.next_id)();
-        let mut writer =
-            Writer::new(forest.files(), shard, id, self.block_bytes, input.older, input.is_flush);
+        let mut writer = Writer::new(
+            forest.files(),
+            shard,
+            id,
+            self.block_bytes,
+            input.backdrop,
+            input.is_flush,
+        );
         let written = self.fill(&mut writer, input, span).map_err(Error::from);
         let written = written.and_then(|end| {
             let table = writer.finish(&end)?;

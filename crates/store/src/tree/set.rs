@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::expiry::Expiry;
 use super::run::{Run, Totals};
 use crate::Seq;
-use crate::table::{Span, TableMeta};
+use crate::table::{Forms, Span, TableMeta};
 
 /// A shard's tables. A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +63,11 @@ impl TableSet {
 
     pub(crate) fn totals(&self) -> Totals {
         Totals::of(&self.runs)
+    }
+
+    /// The forms of the newest table, which the next one starts from.
+    pub(super) fn forms(&self) -> Forms {
+        self.tables().next().map(|table| table.bands.forms).unwrap_or_default()
     }
 
     /// Its tables that the `later` set has not. It looks only into the runs that differ.

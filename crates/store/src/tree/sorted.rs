@@ -57,6 +57,14 @@ impl<'a> Sorted<'a> {
         let first = slots.first().map(key);
         (Self { log, slots, at: 0, key: first }, ranges)
     }
+
+    /// Up to `count` of its keys, in the order that they were written.
+    pub fn sample(&self, count: usize) -> Vec<&'a [u8]> {
+        let picks = self.slots.iter().step_by(self.slots.len().div_ceil(count).max(1));
+        let mut places = Vec::from_iter(picks.map(|slot| slot.place));
+        places.sort_unstable();
+        places.into_iter().map(|place| self.log.key(place)).collect()
+    }
 }
 
 fn gather(log: &Log, expiry: &mut Expiry, ticker: &Ticker<'_>) -> (Vec<Slot>, Ranges) {

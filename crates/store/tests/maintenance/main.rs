@@ -1,5 +1,6 @@
 //! Flushes, merges and the return of space, in a whole store on a simulated disk.
 
+mod forms;
 mod windows;
 
 use std::sync::Arc;
