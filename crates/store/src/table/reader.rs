@@ -224,7 +224,8 @@ impl Reader<'_> {
     /// The key and version that take up about the byte at `offset` of the file.
     pub fn sample(&self, table: &TableMeta, offset: u64) -> Step<Option<(Vec<u8>, Seq)>> {
         // A top block with no range deletes lives as long as the keys that it leads to.
-        let offset = if table.has_ranges { offset } else { offset % table.top.offset.max(1) };
+        let spread = u128::from(offset) * u128::from(table.top.offset) / u128::from(table.size);
+        let offset = if table.has_ranges { offset } else { spread as u64 };
         let top = self.top(table)?;
         for at in 0..top.partitions.len() {
             let partition = self.partition(table, &top, at)?;
