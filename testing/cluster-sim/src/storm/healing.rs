@@ -31,6 +31,19 @@ impl Storm {
         self.wreck(node);
     }
 
+    /// One follower falls behind just as the other is repaired, and then the leader forgets.
+    pub(super) fn lose_in_repair(&mut self, node: usize) {
+        let Some(leader) = self.cluster.leader() else { return };
+        let mut followers = self.cluster.member_nodes();
+        followers.retain(|&other| other != leader);
+        self.cluster.rng.shuffle(&mut followers);
+        let [repaired, laggard, ..] = followers[..] else { return };
+        self.starve(laggard);
+        self.squeeze(repaired);
+        self.blackout(node);
+        if self.cluster.rng.bool() { self.empty_disk(leader) } else { self.old_disk(leader) }
+    }
+
     /// Has a node fetch all of its shards again with no room for a second copy, and has its
     /// power or its disk fail while it does.
     pub(super) fn squeeze(&mut self, node: usize) {
