@@ -66,6 +66,7 @@ pub(crate) struct Governor {
     /// By [`Backlog`].
     behind: Mutex<[Behind; 4]>,
     checkpoints_fail: AtomicBool,
+    is_flushing: AtomicBool,
     throttle: Mutex<Throttle>,
     background: Mutex<Background>,
     opened: Duration,
@@ -80,6 +81,7 @@ impl Governor {
             congestion: Congestion::default(),
             behind: Mutex::default(),
             checkpoints_fail: AtomicBool::new(false),
+            is_flushing: AtomicBool::new(false),
             throttle: Mutex::default(),
             background: Mutex::new(Background::new(cores)),
             opened: now,
@@ -119,6 +121,10 @@ impl Governor {
         self.checkpoints_fail.store(!succeeded, Ordering::Relaxed);
     }
 
+    pub fn note_flushing(&self, is_flushing: bool) {
+        self.is_flushing.store(is_flushing, Ordering::Relaxed);
+    }
+
     /// The highest pressure of any backlog.
     pub fn pressure(&self) -> f64 {
         self.behind.lock().iter().map(|behind| behind.pressure).fold(0.0, f64::max)
@@ -139,11 +145,18 @@ impl Governor {
         self.behind(Backlog::Replay).pressure >= 1.0
     }
 
+    /// Whether the logs have all their memory, and a flush is about to free some. With none under
+    /// way, as on a full disk, it may take a delete to make one possible.
+    fn awaits_flush(&self) -> bool {
+        self.is_flushing.load(Ordering::Relaxed) && self.behind(Backlog::Logs).pressure >= 1.0
+    }
+
     /// How long commits must wait before this is asked again, now that they have added `grown`
     /// bytes in all. A follower cannot refuse its leader's entries, so it waits instead.
     pub fn hold(&self, grown: u64, may_refuse: impl Fn() -> bool, now: Duration) -> Duration {
         // A crawl would still pass any bound in the end.
-        let stops = self.is_at_replay_limit() && !(self.refuses() && may_refuse());
+        let awaits_checkpoint = self.is_at_replay_limit() && !(self.refuses() && may_refuse());
+        let stops = awaits_checkpoint || self.awaits_flush();
         self.throttle.lock().wait(self.pressure(), stops, grown, now)
     }
 

@@ -192,6 +192,7 @@ impl Maintenance {
             (&self.shared.governor, if planner.level.is_low() { 1.0 } else { 0.0 });
         governor.report(Backlog::Space, Behind { lag, pressure: space_pressure });
         governor.report(Backlog::Merges, planner.merges_behind(now));
+        governor.note_flushing(planner.is_flushing());
         let mut planned = self.planned.lock();
         let room = self.shared.forest.memory().min(planner.level.spare().bytes);
         let (due_at, stuck) =

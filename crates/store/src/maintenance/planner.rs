@@ -132,6 +132,10 @@ impl Planner {
             || self.merges.has_waiting()
     }
 
+    pub fn is_flushing(&self) -> bool {
+        self.running.flushes > 0
+    }
+
     /// About what the tables and logs take on the disk.
     pub fn data(&self) -> Room {
         self.merges.room

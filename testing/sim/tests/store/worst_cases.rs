@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardroot_sim::{CallKind, Fault, Rig};
 use shardroot_store::env::{Env, Job, Pool, Scheduler};
+use shardroot_store::format::Name;
 use shardroot_store::{Bytes, Cause, Commit, CommitError, Error, Expect, Options, Store, limits};
 
 use crate::{on_log, put_in, roomy_options};
@@ -65,6 +66,41 @@ fn commits_behind_a_cold_read_count_against_the_queue() {
     assert_eq!(Vec::from_iter(answers.try_iter().map(is_refused)), [true; 5]);
     assert_eq!(rig.store().stats().queued, 8);
     rig.kill();
+}
+
+/// These weigh far more in memory than in the log, so a crawl of them is soon past any budget.
+#[test]
+fn range_deletes_wait_for_a_slow_flush_and_then_go_on() {
+    const BUDGET: u64 = 1 << 20;
+    fn delete_from(store: Store, number: u32) {
+        let range = |at| ["", "0"].map(|end| format!("{number}/{at}/{end}"));
+        let ranges = (0..64).map(range);
+        let commit = ranges.fold(Commit::new(), |it, [start, end]| it.delete_range(0, start, end));
+        store.clone().submit(commit, move |outcome| {
+            outcome.unwrap();
+            (number < 100).then(|| delete_from(store, number + 1));
+        });
+    }
+    let rig = Rig::opened(1, Options { memory: BUDGET, ..roomy_options(4, 0) });
+    rig.store().commit(put_in([0])).unwrap();
+    rig.store().compact(None).unwrap();
+    let (store, timeline) = (rig.store().clone(), rig.world.timeline());
+    let (sender, held) = mpsc::channel();
+    let sender = Mutex::new(Some(sender));
+    rig.process.set_hook(move |call| {
+        let is_slow =
+            call.kind == CallKind::Sync && matches!(call.name(), Some(Name::Table { .. }));
+        let sender = sender.lock().take_if(|_| is_slow);
+        if let Some(sender) = sender {
+            timeline.run_for(Duration::from_secs(20));
+            sender.send(store.storage_stats().log_memory).unwrap();
+        }
+        Fault::None
+    });
+    delete_from(rig.store().clone(), 1);
+    assert!(rig.world.run_until(Duration::from_secs(60), || rig.store().head().seq == 101));
+    let held = held.try_recv().unwrap();
+    assert!((BUDGET * 3 / 4..=BUDGET).contains(&held), "{held}");
 }
 
 #[test]
