@@ -120,3 +120,14 @@ unhealthy and the feed resumes: under 400 ms in the stories. Before, they waited
 
 The model has a repair as a step (`--repairs`) that puts a node back to any earlier log, and does not count as the lost disk. Each rule is a weakening
 there, and a planted bug for the stories in `losses.rs`.
+
+| Voters at first | Campaigns, restarts, changes | States, with no failure |
+|---|---|---|
+| 3 | 2, 3, 0 | 2.4 million |
+| 3 | 1, 3, 1 | 3.2 million |
+| 3 | 2, 2, 1 | 30.8 million |
+| 2 | 1, 3, 1 | 1.3 million |
+| 2 | 2, 2, 1 | 13.9 million |
+
+With three restarts our first three versions of that step failed, each by counting an acknowledgement that the real leader forgets: of a node that it
+has since met anew, or has itself sent for a repair. So the first rule rests on that forgetting too.

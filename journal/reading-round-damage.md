@@ -17,6 +17,10 @@ A feed changes copies at its cursor. A dump cannot, since no other copy can be a
 damaged shard passes whole dumps on, and the one dump that discovers damage fails as unavailable. Checking every shard before the first
 chunk would close that gap, and read everything twice for every dump.
 
+Going on from a peer half way was looked at again, and not built. By then the peer is at a later root, and neither its tables nor its feed have the
+values that were overwritten since. It could go on only where the rest of the damaged shard is unchanged, and at 25,000 commits/s a shard changes every
+50 ms. Having a peer pin the same root from the start would work, and make every dump hold files on two nodes for the sake of one that can be run again.
+
 ## Where damage is kept
 
 In the store, which already heard from reads, merges and checkpoints. The scrub and the node's observers now tell it too. A repair reopens

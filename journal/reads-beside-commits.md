@@ -112,8 +112,11 @@ about a quarter more memory in each log, and so more flushes. It was not built.
 | A million range deletes, budget 256 MiB | 929 MiB | 254 MiB | Each weighs 1 KiB from the start, so the log is flushed before its index is built |
 | Compacting 80,000 keys of 4 KiB | 38.8 s | 0.8 s | A block is at least 12 times its bound: 76 tables where there were 1,337 |
 
-The range deletes do not always keep to their limit of 384 MiB. Of 21 runs on a busy machine, 20 peaked at 202 to 352 MiB and one at 438.
-The cause was not found.
+The range deletes at first did not always keep to their limit of 384 MiB. Of 21 runs on a busy machine, 20 peaked at 202 to 352 MiB and one at 438.
+We looked for bytes outside the account, and there were none: the account was right, and nothing enforced it. At full pressure commits only crawled,
+and the crawl holds no batch for over a second. A batch of range deletes weighs 26 MiB, and their flush syncs a table for each 730 of them, so a slow
+disk let the log grow without bound. With 20 ms added to each table's sync, the peak was 640 MiB. Now commits stop at the limit while a flush is under way, and
+that run peaks at 318. With no flush running they still crawl, since on a full disk it may take a delete to make one possible.
 
 A shared bound lets those who stall starve those who read. For feeds and dumps that would be a new fault, so their messages go
 to HTTP/2 in pieces, and one that is not read for a second while others wait is dropped. Large read answers keep their older
