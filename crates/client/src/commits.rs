@@ -4,6 +4,8 @@
 //! store applies it once however often it is sent. The store also never runs a number below its
 //! client's highest saved one, so a resent commit cannot land behind a later one.
 
+use std::time::Duration;
+
 use shardroot_store::limits;
 use shardroot_wire::{EncodedBatch, EncodedCommit, parse_root, pb};
 use tokio_stream::wrappers::ReceiverStream;
@@ -78,6 +80,9 @@ impl Traffic for Commits {
     type Request = Request;
     type Batch = EncodedBatch;
     type Answers = pb::OutcomeBatch;
+
+    const MESSAGES: u32 = 6;
+    const LONGEST_HOLD: Duration = Duration::from_millis(3);
 
     async fn open(
         node: &Node,

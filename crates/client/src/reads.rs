@@ -122,6 +122,10 @@ impl Traffic for Queries {
     type Batch = pb::ReadBatch;
     type Answers = pb::AnswerBatch;
 
+    // A busy node takes reads once a millisecond, and the oldest may be waiting for its disk.
+    const MESSAGES: u32 = 2;
+    const LONGEST_HOLD: Duration = Duration::from_micros(1);
+
     async fn open(
         node: &Node,
         batches: ReceiverStream<pb::ReadBatch>,

@@ -33,10 +33,8 @@ use crate::{Error, Result};
 
 /// A batch holds requests up to this cost, or one larger request.
 const BATCH_COST: usize = 256 << 10;
-/// A message costs both sides several times what a request in it does, so a busy stream keeps about
-/// this many in flight. After each, new requests gather until they make up that share of those in
-/// flight, until an answer comes, or until the timer's next millisecond.
-const MESSAGES: usize = 8;
+/// With fewer requests in flight, each is sent at once.
+const BUSY: usize = 8;
 /// How often deadlines and silence are checked.
 pub(crate) const TICK: Duration = Duration::from_millis(25);
 
@@ -48,6 +46,13 @@ pub(crate) trait Traffic: Send + 'static {
     type Request: Send;
     type Batch: Send;
     type Answers: Send;
+
+    /// A message costs both sides several times what a request in it does, so a busy stream keeps
+    /// about this many in flight. After each, new requests gather until they make up that share of
+    /// those in flight, until that share of the oldest one's wait has passed, or until an answer comes.
+    const MESSAGES: u32;
+    /// The most that they gather for, before the timer rounds it up to a millisecond.
+    const LONGEST_HOLD: Duration;
 
     fn open(
         node: &Node,
@@ -230,7 +235,7 @@ impl<T: Traffic> Pump<T> {
         let mut watch = Watch::new(route, node, self.want, self.traffic.tick());
 
         while self.has_callers || !self.window.is_empty() {
-            let share = self.window.in_flight() / MESSAGES;
+            let share = self.window.in_flight() / T::MESSAGES as usize;
             let wanted = if gathering.is_terminated() { 1 } else { 1 + share };
             let sending = sender.as_ref().ok().filter(|_| self.may_send()).cloned();
             tokio::select! {
@@ -248,8 +253,9 @@ impl<T: Traffic> Pump<T> {
                 }
                 Some(room) = reserve(sending) => {
                     room.send(self.batch(route, node));
-                    if self.window.in_flight() >= MESSAGES && gathering.is_terminated() {
-                        gathering.set(sleep(Duration::from_micros(1)).fuse());
+                    if self.window.in_flight() >= BUSY {
+                        let hold = T::LONGEST_HOLD.min(self.longest_wait() / T::MESSAGES);
+                        gathering.set(sleep(hold).fuse());
                     }
                 }
                 () = &mut gathering, if !gathering.is_terminated() => {}
@@ -270,10 +276,13 @@ impl<T: Traffic> Pump<T> {
         Left::Freely
     }
 
+    fn longest_wait(&self) -> Duration {
+        self.window.oldest().map_or(Duration::ZERO, |slot| (slot.deadline - self.timeout).elapsed())
+    }
+
     fn settle(&mut self, answers: T::Answers, route: &Route) -> Result<()> {
         let backlog = Backlog { count: self.window.len(), cost: self.load.cost() };
-        let made = self.window.oldest().map(|slot| slot.deadline - self.timeout);
-        let longest_wait = made.map_or(Duration::ZERO, |made| made.elapsed());
+        let longest_wait = self.longest_wait();
         let settled = self.traffic.settle(answers, &mut self.window, route);
         if self.load.answered(self.window.take_freed(), backlog, longest_wait) {
             // They would wait for seconds, and keep all that come after them waiting too.
