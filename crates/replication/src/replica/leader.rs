@@ -68,6 +68,9 @@ impl Replica {
             self.raft.raft_log.unstable.entries[0].context = charter.encode();
             (self.membership_index, self.membership) = (first_index, charter);
         }
+        // Raft waits for its own kind of membership change to be applied, which never happens here.
+        // Until then it would send each new commit index in a message of its own.
+        self.raft.pending_conf_index = 0;
         self.trusted = true;
         self.disk_watch.reset();
         self.leader = Some(Leader {
