@@ -21,6 +21,6 @@ mod status;
 
 pub use driver::{Config, Input, Internal, Output, Refusal, Reply, Request, Timing};
 pub use membership::{Member, NodeId};
-pub use message::Message;
+pub use message::{Message, Traffic};
 pub use replica::{FIRST_GEAR, Replica, TOP_GEAR};
 pub use status::{MemberStatus, Role, Status};

@@ -18,6 +18,19 @@ pub struct Message {
     pub batches: Vec<Bytes>,
 }
 
+/// The kinds of message that travel apart, and so may pass one another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Traffic {
+    /// Heartbeats, votes and the like, which must never queue behind data.
+    Calls,
+    /// A leader's entries.
+    Entries,
+    /// Answers to calls.
+    Replies,
+    /// Answers to entries.
+    Receipts,
+}
+
 /// Who a message is from and for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -169,15 +182,43 @@ pub(crate) enum Round {
     TakeOver,
 }
 
+impl Traffic {
+    const ALL: [Self; 4] = [Self::Calls, Self::Entries, Self::Replies, Self::Receipts];
+
+    /// The traffic that it answers, whose connection it should take back.
+    pub fn answers(self) -> Option<Self> {
+        match self {
+            Self::Calls | Self::Entries => None,
+            Self::Replies => Some(Self::Calls),
+            Self::Receipts => Some(Self::Entries),
+        }
+    }
+}
+
+impl Body {
+    fn traffic(&self) -> Traffic {
+        match self {
+            Body::Append { .. } => Traffic::Entries,
+            Body::Accepted { .. } | Body::Rejected { .. } => Traffic::Receipts,
+            Body::Echo(_) | Body::Answer(_) | Body::Voted { .. } => Traffic::Replies,
+            Body::Hello(_)
+            | Body::Beat(_)
+            | Body::Ask { .. }
+            | Body::Vote { .. }
+            | Body::TakeOver => Traffic::Calls,
+        }
+    }
+}
+
 impl Message {
-    /// Whether it belongs with the entries. Send the rest another way, so that they never queue
-    /// behind data.
-    pub fn is_bulk(&self) -> bool {
-        self.head.get(1) == Some(&1)
+    /// Which way it should travel.
+    pub fn traffic(&self) -> Traffic {
+        let is_ours = |traffic: &Traffic| self.head.get(1) == Some(&(*traffic as u8));
+        Traffic::ALL.into_iter().find(is_ours).unwrap_or(Traffic::Calls)
     }
 
     pub(crate) fn encode(envelope: Envelope, body: &Body, batches: Vec<Bytes>) -> Self {
-        let prefix = vec![VERSION, matches!(body, Body::Append { .. }).into()];
+        let prefix = vec![VERSION, body.traffic() as u8];
         let head =
             postcard::to_extend(&(envelope, body), prefix).expect("messages always serialize");
         Self { head: head.into(), batches }

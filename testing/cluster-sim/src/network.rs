@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardroot_replication::Message;
+use shardroot_replication::{Message, Traffic};
 use shardroot_sim::Rng;
 
 /// The network. Set its fields to change the weather.
@@ -22,13 +22,13 @@ pub struct Network {
     /// Nodes that get everything but entries.
     pub starved: BTreeSet<usize>,
     /// Every message so far, and whom it was for.
-    pub(crate) tape: Vec<(usize, Message)>,
+    pub tape: Vec<(usize, Message)>,
     /// Bytes of batches sent to each node.
     pub batch_bytes: BTreeMap<usize, u64>,
     /// Bytes of images sent to each node.
     pub image_bytes: BTreeMap<usize, u64>,
     /// When the last message on each connection arrives.
-    arrivals: BTreeMap<(usize, usize, bool), Duration>,
+    arrivals: BTreeMap<(usize, usize, Traffic), Duration>,
 }
 
 impl Network {
@@ -84,14 +84,16 @@ impl Network {
         &mut self,
         from: usize,
         to: usize,
-        bulk: bool,
+        traffic: Traffic,
         now: Duration,
     ) -> Vec<Duration> {
-        if self.cuts.contains(&(from, to)) || (bulk && self.starved.contains(&to)) {
+        if self.cuts.contains(&(from, to))
+            || (traffic == Traffic::Entries && self.starved.contains(&to))
+        {
             return Vec::new();
         }
         let mut delays = self.delays();
-        let arrival = self.arrivals.entry((from, to, bulk)).or_default();
+        let arrival = self.arrivals.entry((from, to, traffic)).or_default();
         for delay in delays.iter_mut().filter(|delay| **delay < self.latency) {
             *arrival = (now + *delay).max(*arrival);
             *delay = *arrival - now;

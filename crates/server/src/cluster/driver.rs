@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use shardroot_replication::life::Exit;
 use shardroot_replication::{
-    Config, Input, Member, Output, Refusal, Replica, Reply, Request, Role, Status,
+    Config, Input, Member, Message, Output, Refusal, Replica, Reply, Request, Role, Status,
 };
 use shardroot_store::{Options, Result, Store};
 use shardroot_wire::pb::{self, Seat};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::link::Links;
+use super::link::{Accepted, Links};
 use super::{Shared, View, blocking, seat};
 use crate::Standing;
 
@@ -35,6 +35,8 @@ pub struct Inbox(mpsc::UnboundedSender<Event>);
 
 enum Event {
     Input(Input),
+    /// With the link that brought it, if the peer opened that.
+    Message(Message, Option<Arc<Accepted>>),
     Status(oneshot::Sender<Status>),
     Stop,
 }
@@ -54,6 +56,10 @@ impl Inbox {
     /// Queues `input`, or drops it if the replica has been closed.
     pub fn post(&self, input: Input) {
         let _ = self.0.send(Event::Input(input));
+    }
+
+    pub fn deliver(&self, message: Message, link: Option<Arc<Accepted>>) {
+        let _ = self.0.send(Event::Message(message, link));
     }
 
     pub async fn read_barrier(&self) -> Result<(), Refusal> {
@@ -130,6 +136,10 @@ impl Driver {
             for event in events.drain(..) {
                 match event {
                     Event::Input(input) => self.replica.handle(input),
+                    Event::Message(message, link) => {
+                        link.into_iter().for_each(|link| self.links.heard(link, &message));
+                        self.replica.handle(Input::Message(message));
+                    }
                     Event::Status(reply) => drop(reply.send(self.replica.status())),
                     Event::Stop => return Exit::Stopped,
                 }

@@ -1,24 +1,26 @@
-//! Sends replication messages to the partition's other nodes.
+//! Carries replication messages between the partition's nodes.
 //!
-//! Each peer gets two connections, so that a heartbeat never waits behind a large batch, not even
-//! in a socket's buffer. Replication allows for lost messages, so nothing here waits or retries: a
-//! message that meets a full queue or a broken connection is dropped.
+//! A node opens two links to each peer, so that a heartbeat never waits behind a large batch, not
+//! even in a socket's buffer. An answer goes back on the link that brought what it answers, where it
+//! carries TCP's acknowledgement too. Replication allows for lost messages, so nothing here waits or
+//! retries: a message that meets a full queue or a broken connection is dropped.
 
 use std::collections::HashMap;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
-use shardroot_replication::{Message, NodeId};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use shardroot_replication::{Message, NodeId, Traffic};
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{Envelope, Hello, Seat};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
-use tonic::{Code, Status};
+use tonic::{Code, Status, Streaming};
 
 use super::Shared;
 
-/// The most bytes queued for one peer: entries, and everything else.
+/// The most bytes queued on one link: entries, and everything else.
 const BULK_BYTES: usize = 128 << 20;
 const CONTROL_BYTES: usize = 1 << 20;
 /// What a queued message costs beyond its bytes.
@@ -28,64 +30,125 @@ const OVERHEAD: usize = 256;
 const AFTER_FAILURE: Duration = Duration::from_millis(50);
 const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
-/// A replica's outgoing connections.
+/// A replica's ways to its peers.
 pub struct Links {
     shared: Arc<Shared>,
     seat: Seat,
-    /// By peer, and by whether they carry entries.
-    lanes: HashMap<(NodeId, bool), Lane>,
+    dialled: HashMap<(NodeId, Traffic), Dialled>,
+    /// For each peer's address, the links that last brought entries and calls from there.
+    accepted: HashMap<(Arc<str>, Traffic), Arc<Accepted>>,
 }
 
 /// One attempt at one connection. Dropping it lets what is queued go out first.
-struct Lane {
-    queue: mpsc::UnboundedSender<(Message, OwnedSemaphorePermit)>,
-    room: Arc<Semaphore>,
+struct Dialled {
+    queue: Queue,
     task: JoinHandle<()>,
+}
+
+/// A link that a peer opened.
+pub struct Accepted {
+    from: Arc<str>,
+    answers: Queue,
+}
+
+/// The messages that wait to leave on one link.
+struct Queue {
+    sender: mpsc::UnboundedSender<(Message, OwnedSemaphorePermit)>,
+    room: Arc<Semaphore>,
 }
 
 impl Links {
     pub fn new(shared: Arc<Shared>, seat: Seat) -> Self {
-        Self { shared, seat, lanes: HashMap::new() }
+        Self { shared, seat, dialled: HashMap::new(), accepted: HashMap::new() }
+    }
+
+    /// Notes that `link` has brought `message`.
+    pub fn heard(&mut self, link: Arc<Accepted>, message: &Message) {
+        self.accepted.insert((link.from.clone(), message.traffic()), link);
     }
 
     pub fn send(&mut self, to: NodeId, addr: String, message: Message) {
-        let key = (to, message.is_bulk());
-        if self.lanes.get(&key).is_none_or(|lane| lane.task.is_finished()) {
+        let traffic = message.traffic();
+        if let Some(asked) = traffic.answers() {
+            if let Some(link) = self.accepted.get(&(addr.into(), asked)) {
+                link.answers.push(message);
+            }
+            return;
+        }
+        if self.dialled.get(&(to, traffic)).is_none_or(|link| link.task.is_finished()) {
             let hello = super::hello(&self.seat, to, &addr);
-            let bytes = if message.is_bulk() { BULK_BYTES } else { CONTROL_BYTES };
-            self.lanes.insert(key, Lane::open(self.shared.clone(), addr, hello, bytes));
+            let bytes = if traffic == Traffic::Entries { BULK_BYTES } else { CONTROL_BYTES };
+            let link = Dialled::open(self.shared.clone(), addr, hello, bytes);
+            self.dialled.insert((to, traffic), link);
         }
-        let lane = &self.lanes[&key];
-        let bytes = message.batches.iter().chain([&message.head]).map(|it| it.len()).sum::<usize>();
-        if let Ok(room) = lane.room.clone().try_acquire_many_owned((bytes + OVERHEAD) as u32) {
-            let _ = lane.queue.send((message, room));
-        }
+        self.dialled[&(to, traffic)].queue.push(message);
     }
 
     /// Hangs up on every node but those that `keep` names.
     pub fn retain(&mut self, keep: impl Fn(NodeId) -> bool) {
-        self.lanes.retain(|&(id, _), _| keep(id));
+        self.dialled.retain(|&(id, _), _| keep(id));
+        self.accepted.retain(|_, link| !link.answers.sender.is_closed());
     }
 }
 
-impl Lane {
+impl Dialled {
     fn open(shared: Arc<Shared>, addr: String, hello: Hello, bytes: usize) -> Self {
-        let (queue, mut queued) = mpsc::unbounded_channel();
-        let messages = stream::poll_fn(move |context| queued.poll_recv(context))
-            .map(|(Message { head, batches }, _room)| Envelope { hello: None, head, batches });
+        let (queue, queued) = Queue::new(bytes);
         let opening = Envelope { hello: Some(hello), ..Envelope::default() };
-        let envelopes = stream::iter([opening]).chain(messages);
+        let envelopes = stream::iter([opening]).chain(queued);
         let task = tokio::spawn(async move {
             let carried = async {
-                let mut answers = PeerClient::new(shared.dial(&addr)?).link(envelopes).await?;
-                answers.get_mut().message().await
+                let answers = PeerClient::new(shared.dial(&addr)?).link(envelopes).await?;
+                deliver(&shared, answers.into_inner(), None).await
             };
             if let Err(status) = carried.await {
                 tokio::time::sleep(report(&addr, &status)).await;
             }
         });
-        Self { queue, room: Arc::new(Semaphore::new(bytes)), task }
+        Self { queue, task }
     }
+}
+
+impl Queue {
+    fn new(bytes: usize) -> (Self, impl Stream<Item = Envelope>) {
+        let (sender, mut queued) = mpsc::unbounded_channel();
+        let envelopes = stream::poll_fn(move |context| queued.poll_recv(context))
+            .map(|(Message { head, batches }, _room)| Envelope { hello: None, head, batches });
+        (Self { sender, room: Arc::new(Semaphore::new(bytes)) }, envelopes)
+    }
+
+    fn push(&self, message: Message) {
+        let bytes = message.batches.iter().chain([&message.head]).map(|it| it.len()).sum::<usize>();
+        if let Ok(room) = self.room.clone().try_acquire_many_owned((bytes + OVERHEAD) as u32) {
+            let _ = self.sender.send((message, room));
+        }
+    }
+}
+
+/// Serves a link from the peer at `from`, and gives the answers to it. They end when it does.
+pub fn accept(
+    shared: Arc<Shared>,
+    from: String,
+    envelopes: Streaming<Envelope>,
+) -> impl Stream<Item = Envelope> {
+    let (answers, queued) = Queue::new(CONTROL_BYTES);
+    let link = Arc::new(Accepted { from: from.into(), answers });
+    queued.take_until(async move { deliver(&shared, envelopes, Some(link)).await })
+}
+
+async fn deliver(
+    shared: &Shared,
+    envelopes: Streaming<Envelope>,
+    link: Option<Arc<Accepted>>,
+) -> Result<(), Status> {
+    let post = |Envelope { head, batches, .. }| {
+        // While the store is closed this node is as good as down.
+        if let Some(inbox) = &shared.view.borrow().inbox {
+            inbox.deliver(Message { head, batches }, link.clone());
+        }
+        ready(Ok(()))
+    };
+    envelopes.try_for_each(post).await
 }
 
 /// Logs why a link ended, and says how long to wait before the next.

@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryStreamExt};
-use shardroot_replication::{Input, Message};
+use futures_util::StreamExt;
+use futures_util::stream::BoxStream;
 use shardroot_wire::pb::peer_server::Peer;
-use shardroot_wire::pb::{self, Chunk, Done, Envelope, FetchRequest};
+use shardroot_wire::pb::{self, Chunk, Envelope, FetchRequest};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::{Shared, gossip, seat, source};
+use super::{Shared, gossip, link, seat, source};
 
 type Answers<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -25,25 +24,17 @@ impl Service {
 
 #[tonic::async_trait]
 impl Peer for Service {
-    type LinkStream = Answers<Done>;
+    type LinkStream = Answers<Envelope>;
     type FetchStream = Answers<Chunk>;
 
     async fn link(
         &self,
         request: Request<Streaming<Envelope>>,
-    ) -> Result<Response<Answers<Done>>, Status> {
+    ) -> Result<Response<Answers<Envelope>>, Status> {
         let mut envelopes = request.into_inner();
         let (from, seat) = seat::parse(envelopes.message().await?.and_then(|it| it.hello))?;
         self.0.join(&from, seat).await?;
-        let shared = self.0.clone();
-        let delivered = envelopes.try_for_each(move |Envelope { head, batches, .. }| {
-            // While the store is closed this node is as good as down.
-            if let Some(inbox) = &shared.view.borrow().inbox {
-                inbox.post(Input::Message(Message { head, batches }));
-            }
-            std::future::ready(Ok(()))
-        });
-        Ok(self.while_running(stream::once(delivered).map_ok(|()| Done {}).boxed()))
+        Ok(self.while_running(link::accept(self.0.clone(), from, envelopes).map(Ok).boxed()))
     }
 
     async fn fetch(

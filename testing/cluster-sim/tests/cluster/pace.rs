@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardroot_cluster_sim::{Cluster, ms};
-use shardroot_replication::{Input, Request};
+use shardroot_replication::{Input, Request, Traffic};
 use shardroot_store::Commit;
 
 use crate::{await_commit, id, loaded};
@@ -29,6 +29,18 @@ fn commits_resume_within_a_second_of_losing_the_leader() {
         let pause = pause_after(&mut cluster, |cluster| fault(cluster, leader));
         assert!(pause < ms(1000), "seed {seed}: {pause:?}");
     }
+}
+
+#[test]
+fn under_load_the_commit_index_travels_only_with_entries() {
+    let (mut cluster, _) = loaded(0);
+    cluster.run_for(ms(500));
+    let before = cluster.network.tape.len();
+    cluster.run_for(ms(1000));
+    let sent = cluster.network.tape[before..].iter().map(|(_, message)| message);
+    let appends = Vec::from_iter(sent.filter(|message| message.traffic() == Traffic::Entries));
+    assert!(appends.len() > 100);
+    assert!(appends.iter().all(|message| !message.batches.is_empty()));
 }
 
 #[test]
