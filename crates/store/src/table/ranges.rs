@@ -125,7 +125,7 @@ impl Ranges {
         let mut stems = Stems::default();
         for (at, (start, below)) in self.steps.iter().enumerate() {
             if *below != Moment::default() {
-                stems.add(start, self.steps.get(at + 1).map(|next| &next.0[..]));
+                stems.add(start, self.steps.get(at + 1).map(|next| &next.0[..]), ());
             }
         }
         stems

@@ -4,7 +4,7 @@
 //! conversation, or one queue. Searching the ranges themselves is a chain of cache misses.
 
 use foldhash::fast::FixedState;
-use hashbrown::HashSet;
+use hashbrown::HashMap;
 
 use super::{Span, key_hash, shared_prefix};
 
@@ -12,32 +12,45 @@ use super::{Span, key_hash, shared_prefix};
 const STEP: usize = 8;
 const LENGTHS: usize = 5;
 
-/// The shared starts of some ranges.
+/// The shared starts of some ranges, each with the `T` of its latest range.
 #[derive(Default)]
-pub(crate) struct Stems {
+pub(crate) struct Stems<T = ()> {
     /// Whether any stem is that many steps long.
     lengths: [bool; LENGTHS],
-    hashes: HashSet<u32, FixedState>,
+    hashes: HashMap<u32, T, FixedState>,
 }
 
-impl Stems {
-    /// Adds the range from `start` up to `end`, or to the end of the shard.
-    pub fn add(&mut self, start: &[u8], end: Option<&[u8]>) {
+impl<T: Copy> Stems<T> {
+    /// Adds the range from `start` up to `end`, or to the end of the shard, and gives the `T` that
+    /// its stem had before.
+    pub fn add(&mut self, start: &[u8], end: Option<&[u8]>, value: T) -> Option<T> {
         let steps = (shared_prefix(start, end.unwrap_or_default()) / STEP).min(LENGTHS - 1);
         self.lengths[steps] = true;
-        self.hashes.insert(key_hash(&start[..steps * STEP]) as u32);
+        self.hashes.insert(key_hash(&start[..steps * STEP]) as u32, value)
+    }
+
+    /// The stems of all the ranges that hold `key`, and perhaps others.
+    pub fn of(&self, key: &[u8]) -> impl Iterator<Item = T> + Clone {
+        let lengths = (0..LENGTHS).filter(|&steps| self.lengths[steps]);
+        let stems = lengths.map_while(|steps| key.get(..steps * STEP));
+        stems.filter_map(|stem| self.hashes.get(&(key_hash(stem) as u32)).copied())
+    }
+
+    /// The same for the ranges that overlap `span`, unless it is too wide for that to be known.
+    pub fn of_span(&self, span: &Span) -> Option<impl Iterator<Item = T> + Clone> {
+        let shared = span.prefix();
+        let mut longer = self.lengths.iter().skip(shared.len() / STEP + 1);
+        longer.all(|&used| !used).then(|| self.of(shared))
     }
 
     /// False if no range holds `key`.
     pub fn may_hold(&self, key: &[u8]) -> bool {
-        let has = |stem| self.hashes.contains(&(key_hash(stem) as u32));
-        (0..LENGTHS).any(|steps| self.lengths[steps] && key.get(..steps * STEP).is_some_and(has))
+        self.of(key).next().is_some()
     }
 
     /// False if no range overlaps `span`.
     pub fn may_touch(&self, span: &Span) -> bool {
-        let shared = span.prefix();
-        self.lengths.iter().skip(shared.len() / STEP + 1).any(|&used| used) || self.may_hold(shared)
+        self.of_span(span).is_none_or(|mut stems| stems.next().is_some())
     }
 
     pub fn memory(&self) -> usize {
@@ -67,7 +80,7 @@ mod tests {
         let pairs = || (0..=keys.len()).flat_map(|end| (0..end).map(move |start| (start, end)));
         for (start, end) in pairs() {
             let mut stems = Stems::default();
-            stems.add(&keys[start], keys.get(end).map(Vec::as_slice));
+            stems.add(&keys[start], keys.get(end).map(Vec::as_slice), ());
             assert!(keys[start..end].iter().all(|key| stems.may_hold(key)));
             for (from, to) in pairs().filter(|&(from, to)| from < end && start < to) {
                 assert!(stems.may_touch(&Span { start: edge(from), end: edge(to) }));
@@ -78,7 +91,7 @@ mod tests {
     #[test]
     fn another_conversation_is_ruled_out() {
         let mut stems = Stems::default();
-        stems.add(b"chat/0001/m/00", Some(b"chat/0001/m/50"));
+        stems.add(b"chat/0001/m/00", Some(b"chat/0001/m/50"), ());
         assert!(!stems.may_hold(b"chat/0020/m/10"));
         let (start, end) = (Edge::before(b"chat/0020/m/"), Edge::before(b"chat/0020/m0"));
         assert!(!stems.may_touch(&Span { start, end }));

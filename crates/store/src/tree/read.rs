@@ -28,15 +28,15 @@ impl View<'_> {
         let memtable = self.indexed(at)?;
         if let Some(index) = memtable.index() {
             let log = &memtable.log;
-            let floor = Moment::of(index.floors.below(key, at));
-            below = below.max(floor).max(index.deletes.below(key, at));
+            below = below.max(Moment::of(index.floors.below(key, at)));
             if let Some(place) =
                 index.order.get(log, key).and_then(|newest| index.version(log, newest, at))
             {
                 let (moment, Record { seq: version, value }) = log.record(place);
-                let value = value.filter(|_| moment >= below);
+                let value = value.filter(|_| moment >= below && !index.deletes.hides(key, moment, at));
                 return Ok(value.map(|value| Versioned { value: log.keep(place, value), version }));
             }
+            below = below.max(index.deletes.below(key, at));
         }
         drop(memtable);
 
