@@ -3,10 +3,12 @@
 use super::deletes::Deletes;
 use super::expiry::LogFloors;
 use super::gaps::Gaps;
+use super::latest::Latest;
 use super::log::{Log, Place};
 use super::order::{GROUP, Order};
 use crate::Seq;
 use crate::format::entry::LoggedOp;
+use crate::table::{Direction, Span, key_hash};
 
 /// Operations indexed under one hold of the memtable's lock.
 pub(super) const SLICE: usize = 256;
@@ -17,7 +19,11 @@ pub(super) struct Index {
     through: Seq,
     /// Where indexing goes on.
     next: Place,
-    /// Each key's newest version.
+    /// The last puts and deletes, with their keys' hashes. They wait here until they make a whole
+    /// group, since putting a few in order costs nearly as much.
+    newest: Vec<(u32, Place)>,
+    /// Of the others, the newest version of some keys, and of every key.
+    latest: Latest,
     pub order: Order,
     /// Each version that is not its key's first, and the one before it, in the log's order.
     replaced: Vec<(Place, Place)>,
@@ -29,6 +35,8 @@ pub(super) struct Index {
 impl Index {
     pub fn memory(&self) -> usize {
         size_of::<Self>()
+            + self.newest.capacity() * size_of::<(u32, Place)>()
+            + self.latest.memory()
             + self.order.memory()
             + self.replaced.capacity() * size_of::<(Place, Place)>()
             + self.deletes.memory()
@@ -45,21 +53,19 @@ impl Index {
     pub fn catch_up(&mut self, log: &Log, at: Seq) {
         for _ in 0..SLICE / GROUP {
             if self.through < at {
-                self.add_group(log, at);
+                self.add_ops(log, at);
             }
         }
         self.gaps.catch_up(log, at);
     }
 
-    fn add_group(&mut self, log: &Log, at: Seq) {
-        let (mut places, mut count) = ([Place::default(); GROUP], 0);
+    fn add_ops(&mut self, log: &Log, at: Seq) {
         log.prefetch_ops(self.next);
         let mut ops = log.ops(self.next).take_while(|it| it.moment.seq <= at);
-        for logged in ops.by_ref().take(GROUP) {
+        for logged in ops.by_ref().take(GROUP - self.newest.len()) {
             match logged.op {
-                LoggedOp::Put { .. } | LoggedOp::Delete { .. } => {
-                    places[count] = logged.place;
-                    count += 1;
+                LoggedOp::Put { key, .. } | LoggedOp::Delete { key } => {
+                    self.newest.push((key_hash(key) as u32, logged.place));
                 }
                 LoggedOp::DeleteRange { start, end, before_seq } => {
                     self.deletes.push(logged.moment, start, end, before_seq);
@@ -74,12 +80,66 @@ impl Index {
         if ops.next().is_none() {
             self.through = at;
         }
-        self.order.add(log, &places[..count], |new, old| self.replaced.push((new, old)));
+        if let Some(&group) = self.newest.first_chunk::<GROUP>() {
+            self.latest.add(log, self.newest.drain(..));
+            let places = group.map(|(_, place)| place);
+            places.iter().for_each(|&place| log.prefetch_key(place));
+            self.order.add(log, &places, |new, old| self.replaced.push((new, old)));
+        }
+    }
+
+    /// The last put or delete of `key` as of `at`. `hash` is the key's [`key_hash`].
+    pub fn find(&self, log: &Log, key: &[u8], hash: u64, at: Seq) -> Option<Place> {
+        let has_key = |place: &Place| log.key(*place) == key;
+        self.newest_with(hash).filter(has_key).find(|&place| log.seq(place) <= at).or_else(|| {
+            let latest = self.latest.get(hash as u32).filter(has_key);
+            self.version(log, latest.or_else(|| self.order.get(log, key))?, at)
+        })
+    }
+
+    /// The places in `newest` whose keys may have this `hash`, last first.
+    fn newest_with(&self, hash: u64) -> impl Iterator<Item = Place> {
+        self.newest.iter().rev().filter(move |it| it.0 == hash as u32).map(|it| it.1)
+    }
+
+    /// The last put or delete as of `at` of about the first `count` keys in `span`, in `direction`.
+    /// Also the rest of the span, if that may have more.
+    pub fn within(
+        &self,
+        log: &Log,
+        span: &Span,
+        direction: Direction,
+        count: usize,
+        at: Seq,
+    ) -> (Vec<Place>, Option<Span>) {
+        self.newest.iter().for_each(|&(_, place)| log.prefetch_key(place));
+        let mut places = Vec::with_capacity(count + 4);
+        let ordered = self.order.within(log, span, direction).take(count);
+        places.extend(ordered.inspect(|&place| log.prefetch(place)));
+        let last = places.get(count - 1).map(|&place| direction.past(log.key(place)));
+        let rest = last.map(|edge| direction.rest(span, &edge)).filter(|rest| !rest.is_empty());
+        let end = rest.as_ref().map_or(direction.exit(span), |rest| direction.entry(rest));
+        let is_before = |place: &Place, edge| direction.is_short_of(log.key(*place), edge);
+        while places.pop_if(|place| !is_before(place, end)).is_some() {}
+        places.retain_mut(|place| self.version(log, *place, at).map(|it| *place = it).is_some());
+
+        let (ordered, start) = (places.len(), direction.entry(span));
+        let newest = self.newest.iter().map(|it| it.1);
+        places.extend(
+            newest.filter(|it| is_before(it, end) && !is_before(it, start) && log.seq(*it) <= at),
+        );
+        if places.len() > ordered {
+            places.sort_by(|&left, &right| {
+                direction.order(log.key(left), log.key(right)).then(right.cmp(&left))
+            });
+            places.dedup_by_key(|place| log.key(*place));
+        }
+        (places, rest)
     }
 
     /// The last put or delete as of `at` of the key whose newest is at `place`. Reads are seldom
     /// more than a few batches behind the index, so there are few versions to pass.
-    pub fn version(&self, log: &Log, mut place: Place, at: Seq) -> Option<Place> {
+    fn version(&self, log: &Log, mut place: Place, at: Seq) -> Option<Place> {
         while log.seq(place) > at {
             let found = self.replaced.binary_search_by_key(&place, |&(new, _)| new).ok()?;
             place = self.replaced[found].1;

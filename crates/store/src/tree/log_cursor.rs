@@ -6,7 +6,6 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 
 use super::copies::Copies;
-use super::log::Place;
 use super::memtable::Memtable;
 use super::merged::Source;
 use super::read::View;
@@ -58,27 +57,14 @@ impl LogCursor<'_> {
         {
             let memtable = self.memtable.read();
             let (log, Some(index)) = (&memtable.log, memtable.index()) else { return };
-            let (mut places, mut count) = ([Place::default(); BATCH], 0);
-            for place in index.order.within(log, &span, self.direction).take(self.batch) {
-                log.prefetch(place);
-                places[count] = place;
-                count += 1;
-            }
-            self.copied.reserve(count);
-            for &newest in &places[..count] {
-                let key = log.key(newest);
-                if !self.direction.is_short_of(key, self.direction.exit(&span)) {
-                    return;
-                }
-                let Some(place) = index.version(log, newest, self.at) else { continue };
+            let places;
+            (places, self.rest) = index.within(log, &span, self.direction, self.batch, self.at);
+            self.copied.reserve(places.len());
+            for place in places {
                 let (moment, Record { value, .. }) = log.record(place);
                 let keep = |value| log.share(place, value).unwrap_or_else(|| self.copies.of(value));
                 let value = value.map(keep);
-                self.copied.push_back((self.copies.of(key), moment, value));
-            }
-            if count == self.batch {
-                let edge = self.direction.past(log.key(places[count - 1]));
-                self.rest = Some(self.direction.rest(&span, &edge));
+                self.copied.push_back((self.copies.of(log.key(place)), moment, value));
             }
             self.batch = (2 * self.batch).min(BATCH);
         }

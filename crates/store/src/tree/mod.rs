@@ -12,6 +12,7 @@ mod flush;
 mod forest;
 mod gaps;
 mod index;
+mod latest;
 mod log;
 mod log_cursor;
 mod memtable;

@@ -24,23 +24,23 @@ impl View<'_> {
     }
 
     pub fn get(&self, key: &[u8], at: Seq) -> Step<Option<Versioned>> {
-        let mut below = Moment::of(self.tables.expiry.below(key));
+        let (hash, mut below) = (key_hash(key), Moment::default());
         let memtable = self.indexed(at)?;
         if let Some(index) = memtable.index() {
             let log = &memtable.log;
-            below = below.max(Moment::of(index.floors.below(key, at)));
-            if let Some(place) =
-                index.order.get(log, key).and_then(|newest| index.version(log, newest, at))
-            {
+            below = Moment::of(index.floors.below(key, at));
+            if let Some(place) = index.find(log, key, hash, at) {
                 let (moment, Record { seq: version, value }) = log.record(place);
-                let value = value.filter(|_| moment >= below && !index.deletes.hides(key, moment, at));
+                let is_live = moment >= below && !index.deletes.hides(key, moment, at);
+                let value = value.filter(|_| is_live);
                 return Ok(value.map(|value| Versioned { value: log.keep(place, value), version }));
             }
             below = below.max(index.deletes.below(key, at));
         }
         drop(memtable);
 
-        let sought = Sought::new(key, key_hash(key));
+        below = below.max(Moment::of(self.tables.expiry.below(key)));
+        let sought = Sought::new(key, hash);
         let mut tables = self.tables.runs().iter().filter_map(|run| run.find(key)).peekable();
         while let Some(table) = tables.next() {
             if table.horizon <= below.seq {
