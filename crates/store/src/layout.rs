@@ -12,7 +12,7 @@ use crate::catalog::{Catalog, ShardState};
 use crate::disk::{Files, Mode};
 use crate::format::entry::{put_varint, take_varint};
 use crate::format::manifest::Manifest;
-use crate::format::record::{Header, Position, Record};
+use crate::format::record::{Header, Placed, Position, Record};
 use crate::format::{Dir, Extent, Name};
 use crate::log::{Reader, Remains};
 use crate::{Error, Map, Result, Seq, ShardId};
@@ -30,7 +30,7 @@ pub struct Layout {
     /// The records that [`read_to_end`](Self::read_to_end) read and that no later one vouches for.
     /// On a follower they can include returned ones, which the leader saved without this disk.
     pub(crate) unvouched: VecDeque<(Record, Bytes)>,
-    /// The carried parts between `checkpointed` and `catalog`.
+    /// The carried parts up to `catalog` that no checkpoint has synced.
     pub copies: Copies,
     /// Commit-log bytes between `checkpointed` and `catalog`.
     pub bytes_read: u64,
@@ -58,13 +58,32 @@ pub struct Copy {
 }
 
 impl Copies {
+    /// Those that `manifest` has not synced, up to the saved record at `index`.
+    pub fn read(reader: &mut Reader, manifest: &Manifest, index: u64) -> Result<Self> {
+        let (mut copies, mut at) = (Self::default(), manifest.synced());
+        while at.index < index {
+            let (record, _) = reader.next_saved(&at)?;
+            at = record.position();
+            let is_covered = at.index <= manifest.overview.position.index;
+            copies.add_some(&record, |part| {
+                let synced_len = || manifest.unsynced.synced_len((part.shard, part.log));
+                !is_covered || synced_len().is_some_and(|len| len < part.end())
+            });
+        }
+        Ok(copies)
+    }
+
     /// Notes the carried parts of the next record.
     pub fn add(&mut self, record: &Record) {
+        self.add_some(record, |_| true);
+    }
+
+    fn add_some(&mut self, record: &Record, is_needed: impl Fn(&Placed) -> bool) {
         if self.segments.last() != Some(&record.extent.file) {
             self.segments.push(record.extent.file);
         }
         let segment = self.segments.len() as u64 - 1;
-        for (part, source) in record.sources().filter(|(part, _)| part.carried) {
+        for (part, source) in record.sources().filter(|(part, _)| part.carried && is_needed(part)) {
             let packed = self.shards.entry(part.shard).or_default();
             for number in [part.log, part.offset, segment, source.offset, source.len] {
                 put_varint(packed, number);
@@ -126,15 +145,19 @@ impl Layout {
         })
     }
 
-    /// Starts from the newest manifest, with no record read. Under a live node, an error may only
-    /// mean that a newer manifest has replaced it.
+    /// Starts from the newest manifest, with no later record read. Under a live node, an error may
+    /// only mean that a newer manifest has replaced it.
     pub fn open(files: &Arc<Files>) -> Result<Layout> {
         let manifest = Manifest::read(files, Self::newest_generation(files)?)?;
         let catalog = manifest.catalog(files, None)?;
-        Ok(Self::at(files, manifest, catalog))
+        let index = catalog.position().index;
+        let mut layout = Self::at(files, manifest, catalog);
+        layout.copies = Copies::read(&mut layout.reader, &layout.manifest, index)?;
+        Ok(layout)
     }
 
-    /// Starts from `manifest` and its catalog, with no record read.
+    /// Starts from `manifest` and its catalog, with no record read. So it lacks the copies that
+    /// the manifest itself relies on, and serves only to find the end of the log.
     pub fn at(files: &Arc<Files>, manifest: Manifest, catalog: Catalog) -> Layout {
         Layout {
             reader: Reader::new(files.clone(), &manifest.overview),

@@ -43,7 +43,7 @@ pub struct Stats {
     pub sync_latency: Duration,
     /// Manifests published.
     pub checkpoints: u64,
-    /// Commit-log bytes that a restart would replay.
+    /// Commit-log bytes that a restart would read.
     pub replay_bytes: u64,
     /// Bytes kept only as history.
     pub history_bytes: u64,
@@ -119,7 +119,7 @@ impl Core {
             conflicts: counters.conflicts.load(Relaxed),
             refused: counters.refused.load(Relaxed),
             queued,
-            replay_bytes: self.replay_bytes(),
+            replay_bytes: self.replay_bytes() + self.checkpointer.unsynced_bytes(),
             space: self.files.space().unwrap_or_default(),
             ..slow
         }

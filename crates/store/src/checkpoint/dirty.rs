@@ -3,7 +3,8 @@
 //! When Linux finds a tenth of its page cache dirty, or when reclaim comes to a row of dirty pages,
 //! it writes *every* dirty file at once. That is thousands of requests ahead of the next record's
 //! sync. So a log's pages are sent to the disk as soon as they make a request of a good size, and
-//! those that must wait are marked as in use, which keeps them away from reclaim.
+//! those that must wait are marked as in use, which keeps them away from reclaim. Only under a
+//! load that flushes most logs before their turn to be synced do they wait, while the cache has room.
 //!
 //! A log that goes out bit by bit also ends up in many pieces, and ext4 then gives it a block to
 //! list them in. Those blocks get dirty too, where no hint can reach them. So under lasting load
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Checkpointer;
-use crate::disk::STEP_BYTES;
+use crate::disk::{PageCache, STEP_BYTES};
 use crate::env::Pool;
 use crate::log::Unsent;
 use crate::shared::Part;
@@ -56,8 +57,10 @@ impl Checkpointer {
     }
 
     fn tend_logs(&self, shards: usize) {
-        let (mut room, books) = (SLICE_BYTES, self.should_book());
-        let scanned = self.shared.files.disk().cache_scanned();
+        let cache = self.shared.files.disk().page_cache();
+        let scanned = cache.map(|cache| cache.scanned);
+        let holds = cache.is_some_and(|cache| self.should_hold(cache));
+        let (mut room, books) = (SLICE_BYTES, !holds && self.should_book());
         for _ in 0..shards {
             for mut log in self.shared.logs.next_dirty() {
                 let size = log.range.end;
@@ -65,7 +68,9 @@ impl Checkpointer {
                     let ahead = (7 * size).clamp(*BOOK_BYTES.start(), *BOOK_BYTES.end());
                     self.shared.logs.book(&log, size + ahead);
                 }
-                room -= self.send_ripe(&mut log, room);
+                if !holds {
+                    room -= self.send_ripe(&mut log, room);
+                }
                 if scanned.is_none_or(|scanned| scanned >= log.marked_at + MARK_GAP) {
                     self.shared.logs.keep_cached(&log, scanned.unwrap_or(0));
                 }
@@ -74,6 +79,11 @@ impl Checkpointer {
                 break;
             }
         }
+    }
+
+    /// Whether the logs should stay off the disk, since most will be flushed before they are synced.
+    fn should_hold(&self, cache: PageCache) -> bool {
+        self.schedule.lock().defers && cache.dirty < cache.most_dirty / 2
     }
 
     /// Whether the load has lasted into a checkpoint, on a disk that will not miss the space.

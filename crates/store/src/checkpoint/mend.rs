@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use crate::catalog::{Catalog, LogFile};
 use crate::disk::{Handle, STEP_BYTES};
 use crate::format::entry;
+use crate::format::manifest::LogId;
 use crate::format::record::Position;
 use crate::layout::Copies;
 use crate::log::Reader;
@@ -15,11 +16,13 @@ use crate::{Result, Seq, ShardId};
 /// Adjacent copies are written together, up to this size.
 const WRITE_BYTES: usize = 1 << 20;
 
-/// The log files that gained carried parts between two catalogs.
+/// The log files that one checkpoint syncs.
 pub(super) struct Mender {
     shared: Arc<Shared>,
+    /// Each with the bytes that hold its unsynced parts.
     files: Vec<(ShardId, LogFile, Range<u64>)>,
-    records: Range<Position>,
+    /// The checkpoint's last record.
+    last: Position,
     /// Found only if some file needs them, which takes an error, an eviction or a restart.
     copies: OnceLock<Result<Copies>>,
 }
@@ -32,19 +35,14 @@ pub(super) struct Progress {
 }
 
 impl Mender {
-    pub fn new(shared: Arc<Shared>, from: &Catalog, to: &Catalog) -> Self {
-        let mut files = Vec::new();
-        for (shard, state) in to.changed_since(from) {
-            for log in &state.logs {
-                let durable = from.shard(shard).log(log.first_seq).map_or(0, |old| old.len);
-                files.extend((log.carried_end > durable).then_some((
-                    shard,
-                    *log,
-                    durable..log.carried_end,
-                )));
-            }
-        }
-        Self { shared, files, records: *from.position()..*to.position(), copies: OnceLock::new() }
+    /// Each log that is `due` comes with its synced length, and must be synced as far as `catalog`.
+    pub fn new(shared: Arc<Shared>, catalog: &Catalog, due: Vec<(LogId, u64)>) -> Self {
+        let file = |((shard, first_seq), synced): (LogId, u64)| {
+            let log = catalog.shard(shard).log(first_seq).expect("a flushed log is never due");
+            (shard, *log, synced..log.carried_end)
+        };
+        let files = due.into_iter().map(file).collect();
+        Self { shared, files, last: *catalog.position(), copies: OnceLock::new() }
     }
 
     /// Where each file starts.
@@ -79,7 +77,7 @@ impl Mender {
                 file.write_back(progress.sent..sent)?;
                 return Ok(Some(Progress { sent, ..progress }));
             }
-            self.shared.logs.trim(shard, saved, self.records.end.head.seq, file, size)?;
+            self.shared.logs.trim(shard, saved, self.last.head.seq, file, size)?;
             self.shared.logs.note_sent(shard, log, size);
             file.sync().map(|()| None)
         })
@@ -104,14 +102,8 @@ impl Mender {
     }
 
     fn find_copies(&self) -> Result<Copies> {
-        let mut reader =
-            Reader::new(self.shared.files.clone(), &self.shared.published().manifest.overview);
-        let (mut copies, mut position) = (Copies::default(), self.records.start);
-        while position.index < self.records.end.index {
-            let (record, _) = reader.next_saved(&position)?;
-            copies.add(&record);
-            position = record.position();
-        }
-        Ok(copies)
+        let manifest = &self.shared.published().manifest;
+        let mut reader = Reader::new(self.shared.files.clone(), &manifest.overview);
+        Copies::read(&mut reader, manifest, self.last.index)
     }
 }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use self::run::Run;
 use crate::env::Pool;
+use crate::format::Name;
 use crate::governor::{Backlog, Behind, Retry, ramp};
 use crate::reclaim::Reclaimer;
 use crate::shared::{Part, Shared};
@@ -19,11 +20,14 @@ use crate::{Error, Result};
 
 /// Under steady light load, this bounds how long dead files wait.
 const LONGEST_GAP: Duration = Duration::from_secs(60);
-/// A checkpoint costs a sync for each dirty shard, however little it covers. One that comes sooner
+/// Each dirty log costs a sync this often, however little it has. A checkpoint that comes sooner
 /// than this must be forced by the full `checkpoint_bytes`.
 const SHORTEST_EASY_GAP: Duration = Duration::from_secs(15);
 /// The longest that a checkpoint under load should take.
 const LONGEST_RUN: Duration = Duration::from_secs(10);
+/// When checkpoints are forced sooner than that gap, each syncs only a share of the logs, and at
+/// least one part in this many. A restart may have to read the records of that many checkpoints.
+const MOST_TURNS: u64 = 4;
 /// How often pins and history are looked at.
 const RECLAIM_GAP: Duration = Duration::from_secs(1);
 
@@ -48,6 +52,8 @@ struct Schedule {
     last_start: Duration,
     /// Commits were going on when the last checkpoint started by itself.
     was_busy: bool,
+    /// That checkpoint left logs to later ones.
+    defers: bool,
     checkpoints: Retry,
     last_reclaim: Duration,
 }
@@ -78,7 +84,16 @@ impl Checkpointer {
     pub fn is_needed(&self) -> bool {
         let published = self.shared.published();
         let ledger = self.shared.ledger.lock();
-        ledger.version != published.version || ledger.saved().index > published.manifest.vouched
+        !published.is_final(ledger.version, ledger.saved().index)
+    }
+
+    /// Commit-log bytes before the manifest in force that hold copies for the logs it left unsynced.
+    pub fn unsynced_bytes(&self) -> u64 {
+        let manifest = &self.shared.published().manifest;
+        let (start, end) = (manifest.synced().end, manifest.overview.position.end);
+        let segments = self.shared.segments.within(start.segment..end.segment);
+        let whole: u64 = segments.into_iter().map(Name::segment_size).sum();
+        (whole + end.offset).saturating_sub(start.offset)
     }
 
     /// Runs after batches are saved. It must be quick.
@@ -168,7 +183,21 @@ impl Checkpointer {
         schedule.was_busy = requests.is_empty() && !self.shared.is_idle();
         // It should end well before the next one is due.
         let deadline = schedule.was_busy.then(|| now + gap.mul_f64(0.7).min(LONGEST_RUN));
+        let turns = if schedule.was_busy { self.turns(gap, now) } else { 1 };
+        schedule.defers = turns > 1;
         drop(schedule);
-        Run::start(self.clone(), closed, requests, deadline);
+        Run::start(self.clone(), closed, requests, deadline, turns);
+    }
+
+    /// Over how many checkpoints to spread the syncs of the logs, if they come `gap` apart. A log
+    /// waits only while commits go on, and while history would keep its copies anyway.
+    fn turns(&self, gap: Duration, now: Duration) -> usize {
+        let (shared, level) = (&self.shared, self.shared.space.level());
+        if level.is_low() || shared.governor.quiet(now) >= shared.options.idle_checkpoint {
+            return 1;
+        }
+        let in_time = SHORTEST_EASY_GAP.div_duration_f64(gap) as u64;
+        let history = shared.options.history_bytes(level.total().bytes);
+        in_time.min(history / shared.checkpoint_bytes()).clamp(1, MOST_TURNS) as usize
     }
 }

@@ -9,7 +9,7 @@ use super::{Checkpointer, Done};
 use crate::Result;
 use crate::catalog::Catalog;
 use crate::env::Pool;
-use crate::format::manifest::Manifest;
+use crate::format::manifest::{Manifest, Unsynced};
 use crate::format::{Dir, Name};
 use crate::governor::{Backlog, Slice, lag_to_finish, requests_at_once};
 use crate::reclaim::Garbage;
@@ -25,9 +25,11 @@ pub(super) struct Run {
     log_bytes: u64,
     retired: Vec<Garbage>,
     requests: Vec<Done>,
+    /// The logs that it leaves to later checkpoints.
+    unsynced: Unsynced,
     mender: Arc<Mender>,
-    /// The logs that are not yet durable. Those at the end are next.
-    unsynced: Vec<Progress>,
+    /// The logs that it has yet to sync. Those at the end are next.
+    due: Vec<Progress>,
     /// About how many steps those need. Logs grow meanwhile, so it may be too few.
     steps: usize,
     /// When it should end; `None` to hurry.
@@ -35,12 +37,14 @@ pub(super) struct Run {
 }
 
 impl Run {
-    /// Checkpoints all that has been returned, and then answers `requests`.
+    /// Checkpoints all that has been returned, and then answers `requests`. It syncs its share of
+    /// the logs, if they have that many `turns`.
     pub fn start(
         checkpointer: Arc<Checkpointer>,
         closed: bool,
         requests: Vec<Done>,
         deadline: Option<Duration>,
+        turns: usize,
     ) {
         let shared = checkpointer.shared.clone();
         let base = shared.published();
@@ -53,7 +57,9 @@ impl Run {
         ledger.retired_bytes = 0;
         drop(ledger);
 
-        let mender = Arc::new(Mender::new(shared.clone(), &base.catalog, &catalog));
+        let mut unsynced = base.manifest.unsynced.clone();
+        unsynced.advance(&base.catalog, &catalog);
+        let mender = Arc::new(Mender::new(shared.clone(), &catalog, unsynced.take_due(turns)));
         let run = Self {
             checkpointer,
             base,
@@ -64,7 +70,8 @@ impl Run {
             log_bytes,
             retired,
             requests,
-            unsynced: mender.starts(),
+            unsynced,
+            due: mender.starts(),
             steps: mender.steps() as usize,
             mender,
             deadline,
@@ -77,7 +84,7 @@ impl Run {
         let shared = self.checkpointer.shared.clone();
         let (began, lag) = (shared.now(), self.lag());
         let size = requests_at_once(shared.governor.lag(Backlog::Replay, lag, began));
-        let group = self.unsynced.split_off(self.unsynced.len().saturating_sub(size));
+        let group = self.due.split_off(self.due.len().saturating_sub(size));
         if group.is_empty() {
             let result = self.publish();
             return self.end(result);
@@ -87,7 +94,7 @@ impl Run {
         let (count, work) = (group.len(), move |at| mender.step(group[at]));
         shared.env.fan_out(Pool::Checkpoint, shared.sync_width, count, work, move |results| {
             match results.into_iter().collect::<Result<Vec<_>>>() {
-                Ok(stepped) => self.unsynced.extend(stepped.into_iter().flatten()),
+                Ok(stepped) => self.due.extend(stepped.into_iter().flatten()),
                 Err(error) => return self.end(Err(error)),
             }
             let shared = self.checkpointer.shared.clone();
@@ -103,17 +110,18 @@ impl Run {
             || shared.needs_checkpoint_for_room()
             || shared.is_closing();
         let left = self.deadline.filter(|_| !is_awaited).map(|it| it.saturating_sub(shared.now()));
-        left.map_or(1.0, |left| lag_to_finish(self.steps.max(self.unsynced.len()), left))
+        left.map_or(1.0, |left| lag_to_finish(self.steps.max(self.due.len()), left))
     }
 
     fn publish(&self) -> Result<Option<Manifest>> {
         let (shared, base) = (&self.checkpointer.shared, &self.base);
-        let unchanged = self.version == base.version && self.vouched <= base.manifest.vouched;
+        let unchanged = base.is_final(self.version, self.vouched);
         if unchanged && (base.manifest.closed || !self.closed) {
             return Ok(None);
         }
         shared.logs.sync_cuts()?;
-        let (mut new_logs, mut new_tables) = (false, false);
+        // A crash may have lost the name of a log that was left unsynced.
+        let (mut new_logs, mut new_tables) = (!base.manifest.unsynced.is_empty(), false);
         for (shard, state) in self.catalog.changed_since(&base.catalog) {
             let old = base.catalog.shard(shard);
             new_logs |= state.logs.iter().any(|log| old.log(log.first_seq).is_none());
@@ -133,6 +141,7 @@ impl Run {
         let (mut manifest, pages) =
             Manifest::of(&self.catalog, generation, Some((&base.manifest, &base.catalog)));
         manifest.closed = self.closed;
+        manifest.unsynced = self.unsynced.clone();
         manifest.vouched = self.vouched.max(base.manifest.vouched);
         manifest.next_table = shared.next_table.load(Ordering::SeqCst);
         self.checkpointer.reclaimer.add_manifest(&manifest);
@@ -190,7 +199,7 @@ impl Checkpointer {
         retired: Vec<Garbage>,
         hurry: bool,
     ) {
-        let position = *published.catalog.position();
+        let covered = base.manifest.synced().end.segment..published.manifest.synced().end.segment;
         self.shared.counters.checkpointed();
         self.shared.space.keep_for_checkpoint(published.manifest.page_bytes());
         // A flushed log keeps its handle until now, since the checkpoint before this one may have
@@ -200,12 +209,20 @@ impl Checkpointer {
                 self.shared.logs.retire(shard, first_seq);
             }
         }
-        let covered = base.catalog.position().end.segment..position.end.segment;
         self.reclaimer.publish(published, retired);
         self.shared.space.mend_reserve();
         self.report_backlog();
         let pacer = self.shared.pacer(Backlog::Replay);
         pacer.lag.set(if hurry { 1.0 } else { 0.0 });
         self.shared.segments.uncache(covered, || pacer.step(0));
+    }
+}
+
+impl Published {
+    /// Whether it leaves a checkpoint nothing to do, with the ledger at `version` and `saved_index`.
+    pub(super) fn is_final(&self, version: u64, saved_index: u64) -> bool {
+        version == self.version
+            && saved_index <= self.manifest.vouched
+            && self.manifest.unsynced.is_empty()
     }
 }

@@ -61,6 +61,10 @@ impl FileSystem {
         }
     }
 
+    pub fn may_have_journal(&self) -> bool {
+        self.has_journal != Some(false)
+    }
+
     /// Without a journal, ext4 lets one sync take a file's dirty extent block from another, which
     /// then returns before the block is written. An overlay may lie on such a file system.
     pub fn may_overlap_syncs(&self) -> bool {

@@ -6,6 +6,7 @@ mod file_system;
 mod files;
 mod mapping;
 mod os;
+mod page_cache;
 mod watch;
 
 use std::any::Any;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 pub use files::{Files, Handle};
 pub use os::OsDisk;
+pub use page_cache::PageCache;
 
 /// Background writes go to the disk this many bytes at a time, since a record's sync can queue
 /// behind them.
@@ -58,10 +60,13 @@ pub trait Disk: Send + Sync {
     }
     /// The file system's size and free space.
     fn space(&self) -> io::Result<Space>;
-    /// How many bytes of cached files the kernel has looked at for memory to take, since it
-    /// started. `None` if it does not say.
-    fn cache_scanned(&self) -> Option<u64> {
+    /// How the kernel's cache of files stands. `None` if it does not say.
+    fn page_cache(&self) -> Option<PageCache> {
         None
+    }
+    /// Whether a sync that takes new blocks may also have to commit a journal.
+    fn may_have_journal(&self) -> bool {
+        true
     }
     /// Ties this disk, for good, to the directory that is now at its location. Once the location
     /// leads elsewhere, this and every change fail. A directory that is unfit for a store, or lost

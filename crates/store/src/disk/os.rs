@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
@@ -24,7 +24,7 @@ use super::claim::Claim;
 use super::file_system::FileSystem;
 use super::mapping::{self, OsMapping};
 use super::watch::{Disturbance, OsWatch};
-use super::{Disk, File, Lock, MappedWrite, Mapping, Mode, Space, Watch};
+use super::{Disk, File, Lock, MappedWrite, Mapping, Mode, PageCache, Space, Watch};
 use crate::format::Dir;
 
 /// A directory on a real file system. Until it is [claimed](Disk::claim), each call looks the path
@@ -225,18 +225,12 @@ impl Disk for OsDisk {
         })
     }
 
-    fn cache_scanned(&self) -> Option<u64> {
-        /// The kernel prints all its counters for each look, so an answer is kept this long.
-        const KEPT: Duration = Duration::from_millis(100);
-        static LAST: Mutex<Option<(Instant, Option<u64>)>> = Mutex::new(None);
-        let look = || {
-            let counters = fs::read_to_string("/proc/vmstat").ok()?;
-            let pages = counters.lines().find_map(|line| line.strip_prefix("pgscan_file "))?;
-            Some(pages.parse::<u64>().ok()? * rustix::param::page_size() as u64)
-        };
-        let mut last = LAST.lock();
-        last.take_if(|(at, _)| at.elapsed() > KEPT);
-        last.get_or_insert_with(|| (Instant::now(), look())).1
+    fn page_cache(&self) -> Option<PageCache> {
+        PageCache::now()
+    }
+
+    fn may_have_journal(&self) -> bool {
+        self.claim.get().is_none_or(|claim| claim.file_system.may_have_journal())
     }
 
     fn claim(&self) -> io::Result<()> {
@@ -438,11 +432,6 @@ impl OsFile {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_kernel_says_how_much_it_has_scanned() {
-        assert!(OsDisk::new(".").cache_scanned().is_some());
-    }
 
     #[test]
     fn a_lock_ends_with_its_handle_even_if_a_child_has_the_descriptor() {

@@ -8,6 +8,7 @@
 //! its manifest points to the others where they already are.
 
 mod lists;
+mod unsynced;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -15,6 +16,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use unsynced::{LogId, Unsynced};
+
+use super::record::Position;
 use super::{Dir, Name, VERSION, Versioned};
 use crate::catalog::{Catalog, Clients, Overview, Pages, Trace};
 use crate::disk::{Files, Handle, Mode};
@@ -38,6 +42,8 @@ pub struct Manifest {
     pub next_table: u64,
     /// The part of the catalog that is not in pages.
     pub overview: Overview,
+    /// The logs whose carried parts are not all synced.
+    pub unsynced: Unsynced,
     /// Where each page of shards lies; `None` if it is empty.
     pub(super) shard_pages: Vec<Option<PageRef>>,
     /// The same for clients.
@@ -133,6 +139,7 @@ impl Manifest {
             vouched: catalog.overview.position.index,
             next_table: 0,
             overview: catalog.overview.clone(),
+            unsynced: Unsynced::default(),
             shard_pages: file.add_changed(&catalog.shards, old_shards, lists::without_long),
             directories: lists::write(catalog, base, &mut file),
             client_pages: file.add_changed(catalog.clients.pages(), old_clients, whole),
@@ -141,7 +148,18 @@ impl Manifest {
         (manifest, file.bytes)
     }
 
-    /// Makes `pages` durable, and then this manifest. Every file that it names must be durable.
+    /// The last record that neither reads nor recovery need, nor any before it.
+    pub fn synced(&self) -> Position {
+        self.unsynced.since().unwrap_or(self.overview.position)
+    }
+
+    /// How much of a log file needs no copy. `catalog` is this manifest's.
+    pub fn synced_len(&self, catalog: &Catalog, log @ (shard, first_seq): LogId) -> u64 {
+        let whole = || catalog.shard(shard).log(first_seq).map_or(0, |log| log.len);
+        self.unsynced.synced_len(log).unwrap_or_else(whole)
+    }
+
+    /// Makes `pages` durable, and then this manifest. All that it counts as synced must be.
     pub fn publish(&self, files: &Files, pages: &[u8]) -> Result<()> {
         assert_eq!(self.version, VERSION, "only the current format is written");
         if !pages.is_empty() {

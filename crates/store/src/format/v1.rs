@@ -50,6 +50,7 @@ impl Versioned for manifest::Manifest {
             vouched: old.vouched,
             next_table: old.next_table,
             overview: catalog::Overview::upgrade(old.overview),
+            unsynced: manifest::Unsynced::default(),
             shard_pages: old.shard_pages,
             client_pages: old.client_pages,
             trace_pages: Vec::new(),

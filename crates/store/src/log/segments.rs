@@ -1,7 +1,8 @@
 //! The commit log's files: made ahead of need, kept as history, then reused or removed.
 //!
 //! Syncing a record costs least when its blocks are already written, since the file system then
-//! has no metadata to save. So spare segments are filled with zeros, or are old ones renamed.
+//! has no journal to commit. So spare segments are old ones renamed, or else are filled with zeros
+//! if there is a journal.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -141,9 +142,8 @@ impl Segments {
         has_time: impl Fn() -> bool,
     ) -> Result<()> {
         let size = bytes_per_second.min(self.largest).next_power_of_two() * 2;
-        self.extend(current + SPARES, size.max(SMALL), || {
-            bytes_per_second < PREWRITE_RATE && has_time()
-        })
+        let pays = bytes_per_second < PREWRITE_RATE && self.files.disk().may_have_journal();
+        self.extend(current + SPARES, size.max(SMALL), || pays && has_time())
     }
 
     fn extend(&self, through: u64, size: u64, prewrite: impl Fn() -> bool) -> Result<()> {

@@ -105,7 +105,7 @@ impl View {
 
     /// Whether `range` of a log file has bytes that only the commit log is sure to have.
     pub fn needs_copies(&self, shard: ShardId, log: &LogFile, range: &Range<u64>) -> bool {
-        let synced = self.base.catalog.shard(shard).log(log.first_seq).map_or(0, |log| log.len);
+        let synced = self.base.manifest.synced_len(&self.base.catalog, (shard, log.first_seq));
         range.start.max(synced) < range.end.min(log.carried_end)
     }
 
@@ -119,13 +119,8 @@ impl View {
         if let Some(copies) = self.copies.get() {
             return Ok(copies);
         }
-        let (mut copies, mut reader) = (Copies::default(), self.source.reader());
-        let mut at = *self.base.catalog.position();
-        while at.index < self.catalog.position().index {
-            let (record, _) = reader.next_saved(&at)?;
-            copies.add(&record);
-            at = record.position();
-        }
+        let index = self.catalog.position().index;
+        let copies = Copies::read(&mut self.source.reader(), &self.base.manifest, index)?;
         Ok(self.copies.get_or_init(|| Arc::new(copies)))
     }
 }

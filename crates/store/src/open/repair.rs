@@ -1,7 +1,7 @@
 //! Makes a directory match what [`Layout`] read from it. Every step may be cut short by another
 //! crash, and is then simply done again.
 //!
-//! Shard logs that lost carried parts are not mended here. Reads use the copies until the first
+//! Shard logs that lost carried parts are not mended here. Reads use the copies until a
 //! checkpoint writes those parts again, which keeps a restart quick.
 
 use std::collections::BTreeSet;
@@ -144,7 +144,7 @@ fn survey(
 ) -> Result<Leftovers> {
     let mut unnamed: BTreeSet<Name> =
         files.list(Dir::Logs)?.into_iter().chain(files.list(Dir::Tables)?).collect();
-    let mut cuts = check_named(files, &layout.checkpointed, durable, &mut unnamed, recovery)?;
+    let mut cuts = check_named(files, layout, durable, &mut unnamed, recovery)?;
 
     // Only a replica takes images. Elsewhere, an unnamed log past the tables is a refused batch's.
     let replicated = durable.overview.replicated;
@@ -176,7 +176,7 @@ fn survey(
 /// Gives the logs that are too long, each with its saved length.
 fn check_named(
     files: &Files,
-    checkpointed: &Catalog,
+    Layout { manifest, checkpointed, .. }: &Layout,
     durable: &Catalog,
     listed: &mut BTreeSet<Name>,
     recovery: &mut Recovery,
@@ -190,7 +190,7 @@ fn check_named(
         for log in &state.logs {
             let name = log.extent(shard).file;
             let size = if listed.remove(&name) { files.size(name)?.unwrap_or(0) } else { 0 };
-            let synced = checkpointed.shard(shard).log(log.first_seq).map_or(0, |log| log.len);
+            let synced = manifest.synced_len(checkpointed, (shard, log.first_seq));
             if size > log.len {
                 cuts.push((name, log.len));
             } else if size < if log.carried_end == log.len { synced } else { log.len } {

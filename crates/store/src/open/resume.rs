@@ -6,6 +6,7 @@ use crate::Result;
 use crate::catalog::Catalog;
 use crate::disk::Files;
 use crate::format::batch::Batch;
+use crate::format::manifest::Manifest;
 use crate::format::record::Record;
 use crate::layout::{Copies, Layout};
 use crate::ledger::Ledger;
@@ -86,12 +87,12 @@ impl Tail {
     }
 
     /// Tells each shard's log where its next part goes.
-    pub fn resume_logs(&self, logs: &ShardLogs, checkpointed: &Catalog) {
+    pub fn resume_logs(&self, logs: &ShardLogs, manifest: &Manifest, checkpointed: &Catalog) {
         for (shard, state) in self.durable.written() {
             let tail = state.logs.last().map(|log| ShardTail {
                 first_seq: log.first_seq,
                 len: log.len,
-                named: checkpointed.shard(shard).log(log.first_seq).is_some(),
+                named: manifest.synced_len(checkpointed, (shard, log.first_seq)) > 0,
             });
             let closed_through = state.logs.iter().rev().nth(1).map_or(0, |log| log.last_seq);
             // The shard's own last batch, so that only a shard with an unreturned one waits to flush.

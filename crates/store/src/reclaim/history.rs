@@ -51,7 +51,7 @@ impl Reclaimer {
         cap: u64,
     ) -> Result<Held> {
         let manifest = &self.shared.published().manifest;
-        let current = manifest.overview.position;
+        let current = manifest.synced();
         let allowed = self.allowance(cap, current.end);
         let deadline = self.shared.options.history_age;
         let is_busy = !self.shared.is_idle() && !self.shared.is_closing();

@@ -23,8 +23,8 @@ use crate::governor::{Backlog, Retry};
 use crate::shared::{Part, Published, Shared};
 use crate::{Result, ShardId};
 
-/// Trees that recovery pointed at copies in the commit log, and where the same bytes are once a
-/// checkpoint has reached the index given.
+/// Trees that recovery pointed at copies in the commit log, and where the same bytes are once
+/// checkpoints have synced up to the index given.
 pub(crate) type Relocations = Option<(u64, Vec<(ShardId, Vec<Extent>)>)>;
 
 pub(crate) struct Reclaimer {
@@ -63,7 +63,7 @@ impl Reclaimer {
 
     /// Puts a durable manifest in force, which names none of `retired`.
     pub fn publish(&self, published: Published, retired: Vec<Garbage>) {
-        let index = published.catalog.position().index;
+        let index = published.manifest.synced().index;
         // Held to the end, so that no segment expires while a tree still points into it.
         let mut retained = self.retained.lock();
         retained.published(published.manifest.generation, retired);

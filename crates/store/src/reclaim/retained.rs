@@ -103,8 +103,7 @@ impl Retained {
     }
 
     pub fn add_manifest(&mut self, manifest: &Manifest) {
-        let (next_table, first_segment) =
-            (manifest.next_table, manifest.overview.position.end.segment);
+        let (next_table, first_segment) = (manifest.next_table, manifest.synced().end.segment);
         self.page_files.extend(manifest.page_files());
         self.manifests.insert(
             manifest.generation,

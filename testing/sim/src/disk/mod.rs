@@ -16,6 +16,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 use shardroot_store::disk::Mode;
+use shardroot_store::disk::PageCache;
 use shardroot_store::format::Name;
 
 pub use call::{Call, CallKind, Fault};
@@ -110,6 +111,11 @@ impl SimDisk {
     /// Sets how many files and directories the disk can hold. At first, and with 0, any number.
     pub fn set_inodes(&self, inodes: u64) {
         self.volume().inodes = inodes;
+    }
+
+    /// Sets what the kernel says of its cache. At first it says nothing.
+    pub fn set_page_cache(&self, cache: PageCache) {
+        self.volume().page_cache = Some(cache);
     }
 
     /// Inodes in use, by removed files that are still open too.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use shardroot_store::disk::{Disk, File, Lock, MappedWrite, Mapping, Mode, PAGE, Space};
+use shardroot_store::disk::{Disk, File, Lock, MappedWrite, Mapping, Mode, PAGE, PageCache, Space};
 use shardroot_store::format::Name;
 
 use super::call::name_of;
@@ -150,6 +150,10 @@ impl Disk for View {
             file.write_at(write.bytes, write.offset).is_ok_and(|len| len == write.bytes.len())
         };
         Ok(writes.iter().take_while(is_whole).count())
+    }
+
+    fn page_cache(&self) -> Option<PageCache> {
+        self.disk.clone().unwrap_or(self.process.machine().disk()).volume().page_cache
     }
 
     fn space(&self) -> io::Result<Space> {

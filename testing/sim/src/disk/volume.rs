@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use fastrand::Rng;
-use shardroot_store::disk::Mode;
+use shardroot_store::disk::{Mode, PageCache};
 
 use super::Survival;
 use super::content::{Content, Luck};
@@ -54,6 +54,7 @@ pub(super) struct Volume {
     pub used: u64,
     /// The most files and directories, or 0 for no limit.
     pub inodes: u64,
+    pub page_cache: Option<PageCache>,
     nodes: BTreeMap<NodeId, Node>,
     durable: BTreeMap<Place, NodeId>,
     unsynced: Vec<Move>,
@@ -73,6 +74,7 @@ impl Volume {
             capacity: 16 << 30,
             used: 0,
             inodes: 0,
+            page_cache: None,
             nodes: BTreeMap::from([(ROOT, root)]),
             durable: BTreeMap::new(),
             unsynced: Vec::new(),

@@ -20,6 +20,7 @@ mod stress;
 mod sweeps;
 mod threads;
 mod traffic;
+mod unsynced;
 mod windows;
 mod worst_cases;
 

@@ -1,0 +1,147 @@
+//! Checkpoints that come so often that each leaves most logs to a later one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_sim::{CallKind, Rig, Survival};
+use shardroot_store::Options;
+use shardroot_store::disk::{Files, PageCache};
+use shardroot_store::format::Name;
+use shardroot_store::format::manifest::Manifest;
+use shardroot_store::layout::Layout;
+use shardroot_store::observer::Snapshot;
+
+use crate::{Context, on_log, put_in, roomy_options};
+
+/// Two more hold the ledger's markers.
+const SHARDS: u32 = 24;
+/// A record takes one block, so a checkpoint is due after this many.
+const RECORDS: u32 = 32;
+const CHECKPOINT_BYTES: u64 = RECORDS as u64 * 4096;
+
+/// The least history that lets a log wait for four checkpoints.
+fn options() -> Options {
+    Options {
+        checkpoint_bytes: CHECKPOINT_BYTES,
+        history: Some(4 * CHECKPOINT_BYTES),
+        segment_bytes: 16 << 10,
+        descriptors: Some(4096),
+        ..roomy_options(SHARDS + 2, 1 << 20)
+    }
+}
+
+/// Writes to the shards in turn, for about this many checkpoints.
+fn load(rig: &Rig, checkpoints: u32) {
+    for number in 0..checkpoints * RECORDS {
+        rig.commit(put_in([number % SHARDS])).unwrap().unwrap();
+        rig.world.run_for(Duration::from_millis(10));
+    }
+}
+
+fn manifest(rig: &Rig) -> Manifest {
+    let files = Files::new(rig.machine.process().read_only_env().disk, 4);
+    Layout::open(&Arc::new(files)).unwrap().manifest
+}
+
+/// How many records before the manifest's own have copies that are needed.
+fn unsynced_records(rig: &Rig) -> u64 {
+    let manifest = manifest(rig);
+    manifest.overview.position.index - manifest.synced().index
+}
+
+#[test]
+fn each_syncs_a_share_of_the_logs_and_none_waits_long() {
+    let rig = Rig::opened(1, options());
+    load(&rig, 4);
+    for _ in 0..10 {
+        let ((), calls) = rig.process.trace(|| load(&rig, 1));
+        let syncs = calls.iter().filter(|call| on_log(call, CallKind::Sync)).count();
+        assert!(syncs <= SHARDS as usize / 2, "{syncs}");
+        let behind = unsynced_records(&rig);
+        assert!((1..=4 * u64::from(RECORDS)).contains(&behind), "{behind}");
+        assert!(rig.store().stats().replay_bytes >= behind * 4096);
+    }
+    rig.settle();
+    assert_eq!(unsynced_records(&rig), 0);
+}
+
+#[test]
+fn no_log_waits_where_history_would_not_keep_its_copies() {
+    let rig = Rig::opened(1, Options { history: Some(CHECKPOINT_BYTES), ..options() });
+    load(&rig, 4);
+    assert!(manifest(&rig).generation > 2);
+    assert_eq!(unsynced_records(&rig), 0);
+}
+
+/// Keeps shard 0 so busy that it is flushed between checkpoints. Gives how many of its logs were
+/// removed, and how many calls took one to the disk.
+fn hot_logs(dirty: u64) -> (usize, usize) {
+    let rig = Rig::opened(1, Options { memory: 64 << 10, ..options() });
+    rig.disk().set_page_cache(PageCache { scanned: 0, dirty, most_dirty: 100 << 20 });
+    load(&rig, 2);
+    let ((), calls) = rig.process.trace(|| {
+        for number in 0..20 * RECORDS {
+            let commit = put_in([1 + number % (SHARDS - 1)]).put(0, "hot", vec![b'x'; 500]);
+            rig.commit(commit).unwrap().unwrap();
+            rig.world.run_for(Duration::from_millis(10));
+        }
+    });
+    let hot = calls.iter().filter(|call| matches!(call.name(), Some(Name::Log { shard: 0, .. })));
+    let count = |kind| hot.clone().filter(|call| call.kind == kind).count();
+    (count(CallKind::Remove), count(CallKind::Sync) + count(CallKind::WriteBack))
+}
+
+#[test]
+fn a_log_that_is_flushed_before_its_turn_never_reaches_the_disk() {
+    let (removed, sent) = hot_logs(10 << 20);
+    assert!(removed > 20 && sent <= 1, "{removed} were removed, and {sent} sent");
+}
+
+#[test]
+fn logs_go_to_the_disk_before_the_kernel_would_send_them() {
+    let (removed, sent) = hot_logs(60 << 20);
+    assert!(removed > 20 && sent > removed / 2, "{removed} were removed, and {sent} sent");
+}
+
+/// Each life ends with logs that a manifest names and that the disk never had.
+#[test]
+fn power_losses_in_a_row_lose_nothing_for_a_node_or_a_reader() {
+    for (seed, survival) in (0..).zip([Survival::Nothing, Survival::Random, Survival::Random]) {
+        let mut rig = Rig::opened(seed, options());
+        for checkpoints in [2, 1, 2, 7, 3, 1, 5] {
+            let _context = Context(format!("seed {seed}, after {checkpoints} checkpoints"));
+            load(&rig, checkpoints);
+            assert!(unsynced_records(&rig) > 0);
+            rig.power_loss(survival);
+
+            let env = rig.machine.process().read_only_env();
+            let snapshot = Snapshot::durable(env, <_>::default()).unwrap();
+            for (shard, state) in snapshot.catalog().written() {
+                state.logs.iter().for_each(|log| drop(snapshot.read_log(shard, log).unwrap()));
+            }
+            drop(snapshot);
+            rig.fork().recover();
+            // Nothing is read here, so that the logs are still cold when their copies go.
+            rig.open().unwrap();
+        }
+        load(&rig, 10);
+        rig.audit();
+    }
+}
+
+/// A power loss takes the files. A manifest then names them, and only a later one has them made.
+#[test]
+fn a_log_that_is_made_again_after_a_manifest_named_it_keeps_its_name() {
+    let mut rig = Rig::opened(1, options());
+    rig.commit(put_in(0..SHARDS)).unwrap().unwrap();
+    rig.power_loss(Survival::Nothing);
+    rig.open().unwrap();
+    for _ in 0..2 * RECORDS {
+        rig.commit(put_in([0])).unwrap().unwrap();
+        rig.world.run_for(Duration::from_millis(10));
+    }
+    assert!(unsynced_records(&rig) > 0);
+    rig.store().checkpoint().unwrap();
+    rig.power_loss(Survival::Nothing);
+    rig.recover();
+}
