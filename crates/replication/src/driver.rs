@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use shardroot_store::{Event, LogEntry, ShardId};
+use shardroot_store::{LogEntry, ShardId};
 
 use crate::promise::Pledge;
 use crate::{Member, Message, NodeId, Status};
@@ -81,10 +81,6 @@ pub(crate) enum News {
         entries: shardroot_store::Result<Vec<LogEntry>>,
     },
 }
-
-/// The store's events, in order. They wait here and not in the driver's queue, so that a leader
-/// that stops can collect every entry that its store has numbered.
-pub(crate) type Events = parking_lot::Mutex<Vec<Event>>;
 
 /// What an operator can ask for.
 #[derive(Clone, Debug)]

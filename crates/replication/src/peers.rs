@@ -26,7 +26,11 @@ pub(crate) struct Peer {
 }
 
 #[derive(Default)]
-pub(crate) struct Peers(BTreeMap<NodeId, Peer>);
+pub(crate) struct Peers {
+    known: BTreeMap<NodeId, Peer>,
+    /// The last node that was refused, and when.
+    stranger: Option<(String, Duration)>,
+}
 
 /// What a hello showed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,20 +45,20 @@ pub(crate) enum Met {
 
 impl Peers {
     pub fn get(&self, id: NodeId) -> Option<&Peer> {
-        self.0.get(&id)
+        self.known.get(&id)
     }
 
     pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Peer> {
-        self.0.get_mut(&id)
+        self.known.get_mut(&id)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Peer> {
-        self.0.values()
+        self.known.values()
     }
 
     /// Makes `member` known, if it is not.
     pub fn add(&mut self, member: &Member, random: &dyn Fn() -> u64) -> &mut Peer {
-        self.0.entry(member.id).or_insert_with(|| Peer {
+        self.known.entry(member.id).or_insert_with(|| Peer {
             member: member.clone(),
             incarnation: None,
             challenge: random(),
@@ -85,10 +89,26 @@ impl Peers {
     /// Takes note of a message, and says whether it comes from the present incarnation.
     pub fn hear(&mut self, envelope: &Envelope, now: Duration) -> bool {
         let present = |peer: &&mut Peer| peer.incarnation == Some(envelope.from_incarnation);
-        let Some(peer) = self.0.get_mut(&envelope.from).filter(present) else { return false };
+        let Some(peer) = self.known.get_mut(&envelope.from).filter(present) else { return false };
         peer.heard = Some(now);
         peer.trusted |= envelope.trusted;
         true
+    }
+
+    /// Takes note of a node that is no peer. Only the first gets a warning.
+    pub fn refuse(&mut self, stranger: String, now: Duration) {
+        match &self.stranger {
+            None => tracing::warn!("refused {stranger}"),
+            Some((last, _)) if *last != stranger => tracing::debug!("refused {stranger}"),
+            Some(_) => {}
+        }
+        self.stranger = Some((stranger, now));
+    }
+
+    /// The last node that was refused, if that was in the last `span`.
+    pub fn refused_within(&self, span: Duration, now: Duration) -> Option<&str> {
+        let (stranger, at) = self.stranger.as_ref()?;
+        (now < *at + span).then_some(stranger)
     }
 
     /// The peer, if it was heard in the last `span`.

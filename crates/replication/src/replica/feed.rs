@@ -264,11 +264,11 @@ impl Replica {
             return;
         }
         feed.reading = true;
-        let (log, post, term) = (self.log().clone(), self.post.clone(), self.raft.term);
+        let (log, inbox, term) = (self.log().clone(), self.inbox.clone(), self.raft.term);
         let range = next..self.raft.raft_log.last_index() + 1;
         self.env.spawn(Pool::Wait, move || {
             let entries = log.entries(range.clone(), MESSAGE_BYTES as _);
-            post(News::History { follower, term, range, entries });
+            inbox.post(News::History { follower, term, range, entries });
         });
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
-use shardroot_store::{Bytes, ShardId};
+use shardroot_store::Bytes;
 
 use super::Replica;
 use crate::log::Position;
@@ -74,7 +74,7 @@ impl Replica {
             self.follower.asked = self.now;
             self.reads.ask(self.now)
         });
-        let (returned, damaged) = (self.log().returned(), !self.damaged.is_empty());
+        let (returned, damaged) = (self.log().returned(), self.damage.needs_repair());
         self.send(
             to,
             Body::Echo(Echo {
@@ -143,22 +143,15 @@ impl Replica {
         }
     }
 
-    fn damaged_shards(&self) -> Vec<ShardId> {
-        self.damaged.iter().flatten().copied().collect()
-    }
-
     fn obey(&mut self, leader: NodeId, &Beat { verdict, returned, commit, .. }: &Beat) {
         let reason = match verdict {
             Verdict::Pending | Verdict::Diverged => return,
             Verdict::Follow => return self.log().release(returned),
-            Verdict::Behind => match &self.stand_in {
+            Verdict::Behind => match &self.damage.stand_in {
                 Some(stand_in) => stand_in.why.clone(),
                 None => "the leader no longer has the entries that this node lacks".into(),
             },
-            Verdict::Repair if self.damaged.contains(&None) => {
-                "its manifest or its commit log is damaged".into()
-            }
-            Verdict::Repair => format!("shards {:?} are damaged", self.damaged_shards()),
+            Verdict::Repair => self.damage.describe(),
         };
         // The log is about to lose its end, so the disk must first know how far the leader's went.
         let committed = *self.follower.dismissed_at.get_or_insert(commit);
@@ -168,8 +161,8 @@ impl Replica {
         let due = self.follower.image_asked.is_none_or(|asked| self.now >= asked + IMAGE_REMINDER);
         if let Some(peer) = self.peers.get(leader).filter(|_| due) {
             self.follower.image_asked = Some(self.now);
-            let damaged = self.damaged_shards();
-            self.outputs.push(Output::FetchImage { from: peer.member.clone(), reason, damaged });
+            let damaged = self.damage.shards();
+            self.outbox.push(Output::FetchImage { from: peer.member.clone(), reason, damaged });
         }
     }
 }

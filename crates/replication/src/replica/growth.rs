@@ -44,8 +44,8 @@ impl Replica {
     ) -> Result<Self> {
         // The promise is written first, so that commits do not wait for it.
         let adopted = Claim::check(&env, &config).and_then(Claim::take).and_then(|promise| {
-            Self::start(env, config, post, |listener| {
-                let log = store.become_replica(move |event| listener(event))?;
+            Self::start(env, config, post, |inbox| {
+                let log = store.become_replica(inbox.listener())?;
                 Ok(((store.clone(), Log::open(log)?, None), promise))
             })
         });

@@ -131,7 +131,7 @@ impl Replica {
         let slow = self.disk_watch.observe(self.now, log.committed, log.persisted, idling);
         let serving = self.leader.as_ref().is_some_and(|it| it.serving && it.handover.is_none());
         if serving
-            && (slow || !self.damaged.is_empty())
+            && (slow || self.damage.needs_repair())
             && let Some(heir) = self.heir().filter(|&heir| !self.is_damaged(heir))
         {
             if slow {

@@ -1,16 +1,15 @@
 //! Leading: taking office, serving, judging followers, and changing members.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::eraftpb::Entry;
-use shardroot_store::Event;
 
 use super::Replica;
 use super::feed::{self, Feed};
 use super::gear::Gearbox;
 use super::handover::{Handover, LAST_ANSWERS};
-use super::rounds::Waiter;
+use super::rounds::Rounds;
 use crate::NodeId;
 use crate::membership::{Health, Membership, Reservation};
 use crate::message::{Answer, Verdict};
@@ -23,16 +22,7 @@ pub(super) struct Leader {
     /// A membership was proposed, and has not yet come back as an entry.
     pub proposing: bool,
     pub followers: BTreeMap<NodeId, Tracked>,
-    /// The last round of heartbeats that was sent, and the last that a quorum answered.
-    pub round: u64,
-    pub confirmed: u64,
-    /// Who waits for which round.
-    pub waiting: VecDeque<(u64, Waiter)>,
-    /// Someone should not have to wait for the next regular round.
-    pub hurry: bool,
-    pub next_beat: Duration,
-    /// It stands down if no round is confirmed by then.
-    pub quorum_until: Duration,
+    pub rounds: Rounds,
     /// The commit index at the last two regular rounds. A follower that has the older is caught up.
     pub marks: [u64; 2],
     pub handover: Option<Handover>,
@@ -78,12 +68,7 @@ impl Replica {
             serving: false,
             proposing: false,
             followers: BTreeMap::new(),
-            round: 0,
-            confirmed: 0,
-            waiting: VecDeque::new(),
-            hurry: false,
-            next_beat: self.now,
-            quorum_until: self.now + 2 * self.config.timing.election,
+            rounds: Rounds::new(self.now, self.config.timing.election),
             marks: [first_index; 2],
             handover: None,
             gearbox: Gearbox::default(),
@@ -122,7 +107,7 @@ impl Replica {
         *tracked = Tracked { useful: tracked.useful, ..Tracked::default() };
         // The new start counts its tickets afresh, and would take an old answer for its own.
         if let Some(leader) = &mut self.leader {
-            leader.waiting.retain(|(_, waiter)| !waiter.is_reader_on(id));
+            leader.rounds.forget_readers_on(id);
         }
         self.hold_feed(id);
         self.next_round();
@@ -173,7 +158,7 @@ impl Replica {
         self.feed_followers();
         self.change_members();
         self.consider_handover();
-        if self.leader.as_ref().is_some_and(|leader| self.now >= leader.quorum_until) {
+        if self.leader.as_ref().is_some_and(|leader| leader.rounds.is_overdue(self.now)) {
             tracing::warn!(term = self.raft.term, "no quorum answers; standing down");
             self.stand_down(self.raft.term);
         }
@@ -205,9 +190,7 @@ impl Replica {
     pub(super) fn stop_serving(&mut self) {
         if self.leader.as_ref().is_some_and(|leader| leader.serving) {
             self.log().follow();
-            let proposed = |event: &mut Event| matches!(event, Event::Proposed(_));
-            let events: Vec<Event> = self.events.lock().extract_if(.., proposed).collect();
-            self.act_on(events);
+            self.act_on(self.inbox.take_proposed());
         }
         if let Some(leader) = &mut self.leader {
             (leader.serving, leader.proposing) = (false, false);

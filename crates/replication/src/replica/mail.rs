@@ -15,7 +15,7 @@ impl Replica {
     pub(super) fn receive(&mut self, message: Message) {
         let (envelope, body) = match message.decode() {
             Ok(decoded) => decoded,
-            Err(stranger) => return self.turn_away(stranger),
+            Err(stranger) => return self.peers.refuse(stranger, self.now),
         };
         if let Body::Hello(hello) = body {
             return self.receive_hello(&envelope, &hello);
@@ -68,10 +68,11 @@ impl Replica {
         let ours = (&hello.cluster, hello.partition) == (&config.cluster, config.partition);
         if !ours || envelope.to != self.me() || from == self.me() || from != hello.member.id {
             let Hello { member, partition, cluster, .. } = hello;
-            return self.turn_away(format!(
+            let stranger = format!(
                 "{member} of partition {partition} in cluster {cluster:?}, which wants node {}",
                 envelope.to
-            ));
+            );
+            return self.peers.refuse(stranger, self.now);
         }
         let met = self.peers.meet(envelope, hello, &*self.env.random);
         if self.peers.hear(envelope, self.now) {
@@ -83,15 +84,6 @@ impl Replica {
         }
         if hello.wants_reply || met == Met::Unproven {
             self.send_hello(from, Some(hello.challenge), met == Met::Unproven);
-        }
-    }
-
-    fn turn_away(&mut self, stranger: String) {
-        let Some((last, _)) = self.stranger.replace((stranger.clone(), self.now)) else {
-            return tracing::warn!("refused {stranger}");
-        };
-        if last != stranger {
-            tracing::debug!("refused {stranger}");
         }
     }
 
@@ -157,7 +149,7 @@ impl Replica {
         let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };
         let message = Message::encode(envelope, &body, batches);
         let output = Output::Send { to, address: peer.member.address.clone(), message };
-        self.unsent.push((if is_hello { 0 } else { self.raft.term }, output));
+        self.outbox.hold(if is_hello { 0 } else { self.raft.term }, output);
     }
 
     pub(super) fn send_raft_messages(&mut self) {
@@ -205,12 +197,10 @@ impl Replica {
     pub(super) fn release_messages(&mut self) {
         self.send_raft_messages();
         if self.may_promise() {
-            let post = self.post.clone();
-            self.promise.raise(self.raft.term, &self.env, move |it| post(News::Promised(it)));
+            let inbox = self.inbox.clone();
+            self.promise.raise(self.raft.term, &self.env, move |it| inbox.post(News::Promised(it)));
         }
-        let durable = self.promise.durable().term;
-        let free = self.unsent.extract_if(.., |(term, _)| *term <= durable);
-        self.outputs.extend(free.map(|(_, output)| output));
+        self.outbox.release(self.promise.durable().term);
     }
 
     /// A message for Raft from `from`, in the present term.

@@ -3,6 +3,7 @@
 //! The Raft library matches logs, paces entries, counts acknowledgements and judges votes. All
 //! timers are here, and so is everything that decides whom Raft gets to hear.
 
+mod damage;
 mod election;
 mod epoch;
 mod feed;
@@ -11,9 +12,11 @@ mod follower;
 mod gear;
 mod growth;
 mod handover;
+mod inbox;
 mod leader;
 mod mail;
 mod memory_disk;
+mod outbox;
 mod reads;
 mod report;
 mod requests;
@@ -22,25 +25,26 @@ mod rounds;
 mod stand_in;
 mod steps;
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use raft::Raft;
 use shardroot_store::env::Env;
-use shardroot_store::{Event, Options, ReplicaLog, Result, ShardId, Store};
+use shardroot_store::{Event, Options, ReplicaLog, Result, Store};
 
 pub use self::gear::{FIRST_GEAR, TOP_GEAR};
 
+use self::damage::Damage;
 use self::election::Election;
 use self::follower::Follower;
 use self::handover::DiskWatch;
+use self::inbox::Inbox;
 use self::leader::Leader;
+use self::outbox::Outbox;
 use self::reads::Reads;
 use self::requests::Pending;
-use self::stand_in::{Opened, StandIn, open_store};
+use self::stand_in::{Opened, open_store};
 use self::steps::{new_raft, read_membership};
-use crate::driver::{Events, News};
+use crate::driver::News;
 use crate::log::{self, Log, Position};
 use crate::membership::Membership;
 use crate::peers::Peers;
@@ -58,22 +62,30 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// Give it every [`Input`] that is waiting, [`poll`](Self::poll) it, carry out what that returns,
 /// and sleep until the next input or for [`wait`](Self::wait). None of these touches the disk.
 pub struct Replica {
+    // Fixed for this start.
     env: Env,
     config: Config,
     store: Store,
-    /// Set if `store` only stands in for the directory's.
-    stand_in: Option<StandIn>,
-    raft: Raft<Log>,
-    promise: Promise,
-    events: Arc<Events>,
-    post: Arc<dyn Fn(News) + Send + Sync>,
     /// Names this start.
     incarnation: u64,
-    /// Whether it has caught up since this start. It never goes back to false.
-    trusted: bool,
+    started: Duration,
+
+    // The log, and what it says.
+    raft: Raft<Log>,
+    promise: Promise,
     /// The last membership in the log, and its index.
     membership: Membership,
     membership_index: u64,
+
+    // How this node stands.
+    /// Whether it has caught up since this start. It never goes back to false.
+    trusted: bool,
+    removed: bool,
+    damage: Damage,
+    /// Why it has stopped.
+    failure: Option<String>,
+
+    // The parts of the protocol.
     peers: Peers,
     /// Set exactly while Raft leads.
     leader: Option<Leader>,
@@ -82,18 +94,11 @@ pub struct Replica {
     reads: Reads,
     requests: Vec<Pending>,
     disk_watch: DiskWatch,
-    /// The shards that wait for a repair. `None` is the manifest or the commit log.
-    damaged: BTreeSet<Option<ShardId>>,
-    removed: bool,
-    /// Why it has stopped.
-    failure: Option<String>,
-    /// The last node that was refused, and when.
-    stranger: Option<(String, Duration)>,
-    /// Messages wait here until their term is on the disk.
-    unsent: Vec<(u64, Output)>,
-    outputs: Vec<Output>,
+
+    // The driver's side.
+    inbox: Inbox,
+    outbox: Outbox,
     announced: Option<Status>,
-    started: Duration,
     now: Duration,
     wake_at: Duration,
 }
@@ -112,9 +117,8 @@ impl Replica {
         post: impl Fn(Input) + Send + Sync + 'static,
     ) -> Result<Self> {
         let claim = Claim::check(&env, &config)?;
-        Self::start(env.clone(), config, post, |listener| {
-            let opened = open_store(&env, options, move |event| listener(event))?;
-            Ok((opened, claim.take()?))
+        Self::start(env.clone(), config, post, |inbox| {
+            Ok((open_store(&env, options, inbox)?, claim.take()?))
         })
     }
 
@@ -123,19 +127,11 @@ impl Replica {
         env: Env,
         config: Config,
         post: impl Fn(Input) + Send + Sync + 'static,
-        open: impl FnOnce(Arc<dyn Fn(Event) + Send + Sync>) -> Result<(Opened, Promise)>,
+        open: impl FnOnce(&Inbox) -> Result<(Opened, Promise)>,
     ) -> Result<Self> {
         let incarnation = (env.random)();
-        let post = Arc::new(move |news| post(Input::Internal(Internal { incarnation, news })));
-        let events = Arc::new(Events::default());
-        let (queue, wake) = (events.clone(), post.clone());
-        let ((store, log, stand_in), promise) = open(Arc::new(move |event| {
-            let mut queue = queue.lock();
-            queue.push(event);
-            if queue.len() == 1 {
-                wake(News::Events);
-            }
-        }))?;
+        let inbox = Inbox::new(incarnation, post);
+        let ((store, log, stand_in), promise) = open(&inbox)?;
         let saved_index = log.store.bounds().saved_index;
         let (membership_index, membership) = read_membership(&log)?;
 
@@ -152,14 +148,16 @@ impl Replica {
             env,
             config,
             store,
+            incarnation,
+            started: now,
             raft,
             promise,
-            events,
-            post,
-            incarnation,
-            trusted: false,
             membership,
             membership_index,
+            trusted: false,
+            removed: false,
+            damage: Damage::new(stand_in),
+            failure: None,
             peers: Peers::default(),
             leader: None,
             follower: Follower::default(),
@@ -167,15 +165,9 @@ impl Replica {
             reads: Reads::default(),
             requests: Vec::new(),
             disk_watch: DiskWatch::default(),
-            damaged: stand_in.iter().filter(|it| !it.is_dismantled).map(|it| it.shard).collect(),
-            stand_in,
-            removed: false,
-            failure: None,
-            stranger: None,
-            unsent: Vec::new(),
-            outputs: Vec::new(),
+            inbox,
+            outbox: Outbox::default(),
             announced: None,
-            started: now,
             now,
             wake_at: now,
         };
@@ -201,10 +193,7 @@ impl Replica {
             Input::Message(message) => self.receive(message),
             Input::Internal(internal) if internal.incarnation != self.incarnation => {}
             Input::Internal(Internal { news, .. }) => match news {
-                News::Events => {
-                    let events = std::mem::take(&mut *self.events.lock());
-                    self.act_on(events);
-                }
+                News::Events => self.act_on(self.inbox.take_events()),
                 News::Promised(Ok(pledge)) => self.promise.written(pledge),
                 News::Promised(Err(error)) => self.fail(error.to_string()),
                 News::History { follower, term, range, entries } => {
@@ -233,7 +222,7 @@ impl Replica {
         }
         self.announce();
         self.wake_at = self.next_wake();
-        std::mem::take(&mut self.outputs)
+        self.outbox.take()
     }
 
     /// How long the driver may wait for an input before it polls again.
@@ -242,7 +231,7 @@ impl Replica {
     }
 
     fn next_wake(&self) -> Duration {
-        let due = self.leader.as_ref().map_or(self.election.due, |leader| leader.next_beat);
+        let due = self.leader.as_ref().map_or(self.election.due, |it| it.rounds.next_beat);
         // A follower is woken by heartbeats. It looks up once before its leader is overdue, so
         // that it can tell its own stall from the leader's silence.
         let beats = if self.known_leader().is_some() { 3 } else { 1 };
@@ -292,7 +281,7 @@ impl Replica {
             let grace = self.now + 2 * self.heartbeat();
             self.election.due = self.election.due.max(grace);
             if let Some(leader) = &mut self.leader {
-                leader.quorum_until = leader.quorum_until.max(grace);
+                leader.rounds.wait_until(grace);
             }
             self.disk_watch.reset();
         }
@@ -306,7 +295,7 @@ impl Replica {
             match event {
                 Event::Proposed(entry) => proposed.push(log::to_raft(entry)),
                 Event::Confirm(ticket) => self.confirm_for_store(ticket),
-                Event::Damaged(shard) => _ = self.damaged.insert(shard),
+                Event::Damaged(shard) => self.damage.add(shard),
                 Event::Full => self.disk_watch.full = true,
                 Event::Failed(reason) => failure = Some(reason),
                 // The log's bounds say the same, and cannot be out of date.
@@ -341,7 +330,7 @@ impl Replica {
         self.release_messages();
         self.stand_down(self.raft.term);
         self.refuse_everything(&reason);
-        self.outputs.push(Output::Restart { reason, after: RESTART_DELAY });
+        self.outbox.push(Output::Restart { reason, after: RESTART_DELAY });
     }
 
     fn refuse_everything(&mut self, reason: &str) {

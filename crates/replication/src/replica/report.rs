@@ -14,7 +14,7 @@ impl Replica {
             term: self.raft.term,
             leader: self.leading_member(),
             trusted: self.trusted,
-            damaged: !self.damaged.is_empty(),
+            damaged: self.damage.needs_repair(),
             waiting: self.waiting(),
             members: self.membership.seats.iter().map(|seat| self.member_status(seat)).collect(),
             changing: self.leader.is_some() && !self.are_members_settled(),
@@ -49,7 +49,7 @@ impl Replica {
         });
         if !same {
             let status = self.status();
-            self.outputs.push(Output::Changed(status.clone()));
+            self.outbox.push(Output::Changed(status.clone()));
             self.announced = Some(status);
         }
     }
@@ -100,9 +100,8 @@ impl Replica {
             (_, _, Some(leader)) => self.waiting_on(&leader),
             (_, _, None) => self.waiting_for_a_leader(),
         };
-        let recent = |(_, at): &&(String, _)| self.now < *at + 4 * self.config.timing.election;
-        Some(match self.stranger.as_ref().filter(recent) {
-            Some((stranger, _)) => format!("{reason}. It refuses {stranger}"),
+        Some(match self.peers.refused_within(4 * self.config.timing.election, self.now) {
+            Some(stranger) => format!("{reason}. It refuses {stranger}"),
             None => reason,
         })
     }
@@ -139,7 +138,7 @@ impl Replica {
         let ends = others().filter_map(|member| Some(self.reachable(member.id)?.report.last));
         let longest = ends.fold(self.last(), Ord::max);
         let force = "`cluster force-recover` goes on without them, and may lose saved commits";
-        if let Some(stand_in) = &self.stand_in {
+        if let Some(stand_in) = &self.damage.stand_in {
             format!(
                 "{}. This node waits for a leader to fetch a copy from. If no other node has ever \
                  voted, none will come: restore a backup",

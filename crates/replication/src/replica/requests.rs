@@ -53,7 +53,7 @@ impl Replica {
                 Request::AbandonGrowth => self.abandon_growth(),
                 Request::ForceRecover => self.force(begun),
                 Request::Repair(shard) => {
-                    self.damaged.insert(Some(*shard));
+                    self.damage.add(Some(*shard));
                     done_if(true)
                 }
             };

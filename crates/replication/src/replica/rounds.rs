@@ -3,30 +3,100 @@
 //! A follower that echoes a round had promised no later term when it did. One numbering serves all
 //! who need to know that: reads, empty commits, vouching for a node, and the leader itself.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use super::Replica;
 use super::leader::{Leader, Tracked};
 use super::reads::Ask;
 use crate::NodeId;
 use crate::message::{Answer, Beat, Body, Echo, Verdict};
 
+/// One leader's rounds.
+pub(super) struct Rounds {
+    /// The last round that was sent, and the last that a quorum answered.
+    sent: u64,
+    confirmed: u64,
+    /// Who waits for which round.
+    waiting: VecDeque<(u64, Waiter)>,
+    /// Someone should not have to wait for the next regular round.
+    hurry: bool,
+    /// When that is due.
+    pub next_beat: Duration,
+    /// How long the leader may go without a confirmed round, and when that time is up.
+    patience: Duration,
+    quorum_until: Duration,
+}
+
 /// Who waits for a round to be confirmed.
-pub(super) enum Waiter {
+enum Waiter {
     Store { ticket: u64 },
     Reader(Ask),
 }
 
-impl Waiter {
-    pub fn is_reader_on(&self, node: NodeId) -> bool {
-        matches!(self, Waiter::Reader(ask) if ask.node == node)
+impl Rounds {
+    pub fn new(now: Duration, election: Duration) -> Self {
+        let patience = 2 * election;
+        Self {
+            sent: 0,
+            confirmed: 0,
+            waiting: VecDeque::new(),
+            hurry: false,
+            next_beat: now,
+            patience,
+            quorum_until: now + patience,
+        }
+    }
+
+    /// The number of the next round. With `hurry`, that comes soon.
+    fn next(&mut self, hurry: bool) -> u64 {
+        self.hurry |= hurry;
+        self.sent + 1
+    }
+
+    fn add_waiter(&mut self, waiter: Waiter) {
+        let round = self.next(!matches!(waiter, Waiter::Reader(Ask { urgent: false, .. })));
+        self.waiting.push_back((round, waiter));
+    }
+
+    pub fn forget_readers_on(&mut self, node: NodeId) {
+        self.waiting.retain(|(_, it)| !matches!(it, Waiter::Reader(ask) if ask.node == node));
+    }
+
+    /// Begins a round if it is `regular`, or if there is a hurry and the last is confirmed.
+    fn begin(&mut self, regular: bool) -> bool {
+        let begins = regular || (self.hurry && self.confirmed == self.sent);
+        if begins {
+            (self.sent, self.hurry) = (self.sent + 1, false);
+        }
+        begins
+    }
+
+    fn confirm(&mut self, round: u64, now: Duration) {
+        (self.confirmed, self.quorum_until) = (round, now + self.patience);
+    }
+
+    /// Takes those whose round is confirmed.
+    fn take_confirmed(&mut self) -> Vec<Waiter> {
+        let due = self.waiting.partition_point(|&(round, _)| round <= self.confirmed);
+        self.waiting.drain(..due).map(|(_, waiter)| waiter).collect()
+    }
+
+    /// Whether no quorum has answered for so long that the leader must stand down.
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        now >= self.quorum_until
+    }
+
+    /// Gives a quorum at least until `time` to answer.
+    pub fn wait_until(&mut self, time: Duration) {
+        self.quorum_until = self.quorum_until.max(time);
     }
 }
 
 impl Replica {
     /// Asks for a round of heartbeats soon, and gives its number.
     pub(super) fn next_round(&mut self) -> u64 {
-        let Some(leader) = &mut self.leader else { return 0 };
-        leader.hurry = true;
-        leader.round + 1
+        self.leader.as_mut().map_or(0, |leader| leader.rounds.next(true))
     }
 
     /// Whether the word of `id` counts. A node that is vouched for cannot have promised a later
@@ -52,10 +122,7 @@ impl Replica {
         if trusted {
             tracked.useful = now;
         }
-        if tracked.met.is_none() {
-            tracked.met = Some(leader.round + 1);
-            leader.hurry |= !trusted;
-        }
+        tracked.met.get_or_insert_with(|| leader.rounds.next(!trusted));
         if self.counts(from) {
             self.check_feed(from, echo);
         }
@@ -86,8 +153,7 @@ impl Replica {
 
     fn await_round(&mut self, waiter: Waiter) {
         if let Some(leader) = &mut self.leader {
-            leader.hurry |= !matches!(waiter, Waiter::Reader(Ask { urgent: false, .. }));
-            leader.waiting.push_back((leader.round + 1, waiter));
+            leader.rounds.add_waiter(waiter);
         }
     }
 
@@ -130,20 +196,21 @@ impl Replica {
 
     pub(super) fn count_rounds(&mut self) {
         let Some(leader) = &self.leader else { return };
-        let rounds = leader.followers.values().map(|tracked| tracked.round).chain([leader.round]);
+        let Rounds { sent, confirmed, .. } = leader.rounds;
+        let rounds = leader.followers.values().map(|tracked| tracked.round).chain([sent]);
         let confirmed = rounds
-            .filter(|&round| round > leader.confirmed)
+            .filter(|&round| round > confirmed)
             .filter(|&round| self.membership.is_quorum(|id| self.has_confirmed(id, round)))
             .max();
-        let (established, until) =
-            (self.is_established(), self.now + 2 * self.config.timing.election);
-        let Some(leader) = &mut self.leader else { return };
+        let established = self.is_established();
+        let Some(Leader { rounds, .. }) = &mut self.leader else { return };
         if let Some(round) = confirmed {
-            (leader.confirmed, leader.quorum_until) = (round, until);
+            rounds.confirm(round, self.now);
         }
-        let due =
-            leader.waiting.partition_point(|&(round, _)| established && round <= leader.confirmed);
-        for (_, waiter) in leader.waiting.drain(..due).collect::<Vec<_>>() {
+        if !established {
+            return;
+        }
+        for waiter in rounds.take_confirmed() {
             match waiter {
                 Waiter::Store { ticket } => self.log().confirm(ticket),
                 Waiter::Reader(ask) => self.answer(ask),
@@ -155,17 +222,17 @@ impl Replica {
     /// any number of reads share one round trip.
     pub(super) fn beat_if_due(&mut self) {
         let Some(leader) = &mut self.leader else { return };
-        let regular = self.now >= leader.next_beat;
+        let regular = self.now >= leader.rounds.next_beat;
         if regular {
-            leader.next_beat = self.now + self.config.timing.heartbeat;
+            leader.rounds.next_beat = self.now + self.config.timing.heartbeat;
             leader.marks = [leader.marks[1], self.raft.raft_log.committed];
             let ask =
                 Ask { node: self.config.me.id, ticket: self.reads.ask(self.now), urgent: false };
-            leader.waiting.push_back((leader.round + 1, Waiter::Reader(ask)));
-        } else if !(leader.hurry && leader.confirmed == leader.round) {
+            leader.rounds.add_waiter(Waiter::Reader(ask));
+        }
+        if !leader.rounds.begin(regular) {
             return;
         }
-        (leader.round, leader.hurry) = (leader.round + 1, false);
         for id in leader.followers.keys().copied().collect::<Vec<_>>() {
             // A silent node gets only the regular rounds, so that nothing piles up for it.
             if regular || self.peers.heard_within(id, 2 * self.heartbeat(), self.now).is_some() {
@@ -178,9 +245,9 @@ impl Replica {
     }
 
     pub(super) fn send_beat(&mut self, to: NodeId) {
-        let Some(Leader { round, followers, .. }) = &mut self.leader else { return };
+        let Some(Leader { rounds, followers, .. }) = &mut self.leader else { return };
         let Some(tracked) = followers.get_mut(&to) else { return };
-        let (round, vouch, verdict) = (*round, tracked.vouch, tracked.verdict);
+        let (round, vouch, verdict) = (rounds.sent, tracked.vouch, tracked.verdict);
         let answer = tracked.answer.take();
         let (commit, returned) = (self.committed(), self.log().returned());
         self.send(to, Body::Beat(Beat { round, commit, returned, vouch, verdict, answer }));

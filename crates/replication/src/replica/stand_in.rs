@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use shardroot_store::disk::{Files, Handle};
 use shardroot_store::env::Env;
-use shardroot_store::{Error, Event, Options, Result, ShardId, Store, image};
+use shardroot_store::{Error, Options, Result, ShardId, Store, image};
 
+use super::inbox::Inbox;
 use super::memory_disk::MemoryDisk;
 use crate::log::Log;
 
@@ -32,13 +33,9 @@ pub(super) struct StandIn {
 }
 
 /// Opens the store in `env`, or a stand-in if only a peer's image can mend that store.
-pub(super) fn open_store(
-    env: &Env,
-    options: Options,
-    listener: impl Fn(Event) + Clone + Send + Sync + 'static,
-) -> Result<Opened> {
+pub(super) fn open_store(env: &Env, options: Options, inbox: &Inbox) -> Result<Opened> {
     let options = Options { create: true, ..options };
-    let (why, shard, is_dismantled) = match open_with_log(env.clone(), options, listener.clone()) {
+    let (why, shard, is_dismantled) = match open_with_log(env.clone(), options, inbox) {
         Ok((store, log)) => return Ok((store, log, None)),
         Err(Error::Damaged { file, shard, detail }) => {
             (format!("{} is damaged: {detail}", file.display()), shard, false)
@@ -52,18 +49,14 @@ pub(super) fn open_store(
     let lock = Files::new(env.disk.clone(), 1).lock_writer()?;
     let memory = Env { disk: Arc::new(MemoryDisk::default()), ..env.clone() };
     let blank = Options { shards: Some(1), descriptors: Some(64), ..Options::creating() };
-    let (store, log) = open_with_log(memory, blank, listener)?;
+    let (store, log) = open_with_log(memory, blank, inbox)?;
     Ok((store, log, Some(StandIn { why, shard, is_dismantled, _lock: lock })))
 }
 
 /// Finding the unsaved entries by index passes over records that recovery did not read. Damage
 /// there fails the open like any other, and the files stay as they are.
-fn open_with_log(
-    env: Env,
-    options: Options,
-    listener: impl Fn(Event) + Send + Sync + 'static,
-) -> Result<(Store, Log)> {
-    let (store, log) = Store::open_replica(env, options, listener)?;
+fn open_with_log(env: Env, options: Options, inbox: &Inbox) -> Result<(Store, Log)> {
+    let (store, log) = Store::open_replica(env, options, inbox.listener())?;
     let log = Log::open(log).inspect_err(|_| store.abandon())?;
     Ok((store, log))
 }
@@ -72,11 +65,11 @@ impl super::Replica {
     /// Whether [`store`](Self::store) is only a blank stand-in for one that cannot be opened. It
     /// must then be shown to nobody.
     pub fn is_stand_in(&self) -> bool {
-        self.stand_in.is_some()
+        self.damage.stand_in.is_some()
     }
 
     /// Whether this node counts as an empty disk, of which a partition may have one.
     pub(super) fn is_blank(&self) -> bool {
-        self.membership.is_empty() && !self.stand_in.as_ref().is_some_and(|it| it.is_dismantled)
+        self.membership.is_empty() && !self.damage.is_dismantled()
     }
 }
