@@ -79,13 +79,19 @@ impl Node {
 fn each_spelling_gets_windows_in_which_a_read_needs_few_blocks() {
     for (at, spelling) in SPELLINGS.into_iter().enumerate() {
         let mut node = Node::new(1, MEMORY);
-        (0..1500).for_each(|_| node.chat_in(spelling));
+        let get = |id| Read::Get { shard: 0, key: spelling.message(id).into() };
+        let latest = |id| Scan::prefix(0, spelling.prefix(id)).reverse().limit(1 + id as usize % 9);
+        (0..1000).for_each(|_| node.chat_in(spelling));
+        // The means over a cycle of merges.
+        let (mut gets, mut scans) = (0.0, 0.0);
+        for _ in 0..10 {
+            (0..60).for_each(|_| node.chat_in(spelling));
+            node.blocks_for(get);
+            gets += node.blocks_for(get) / 10.0;
+            scans += node.blocks_for(|id| Read::Scan(latest(id))) / 10.0;
+        }
         let stats = node.store.storage_stats();
         let merged = stats.merged_bytes as f64 / stats.flushed_bytes as f64;
-        let get = |id| Read::Get { shard: 0, key: spelling.message(id).into() };
-        let (_, gets) = (node.blocks_for(get), node.blocks_for(get));
-        let latest = |id| Scan::prefix(0, spelling.prefix(id)).reverse().limit(1 + id as usize % 9);
-        let scans = node.blocks_for(|id| Read::Scan(latest(id)));
         assert!(merged < 1.1 && gets < 1.5 && scans < 2.0, "{at}: {merged}, {gets}, {scans}");
     }
 }
