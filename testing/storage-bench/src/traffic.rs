@@ -17,6 +17,7 @@ const EXPIRIES: u64 = 100;
 /// The keys that the mean conversation has.
 const CONVERSATION_KEYS: u64 = 500;
 
+/// However keys are spelled, a conversation's messages share this much, and its keys two bytes less.
 const PREFIX_BYTES: usize = 12;
 
 /// Ids have eleven digits.
@@ -31,6 +32,9 @@ pub struct Habits {
     /// How messages are numbered.
     #[arg(long, value_enum, default_value_t = Ids::Rising)]
     ids: Ids,
+    /// How keys are spelled.
+    #[arg(long, value_enum, default_value_t = Keys::Separated)]
+    keys: Keys,
     /// Old keys are overwritten, and not expired.
     #[arg(long, conflicts_with = "revise")]
     overwrite: bool,
@@ -41,7 +45,7 @@ pub struct Habits {
     #[arg(long)]
     counters: bool,
     /// Messages expire by a pattern, which spares counters, and not by a range.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "keys")]
     by_pattern: bool,
 }
 
@@ -53,6 +57,30 @@ enum Ids {
     Counted,
     /// In no order.
     Scattered,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Keys {
+    /// As `c/0000081/m/000000012340`.
+    Separated,
+    /// In letters and digits alone.
+    Plain,
+    /// With big-endian numbers.
+    Binary,
+}
+
+impl Keys {
+    /// Each spelling takes 24 bytes.
+    fn message(self, conversation: u64, id: u64, part: usize) -> Vec<u8> {
+        match self {
+            Keys::Separated => format!("c/{conversation:07}/m/{id:011}{part}").into(),
+            Keys::Plain => format!("c{conversation:09}ms{id:011}{part}").into(),
+            Keys::Binary => {
+                let [conversation, id] = [conversation, id].map(u64::to_be_bytes);
+                [&b"c\0"[..], &conversation, b"m\0", &id, &(part as u32).to_be_bytes()].concat()
+            }
+        }
+    }
 }
 
 /// An edit or a delete, so many commits after the put.
@@ -139,7 +167,7 @@ impl Traffic {
             let draw = rng.f64() * self.weights[self.weights.len() - 1];
             let shard = self.weights.partition_point(|&sum| sum < draw) as ShardId;
             let conversation = rng.u64(..self.conversations);
-            let key = format!("c/{conversation:07}/m/{:011}{part}", self.id(number, conversation));
+            let key = self.habits.keys.message(conversation, self.id(number, conversation), part);
             let revision = self.revisions().nth((seq % FATES) as usize).filter(|_| part == 0);
             let value_bytes = if part == 0 { 250 } else { 40 };
             Message { shard, key: key.into(), seq, value_bytes, revision }
@@ -184,7 +212,7 @@ impl Traffic {
         if self.habits.by_pattern {
             return Op::Expire { shard, pattern: "c/*/m/".into(), before_seq };
         }
-        let (start, end) = ("c/".into(), Some("c0".into()));
+        let (start, end) = ("c".into(), Some("d".into()));
         Op::DeleteRange { shard, start, end, before_seq: Some(before_seq) }
     }
 
