@@ -11,7 +11,7 @@ use procfs::process::Process;
 pub struct Usage {
     /// Time on a CPU, in user and kernel mode.
     pub cpu: Duration,
-    /// Bytes sent toward the disk.
+    /// Bytes written to files, less those that were removed before they reached the disk.
     pub written_bytes: u64,
     /// Memory in use now.
     pub resident_bytes: u64,
@@ -21,20 +21,20 @@ impl Usage {
     /// The usage of a process on this machine, unless it has ended.
     pub fn of(pid: u32) -> Option<Self> {
         let process = Process::new(pid as i32).ok()?;
-        let stat = process.stat().ok()?;
+        let (stat, io) = (process.stat().ok()?, process.io().ok()?);
         let ticks = stat.utime + stat.stime;
         Some(Self {
             cpu: Duration::from_secs(ticks) / procfs::ticks_per_second() as u32,
-            written_bytes: process.io().ok()?.write_bytes,
+            written_bytes: io.write_bytes.saturating_sub(io.cancelled_write_bytes),
             resident_bytes: stat.rss_bytes().get(),
         })
     }
 
-    /// What was used after `earlier`. `None` if the counts went back, as after a restart.
+    /// What was used after `earlier`. `None` if the time went back, as after a restart.
     pub fn since(self, earlier: Self) -> Option<Self> {
         Some(Self {
             cpu: self.cpu.checked_sub(earlier.cpu)?,
-            written_bytes: self.written_bytes.checked_sub(earlier.written_bytes)?,
+            written_bytes: self.written_bytes.saturating_sub(earlier.written_bytes),
             ..self
         })
     }

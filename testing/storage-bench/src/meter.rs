@@ -24,7 +24,8 @@ pub struct Meter {
     disk_reads: u64,
     /// Bytes that it has written, with the file system's own.
     written: u64,
-    /// Bytes of pages made dirty. Where the cache uses large pages, far less reaches the disk.
+    /// Bytes of pages made dirty, and not removed while they were. Where the cache uses large
+    /// pages, far less reaches the disk.
     dirtied: u64,
     storage: StorageStats,
 }
@@ -49,7 +50,7 @@ impl Meter {
             stolen_ticks: KernelStats::current()?.total.steal.unwrap_or(0),
             disk_reads,
             written,
-            dirtied: io.write_bytes,
+            dirtied: io.write_bytes.saturating_sub(io.cancelled_write_bytes),
             storage: store.storage_stats(),
         })
     }
@@ -84,7 +85,7 @@ impl Meter {
             "cpu_us_per_commit": round(cpu * 1e6 / commits),
             "stolen_cores": round(stolen / (now.at - self.at).as_secs_f64()),
             "written": per_byte(now.written - self.written),
-            "dirtied": per_byte(now.dirtied - self.dirtied),
+            "dirtied": per_byte(now.dirtied.saturating_sub(self.dirtied)),
             "written_by_flushes": per_byte(storage.flushed_bytes - self.storage.flushed_bytes),
             "written_by_merges": per_byte(storage.merged_bytes - self.storage.merged_bytes),
             "space": round(space as f64 / live as f64),

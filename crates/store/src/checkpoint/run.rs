@@ -196,7 +196,7 @@ impl Checkpointer {
         &self,
         published: Published,
         base: &Published,
-        retired: Vec<Garbage>,
+        mut retired: Vec<Garbage>,
         hurry: bool,
     ) {
         let covered = base.manifest.synced().end.segment..published.manifest.synced().end.segment;
@@ -204,9 +204,9 @@ impl Checkpointer {
         self.shared.space.keep_for_checkpoint(published.manifest.page_bytes());
         // A flushed log keeps its handle until now, since the checkpoint before this one may have
         // had to sync it, and through a new handle that would mean writing it again.
-        for file in &retired {
+        for file in &mut retired {
             if let Name::Log { shard, first_seq } = file.name {
-                self.shared.logs.retire(shard, first_seq);
+                file.is_only_cached = self.shared.logs.retire(shard, first_seq);
             }
         }
         self.reclaimer.publish(published, retired);

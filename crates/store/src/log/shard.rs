@@ -261,10 +261,13 @@ impl ShardLogs {
         (seq >= log.closed_through).then(|| log.tail.map_or(seq + 1, |tail| tail.first_seq))
     }
 
-    /// Lets go of a log file that no manifest will name again.
-    pub fn retire(&self, shard: ShardId, first_seq: Seq) {
+    /// Lets go of a log file that no manifest will name again. Says whether it has, as far as is
+    /// known, no blocks on the disk.
+    pub fn retire(&self, shard: ShardId, first_seq: Seq) -> bool {
+        let mut is_unsent = false;
+        self.if_open(shard, first_seq, |open| is_unsent = open.unsent.contains(&0));
         self.release(shard, first_seq);
-        self.booked.lock().remove(&(shard, first_seq));
+        !self.booked.lock().remove(&(shard, first_seq)) && is_unsent
     }
 
     /// Drops the handle of one log file.

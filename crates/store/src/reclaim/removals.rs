@@ -1,7 +1,8 @@
 //! Removes the files that nothing needs any more.
 //!
 //! A checkpoint frees thousands at once, and a disk that discards their blocks keeps records
-//! waiting meanwhile. So under load they go one at a time, within the background budget.
+//! waiting meanwhile. So under load they go one at a time, within the background budget. A log
+//! that never reached the disk has no blocks, and goes first, before the kernel gives it some.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,13 +11,15 @@ use std::time::Duration;
 use super::{Garbage, Reclaimer};
 use crate::Result;
 use crate::env::Pool;
-use crate::governor::{Backlog, lag_to_finish};
+use crate::governor::{Backlog, lag_to_finish, ramp};
 use crate::shared::{Part, Shared};
 
 /// How long a dead file should wait at most.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// Files that have time in hand take up to this much of it each.
 const LONGEST_GAP: Duration = Duration::from_millis(10);
+/// The gap after a file that has no blocks.
+const SHORTEST_GAP: Duration = Duration::from_micros(500);
 /// With this many waiting, the caller waits too, which holds checkpoints and so commits back.
 const MOST_WAITING: usize = 1 << 15;
 
@@ -50,7 +53,10 @@ impl Reclaimer {
         let hurry = hurry || removals.files.len() > MOST_WAITING;
         for mut file in dead {
             file.count(&self.shared.space);
-            removals.files.push_back((deadline, file));
+            match file.is_only_cached {
+                true => removals.files.push_front((deadline, file)),
+                false => removals.files.push_back((deadline, file)),
+            }
         }
         if hurry {
             while removals.remove_next(&self.shared)? {}
@@ -64,14 +70,17 @@ impl Reclaimer {
     fn remove_after(self: &Arc<Self>, rest: Duration) {
         self.spawn_after(rest, Pool::Checkpoint, |this| {
             let (mut removals, pacer) = (this.removals.lock(), this.shared.pacer(Backlog::Space));
-            let deadline = removals.files.front().map_or(Duration::ZERO, |(due, _)| *due);
+            let next = removals.files.front().map(|(due, file)| (*due, file.is_only_cached));
+            let (deadline, is_free) = next.unwrap_or_default();
             let left = deadline.saturating_sub(this.shared.now());
-            pacer.lag.set(lag_to_finish(removals.files.len(), left));
+            let crowding = ramp(removals.files.len() as u64, 0..MOST_WAITING as u64 / 2);
+            pacer.lag.set(lag_to_finish(removals.files.len(), left).max(crowding));
             let gap = match this.shared.space.level().is_low() {
                 true => Duration::ZERO,
                 false => (left / removals.files.len().max(1) as u32).min(LONGEST_GAP),
             };
             match removals.remove_next(&this.shared) {
+                Ok(true) if is_free => return this.remove_after(SHORTEST_GAP),
                 Ok(true) => return this.remove_after(pacer.end_slice(1).max(gap)),
                 Ok(false) => {}
                 Err(error) => {

@@ -18,6 +18,8 @@ use crate::{Error, Result, Seq};
 pub(crate) struct Garbage {
     pub name: Name,
     pub size: u64,
+    /// It never reached the disk, and need not if it goes soon.
+    pub is_only_cached: bool,
     /// The first generation that does not need it.
     retired: u64,
     /// History needs it for as long as it has this record; 0 for never.
@@ -60,7 +62,7 @@ pub(crate) struct Retained {
 
 impl Garbage {
     pub fn new(name: Name, size: u64, history_index: u64) -> Self {
-        Self { name, size, retired: 0, history_index, counted: Room::NONE }
+        Self { name, size, is_only_cached: false, retired: 0, history_index, counted: Room::NONE }
     }
 
     /// Counts its room as on its way back, and says whether that is new.

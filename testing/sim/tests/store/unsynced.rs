@@ -74,33 +74,40 @@ fn no_log_waits_where_history_would_not_keep_its_copies() {
 }
 
 /// Keeps shard 0 so busy that it is flushed between checkpoints. Gives how many of its logs were
-/// removed, and how many calls took one to the disk.
-fn hot_logs(dirty: u64) -> (usize, usize) {
-    let rig = Rig::opened(1, Options { memory: 64 << 10, ..options() });
+/// removed, how many calls took one to the disk, and the most that were left just after a checkpoint.
+fn hot_logs(dirty: u64) -> [usize; 3] {
+    let rig = Rig::opened(1, Options { memory: 16 << 10, ..options() });
     rig.disk().set_page_cache(PageCache { scanned: 0, dirty, most_dirty: 100 << 20 });
     load(&rig, 2);
+    let is_hot = |name: &Name| matches!(name, Name::Log { shard: 0, .. });
+    let mut most = 0;
     let ((), calls) = rig.process.trace(|| {
         for number in 0..20 * RECORDS {
             let commit = put_in([1 + number % (SHARDS - 1)]).put(0, "hot", vec![b'x'; 500]);
+            let generation = manifest(&rig).generation;
             rig.commit(commit).unwrap().unwrap();
-            rig.world.run_for(Duration::from_millis(10));
+            rig.world.run_for(Duration::from_millis(20));
+            if manifest(&rig).generation > generation {
+                rig.world.run_for(Duration::from_millis(30));
+                most = most.max(rig.disk().names().into_iter().filter(is_hot).count());
+            }
         }
     });
-    let hot = calls.iter().filter(|call| matches!(call.name(), Some(Name::Log { shard: 0, .. })));
+    let hot = calls.iter().filter(|call| call.name().as_ref().is_some_and(is_hot));
     let count = |kind| hot.clone().filter(|call| call.kind == kind).count();
-    (count(CallKind::Remove), count(CallKind::Sync) + count(CallKind::WriteBack))
+    [count(CallKind::Remove), count(CallKind::Sync) + count(CallKind::WriteBack), most]
 }
 
 #[test]
-fn a_log_that_is_flushed_before_its_turn_never_reaches_the_disk() {
-    let (removed, sent) = hot_logs(10 << 20);
-    assert!(removed > 20 && sent <= 1, "{removed} were removed, and {sent} sent");
+fn a_log_that_is_flushed_before_its_turn_never_reaches_the_disk_and_soon_goes() {
+    let found @ [removed, sent, most] = hot_logs(10 << 20);
+    assert!(removed > 100 && sent <= 1 && most <= 3, "{found:?}");
 }
 
 #[test]
 fn logs_go_to_the_disk_before_the_kernel_would_send_them() {
-    let (removed, sent) = hot_logs(60 << 20);
-    assert!(removed > 20 && sent > removed / 2, "{removed} were removed, and {sent} sent");
+    let found @ [removed, sent, _] = hot_logs(60 << 20);
+    assert!(removed > 100 && sent > removed / 2, "{found:?}");
 }
 
 /// Each life ends with logs that a manifest names and that the disk never had.

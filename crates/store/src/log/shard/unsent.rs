@@ -81,7 +81,12 @@ impl ShardLogs {
         });
     }
 
-    fn if_open(&self, shard: ShardId, first_seq: Seq, change: impl FnOnce(&mut OpenLog)) {
+    pub(super) fn if_open(
+        &self,
+        shard: ShardId,
+        first_seq: Seq,
+        change: impl FnOnce(&mut OpenLog),
+    ) {
         let mut log = self.slot(shard).log.lock();
         if let Some(open) = log.handles.iter_mut().find(|open| open.first_seq == first_seq) {
             change(open);
