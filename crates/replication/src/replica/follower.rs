@@ -92,7 +92,7 @@ impl Replica {
     pub(super) fn receive_append(
         &mut self,
         from: NodeId,
-        previous: Position,
+        mut previous: Position,
         commit: u64,
         heads: Vec<EntryHead>,
         batches: Vec<Bytes>,
@@ -109,6 +109,12 @@ impl Replica {
             context: note,
             ..Entry::default()
         });
+        // Raft ignores a whole message that begins among committed entries, and the leader would
+        // notice only a heartbeat or two later.
+        let mut entries = entries.peekable();
+        while let Some(known) = entries.next_if(|it| it.index <= self.raft.raft_log.committed) {
+            previous = Position { term: known.term, index: known.index };
+        }
         self.step(RaftMessage {
             index: previous.index,
             log_term: previous.term,
