@@ -115,8 +115,14 @@ forgets which changes of voters it has acknowledged, and two other copies of tho
 | Wait for the others to catch up without stopping the feed | Under load, the damaged follower may always be ahead of the third |
 | Ask at the source, once the store is closed | Only a leader knows, and each refusal costs a close and an open |
 
-The price is one sync before a fetch, and a heartbeat more before a repair. If the third node stalls just then, commits wait until it is judged
+The price is one sync before a fetch, and a round trip more before a repair. If the third node stalls just then, commits wait until it is judged
 unhealthy and the feed resumes: under 400 ms in the stories. Before, they waited for the whole fetch.
+
+A story that repairs all three copies in turn allows commits a gap of 50 ms. It passed on its seed, but 10 of 100 other seeds had gaps of 77 to 194 ms,
+and 8 did without the first rule. Two causes were traced. Both feeds could be stopped at once, and one resumed only at a heartbeat: now the leader stops
+one, and looks at every poll. And Raft drops a whole message whose first entry the follower has already committed, as after a probe, so the new entries in it
+came two heartbeats late: the follower now trims it. 4 of 400 seeds still have a gap. In the two that we read no commit was saved while the
+leader had a healthy follower, so we suspect the simulated clients' timeouts.
 
 The model has a repair as a step (`--repairs`) that puts a node back to any earlier log, and does not count as the lost disk. Each rule is a weakening
 there, and a planted bug for the stories in `losses.rs`.

@@ -45,8 +45,6 @@ pub(super) struct Feed {
     allowance: Allowance,
     /// The last index and the size of each message that is in flight.
     in_flight: VecDeque<(u64, usize)>,
-    /// Where the log ended when the feed was stopped for a repair.
-    end: Option<u64>,
 }
 
 impl Feed {
@@ -104,25 +102,29 @@ impl Replica {
 
     /// Acts on a heartbeat's reply from a follower that counts.
     pub(super) fn check_feed(&mut self, id: NodeId, echo: &Echo) {
-        match self.tracked(id).map(|tracked| tracked.verdict) {
-            Some(Verdict::Pending) => self.start_feed(id, echo),
-            Some(Verdict::Follow) => {
-                // It may know that an earlier leader returned more than this one was told.
-                self.log().release(echo.returned);
-                self.resend_if_stuck(id);
-                self.prepare_repair(id, echo.damaged);
-            }
-            _ => {}
+        if self.tracked(id).is_some_and(|tracked| tracked.verdict == Verdict::Pending) {
+            self.start_feed(id, echo);
+        }
+        if self.tracked(id).is_some_and(|tracked| tracked.verdict == Verdict::Follow) {
+            // It may know that an earlier leader returned more than this one was told.
+            self.log().release(echo.returned);
+            self.resend_if_stuck(id);
         }
     }
 
-    /// A repair drops the end of a log, or all of it. So the follower's feed ends first, and the
+    /// A repair drops the end of a log, or all of it. So the follower's feed stops first, and the
     /// repair begins once a quorum holds all of that without it. It then costs no copy of a commit.
-    fn prepare_repair(&mut self, id: NodeId, is_damaged: bool) {
-        let (is_due, last) = (is_damaged && self.can_spare(id), self.raft.raft_log.last_index());
-        let Some(feed) = self.tracked(id).map(|tracked| &mut tracked.feed) else { return };
-        feed.end = is_due.then(|| feed.end.unwrap_or(last));
-        let Some(end) = feed.end else { return };
+    pub(super) fn advance_repairs(&mut self) {
+        let Some(leader) = &self.leader else { return };
+        let waiting =
+            leader.followers.iter().filter(|(_, it)| it.damaged && it.verdict == Verdict::Follow);
+        let next = waiting.map(|(&id, _)| id).find(|&id| self.can_spare(id));
+        // An heir must be fed to the end.
+        let next = next.filter(|_| leader.handover.is_none());
+        let Some(leader) = &mut self.leader else { return };
+        leader.stopped_feed.take_if(|(id, _)| Some(*id) != next);
+        let Some(id) = next else { return };
+        let (_, end) = *leader.stopped_feed.get_or_insert((id, self.raft.raft_log.last_index()));
         if self.membership.is_quorum(|voter| voter != id && self.matched(voter) >= end) {
             self.set_verdict(id, Verdict::Repair);
         }
@@ -223,9 +225,10 @@ impl Replica {
     fn next_to_send(&mut self, id: NodeId) -> Option<u64> {
         let progress = self.raft.prs().get(id).filter(|progress| !progress.is_paused())?;
         let (matched, next) = (progress.matched, progress.next_idx);
-        let last = self.raft.raft_log.last_index();
-        let feed = &mut self.tracked(id)?.feed;
-        (next <= last && feed.end.is_none() && feed.has_room(matched, next)).then_some(next)
+        let is_stopped =
+            self.leader.as_ref()?.stopped_feed.is_some_and(|(stopped, _)| stopped == id);
+        let is_due = next <= self.raft.raft_log.last_index() && !is_stopped;
+        (is_due && self.tracked(id)?.feed.has_room(matched, next)).then_some(next)
     }
 
     /// Sends `id` its next `entries`, as one message.

@@ -25,6 +25,8 @@ pub(super) struct Leader {
     pub rounds: Rounds,
     /// The commit index at the last two regular rounds. A follower that has the older is caught up.
     pub marks: [u64; 2],
+    /// The follower that is about to be repaired, and where the log ended when its feed stopped.
+    pub stopped_feed: Option<(NodeId, u64)>,
     pub handover: Option<Handover>,
     pub gearbox: Gearbox,
     /// The membership's reservation, and when this leader first saw it.
@@ -70,6 +72,7 @@ impl Replica {
             followers: BTreeMap::new(),
             rounds: Rounds::new(self.now, self.config.timing.election),
             marks: [first_index; 2],
+            stopped_feed: None,
             handover: None,
             gearbox: Gearbox::default(),
             reserved: None,
@@ -155,6 +158,7 @@ impl Replica {
         // With one voter, a round is confirmed by sending it.
         self.count_rounds();
         self.finish_reads();
+        self.advance_repairs();
         self.feed_followers();
         self.change_members();
         self.consider_handover();
