@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::cover::Cover;
 use super::expiry::Expiry;
+use super::memtable::prepare_successor;
 use super::merged::{Merged, Source};
 use super::output::{Input, Ticker, discard};
 use super::sorted::Sorted;
@@ -63,6 +64,7 @@ impl Tree {
             tables.extend(table);
             rest.start = end;
         }
+        prepare_successor(&view.memtable, seq, || (output.pause)(0));
         let has_expiry = expiry != view.tables.expiry;
         Ok(Flushed { seq, tables, has_expiry, expiry, is_oldest })
     }

@@ -29,7 +29,8 @@ pub(super) struct Log {
     /// Bytes that the sealed chunks take.
     sealed_bytes: usize,
     sealed: Vec<Bytes>,
-    range_deletes: usize,
+    /// The `seq` of each range delete.
+    range_deletes: Vec<Seq>,
 }
 
 /// The puts whose keys were [ahead](super::ahead) of their `seq`.
@@ -118,14 +119,8 @@ impl Log {
         self.sealed_bytes + self.open.capacity() + self.sealed.capacity() * size_of::<Bytes>()
     }
 
-    /// How many range deletes it has. A [`slice`](Self::slice) knows only after a recount.
     pub fn range_deletes(&self) -> usize {
-        self.range_deletes
-    }
-
-    pub fn recounted(self) -> Log {
-        let is_range = |logged: &Logged<'_>| matches!(logged.op, LoggedOp::DeleteRange { .. });
-        Log { range_deletes: self.all_ops().filter(is_range).count(), ..self }
+        self.range_deletes.len()
     }
 
     /// Prefetches where an append of `len` bytes will start.
@@ -146,7 +141,9 @@ impl Log {
             self.last_seq = entry.seq;
             for op in entry.decoded() {
                 ops += 1;
-                self.range_deletes += usize::from(matches!(op, LoggedOp::DeleteRange { .. }));
+                if let LoggedOp::DeleteRange { .. } = op {
+                    self.range_deletes.push(entry.seq);
+                }
                 if let LoggedOp::Put { key, .. } = op
                     && let number @ 1.. = number_ahead(key, entry.seq)
                 {
@@ -197,7 +194,9 @@ impl Log {
         }
         let last = log.sealed.last().and_then(|chunk| entry::entries(chunk).last());
         let ahead = if self.ahead.seq < *seqs.start() { Ahead::default() } else { self.ahead };
-        Log { last_seq: last.map_or(0, |entry| entry.seq), ahead, ..log }
+        let range_deletes =
+            self.range_deletes.iter().copied().filter(|it| seqs.contains(it)).collect();
+        Log { last_seq: last.map_or(0, |entry| entry.seq), ahead, range_deletes, ..log }
     }
 
     fn push(&mut self, chunk: Bytes) {
@@ -207,14 +206,15 @@ impl Log {
         }
     }
 
-    /// Puts `earlier` before the first entry. Every [`Place`] changes.
-    pub fn prepend(&mut self, mut earlier: Log) {
-        earlier.seal();
-        self.sealed.splice(..0, earlier.sealed);
-        self.sealed_bytes += earlier.sealed_bytes;
-        self.range_deletes += earlier.range_deletes;
-        self.last_seq = self.last_seq.max(earlier.last_seq);
-        self.ahead.add(earlier.ahead);
+    /// Puts `later` after the last entry. None of this log's places changes.
+    pub fn extend(&mut self, later: Log) {
+        self.seal();
+        self.sealed.extend(later.sealed);
+        self.open = later.open;
+        self.sealed_bytes += later.sealed_bytes;
+        self.range_deletes.extend(later.range_deletes);
+        self.last_seq = self.last_seq.max(later.last_seq);
+        self.ahead.add(later.ahead);
     }
 
     fn chunk(&self, at: usize) -> &[u8] {

@@ -3,7 +3,6 @@
 //! A read indexes whatever it needs. While any shard of the store is being read, appends keep every
 //! shard's index close to its log's end, so that is little even where no read has been before.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -34,6 +33,8 @@ pub(super) struct Memtable {
     index: Option<Box<Index>>,
     /// Operations appended since an append last had its turn to index.
     lag: usize,
+    /// What will take its place once it is flushed up to that `seq`. It may lack the last entries.
+    successor: Option<(Seq, Box<Memtable>)>,
     charge: Charge,
 }
 
@@ -65,30 +66,26 @@ impl Memtable {
     /// Puts `earlier` before the first entry.
     pub fn prepend(&mut self, forest: &Forest, shard: ShardId, earlier: Log) {
         self.index = None;
-        self.log.prepend(earlier);
+        let later = std::mem::replace(&mut self.log, earlier);
+        self.log.extend(later);
         self.recharge(forest, shard);
     }
 
     /// The entries up to `last_seq`, or `None` if that is all of them.
     pub fn up_to(&self, last_seq: Seq) -> Option<Memtable> {
-        (self.log.last_seq() > last_seq).then(|| self.slice(0..=last_seq))
+        let log = (self.log.last_seq() > last_seq).then(|| self.log.slice(0..=last_seq))?;
+        Some(Memtable { log, is_changed: self.is_changed, ..Memtable::default() })
     }
 
-    /// The entries after `flushed`.
-    pub fn after(&self, flushed: Seq) -> Memtable {
-        let gaps = self.index().and_then(|index| index.gaps.after(flushed));
-        let index = gaps.map(|gaps| {
-            let mut index = Box::<Index>::default();
-            index.gaps = gaps;
-            index
-        });
-        Memtable { index, ..self.slice(flushed + 1..=Seq::MAX) }
-    }
-
-    fn slice(&self, seqs: RangeInclusive<Seq>) -> Memtable {
-        let log = self.log.slice(seqs);
-        let log = if self.log.range_deletes() > 0 { log.recounted() } else { log };
-        Memtable { log, is_changed: self.is_changed, ..Memtable::default() }
+    /// The entries after `flushed`. It is quick after [`prepare_successor`].
+    pub fn after(&mut self, flushed: Seq) -> Memtable {
+        let prepared = self.successor.take().filter(|(seq, _)| *seq == flushed);
+        let mut rest = prepared.map_or_else(Memtable::default, |(_, rest)| *rest);
+        rest.log.extend(self.log.slice(flushed.max(rest.log.last_seq()) + 1..=Seq::MAX));
+        if let Some(gaps) = self.index().and_then(|index| index.gaps.after(flushed)) {
+            rest.index.get_or_insert_default().gaps = gaps;
+        }
+        Memtable { is_changed: self.is_changed, ..rest }
     }
 
     pub fn share(mut self, forest: &Forest, shard: ShardId) -> Arc<RwLock<Memtable>> {
@@ -128,6 +125,22 @@ impl Memtable {
         let reserved = (self.log.range_deletes() * RANGE_DELETE_BYTES).saturating_sub(indexed);
         self.charge.set(forest, shard, (self.log.memory() + index + reserved) as u64);
     }
+}
+
+/// Indexes the entries after `flushed` on the side, with a `pause` between slices. A busy shard has
+/// many by the end of its flush, and otherwise its next read or commit would have to.
+pub(super) fn prepare_successor(memtable: &RwLock<Memtable>, flushed: Seq, pause: impl Fn()) {
+    let (mut rest, is_indexed) = (Box::<Memtable>::default(), memtable.read().index.is_some());
+    // The second round takes what came during the first.
+    for _ in 0..2 {
+        let more = memtable.read().log.slice(flushed.max(rest.log.last_seq()) + 1..=Seq::MAX);
+        rest.log.extend(more);
+        while is_indexed && !rest.is_ready(rest.log.last_seq()) {
+            rest.index.get_or_insert_default().catch_up(&rest.log, rest.log.last_seq());
+            pause();
+        }
+    }
+    memtable.write().successor = Some((flushed, rest));
 }
 
 /// Locks `memtable` once it can answer reads as of `at`.

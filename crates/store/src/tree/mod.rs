@@ -229,7 +229,7 @@ impl Tree {
         let mut state = self.state.write();
         let _freed_unlocked = (flushed > state.flushed).then(|| {
             assert!(state.cold.is_empty(), "a flush loads the log");
-            let rest = state.memtable.read().after(flushed).share(forest, self.shard);
+            let rest = state.memtable.write().after(flushed).share(forest, self.shard);
             std::mem::replace(&mut state.memtable, rest)
         });
         let _old_tables = std::mem::replace(&mut state.tables, tables);

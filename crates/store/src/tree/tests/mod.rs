@@ -1,5 +1,6 @@
 //! A tree against a plain map, through every mix of appends, flushes, merges and reopens.
 
+mod indexing;
 mod scans;
 
 use std::cell::Cell;

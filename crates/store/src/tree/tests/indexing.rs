@@ -1,0 +1,64 @@
+//! When a log is indexed. A read that must be quick gives up on a long stretch that is not.
+
+use super::*;
+
+/// More operations than a quick read will index.
+fn commit_many(rig: &mut Rig) {
+    (0..20).for_each(|_| rig.commit(&put(0..KEYS)));
+}
+
+fn is_quick(rig: &Rig) -> bool {
+    rig.tree.get(&rig.forest, &key(7), rig.last(), Reach::Memory).unwrap() != Lookup::NeedsDisk
+}
+
+fn read_another_shard(rig: &Rig) {
+    let other = Tree::new(SHARD + 1, <_>::default(), 0, vec![]);
+    other.append(&rig.forest, &rig.history[1].1);
+    other.get(&rig.forest, &key(7), 1, Reach::Disk).unwrap();
+}
+
+#[test]
+fn a_store_that_is_only_written_indexes_nothing() {
+    let mut rig = Rig::new(1 << 24, 1 << 20);
+    commit_many(&mut rig);
+    rig.flush(1);
+    assert!(rig.tree.state.read().memtable.read().index().is_none());
+    assert!(!is_quick(&rig));
+}
+
+#[test]
+fn a_read_of_one_shard_has_appends_index_the_others_for_a_while() {
+    let mut rig = Rig::new(1 << 20, 1 << 20);
+    commit_many(&mut rig);
+    read_another_shard(&rig);
+    commit_many(&mut rig);
+    assert!(is_quick(&rig));
+    (0..10).for_each(|_| commit_many(&mut rig));
+    assert!(!is_quick(&rig));
+    rig.check_all();
+}
+
+#[test]
+fn a_flush_leaves_the_rest_of_the_log_indexed() {
+    let mut rig = Rig::new(1 << 24, 1 << 20);
+    commit_many(&mut rig);
+    rig.check_all();
+    let flushed = rig.with_output(|output| rig.tree.flush(&rig.forest, 1, output)).unwrap();
+    rig.commit(&[Change::DeleteRange { start: 20, end: Some(50), age: None }]);
+    rig.commit(&put(5..30));
+    rig.install(flushed.onto(&rig.tree.tables().0), 1);
+    assert!(is_quick(&rig));
+    rig.check_all();
+}
+
+#[test]
+fn entries_that_are_rolled_back_during_a_flush_stay_away() {
+    let mut rig = Rig::new(1 << 24, 1 << 20);
+    commit_many(&mut rig);
+    rig.check_all();
+    let flushed = rig.with_output(|output| rig.tree.flush(&rig.forest, 1, output)).unwrap();
+    rig.act(Action::RollBack { age: 2 });
+    (0..3).for_each(|_| rig.commit(&[Change::Delete { keys: 5..30 }]));
+    rig.install(flushed.onto(&rig.tree.tables().0), 1);
+    rig.check_all();
+}
