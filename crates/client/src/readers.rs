@@ -28,7 +28,12 @@ impl Readers {
     ) {
         let shard = reads.first().map_or(0, Read::shard);
         let (replica, is_timed) = match self.route.fleet.config.follower_reads {
-            true => self.spread.choose(shard, self.route.leaders_turn(), self.backlogs()),
+            true => self.spread.choose(
+                shard,
+                self.route.leaders_turn(),
+                self.route.absent(),
+                self.backlogs(),
+            ),
             false => (0, false),
         };
         self.lane(replica).query(reads, is_timed, done);

@@ -12,6 +12,7 @@ use tonic::transport::Channel;
 
 use crate::fleet::{self, Fleet, Rpc};
 use crate::search::{Search, Want, serves};
+use crate::spread::REPLICAS;
 use crate::unnamed::Unnamed;
 use crate::{Error, Result, Seq};
 
@@ -46,6 +47,8 @@ pub(crate) struct Route {
     known: Mutex<Vec<String>>,
     /// The leader's place among the members, or too high for one.
     leader: AtomicUsize,
+    /// For each turn: the last search for its replica had to settle for another.
+    absent: [AtomicBool; REPLICAS],
     /// The id and epoch of the store that first answered. Any other is an error.
     origin: OnceLock<(String, u64)>,
     /// The highest `seq` in any answer.
@@ -57,7 +60,7 @@ pub(crate) struct Route {
 impl Route {
     pub fn new(fleet: Arc<Fleet>, named: Option<u32>) -> Arc<Self> {
         let (partition, unnamed) = (named.unwrap_or(0), named.is_none().then(Unnamed::default));
-        let (is_loader, known, origin, seen, trouble) = Default::default();
+        let (is_loader, known, absent, origin, seen, trouble) = Default::default();
         let leader = usize::MAX.into();
         let route = Arc::new(Self {
             fleet,
@@ -66,6 +69,7 @@ impl Route {
             is_loader,
             known,
             leader,
+            absent,
             origin,
             seen,
             trouble,
@@ -182,7 +186,11 @@ impl Route {
 
     /// Searches, for as long as it takes.
     pub async fn find(&self, want: Want) -> Result<Node> {
-        Search::new(self, want).run().await
+        let node = Search::new(self, want).run().await?;
+        if let Want::Replica { turn } = want {
+            self.absent[turn % REPLICAS].store(!want.prefers(&node.info), Ordering::Relaxed);
+        }
+        Ok(node)
     }
 
     /// Finds the node to move to while `node` is silent. Being slow is not enough: a leader must
@@ -232,6 +240,11 @@ impl Route {
     /// The turn for which [`reader`](Self::reader) means the leader, as far as is known.
     pub fn leaders_turn(&self) -> usize {
         self.leader.load(Ordering::Relaxed)
+    }
+
+    /// The turns for which [`reader`](Self::reader) last led to a stand-in.
+    pub fn absent(&self) -> [bool; REPLICAS] {
+        self.absent.each_ref().map(|absent| absent.load(Ordering::Relaxed))
     }
 
     /// Where a read that needs no leader goes.

@@ -1,8 +1,8 @@
 //! Which replica a read goes to, when any may answer.
 //!
 //! Each shard has its usual follower, so that two caches hold different halves of the data, and the
-//! leader is left to commit. One that is slow, or has a backlog, loses its shards to the other for as
-//! long as that lasts. The leader helps only while both are slow.
+//! leader is left to commit. One that is slow or absent, or has a backlog, loses its shards to the
+//! other for as long as that lasts. The leader helps only while neither is quick.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,7 +20,7 @@ const WAIT_SLACK: Duration = Duration::from_millis(10);
 const BACKLOG_SLACK: usize = 32 << 10;
 /// One read in this many is timed. It is a prime, so that reads of shards in turn time each replica.
 const TIME_EVERY: usize = 17;
-/// One in this many goes to its usual replica even if that was slow, to see whether it still is.
+/// One in this many goes to its usual replica even if that was slow or absent, to see whether it still is.
 const PROBE_EVERY: usize = TIME_EVERY * TIME_EVERY;
 
 #[derive(Default)]
@@ -34,20 +34,20 @@ pub(crate) struct Spread {
 
 impl Spread {
     /// The replica for a read of `shard`, and whether to [`note`](Self::note) how long it takes.
-    /// `leader` is too high for a replica if it is not known.
+    /// `leader` is too high for a replica if it is not known. The lane of an `absent` one leads
+    /// to some other replica, most likely the leader.
     pub fn choose(
         &self,
         shard: ShardId,
         leader: usize,
+        absent: [bool; REPLICAS],
         backlogs: [usize; REPLICAS],
     ) -> (usize, bool) {
         let count = self.reads.fetch_add(1, Relaxed);
         let waits = self.waits.each_ref().map(|wait| wait.load(Relaxed));
         let quickest = waits.into_iter().min().unwrap_or(0);
-        let is_quick = |&at: &usize| {
-            Duration::from_micros(waits[at]) <= slow_beside(quickest)
-                || count.is_multiple_of(PROBE_EVERY)
-        };
+        let is_quick = |at: usize| Duration::from_micros(waits[at]) <= slow_beside(quickest);
+        let is_probe = count.is_multiple_of(PROBE_EVERY);
         let choices = match leader {
             0..REPLICAS => {
                 let step = 1 + shard as usize % 2;
@@ -56,11 +56,11 @@ impl Spread {
             _ => [0, 1, 2].map(|step| (shard as usize + step) % REPLICAS),
         };
         // A backlog alone does not bring the leader in: a long round trip makes one too.
-        let followers = choices.into_iter().filter(|&at| at != leader);
-        let best = followers.min_by_key(|&at| waits[at]).expect("there are followers");
+        let followers = choices.into_iter().filter(|&at| at != leader && !absent[at]);
+        let best = followers.min_by_key(|&at| waits[at]);
         let is_open = |&at: &usize| match at == leader {
-            true => Duration::from_micros(waits[best]) > slow_beside(quickest),
-            false => at == best || is_quick(&at),
+            true => !best.is_some_and(is_quick),
+            false => Some(at) == best || (is_quick(at) && !absent[at]) || is_probe,
         };
         let open = choices.into_iter().filter(is_open);
         let least = open.clone().map(|at| backlogs[at]).min().unwrap_or(0);
@@ -110,7 +110,7 @@ mod tests {
     fn shares(spread: &Spread, millis: [u64; REPLICAS]) -> [usize; REPLICAS] {
         let mut shares = [0; REPLICAS];
         for shard in 0..6000 {
-            let (replica, is_timed) = spread.choose(shard, 0, [0; REPLICAS]);
+            let (replica, is_timed) = spread.choose(shard, 0, [false; REPLICAS], [0; REPLICAS]);
             shares[replica] += 1;
             if is_timed {
                 spread.note(replica, Duration::from_millis(millis[replica]));
@@ -134,12 +134,25 @@ mod tests {
     #[test]
     fn the_leader_takes_a_backlog_only_while_both_followers_are_slow() {
         let (spread, full) = (Spread::default(), 2 * BACKLOG_SLACK);
-        let choose = |backlogs| spread.choose(0, 1, backlogs).0;
+        let choose = |backlogs| spread.choose(0, 1, [false; REPLICAS], backlogs).0;
         let backlogs = [[0; 3], [0, 0, full], [full, 0, full]];
         assert_eq!(backlogs.map(choose), [2, 0, 2]);
         spread.note(0, Duration::from_millis(200));
         spread.note(2, Duration::from_millis(100));
         assert_eq!(backlogs.map(choose), [2, 1, 1]);
+    }
+
+    #[test]
+    fn an_absent_follower_leaves_its_shards_to_the_other_and_gets_only_probes() {
+        let shares = |absent| {
+            let (spread, mut shares) = (Spread::default(), [0; REPLICAS]);
+            for shard in 0..20 * PROBE_EVERY as ShardId {
+                shares[spread.choose(shard, 0, absent, [0; REPLICAS]).0] += 1;
+            }
+            shares
+        };
+        assert_eq!(shares([false, false, true]), [0, 5770, 10]);
+        assert_eq!(shares([false, true, true]), [5760, 10, 10]);
     }
 
     #[test]
