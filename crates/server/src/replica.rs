@@ -20,6 +20,11 @@ pub trait Replica: Send + Sync + 'static {
     /// that cannot be known.
     async fn read_barrier(&self) -> Result<(), String>;
 
+    /// Whether a peer is fetching this node's store.
+    fn is_source(&self) -> bool {
+        false
+    }
+
     /// Where each partition lives. A lone node has an empty map.
     fn map(&self) -> pb::PartitionMap {
         pb::PartitionMap::default()

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use parking_lot::Mutex;
 use shardroot_replication::life::{self, Opening, Reader};
 use shardroot_replication::{Input, Status};
 use shardroot_sim::Process;
@@ -21,7 +20,7 @@ pub(crate) struct Line {
     host: SimHost,
     peer: usize,
     process: Process,
-    reader: Arc<Mutex<Reader>>,
+    reader: Arc<Reader>,
 }
 
 impl Line {
@@ -37,7 +36,7 @@ impl Line {
             Ok((opened, node.process.clone()))
         };
         let ((reader, offer), process) = exchange(&host, peer, None, open).await?;
-        Ok((Self { host, peer, process, reader: Arc::new(Mutex::new(reader)) }, offer.into()))
+        Ok((Self { host, peer, process, reader: Arc::new(reader) }, offer.into()))
     }
 }
 
@@ -54,7 +53,7 @@ impl life::Line for Line {
             return Err("it does not answer".into());
         };
         let gear = gear.map_err(|refusal| refusal.to_string())?;
-        let read = move |_: &Node, _| reader.lock().read(&request);
+        let read = move |_: &Node, _| reader.read(&request);
         let bytes = exchange(&self.host, peer, process, read).await?;
         let len = bytes.len() as u64;
         let count = move |cluster: &mut Cluster| {

@@ -39,6 +39,8 @@ pub(super) struct Fetcher {
 enum Failure {
     /// The source failed after some files had come, so it is worth asking again.
     Interrupted(String),
+    /// A file failed its check. The source may have lost power, and have to mend its logs.
+    Wrong(String),
     /// The same source would do no better.
     Stuck(String),
 }
@@ -64,7 +66,10 @@ struct Errands {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self::Stuck(error.to_string())
+        match error {
+            Error::Damaged { .. } => Self::Wrong(error.to_string()),
+            _ => Self::Stuck(error.to_string()),
+        }
     }
 }
 
@@ -86,18 +91,22 @@ impl Fetcher {
         sources.insert(0, leader.clone());
         // A leader that has just asked for this may be unable to serve until the fetch is done.
         // Any other peer that does not serve may be waiting for this node's vote.
-        let mut only_if_serving = false;
         let mut failures = Vec::new();
         for source in &sources {
+            let only_if_serving = source.id != leader.id;
+            let mut opening = Opening { only_if_serving, pin: 0, mended: false };
             loop {
-                let opening = Opening { only_if_serving, pin: 0 };
-                only_if_serving = true;
                 match self.round(host, source, opening, damaged).await {
                     Ok(()) => return Ok(()),
                     Err(Failure::Interrupted(why)) => {
-                        tracing::info!("the fetch goes on with a later image: {why}")
+                        tracing::info!("the fetch goes on with a later image: {why}");
+                        opening.only_if_serving = true;
                     }
-                    Err(Failure::Stuck(why)) => {
+                    Err(Failure::Wrong(why)) if !opening.mended => {
+                        tracing::info!("the fetch goes on with mended logs: {why}");
+                        opening.mended = true;
+                    }
+                    Err(Failure::Wrong(why) | Failure::Stuck(why)) => {
                         break failures.push(format!("{} ({why})", source.address));
                     }
                 }

@@ -199,6 +199,10 @@ impl Replica for Member {
         inbox.read_barrier().await.map_err(|refusal| refusal.to_string())
     }
 
+    fn is_source(&self) -> bool {
+        self.0.pins.is_held()
+    }
+
     fn map(&self) -> pb::PartitionMap {
         map::for_clients(self.cluster_map())
     }

@@ -1,30 +1,46 @@
 //! Serves this node's store to a peer that fetches it. Each chunk tells the peer how fast it may go.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures_util::{Stream, StreamExt, stream};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use shardroot_replication::life::{self, Opening};
 use shardroot_replication::{FIRST_GEAR, Input};
 use shardroot_store::Error;
+use shardroot_store::observer::give_way;
 use shardroot_wire::pb::{Chunk, FetchRequest};
 use shardroot_wire::status_of;
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 use tonic::{Status, Streaming};
 
-use super::{Shared, blocking};
+use super::Shared;
 
-/// How many chunks are read at once. The other cores are the commits'.
+/// How many chunks are read at once.
 const READERS: usize = 2;
 
-/// The roots that peers are fetching, and the turns to read them.
+/// The roots that peers are fetching, and the threads that read them.
+#[derive(Default)]
 pub struct Pins {
     pins: life::Pins,
-    readers: Semaphore,
+    readers: OnceLock<ThreadPool>,
 }
 
-impl Default for Pins {
-    fn default() -> Self {
-        Self { pins: life::Pins::default(), readers: Semaphore::new(READERS) }
+impl Pins {
+    pub fn is_held(&self) -> bool {
+        self.pins.is_held()
+    }
+
+    /// Runs `work` at a low priority. On a node with no core to spare, the fetch slows down, and the
+    /// commits do not.
+    async fn read<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let readers = self.readers.get_or_init(|| {
+            let threads = ThreadPoolBuilder::new().num_threads(READERS);
+            let threads = threads.thread_name(|_| "source".into()).start_handler(|_| give_way());
+            threads.build().expect("the system refuses to start threads")
+        });
+        let (answer, answered) = oneshot::channel();
+        readers.spawn_fifo(move || drop(answer.send(work())));
+        answered.await.expect("a reader's panic ends the process")
     }
 }
 
@@ -36,23 +52,23 @@ pub async fn serve(
 ) -> Result<impl Stream<Item = Result<Chunk, Status>> + use<>, Status> {
     let inbox = shared.inbox()?;
     let status = inbox.status().await.ok_or_else(|| Status::unavailable("its store is closed"))?;
-    let opening = Opening { only_if_serving: first.only_if_serving, pin: first.pin };
+    let FetchRequest { only_if_serving, pin, mended, .. } = *first;
+    let opening = Opening { only_if_serving, pin, mended };
     let caller = first.hello.as_ref().map(|hello| hello.from.clone()).unwrap_or_default();
     let (opener, name) = (shared.clone(), caller.clone());
-    let opened = blocking(move || opener.pins.pins.open(&opener.env, &status, &name, opening));
+    let opened =
+        shared.pins.read(move || opener.pins.pins.open(&opener.env, &status, &name, opening));
     let (reader, offer) = opened.await.map_err(|error| report(shared, error))?;
 
     let start = (reader, requests, inbox, shared.clone(), caller);
     let answers =
-        stream::try_unfold(start, |(mut reader, mut requests, inbox, shared, caller)| async {
+        stream::try_unfold(start, |(reader, mut requests, inbox, shared, caller)| async {
             let Some(FetchRequest { parts, .. }) = requests.message().await? else {
                 return Ok(None);
             };
             let gear = inbox.ask(|reply| Input::Fetching(caller.clone(), reply)).await;
             let gear = gear.map_err(|refusal| Status::unavailable(refusal.to_string()))?;
-            let turn = shared.pins.readers.acquire().await;
-            let (read, reader) = blocking(move || (reader.read(&parts), reader)).await;
-            drop(turn);
+            let (read, reader) = shared.pins.read(move || (reader.read(&parts), reader)).await;
             let data = read.map_err(|error| report(&shared, error))?.into();
             Ok(Some((Chunk { data, gear }, (reader, requests, inbox, shared, caller))))
         });

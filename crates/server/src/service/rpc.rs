@@ -116,6 +116,13 @@ impl store_server::Store for Rpc {
     ) -> Result<Response<pb::CompactResponse>> {
         let pb::CompactRequest { header, shard, purge } = request.into_inner();
         let store = self.0.for_reads(&header.unwrap_or_default()).await?;
+        // The fetch could build on none of the new tables, and its pin keeps the old ones anyway.
+        if shard.is_none() && self.0.replica.is_source() {
+            return Err(Status::unavailable(
+                "a peer is fetching this node's store, and would have to start again: compact \
+                 when it has caught up",
+            ));
+        }
         let compact = if purge { Store::purge } else { Store::compact };
         let Compacted { shards, bytes_before, bytes_after, held_by, .. } =
             blocking_in_turn(&self.0.compactions, move || compact(&store, shard)).await?;

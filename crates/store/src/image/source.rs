@@ -3,7 +3,7 @@
 use super::describe::blobs_of;
 use super::{Blob, BlobKind, Image, Piece, Request};
 use crate::disk::Mode;
-use crate::format::Name;
+use crate::format::{Extent, Name};
 use crate::observer::{Snapshot, TURN_BYTES};
 use crate::{Map, Result, Root, ShardId};
 
@@ -12,6 +12,7 @@ pub struct Source {
     snapshot: Snapshot,
     image: Image,
     blobs: Map<(ShardId, Root), Blob>,
+    trusts_logs: bool,
 }
 
 impl Source {
@@ -19,7 +20,14 @@ impl Source {
     pub fn new(snapshot: Snapshot) -> Self {
         let image = Image::new(snapshot.catalog().clone());
         let blobs = blobs_of(&image.catalog).map(|blob| ((blob.shard, blob.id), blob)).collect();
-        Self { snapshot, image, blobs }
+        Self { snapshot, image, blobs, trusts_logs: false }
+    }
+
+    /// Reads a log's unsynced bytes from its file, where it would gather each part from the commit
+    /// log. That costs a small fraction, but after a power loss or a failed sync the bytes may be
+    /// wrong. Whoever takes them then needs a source that does not trust its logs.
+    pub fn trusting_logs(self) -> Self {
+        Self { trusts_logs: true, ..self }
     }
 
     /// What it serves.
@@ -37,7 +45,7 @@ impl Source {
 
     /// Asks the disk for all the small blobs of `request` at once, so that reading them one by one
     /// waits for it only once.
-    pub fn prefetch(&self, request: &Request) {
+    fn prefetch(&self, request: &Request) {
         let blobs = request.0.iter().filter_map(|piece| self.blobs.get(&(piece.shard, piece.blob)));
         let small = blobs.filter(|blob| blob.len <= TURN_BYTES as u64);
         for (name, len) in small.flat_map(|blob| self.files_of(blob)) {
@@ -68,11 +76,21 @@ impl Source {
         for (file, len) in self.files_of(blob) {
             let (from, to) = (piece.offset.max(start), end.min(start + len));
             if from < to {
-                out.extend_from_slice(&self.snapshot.read_file(file, from - start, to - from)?);
+                let mut bytes =
+                    self.read_file(Extent { file, offset: from - start, len: to - from })?;
+                if out.is_empty() { *out = bytes } else { out.append(&mut bytes) }
             }
             start += len;
         }
         Ok(())
+    }
+
+    fn read_file(&self, extent @ Extent { file, offset, len }: Extent) -> Result<Vec<u8>> {
+        match self.trusts_logs.then(|| self.snapshot.files().read(extent)) {
+            Some(Ok(bytes)) => self.snapshot.checked(Ok(bytes)),
+            // A log may also be short or missing, with no damage.
+            _ => self.snapshot.read_file(file, offset, len),
+        }
     }
 
     /// The files that `blob` is made of, each with its length.

@@ -22,6 +22,7 @@ use shardroot_replication::{Member, Role, Status, TOP_GEAR};
 use shardroot_sim::{CallKind, Fault, Machine, Survival, World};
 use shardroot_store::disk::{Disk, File, Lock, Mode, PAGE, Space};
 use shardroot_store::env::Env;
+use shardroot_store::format::Dir;
 use shardroot_store::observer::Observer;
 use shardroot_store::{Bytes, Commit, Options, Result, ShardId, Store};
 
@@ -45,6 +46,18 @@ fn a_source_that_lost_power_does_not_read_its_commit_log_again_for_each_shard() 
     let _crashed = write(&source, 40);
     source.power_loss(Survival::Nothing);
     let _store = Store::open_in(source.process().env(), Options::default()).unwrap();
+    assert_fetches_quickly(&source, &world.machine());
+}
+
+/// The first round finds that out, and a second has the logs gathered.
+#[test]
+fn logs_that_kept_their_length_and_lost_their_bytes_cost_one_more_round() {
+    let world = World::new(5);
+    let source = world.machine();
+    let _running = write(&source, 2);
+    for log in source.disk().names().into_iter().filter(|name| name.dir() == Dir::Logs) {
+        source.disk().flip_bit(log.path(), 300, 0);
+    }
     assert_fetches_quickly(&source, &world.machine());
 }
 

@@ -104,6 +104,8 @@ fn an_interrupted_fetch_goes_on_where_it_stopped_while_commits_continue() {
     rig.start(follower);
     let (_, all) = eventually("some is fetched", || fetch_progress(&rig).filter(|it| it.0 >= 5));
     rig.put(leader, 0, "meanwhile").run().success();
+    let purged = rig.call(&["compact", "--purge"]).run().stdout;
+    assert!(purged.contains("a peer is fetching this node's store"), "{purged}");
     rig.kill(follower);
 
     rig.start(follower);
