@@ -60,11 +60,12 @@ impl Checkpointer {
         let cache = self.shared.files.disk().page_cache();
         let scanned = cache.map(|cache| cache.scanned);
         let holds = cache.is_some_and(|cache| self.should_hold(cache));
-        let (mut room, books) = (SLICE_BYTES, !holds && self.should_book());
+        let (mut room, books) = (SLICE_BYTES, self.should_book());
         for _ in 0..shards {
             for mut log in self.shared.logs.next_dirty() {
                 let size = log.range.end;
-                if books && log.is_growing && size > log.booked {
+                let may_never_go = holds && log.range.start == 0;
+                if books && log.is_growing && size > log.booked && !may_never_go {
                     let ahead = (7 * size).clamp(*BOOK_BYTES.start(), *BOOK_BYTES.end());
                     self.shared.logs.book(&log, size + ahead);
                 }
