@@ -2,14 +2,12 @@
 //!
 //! Commits are many small blocks, made on one thread and freed on another, which mimalloc does
 //! best. But it keeps pages for each thread, and with a hundred threads filling one cache of large
-//! blocks that doubled a node's memory. A few shared arenas keep those within the budget.
+//! blocks that doubled a node's memory. So those share one arena, where what the logs free on one
+//! thread can serve the cache on another.
 //!
-//! An arena has a lock, and a thread that loses its core while holding it stops the others. Each
-//! block that enters the cache pushes out one of about its size, so a few spare blocks of each size
-//! keep most of that traffic away from the arenas.
-//!
-//! A block goes back to the arena that it came from, and the logs' chunks come from whichever thread
-//! is committing. Each arena would grow to hold them all in its turn, so they have many spares.
+//! Their sizes are rounded up to a few classes. Otherwise the arena fills with slivers of every
+//! size, which serve nothing and must all be searched. A few spare blocks of each class keep most
+//! calls away from the arena's lock.
 //!
 //! What mimalloc keeps after an overload is about 100 MiB whatever the budget. A large one can give
 //! that up. With a small one, mimalloc gets only the tiniest blocks.
@@ -19,7 +17,7 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr};
 
 use libmimalloc_sys::mi_any_heap_contains;
 use mimalloc::MiMalloc;
@@ -31,40 +29,31 @@ const SMALL_BUDGET: u64 = 512 << 20;
 /// Set for a small budget, and never cleared.
 static IS_FRUGAL: AtomicBool = AtomicBool::new(false);
 
-/// Blocks up to this size are rounded up to a multiple of `STEP`, and kept as spares: 4 MiB at most.
-const MEDIUM: usize = 17 << 10;
-const STEP: usize = 256;
+/// A larger block and the C library's header together take a multiple of this.
+const STEP: usize = 1024;
+const HEADER: usize = size_of::<usize>();
 /// What the C library aligns every block to.
-const ALIGN: usize = 2 * size_of::<usize>();
+const ALIGN: usize = 2 * HEADER;
 
-/// The size of a chunk of a shard's log in memory.
-const CHUNK: usize = 32 << 10;
-
-#[repr(align(64))]
-struct Slots<const COUNT: usize>([AtomicPtr<u8>; COUNT]);
-
-static SPARES: [Slots<8>; MEDIUM / STEP + 1] = [const { Slots::new() }; _];
-static SPARE_CHUNKS: Slots<512> = Slots::new();
-/// How many of those the budget allows.
-static CHUNK_SLOTS: AtomicUsize = AtomicUsize::new(0);
+/// By class, up to 33 KiB: 4.4 MiB at most.
+static SPARES: [Spares; 34] = [const { Spares([const { AtomicPtr::new(null_mut()) }; _]) }; _];
 
 /// Free blocks of one size.
-#[derive(Clone, Copy)]
-struct Spares(&'static [AtomicPtr<u8>]);
+#[repr(align(64))]
+struct Spares([AtomicPtr<u8>; 8]);
 
 /// Where a block comes from.
 enum Source {
     Mimalloc,
-    /// With the layout that they all have.
-    Spares(Spares, Layout),
-    System,
+    /// With the layout that it is asked for.
+    System(Layout, Option<&'static Spares>),
 }
 
 /// The global allocator.
 pub struct BySize;
 
 /// Call this before any other thread starts.
-pub fn share_arenas() {
+pub fn share_arena() {
     // SAFETY: it only sets a limit, and no other thread is allocating.
     #[cfg(target_env = "gnu")]
     unsafe {
@@ -72,10 +61,8 @@ pub fn share_arenas() {
     };
 }
 
-/// From now on, keeps spares to suit the store's `budget`, and trades some speed for memory if that
-/// is small.
+/// From now on, trades some speed for memory if the store's `budget` is small.
 pub fn fit(budget: u64) {
-    CHUNK_SLOTS.store(SPARE_CHUNKS.0.len().min(budget as usize / 12 / CHUNK), Relaxed);
     if budget < SMALL_BUDGET {
         IS_FRUGAL.store(true, Relaxed);
         // SAFETY: it only sets a limit, under the main arena's lock.
@@ -99,27 +86,17 @@ impl Source {
     }
 
     fn choose(layout: Layout, is_mimallocs: impl Fn() -> bool) -> Self {
-        if layout.size() <= SMALL {
-            let is_fast = layout.size() <= TINY || !IS_FRUGAL.load(Relaxed) || is_mimallocs();
-            return if is_fast { Source::Mimalloc } else { Source::System };
+        let is_small = layout.size() <= SMALL;
+        if is_small && (layout.size() <= TINY || !IS_FRUGAL.load(Relaxed) || is_mimallocs()) {
+            return Source::Mimalloc;
         }
-        let class = layout.size().div_ceil(STEP);
-        let spares = match SPARES.get(class) {
-            Some(slots) => Some(&slots.0[..]),
-            None => (class == CHUNK / STEP).then(|| &SPARE_CHUNKS.0[..CHUNK_SLOTS.load(Relaxed)]),
-        };
-        match (spares, Layout::from_size_align(class * STEP, ALIGN)) {
-            (Some(spares), Ok(rounded)) if layout.align() <= ALIGN => {
-                Source::Spares(Spares(spares), rounded)
+        let class = (layout.size() + HEADER).div_ceil(STEP);
+        match Layout::from_size_align(class * STEP - HEADER, ALIGN) {
+            Ok(rounded) if !is_small && layout.align() <= ALIGN => {
+                Source::System(rounded, SPARES.get(class))
             }
-            _ => Source::System,
+            _ => Source::System(layout, None),
         }
-    }
-}
-
-impl<const COUNT: usize> Slots<COUNT> {
-    const fn new() -> Self {
-        Self([const { AtomicPtr::new(null_mut()) }; COUNT])
     }
 }
 
@@ -144,8 +121,9 @@ unsafe impl GlobalAlloc for BySize {
         unsafe {
             match Source::of(layout) {
                 Source::Mimalloc => MiMalloc.alloc(layout),
-                Source::Spares(spares, size) => spares.take().unwrap_or_else(|| System.alloc(size)),
-                Source::System => System.alloc(layout),
+                Source::System(layout, spares) => {
+                    spares.and_then(Spares::take).unwrap_or_else(|| System.alloc(layout))
+                }
             }
         }
     }
@@ -155,9 +133,8 @@ unsafe impl GlobalAlloc for BySize {
         unsafe {
             match Source::of_block(block, layout) {
                 Source::Mimalloc => MiMalloc.dealloc(block, layout),
-                Source::Spares(spares, _) if spares.keep(block) => {}
-                Source::Spares(_, size) => System.dealloc(block, size),
-                Source::System => System.dealloc(block, layout),
+                Source::System(_, Some(spares)) if spares.keep(block) => {}
+                Source::System(layout, _) => System.dealloc(block, layout),
             }
         }
     }
@@ -169,7 +146,12 @@ unsafe impl GlobalAlloc for BySize {
             let wanted = Layout::from_size_align_unchecked(size, layout.align());
             match (Source::of_block(block, layout), Source::of(wanted)) {
                 (Source::Mimalloc, Source::Mimalloc) => MiMalloc.realloc(block, layout, size),
-                (Source::System, Source::System) => System.realloc(block, layout, size),
+                (Source::System(old, _), Source::System(new, _)) if old == new => block,
+                (Source::System(old, None), Source::System(new, None))
+                    if old.align() == new.align() =>
+                {
+                    System.realloc(block, old, new.size())
+                }
                 _ => {
                     let new = self.alloc(wanted);
                     if !new.is_null() {
@@ -189,8 +171,9 @@ mod tests {
 
     #[test]
     fn a_block_keeps_its_bytes_through_every_source_and_across_a_fit() {
-        let sizes = [1, TINY, TINY + 1, SMALL, SMALL + 1, 4100, 4200, MEDIUM, MEDIUM + 1];
-        let sizes = [&sizes[..], &[CHUNK - 1, CHUNK, CHUNK + 1, 1 << 20]].concat();
+        let sizes = [1, TINY, TINY + 1, SMALL, SMALL + 1, 4100, 4200, 1 << 20];
+        let largest_spare = (SPARES.len() - 1) * STEP - HEADER;
+        let sizes = [&sizes[..], &[largest_spare, largest_spare + 1]].concat();
         let mut held = Vec::new();
         for budget in [SMALL_BUDGET, SMALL_BUDGET / 2] {
             fit(budget);

@@ -6,6 +6,6 @@ use shardroot_cli::allocator;
 static ALLOCATOR: allocator::BySize = allocator::BySize;
 
 fn main() -> std::process::ExitCode {
-    allocator::share_arenas();
+    allocator::share_arena();
     shardroot_cli::main()
 }

@@ -117,7 +117,7 @@ impl Args {
 }
 
 fn main() -> Result<()> {
-    allocator::share_arenas();
+    allocator::share_arena();
     let args = Args::parse();
     allocator::fit(args.memory.0);
     let traffic = Traffic::new(args.shards, args.live.0, args.habits);
