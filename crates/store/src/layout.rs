@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::catalog::{Catalog, ShardState};
+use crate::catalog::{Catalog, LogFile};
 use crate::disk::{Files, Mode};
 use crate::format::entry::{put_varint, take_varint};
 use crate::format::manifest::Manifest;
@@ -101,11 +101,11 @@ impl Copies {
         })
     }
 
-    /// Where to read the log of a shard in `state`, in order: from the copies where there are any,
+    /// Where to read a shard's `logs`, in order: from the copies where there are any,
     /// since the log files may have lost those bytes, and otherwise from the files.
-    pub fn extents(&self, shard: ShardId, state: &ShardState) -> Vec<Extent> {
-        let mut extents = Vec::with_capacity(state.logs.len() + self.of(shard).count());
-        for log in &state.logs {
+    pub fn extents(&self, shard: ShardId, logs: &[LogFile]) -> Vec<Extent> {
+        let mut extents = Vec::new();
+        for log in logs {
             let file = log.extent(shard).file;
             let mut offset = 0;
             for copy in self.of(shard).filter(|copy| copy.log == log.first_seq) {
@@ -220,7 +220,7 @@ impl Layout {
 
     /// Where to read a shard's log, as of `catalog`.
     pub fn extents(&self, shard: ShardId) -> Vec<Extent> {
-        self.copies.extents(shard, self.catalog.shard(shard))
+        self.copies.extents(shard, &self.catalog.shard(shard).logs)
     }
 }
 

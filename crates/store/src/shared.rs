@@ -127,7 +127,7 @@ impl<P: Part> Drop for Busy<P> {
 impl Shared {
     pub fn tree(&self, shard: ShardId) -> &Tree {
         self.trees[shard as usize]
-            .get_or_init(|| Box::new(Tree::new(shard, TableSet::default(), 0, Vec::new())))
+            .get_or_init(|| Box::new(Tree::new(shard, TableSet::default(), 0, None)))
     }
 
     pub fn now(&self) -> Duration {

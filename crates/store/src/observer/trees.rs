@@ -120,7 +120,7 @@ impl Trees {
 impl Loaded {
     fn new(shard: ShardId, state: &ShardState) -> Self {
         Self {
-            tree: Tree::new(shard, state.tables.clone(), state.flushed_seq, Vec::new()).into(),
+            tree: Tree::new(shard, state.tables.clone(), state.flushed_seq, None).into(),
             end: Mutex::new((0, LogPlace { offset: 0, root: state.flushed_root })),
         }
     }

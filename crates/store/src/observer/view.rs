@@ -111,8 +111,7 @@ impl View {
 
     /// `range` of a log file, as recovery would leave it.
     pub fn read_mended(&self, shard: ShardId, log: &LogFile, range: Range<u64>) -> Result<Vec<u8>> {
-        let only = ShardState { logs: vec![*log], ..Default::default() };
-        read_extents(self.source.files(), &self.copies()?.extents(shard, &only), range)
+        read_extents(self.source.files(), &self.copies()?.extents(shard, &[*log]), range)
     }
 
     pub fn copies(&self) -> Result<&Copies> {

@@ -67,7 +67,7 @@ pub(super) fn repair(
     let tail = Tail::replay(files, layout, replicated)?;
     let Leftovers { cuts, orphans } = survey(files, layout, &tail, &mut recovery)?;
     let cutter = Cutter { env, files, width: sync_width };
-    let (cuts, padded) = cutter.set_padding_apart(cuts, &mut recovery)?;
+    let (cuts, mut padded) = cutter.set_padding_apart(cuts, &mut recovery)?;
     let dropped = remains.written || recovery.dropped_bytes > 0;
     recovery.clean = layout.closed_cleanly() && !dropped && !files.is_voiding()?;
     if !recovery.clean {
@@ -76,6 +76,8 @@ pub(super) fn repair(
     adopt(files, layout)?;
     cutter.cut(cuts)?;
     if !recovery.clean {
+        // Cutting thousands of logs is slow, and the checkpoint that syncs one cuts it anyway.
+        padded.retain(|&(log, _)| !tail.awaits_sync(log));
         cutter.trim(padded)?;
     }
     if dropped {

@@ -1,10 +1,13 @@
 //! Brings a store's memory to where its repaired directory leaves off.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::Result;
 use crate::catalog::Catalog;
 use crate::disk::Files;
+use crate::format::Name;
 use crate::format::batch::Batch;
 use crate::format::manifest::Manifest;
 use crate::format::record::Record;
@@ -14,13 +17,13 @@ use crate::log::{ShardLogs, ShardTail, batch_of};
 use crate::pipeline::Flight;
 use crate::reclaim::Relocations;
 use crate::shared::Shared;
-use crate::tree::Tree;
+use crate::tree::{ColdLog, Tree};
 
 /// The end of the commit log, parted into what is saved and what is only durable.
 pub(super) struct Tail {
     /// The state at the last saved record, and where its carried copies are.
     pub saved: Catalog,
-    copies: Copies,
+    copies: Arc<Copies>,
     /// Only a replica has any. A leader may yet replace them.
     unsaved: Vec<(Batch, Record)>,
     /// The state at the last record.
@@ -44,7 +47,13 @@ impl Tail {
         }
         let mut durable = saved.clone();
         unsaved.iter().for_each(|(_, record)| durable.apply(record));
-        Ok(Self { saved, copies, unsaved, durable })
+        Ok(Self { saved, copies: Arc::new(copies), unsaved, durable })
+    }
+
+    /// Whether `log` has saved parts that are durable only in their copies.
+    pub fn awaits_sync(&self, log: Name) -> bool {
+        let Name::Log { shard, first_seq } = log else { return false };
+        self.copies.of(shard).any(|copy| copy.log == first_seq)
     }
 
     /// A ledger that goes on from `returned` with the saved ones among `records`.
@@ -71,11 +80,16 @@ impl Tail {
     pub fn plant_trees(&self, shared: &Shared) -> Relocations {
         let mut relocations = Vec::new();
         for (shard, state) in self.saved.written() {
-            let cold_log = self.copies.extents(shard, state);
+            let cold_in = |copies: Arc<Copies>| {
+                let logs = state.logs.clone();
+                let bytes = logs.iter().map(|log| log.len).sum();
+                ColdLog::new(bytes, move || copies.extents(shard, &logs))
+            };
+            let cold_log = cold_in(self.copies.clone());
             let tree = Tree::new(shard, state.tables.clone(), state.flushed_seq, cold_log);
             shared.trees[shard as usize].get_or_init(|| Box::new(tree));
             if self.copies.of(shard).next().is_some() {
-                relocations.push((shard, Copies::default().extents(shard, state)));
+                relocations.push((shard, cold_in(Arc::default())));
             }
         }
         for (batch, _) in &self.unsaved {

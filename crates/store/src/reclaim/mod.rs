@@ -16,16 +16,17 @@ pub(crate) use retained::{Garbage, Held, Retained};
 use self::removals::Removals;
 use crate::disk::STEP_BYTES;
 use crate::env::Pool;
+use crate::format::Name;
 use crate::format::manifest::Manifest;
 use crate::format::record::Place;
-use crate::format::{Extent, Name};
 use crate::governor::{Backlog, Retry};
 use crate::shared::{Part, Published, Shared};
+use crate::tree::ColdLog;
 use crate::{Result, ShardId};
 
 /// Trees that recovery pointed at copies in the commit log, and where the same bytes are once
 /// checkpoints have synced up to the index given.
-pub(crate) type Relocations = Option<(u64, Vec<(ShardId, Vec<Extent>)>)>;
+pub(crate) type Relocations = Option<(u64, Vec<(ShardId, Option<ColdLog>)>)>;
 
 pub(crate) struct Reclaimer {
     shared: Arc<Shared>,
@@ -69,8 +70,8 @@ impl Reclaimer {
         retained.published(published.manifest.generation, retired);
         *self.shared.published.lock() = Arc::new(published);
         let moved = self.relocations.lock().take_if(|(needed, _)| *needed <= index);
-        for (shard, extents) in moved.into_iter().flat_map(|(_, shards)| shards) {
-            self.shared.tree(shard).relocate(extents);
+        for (shard, log) in moved.into_iter().flat_map(|(_, shards)| shards) {
+            self.shared.tree(shard).relocate(log);
         }
     }
 

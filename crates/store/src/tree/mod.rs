@@ -4,6 +4,7 @@
 //! last flush on. Nothing here schedules anything: `maintenance` decides when to flush and merge.
 
 mod ahead;
+mod cold;
 mod copies;
 mod cover;
 mod deletes;
@@ -37,6 +38,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
+pub use cold::ColdLog;
 pub(crate) use deletes::Deletes;
 pub(crate) use expiry::LogFloors;
 pub use forest::Forest;
@@ -48,7 +50,6 @@ pub(crate) use survey::{Survey, Unreviewed};
 
 pub use crate::table::{TableMeta, verify_table};
 
-use crate::format::{Extent, entry};
 use crate::prefetch::prefetch;
 use crate::table::{Access, Step, Stop};
 use crate::{Page, Result, Scan, Seq, ShardId, Versioned};
@@ -101,7 +102,7 @@ struct State {
     /// The tables hold everything up to this, and the log everything after.
     flushed: Seq,
     /// The start of the log, not yet read. The memtable is not indexed until it has been.
-    cold: Vec<Extent>,
+    cold: Option<ColdLog>,
     /// Replaced whenever entries leave it, so that a reader's copy only ever grows.
     memtable: Arc<RwLock<Memtable>>,
     /// Entries that found the memtable locked. Whoever uses it next moves them in.
@@ -128,9 +129,14 @@ impl State {
 }
 
 impl Tree {
-    /// A shard whose `tables` hold everything up to `flushed_seq`, and `cold_log` the rest. Each
-    /// extent is whole entries, and is read on first use.
-    pub fn new(shard: ShardId, tables: TableSet, flushed_seq: Seq, cold_log: Vec<Extent>) -> Self {
+    /// A shard whose `tables` hold everything up to `flushed_seq`, and `cold_log` the rest.
+    /// That is read on first use.
+    pub fn new(
+        shard: ShardId,
+        tables: TableSet,
+        flushed_seq: Seq,
+        cold_log: Option<ColdLog>,
+    ) -> Self {
         let state = State {
             tables,
             flushed: flushed_seq,
@@ -180,10 +186,10 @@ impl Tree {
     }
 
     /// Says that the same cold bytes now lie elsewhere. It waits for a load in progress.
-    pub fn relocate(&self, cold_log: Vec<Extent>) {
+    pub fn relocate(&self, cold_log: Option<ColdLog>) {
         let _loading = self.loading.lock();
         let mut state = self.state.write();
-        if !state.cold.is_empty() {
+        if state.cold.is_some() {
             state.cold = cold_log;
         }
     }
@@ -220,7 +226,7 @@ impl Tree {
     pub(crate) fn status(&self, forest: &Forest) -> Status {
         let state = self.state.read();
         let memtable = state.memtable(forest, self.shard).read();
-        let cold: u64 = state.cold.iter().map(|extent| extent.len).sum();
+        let cold = state.cold.as_ref().map_or(0, |cold| cold.bytes);
         Status { weight: cold + memtable.weight(), is_changed: memtable.is_changed }
     }
 
@@ -228,7 +234,7 @@ impl Tree {
     pub(crate) fn install(&self, forest: &Forest, tables: TableSet, flushed: Seq) {
         let mut state = self.state.write();
         let _freed_unlocked = (flushed > state.flushed).then(|| {
-            assert!(state.cold.is_empty(), "a flush loads the log");
+            assert!(state.cold.is_none(), "a flush loads the log");
             let rest = state.memtable.write().after(flushed).share(forest, self.shard);
             std::mem::replace(&mut state.memtable, rest)
         });
@@ -271,7 +277,7 @@ impl Tree {
         }
         loop {
             let state = self.state.read();
-            if state.cold.is_empty() {
+            if state.cold.is_none() {
                 return Ok(Some(View {
                     forest,
                     reader: forest.reader(self.shard, access),
@@ -295,28 +301,15 @@ impl Tree {
 
     fn load(&self, forest: &Forest) -> Result<()> {
         let _loading = self.loading.lock();
-        let (extents, mut after) = {
+        let (cold, after) = {
             let state = self.state.read();
             (state.cold.clone(), state.flushed)
         };
-        if extents.is_empty() {
-            return Ok(());
-        }
-        let mut log = log::Log::default();
-        for extent in extents {
-            let bytes = forest.files().read(extent)?;
-            after = entry::check(&bytes, self.shard, after).map_err(|offset| {
-                crate::Error::Damaged {
-                    file: extent.file.path(),
-                    shard: Some(self.shard),
-                    detail: format!("bad log entry at byte {}", extent.offset + offset as u64),
-                }
-            })?;
-            log.append(&bytes);
-        }
+        let Some(cold) = cold else { return Ok(()) };
+        let log = cold.read(forest.files(), self.shard, after)?;
         let mut state = self.state.write();
         state.memtable.write().prepend(forest, self.shard, log);
-        state.cold = Vec::new();
+        state.cold = None;
         Ok(())
     }
 }

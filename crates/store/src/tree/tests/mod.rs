@@ -15,7 +15,7 @@ use super::merge::Stretch;
 use super::*;
 use crate::disk::{Files, OsDisk};
 use crate::format::entry::LoggedOp;
-use crate::format::{Dir, Name};
+use crate::format::{Dir, Extent, Name, entry};
 use crate::{Error, Item};
 
 const SHARD: ShardId = 3;
@@ -90,7 +90,7 @@ impl Rig {
         let files = Arc::new(Files::new(Arc::new(OsDisk::new(dir.path())), 16));
         [Dir::Logs, Dir::Tables].into_iter().for_each(|dir| files.create_dir(dir).unwrap());
         let (forest, tree) =
-            (Forest::new(files, memory), Tree::new(SHARD, <_>::default(), 0, vec![]));
+            (Forest::new(files, memory), Tree::new(SHARD, <_>::default(), 0, None));
         let history = vec![Default::default()];
         let (merges, scans) = Default::default();
         Self { forest, tree, history, merges, scans, ids: 0.into(), table_bytes, dir }
@@ -200,7 +200,8 @@ impl Rig {
             self.history[flushed as usize + 1..].iter().flat_map(|it| it.1.clone()).collect();
         let file = Name::Log { shard: SHARD, first_seq: flushed + 1 };
         self.forest.files().write_whole(file, &log).unwrap();
-        let cold = vec![Extent { file, offset: 0, len: log.len() as u64 }];
+        let len = log.len() as u64;
+        let cold = ColdLog::new(len, move || vec![Extent { file, offset: 0, len }]);
         let rollbacks = std::mem::take(&mut self.tree.rollbacks);
         self.tree = Tree { rollbacks, ..Tree::new(SHARD, tables, flushed, cold) };
         self.merges.clear();
@@ -379,7 +380,7 @@ proptest! {
             for path in own.table_paths() {
                 std::fs::copy(&path, peer.dir.path().join("tables").join(path.file_name().unwrap()))?;
             }
-            peer.tree = Tree::new(SHARD, both, peer.last(), Vec::new());
+            peer.tree = Tree::new(SHARD, both, peer.last(), None);
             peer.check_all();
         }
     }
