@@ -13,7 +13,9 @@ use crate::table::{Backdrop, Direction, SAMPLE_KEYS, Span, TableMeta};
 use crate::{Result, Seq};
 
 /// A shard whose ids never rise would search for them in vain, so only one flush in so many does.
-const RUNS_PER_LESSON: usize = 4;
+/// The first is early, but not in a store's first minute, when every shard flushes.
+const LESSON_EVERY: usize = 7;
+const FIRST_LESSON: usize = 2;
 
 /// Synced tables that hold a stretch of log, and are not yet part of the tree.
 pub(crate) struct Flushed {
@@ -41,7 +43,7 @@ impl Tree {
         let mut expiry = view.tables.expiry.clone();
         let (sorted, ranges) = Sorted::of(&log, &mut expiry, &Ticker::new(&|| (output.pause)(0)));
         let mut backdrop = Backdrop::new(view.tables.forms(), view.tables.tables());
-        if view.tables.depth().is_multiple_of(RUNS_PER_LESSON) {
+        if view.tables.depth() % LESSON_EVERY == FIRST_LESSON {
             backdrop.learn(&sorted.sample(SAMPLE_KEYS));
         }
         let sorted: Box<dyn Source> = Box::new(sorted);

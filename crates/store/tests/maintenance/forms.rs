@@ -82,6 +82,7 @@ fn each_spelling_gets_windows_in_which_a_read_needs_few_blocks() {
         let get = |id| Read::Get { shard: 0, key: spelling.message(id).into() };
         let latest = |id| Scan::prefix(0, spelling.prefix(id)).reverse().limit(1 + id as usize % 9);
         (0..1000).for_each(|_| node.chat_in(spelling));
+        let before = node.store.storage_stats();
         // The means over a cycle of merges.
         let (mut gets, mut scans) = (0.0, 0.0);
         for _ in 0..10 {
@@ -90,9 +91,10 @@ fn each_spelling_gets_windows_in_which_a_read_needs_few_blocks() {
             gets += node.blocks_for(get) / 10.0;
             scans += node.blocks_for(|id| Read::Scan(latest(id))) / 10.0;
         }
-        let stats = node.store.storage_stats();
-        let merged = stats.merged_bytes as f64 / stats.flushed_bytes as f64;
-        assert!(merged < 1.1 && gets < 1.5 && scans < 2.0, "{at}: {merged}, {gets}, {scans}");
+        let after = node.store.storage_stats();
+        let merged = (after.merged_bytes - before.merged_bytes) as f64
+            / (after.flushed_bytes - before.flushed_bytes) as f64;
+        assert!(merged < 1.3 && gets < 1.5 && scans < 2.0, "{at}: {merged}, {gets}, {scans}");
     }
 }
 

@@ -12,7 +12,7 @@ fn is_quick(rig: &Rig) -> bool {
 }
 
 fn read_another_shard(rig: &Rig) {
-    let other = Tree::new(SHARD + 1, <_>::default(), 0, vec![]);
+    let other = Tree::new(SHARD + 1, <_>::default(), 0, None);
     other.append(&rig.forest, &rig.history[1].1);
     other.get(&rig.forest, &key(7), 1, Reach::Disk).unwrap();
 }
