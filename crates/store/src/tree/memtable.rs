@@ -21,9 +21,9 @@ const QUICK_SLICES: usize = 16;
 /// Appends index their operations once they have this many.
 const LAG: usize = if cfg!(test) { 8 } else { 64 };
 
-/// What a range delete takes once a read has indexed it, or while a flush sorts it. That is many
+/// What a range delete takes once a read has indexed it, and a flush sorts it too. That is many
 /// times its size in the log, so it is charged from the start.
-const RANGE_DELETE_BYTES: usize = 1 << 10;
+const RANGE_DELETE_BYTES: usize = 1536;
 
 #[derive(Default)]
 pub(super) struct Memtable {
