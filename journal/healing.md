@@ -124,6 +124,9 @@ one, and looks at every poll. And Raft drops a whole message whose first entry t
 came two heartbeats late: the follower now trims it. 4 of 400 seeds still have a gap. In the two that we read no commit was saved while the
 leader had a healthy follower, so we suspect the simulated clients' timeouts.
 
+A storm aimed at this (`lose_in_repair`) then stopped a new partition for good. An image from before the first returned commit names no members, so
+the repaired node counted as a second empty disk. A node that has witnessed a commit no longer does, unless its store does not open.
+
 The model has a repair as a step (`--repairs`) that puts a node back to any earlier log, and does not count as the lost disk. Each rule is a weakening
 there, and a planted bug for the stories in `losses.rs`.
 

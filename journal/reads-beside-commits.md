@@ -118,6 +118,9 @@ and the crawl holds no batch for over a second. A batch of range deletes weighs 
 disk let the log grow without bound. With 20 ms added to each table's sync, the peak was 640 MiB. Now commits stop at the limit while a flush is under way, and
 that run peaks at 318. With no flush running they still crawl, since on a full disk it may take a delete to make one possible.
 
+The rest of the spread was a read that indexed a full log while a flush sorted it: about 1.1 KiB a delete between them. With 0 to 10 ms added to tables'
+syncs, eight runs peaked at 298 to 338 MiB when a delete weighed 1 KiB, and sixteen at 215 to 263 when it weighs 1.5 KiB.
+
 A shared bound lets those who stall starve those who read. For feeds and dumps that would be a new fault, so their messages go
 to HTTP/2 in pieces, and one that is not read for a second while others wait is dropped. Large read answers keep their older
 rule, a refusal after 2 s. Small ones are always let through, 256 KiB a stream, so that much for each stalled stream is counted

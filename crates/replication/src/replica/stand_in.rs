@@ -68,8 +68,10 @@ impl super::Replica {
         self.damage.stand_in.is_some()
     }
 
-    /// Whether this node counts as an empty disk, of which a partition may have one.
+    /// Whether this node counts as an empty disk, of which a partition may have one. One that went for
+    /// an image does not, even if that names no members: what it witnessed stands for its log.
     pub(super) fn is_blank(&self) -> bool {
-        self.membership.is_empty() && !self.damage.is_dismantled()
+        let is_witness = !self.is_stand_in() && self.promise.durable().witnessed.term > 0;
+        self.membership.is_empty() && !is_witness && !self.damage.is_dismantled()
     }
 }

@@ -168,3 +168,16 @@ fn two_disks_that_are_lost_during_a_repair_are_noticed() {
     assert_eq!(cluster.request(third, Request::ForceRecover), Ok(()));
     cluster.wait_for("a leader", |cluster| cluster.leader() == Some(third));
 }
+
+/// Before the first commit is returned, an image holds no entry, and so names no members.
+#[test]
+fn a_node_whose_image_was_empty_is_no_empty_disk() {
+    let mut cluster = Cluster::created(10);
+    let leader = cluster.await_health();
+    assert_eq!(cluster.request((leader + 1) % 3, Request::Repair(0)), Ok(()));
+    cluster.wait_for("an image", |cluster| cluster.counts.contains_key("images installed"));
+    black_out(&mut cluster);
+    cluster.empty_disk(leader);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.finish();
+}
