@@ -8,8 +8,9 @@ use shardroot_store::Options;
 use shardroot_store::disk::{Files, PageCache};
 use shardroot_store::format::Name;
 use shardroot_store::format::manifest::Manifest;
+use shardroot_store::image::{self, Source};
 use shardroot_store::layout::Layout;
-use shardroot_store::observer::Snapshot;
+use shardroot_store::observer::{Observer, Snapshot};
 
 use crate::{Context, on_log, put_in, roomy_options};
 
@@ -36,6 +37,16 @@ fn load(rig: &Rig, checkpoints: u32) {
         rig.commit(put_in([number % SHARDS])).unwrap().unwrap();
         rig.world.run_for(Duration::from_millis(10));
     }
+}
+
+/// Writes to shard 0 alone, until a manifest covers all that the others have.
+fn cover_the_rest(rig: &Rig) {
+    let last = rig.store().head().seq;
+    while manifest(rig).overview.position.head.seq < last {
+        rig.commit(put_in([0])).unwrap().unwrap();
+        rig.world.run_for(Duration::from_millis(10));
+    }
+    assert!(unsynced_records(rig) > 0);
 }
 
 fn manifest(rig: &Rig) -> Manifest {
@@ -143,12 +154,39 @@ fn a_log_that_is_made_again_after_a_manifest_named_it_keeps_its_name() {
     rig.commit(put_in(0..SHARDS)).unwrap().unwrap();
     rig.power_loss(Survival::Nothing);
     rig.open().unwrap();
-    for _ in 0..2 * RECORDS {
-        rig.commit(put_in([0])).unwrap().unwrap();
-        rig.world.run_for(Duration::from_millis(10));
-    }
-    assert!(unsynced_records(&rig) > 0);
+    cover_the_rest(&rig);
     rig.store().checkpoint().unwrap();
     rig.power_loss(Survival::Nothing);
     rig.recover();
+}
+
+/// Backups and peers read a store as an image. One goes to a blank disk, and one to a disk that
+/// has the same manifest, and must not take its own lost logs for whole.
+#[test]
+fn an_image_has_the_bytes_that_only_the_copies_hold() {
+    let mut rig = Rig::opened(1, options());
+    load(&rig, 6);
+    cover_the_rest(&rig);
+    rig.power_loss(Survival::Nothing);
+    let env = rig.machine.process().read_only_env();
+    let source = Source::new(Snapshot::durable(env, <_>::default()).unwrap());
+    let blank = Rig::with(2, options(), Rig::new(2, options()).disk(), rig.ledger().clone());
+    for mut target in [blank, rig.fork()] {
+        image::copy(&source, &target.process.env(), &[]).unwrap();
+        target.power_loss(Survival::Nothing);
+        target.recover();
+    }
+}
+
+#[test]
+fn a_reader_keeps_the_copies_that_its_manifest_relies_on_when_history_moves_on() {
+    let rig = Rig::opened(1, options());
+    load(&rig, 6);
+    assert!(unsynced_records(&rig) > 0);
+    let observer = Observer::open_in(rig.process.read_only_env(), <_>::default()).unwrap();
+    let source = Source::new(observer.snapshot().unwrap());
+    let mut target = Rig::with(2, options(), Rig::new(2, options()).disk(), rig.ledger().clone());
+    load(&rig, 12);
+    image::copy(&source, &target.process.env(), &[]).unwrap();
+    target.recover();
 }
