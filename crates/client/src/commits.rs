@@ -82,7 +82,7 @@ impl Traffic for Commits {
     type Answers = pb::OutcomeBatch;
 
     const MESSAGES: u32 = 6;
-    const LONGEST_HOLD: Duration = Duration::from_millis(3);
+    const LONGEST_HOLD: Duration = Duration::from_millis(5);
 
     async fn open(
         node: &Node,

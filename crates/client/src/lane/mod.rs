@@ -49,7 +49,7 @@ pub(crate) trait Traffic: Send + 'static {
 
     /// A message costs both sides several times what a request in it does, so a busy stream keeps
     /// about this many in flight. After each, new requests gather until they make up that share of
-    /// those in flight, until that share of the oldest one's wait has passed, or until an answer comes.
+    /// those in flight, or until that share of the oldest one's wait has passed.
     const MESSAGES: u32;
     /// The most that they gather for, before the timer rounds it up to a millisecond.
     const LONGEST_HOLD: Duration;
@@ -245,10 +245,12 @@ impl<T: Traffic> Pump<T> {
                         return Left::Failed(sender.err().unwrap_or_else(|| self.ended(status)));
                     };
                     watch.note_answer();
-                    gathering.set(Fuse::terminated());
                     match self.settle(answer, route) {
                         Ok(()) if sender.is_ok() => *pause = Backoff::default(),
                         settled => sender = sender.and_then(|sender| settled.map(|()| sender)),
+                    }
+                    if self.window.in_flight() < BUSY {
+                        gathering.set(Fuse::terminated());
                     }
                 }
                 Some(room) = reserve(sending) => {
