@@ -56,6 +56,7 @@ mod shared;
 mod space;
 mod stats;
 mod store;
+mod stream;
 mod table;
 pub mod tree;
 pub mod watermark;
@@ -76,7 +77,8 @@ pub use replica::{Bounds, Event, LogEntry, ReplicaLog};
 pub use retention::{KeyAges, Retention};
 pub use roots::{Head, Root};
 pub use stats::Stats;
-pub use store::{Store, Stream};
+pub use store::Store;
+pub use stream::Stream;
 
 /// Has the tests compile the manual's example.
 #[cfg(doctest)]

@@ -9,7 +9,7 @@ use futures_channel::oneshot;
 
 use crate::core::Core;
 use crate::env::Env;
-use crate::pipeline::{Callback, Lane, Recipient, in_callback};
+use crate::pipeline::{Callback, Lane, in_callback};
 use crate::tree::{Lookup, Reach};
 use crate::{
     Answer, Bytes, Cause, Commit, CommitError, Error, Event, Head, Info, Options, Outcome, Page,
@@ -20,23 +20,13 @@ use crate::{
 ///
 /// Reads show only saved state. Commits that are in flight together apply in the order that they
 /// were made, except that one which must read from disk lets others pass. It is never passed by a
-/// commit of its own client or [`Stream`].
+/// commit of its own client or [`Stream`](crate::Stream).
 #[derive(Clone)]
 pub struct Store {
     pub(crate) core: Arc<Core>,
     /// The only epoch that this handle may read.
     epoch: Option<u64>,
     _owner: Arc<Owner>,
-}
-
-/// Commits that apply in the order that they are made, or not at all.
-///
-/// Once one ends *unknown*, no later one runs, so that it can be retried in its place. Retry on a
-/// new stream.
-#[derive(Clone)]
-pub struct Stream {
-    store: Store,
-    lane: Arc<Lane>,
 }
 
 /// Closes the store when the last handle goes. Jobs hold only the core.
@@ -93,7 +83,7 @@ impl Store {
         self.submit_on(commit, None, false, done);
     }
 
-    fn submit_on(
+    pub(crate) fn submit_on(
         &self,
         commit: Commit,
         lane: Option<Arc<Lane>>,
@@ -115,20 +105,19 @@ impl Store {
 
     fn admit(
         &self,
-        commit: Commit,
+        mut commit: Commit,
         lane: Option<Arc<Lane>>,
         call: impl FnOnce(Outcome) -> bool + Send + 'static,
     ) {
         let pipeline = &self.core.pipeline;
-        pipeline.admit(pipeline.prepare(commit, lane, Callback::Call(Box::new(call))));
+        pipeline.admit(pipeline.prepare(&mut commit, lane, Callback::Call(Box::new(call))));
     }
 
-    /// A new [`Stream`].
-    pub fn stream(&self) -> Stream {
-        Stream { store: self.clone(), lane: Arc::default() }
-    }
-
-    fn send(&self, commit: Commit, lane: Option<Arc<Lane>>) -> oneshot::Receiver<Outcome> {
+    pub(crate) fn send(
+        &self,
+        commit: Commit,
+        lane: Option<Arc<Lane>>,
+    ) -> oneshot::Receiver<Outcome> {
         let (sender, receiver) = oneshot::channel();
         self.admit(commit, lane, |outcome| sender.send(outcome).is_ok());
         receiver
@@ -286,41 +275,13 @@ impl Store {
     }
 }
 
-impl Stream {
-    /// As [`Store::submit`]. The callbacks of commits that do not run may come out of order.
-    pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        self.store.submit_on(commit, Some(self.lane.clone()), true, done);
-    }
-
-    /// As [`Store::forward`], for commits that came together. Each one's outcome goes to
-    /// `recipient`, with its tag.
-    pub fn forward(
-        &self,
-        commits: impl IntoIterator<Item = (u64, Commit)>,
-        recipient: Arc<dyn Recipient>,
-    ) {
-        let (pipeline, commits) = (&self.store.core.pipeline, commits.into_iter());
-        let mut prepared = Vec::with_capacity(commits.size_hint().1.unwrap_or(0));
-        for (tag, commit) in commits {
-            let callback = Callback::Forward(recipient.clone(), tag);
-            prepared.extend(pipeline.prepare(commit, Some(self.lane.clone()), callback));
-        }
-        pipeline.admit(prepared);
-    }
-
-    /// As [`Store::commit_async`].
-    pub fn commit_async(&self, commit: Commit) -> impl Future<Output = Outcome> + use<> {
-        outcome(self.store.send(commit, Some(self.lane.clone())))
-    }
-}
-
 /// Fails in a commit's callback, which the pipeline is waiting for.
 pub(crate) fn may_wait() -> Result<()> {
     let why = "a commit's callback cannot wait for a store; use `submit`, or another thread";
     if in_callback() { Err(Error::Invalid(why.into())) } else { Ok(()) }
 }
 
-async fn outcome(receiver: oneshot::Receiver<Outcome>) -> Outcome {
+pub(crate) async fn outcome(receiver: oneshot::Receiver<Outcome>) -> Outcome {
     receiver.await.unwrap_or_else(|_| abandoned())
 }
 

@@ -74,15 +74,21 @@ pub(crate) fn malformed(error: prost::DecodeError) -> Status {
 /// Refuses a request that has too many parts.
 pub(crate) fn check_parts(request: &[u8]) -> Result<(), Status> {
     if request.len() > 2 * MAX_PARTS {
-        let parts = count_parts(request, true).map_err(malformed)?;
-        if parts > MAX_PARTS {
-            return Err(Status::invalid_argument(format!(
-                "request too large: {parts} parts, and a commit's limit is {COMMIT_OPS} \
-                 operations; split it"
-            )));
-        }
+        parts_within_limit(request)?;
     }
     Ok(())
+}
+
+/// How many parts a request has, unless that is too many.
+pub(crate) fn parts_within_limit(request: &[u8]) -> Result<usize, Status> {
+    let parts = count_parts(request, true).map_err(malformed)?;
+    if parts > MAX_PARTS {
+        return Err(Status::invalid_argument(format!(
+            "request too large: {parts} parts, and a commit's limit is {COMMIT_OPS} operations; \
+             split it"
+        )));
+    }
+    Ok(parts)
 }
 
 /// Every call allocates both of its buffers, so they start small.

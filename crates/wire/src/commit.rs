@@ -25,19 +25,25 @@ impl From<Commit> for pb::Commit {
 
 impl pb::Commit {
     /// The store's form of this commit, as an attempt under `fence`.
-    pub fn attempt(self, fence: Option<u64>) -> Result<Commit, Malformed> {
-        Ok(Commit {
-            id: self.id.map(|pb::Identity { client, number, settled_below, since }| Identity {
-                client,
-                number,
-                settled_below,
-                since,
-                fence,
-            }),
-            conditions: parse_all(self.conditions)?,
-            ops: parse_all(self.ops)?,
-            skip_unchanged: self.skip_unchanged,
-        })
+    pub fn attempt(mut self, fence: Option<u64>) -> Result<Commit, Malformed> {
+        let mut commit = Commit::new();
+        self.move_into(&mut commit, fence).map(|()| commit)
+    }
+
+    /// The same in place of `commit`. Both keep their room for operations.
+    pub(crate) fn move_into(
+        &mut self,
+        commit: &mut Commit,
+        fence: Option<u64>,
+    ) -> Result<(), Malformed> {
+        let Commit { id, conditions, ops, skip_unchanged } = commit;
+        *id = self.id.take().map(|pb::Identity { client, number, settled_below, since }| {
+            Identity { client, number, settled_below, since, fence }
+        });
+        *conditions = parse_all(std::mem::take(&mut self.conditions))?;
+        *skip_unchanged = self.skip_unchanged;
+        ops.clear();
+        self.ops.drain(..).try_for_each(|op| op.try_into().map(|op| ops.push(op)))
     }
 }
 

@@ -16,11 +16,11 @@ use tonic::transport::Channel;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::codec::Decoder;
+use crate::commit_batch::COMMITS;
 use crate::pb;
 
-/// The field numbers of `Commit.id` and `CommitBatch.commits`.
+/// The field number of `Commit.id`.
 const ID: u32 = 1;
-const COMMITS: u32 = 2;
 
 /// A [`pb::Commit`], with all but its identity encoded.
 #[derive(Clone)]

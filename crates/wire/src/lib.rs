@@ -4,6 +4,7 @@
 
 mod codec;
 mod commit;
+mod commit_batch;
 mod commit_stream;
 mod dial;
 mod history;
@@ -17,6 +18,7 @@ use tonic::Status;
 
 pub use codec::decode;
 pub use commit::is_undecided;
+pub use commit_batch::ReceivedBatch;
 pub use commit_stream::{EncodedBatch, EncodedCommit, commit_stream};
 pub use dial::{
     CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, PEER_STREAM_WINDOW, STREAM_WINDOW, dial,

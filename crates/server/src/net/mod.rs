@@ -166,7 +166,7 @@ impl Front {
         };
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
-                let replies = self.service.commit_stream(streams::requests(meter(request)));
+                let replies = self.service.commit_stream(streams::encoded_requests(meter(request)));
                 let label = replies.label.clone();
                 let mut response = streams::respond(replies.map_ok(|batch| frame(&batch)));
                 response.extensions_mut().insert(label);

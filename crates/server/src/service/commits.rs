@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
 use shardroot_store::{
-    Cause, Charge, Commit, CommitError, Outcome, Receipt, Recipient, Store, Stream, Use,
+    Bytes, Cause, Charge, Commit, CommitError, Outcome, Receipt, Recipient, Store, Stream, Use,
 };
-use shardroot_wire::{Malformed, commit_status, pb, trailers};
+use shardroot_wire::{Malformed, ReceivedBatch, commit_status, pb, trailers};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tonic::metadata::MetadataValue;
@@ -86,7 +86,8 @@ impl Service {
     }
 
     async fn submit(self: &Arc<Self>, store: &Store, commit: Commit) -> Outcome {
-        let Ok(taken) = timeout(PATIENCE, self.take(store, queue::cost(&commit))).await else {
+        let cost = queue::cost(commit.bytes(), 1, commit.ops.len() + commit.conditions.len());
+        let Ok(taken) = timeout(PATIENCE, self.take(store, cost)).await else {
             return Err(not_run(&commit, Cause::Overloaded, "the node's queue is full: slow down"));
         };
         let (reply, outcome) = oneshot::channel();
@@ -98,7 +99,7 @@ impl Service {
         outcome.await.unwrap_or_else(lost)
     }
 
-    pub fn commit_stream(self: &Arc<Self>, batches: Requests<pb::CommitBatch>) -> Replies {
+    pub fn commit_stream(self: &Arc<Self>, batches: Requests<Bytes>) -> Replies {
         let (outbox, replies) = Outbox::new(self.clone());
         let service = self.clone();
         tokio::spawn(async move {
@@ -116,33 +117,33 @@ impl Service {
     /// Submits a stream's commits in order. It pushes back by not reading.
     async fn pump(
         self: &Arc<Self>,
-        mut batches: Requests<pb::CommitBatch>,
+        mut batches: Requests<Bytes>,
         outbox: &Arc<Outbox>,
     ) -> Result<(), Status> {
         // A stream stays with the store and the fence that it began under.
         let mut bound: Option<(Stream, u64)> = None;
-        while let Some(pb::CommitBatch { header, commits, fence }) = batches.try_next().await? {
-            let store = self.for_commits(&header.unwrap_or_default()).await?;
+        while let Some(message) = batches.try_next().await? {
+            let (bytes, mut batch) = (message.len(), ReceivedBatch::split(message)?);
+            let store = self.for_commits(batch.head.header.get_or_insert_default()).await?;
             let (stream, first_fence) = bound.get_or_insert_with(|| bind(&store));
             if store.fence() != *first_fence {
                 return Err(Status::unavailable("the leader has changed: resend"));
             }
             outbox.delivery.get_or_init(|| store.delivery());
-            let fence = fence.or(Some(*first_fence));
-            let commits: Vec<Result<Commit, Malformed>> =
-                commits.into_iter().map(|commit| commit.attempt(fence)).collect();
-            let taken = self.take(&store, commits.iter().flatten().map(queue::cost).sum()).await;
+            let fence = batch.head.fence.unwrap_or(*first_fence);
+            let (count, parts) = (batch.count(), batch.parts);
+            let taken = self.take(&store, queue::cost(bytes, count, parts - count)).await;
 
-            let first = outbox.expect(commits.len());
-            let message = Arc::new(Message { outbox: outbox.clone(), _taken: taken });
-            let well_formed = (first..).zip(commits).filter_map(|(position, commit)| {
-                let commit = commit.map_err(|malformed| {
+            let first = outbox.expect(count);
+            let recipient = Arc::new(Message { outbox: outbox.clone(), _taken: taken });
+            stream.forward(first..first + count as u64, recipient, move |position, commit| {
+                let taken = batch.take((position - first) as usize, fence, commit);
+                let answer = |malformed| {
                     outbox.push(position, Err(invalid(malformed)));
                     outbox.flush();
-                });
-                Some((position, commit.ok()?))
+                };
+                taken.map_err(answer).is_ok()
             });
-            stream.forward(well_formed, message);
             outbox.wait_for_reader().await;
         }
         Ok(())

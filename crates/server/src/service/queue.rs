@@ -1,7 +1,7 @@
 //! The commits that the node has taken and not yet answered. They are charged to the store's memory
 //! account, where callers get room in the order that they asked, so a large commit cannot starve.
 
-use shardroot_store::{Commit, Use};
+use shardroot_store::Use;
 
 use super::Service;
 
@@ -11,8 +11,8 @@ const COMMIT_COST: usize = 1 << 10;
 /// Roughly what an operation or a condition holds besides its key and value.
 const PART_COST: usize = 200;
 
-pub(super) fn cost(commit: &Commit) -> u64 {
-    (commit.bytes() + COMMIT_COST + PART_COST * (commit.ops.len() + commit.conditions.len())) as u64
+pub(super) fn cost(bytes: usize, commits: usize, parts: usize) -> u64 {
+    (bytes + COMMIT_COST * commits + PART_COST * parts) as u64
 }
 
 impl Service {

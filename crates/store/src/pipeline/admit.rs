@@ -191,16 +191,17 @@ pub(super) const OVERLOADED: &str = "the commit queue is full; slow down and sen
 
 impl Pipeline {
     /// Checks a commit, and does all the work on it that needs no `seq`. An invalid one is answered.
+    /// It takes the identity and the conditions, and copies the operations.
     pub fn prepare(
         &self,
-        mut commit: Commit,
+        commit: &mut Commit,
         lane: Option<Arc<Lane>>,
         callback: Callback,
     ) -> Option<Pending> {
         let valid = commit.validate(self.shared.info.shards);
-        let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(&commit));
-        let _rule_change = self.background.retention.note_rule_change(&commit);
-        let _load = self.background.retention.note_load(&commit);
+        let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(commit));
+        let _rule_change = self.background.retention.note_rule_change(commit);
+        let _load = self.background.retention.note_load(commit);
         let reply = Reply { id: commit.id.take(), digest, lane, callback, _rule_change, _load };
         if let Err(error) = valid {
             reply.send(Err(error));
@@ -208,8 +209,8 @@ impl Pipeline {
         }
         let weight =
             commit.bytes() + OP_OVERHEAD * (1 + commit.ops.len() + commit.conditions.len());
-        let Commit { conditions, ops, skip_unchanged, .. } = commit;
-        let request = Request { conditions, ops: Encoded::new(&ops), skip_unchanged };
+        let (conditions, ops) = (std::mem::take(&mut commit.conditions), Encoded::new(&commit.ops));
+        let request = Request { conditions, ops, skip_unchanged: commit.skip_unchanged };
         Some(Pending { request: Some(request), reply, weight })
     }
 

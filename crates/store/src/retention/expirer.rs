@@ -121,7 +121,7 @@ impl Expirer {
         let found = self.find_due(&mut self.work.lock(), basis);
         let changes = self.notices.changes.lock();
         match found {
-            Ok(Some(commit)) if *changes == basis.changes => {
+            Ok(Some(mut commit)) if *changes == basis.changes => {
                 let this = Arc::downgrade(self);
                 let done = move |outcome: Outcome| {
                     if let Some(this) = this.upgrade() {
@@ -132,7 +132,7 @@ impl Expirer {
                     false
                 };
                 self.pipeline.admit(self.pipeline.prepare(
-                    commit,
+                    &mut commit,
                     None,
                     Callback::Call(Box::new(done)),
                 ));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_sim::Rig;
-use shardroot_store::{LogEntry, Options, Outcome, Recipient, Store};
+use shardroot_store::{LogEntry, Options, Outcome, Recipient, Store, Stream};
 
 use crate::{put_in, roomy_options};
 
@@ -28,11 +28,19 @@ impl Recipient for Kept {
     }
 }
 
+/// Forwards a put to each of `shards`, with tags from `first` on.
+fn forward(stream: &Stream, first: u64, shards: &[u32], kept: &Arc<Kept>) {
+    stream.forward(first..first + shards.len() as u64, kept.clone(), |tag, commit| {
+        *commit = put_in([shards[(tag - first) as usize]]);
+        true
+    });
+}
+
 #[test]
 fn forwarded_commits_share_a_batch_and_a_flush_and_an_invalid_one_is_answered_at_once() {
     let rig = Rig::opened(1, roomy_options(4, 0));
     let kept = Arc::new(Kept::default());
-    rig.store().stream().forward((7..).zip([0, 1, 99, 2].map(|it| put_in([it]))), kept.clone());
+    forward(&rig.store().stream(), 7, &[0, 1, 99, 2], &kept);
     rig.world.run_for(MOMENT);
     assert_eq!(*kept.outcomes.lock(), [(9, None), (7, Some(3)), (8, Some(3)), (10, Some(3))]);
     assert_eq!(*kept.flushes.lock(), [1, 4]);
@@ -48,7 +56,7 @@ fn a_leader_answers_within_the_word_that_commits_and_a_stuck_batch_holds_back_no
     log.lead(1);
     let (stream, kept) = (store.stream(), Arc::new(Kept::default()));
     for tag in [0, 1] {
-        stream.forward([(tag, put_in([0]))], kept.clone());
+        forward(&stream, tag, &[0], &kept);
         rig.world.run_for(MOMENT);
     }
     assert_eq!(log.bounds().durable_index, 3);

@@ -1,0 +1,56 @@
+//! Commits that keep their order through failures.
+
+use std::sync::Arc;
+
+use crate::pipeline::{Callback, Lane, Recipient};
+use crate::store::outcome;
+use crate::{Commit, Outcome, Store};
+
+/// Commits that apply in the order that they are made, or not at all.
+///
+/// Once one ends *unknown*, no later one runs, so that it can be retried in its place. Retry on a
+/// new stream.
+#[derive(Clone)]
+pub struct Stream {
+    store: Store,
+    lane: Arc<Lane>,
+}
+
+impl Store {
+    /// A new [`Stream`].
+    pub fn stream(&self) -> Stream {
+        Stream { store: self.clone(), lane: Arc::default() }
+    }
+}
+
+impl Stream {
+    /// As [`Store::submit`]. The callbacks of commits that do not run may come out of order.
+    pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
+        self.store.submit_on(commit, Some(self.lane.clone()), true, done);
+    }
+
+    /// As [`Store::forward`], for commits that came together and can share a batch. For each tag,
+    /// `write` puts a commit over what is left of the last, or says that it has none. The outcome goes
+    /// to `recipient`, with that tag.
+    pub fn forward(
+        &self,
+        tags: impl IntoIterator<Item = u64>,
+        recipient: Arc<dyn Recipient>,
+        mut write: impl FnMut(u64, &mut Commit) -> bool,
+    ) {
+        let (pipeline, tags) = (&self.store.core.pipeline, tags.into_iter());
+        let (mut commit, mut prepared) = (Commit::new(), Vec::with_capacity(tags.size_hint().0));
+        for tag in tags {
+            if write(tag, &mut commit) {
+                let callback = Callback::Forward(recipient.clone(), tag);
+                prepared.extend(pipeline.prepare(&mut commit, Some(self.lane.clone()), callback));
+            }
+        }
+        pipeline.admit(prepared);
+    }
+
+    /// As [`Store::commit_async`].
+    pub fn commit_async(&self, commit: Commit) -> impl Future<Output = Outcome> + use<> {
+        outcome(self.store.send(commit, Some(self.lane.clone())))
+    }
+}
