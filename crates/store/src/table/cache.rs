@@ -1,17 +1,18 @@
 //! The one cache of blocks, for every table of every shard.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 
-use super::TableMeta;
 use super::frame::Location;
 use super::parts::{Cached, Part};
 use super::pins::Allowance;
+use super::{Excerpt, TableMeta};
 
-/// A table's identity and a block's offset.
+/// A table's identity and a block's offset, or the tag of an excerpt's scan.
 type Key = (u64, u64);
 
 pub(crate) struct Cache {
@@ -85,6 +86,16 @@ impl Cache {
             // The cache soon drops what is not used a second time.
             self.blocks.get(&key);
         }
+    }
+
+    /// The excerpt of the scan that has this `tag`, a cryptographic hash.
+    pub fn excerpt(&self, tag: [u64; 2]) -> Option<Arc<Excerpt>> {
+        let Cached::Excerpt(excerpt) = self.blocks.get(&Key::from(tag))? else { return None };
+        Some(excerpt)
+    }
+
+    pub fn keep_excerpt(&self, tag: [u64; 2], excerpt: Arc<Excerpt>) {
+        self.blocks.insert(tag.into(), Cached::Excerpt(excerpt));
     }
 
     /// Bytes in use.

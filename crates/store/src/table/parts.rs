@@ -18,7 +18,7 @@ use xorf::Xor8;
 
 use super::block::Block;
 use super::frame::Location;
-use super::{Ranges, Stems};
+use super::{Excerpt, Ranges, Stems};
 use crate::Seq;
 use crate::format::entry::{put_varint, take_varint};
 
@@ -53,6 +53,7 @@ pub(super) enum Cached {
     Block(Block),
     Top(Arc<Top>),
     Filter(Arc<Xor8>),
+    Excerpt(Arc<Excerpt>),
 }
 
 /// A kind of block.
@@ -118,6 +119,7 @@ impl Cached {
                 top.partitions.bytes().len() + 2 * top.ranges.memory() + top.stems.memory()
             }
             Cached::Filter(filter) => filter.fingerprints.len(),
+            Cached::Excerpt(excerpt) => excerpt.memory(),
         };
         own as u64 + OVERHEAD
     }

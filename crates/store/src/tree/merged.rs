@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::cover::Piece;
 use super::run::Run;
-use crate::table::{Cursor, Direction, Edge, Moment, Reader, Record, Span, Step};
+use crate::table::{Cursor, Direction, Edge, ExcerptCursor, Moment, Reader, Record, Span, Step};
 
 /// Keys in the order of a walk, with one version of each.
 pub(super) trait Source {
@@ -48,7 +48,7 @@ impl<'a> Merged<'a> {
         direction: Direction,
         wanted: usize,
     ) -> Step<Self> {
-        sources.reserve(runs.len());
+        sources.reserve(runs.len() + 1);
         for run in runs {
             let cursor = Cursor::new(reader, &run.tables, span, direction, wanted)?;
             if cursor.key().is_some() {
@@ -58,6 +58,13 @@ impl<'a> Merged<'a> {
         let mut merged = Self { direction, sources, order: Vec::new() };
         merged.sort()?;
         Ok(merged)
+    }
+
+    /// Adds a source that is older than all the others, before any key has been passed.
+    pub fn lay_over(&mut self, source: impl Source + 'a) {
+        self.order.insert(0, self.sources.len());
+        self.sources.push(Box::new(source));
+        self.sink(0);
     }
 
     /// The next key, and the source that has its newest version.
@@ -87,11 +94,6 @@ impl<'a> Merged<'a> {
             self.sources[at].skip_to(edge)?;
         }
         self.sort()
-    }
-
-    /// How many runs it has had no need to read.
-    pub fn spared(&self) -> usize {
-        self.sources.iter().filter(|source| source.is_at_ceiling()).count()
     }
 
     /// A run is read only once the walk has come to its ceiling.
@@ -153,5 +155,32 @@ impl Source for Cursor<'_> {
 
     fn skip_covered(&mut self, piece: &Piece) -> Step<()> {
         self.skip_below(piece.below.seq, &piece.reach)
+    }
+}
+
+impl Source for ExcerptCursor<'_> {
+    fn key(&self) -> Option<&[u8]> {
+        ExcerptCursor::key(self)
+    }
+
+    fn record(&self) -> Step<(Moment, Record<'_>)> {
+        let record = ExcerptCursor::record(self);
+        Ok((Moment::of(record.seq), record))
+    }
+
+    fn keep(&self, value: &[u8]) -> Bytes {
+        self.owner().slice_ref(value)
+    }
+
+    fn advance(&mut self) -> Step<()> {
+        ExcerptCursor::advance(self);
+        Ok(())
+    }
+
+    fn skip_to(&mut self, edge: &Edge) -> Step<()> {
+        while self.key().is_some_and(|key| self.direction.is_short_of(key, edge)) {
+            ExcerptCursor::advance(self);
+        }
+        Ok(())
     }
 }

@@ -34,7 +34,7 @@ pub(super) struct Question<'a> {
     /// The length of the prefix that all keys in its range share.
     shared: usize,
     /// A cryptographic hash, since two questions with one tag could give a wrong answer.
-    tag: [u64; 2],
+    pub tag: [u64; 2],
 }
 
 /// What one scan has shown: at every `seq` from `since` on, each live key between the scan's start

@@ -7,57 +7,91 @@ use super::merged::Merged;
 use super::read::View;
 use super::recall::Question;
 use super::run::Run;
-use crate::table::{Direction, Edge, Span, Step};
+use crate::table::{Direction, Edge, Excerpt, Span, Step};
 use crate::{Item, Page, Scan, Seq};
 
 /// What a walk over some of the runs found.
 #[derive(Default)]
 struct Walk {
     page: Page,
+    /// The entry at its cursor.
+    next: Option<Item>,
     /// The lowest version of the page's entries and its cursor, if it has any.
     oldest: Option<Seq>,
     /// Stretches with no live key.
     gaps: Vec<Gap>,
-    /// How many of the runs their ceilings kept it out of.
-    spared: usize,
 }
 
 impl View<'_> {
-    /// Walks the newer runs alone, if an earlier scan has shown that they are enough.
     pub fn scan(&self, scan: &Scan, at: Seq, rollbacks: u64) -> Step<Page> {
         // Later appends must not show, or the scan would mix two states.
         let last = at.min(self.memtable.read().log.last_seq().max(self.flushed));
-        let (runs, recall) = (self.tables.runs(), self.forest.recall());
-        let question = (runs.len() > 1).then(|| Question::of(scan, rollbacks));
-        let fact = question.as_ref().and_then(|question| recall.get(question, at));
-        let newer = fact.map_or(runs, |fact| fact.runs(runs));
-        let mut walk = self.walk(scan, last, newer)?;
-        if let Some(question) = &question {
-            if newer.len() < runs.len() && !fact.is_some_and(|it| it.covers(question, &walk.page)) {
-                walk = self.walk(scan, last, runs)?;
+        let walk = match self.tables.runs() {
+            runs @ ([] | [_]) => self.walk(scan, last, runs, None)?,
+            _ => {
+                let question = Question::of(scan, rollbacks);
+                match self.walk_excerpt(scan, &question, last)? {
+                    Some(walk) => walk,
+                    None => self.walk_recalled(scan, &question, last)?,
+                }
             }
-            let learned = question.fact(&walk.page, walk.oldest, at);
-            if let Some(learned) =
-                learned.filter(|it| it.runs(runs).len() + walk.spared < runs.len())
-            {
-                recall.learn(learned);
-            }
-        }
+        };
         if !walk.gaps.is_empty() {
             self.memtable.write().learn(walk.gaps, last);
         }
         Ok(walk.page)
     }
 
-    /// Walks all the runs and learns nothing, so `at` need not be saved.
-    pub fn page(&self, scan: &Scan, at: Seq) -> Step<Page> {
-        Ok(self.walk(scan, at, self.tables.runs())?.page)
+    /// Walks what an earlier scan found and what has been written since, if those are enough.
+    fn walk_excerpt(&self, scan: &Scan, question: &Question<'_>, at: Seq) -> Step<Option<Walk>> {
+        let excerpt = self.reader.cache.excerpt(question.tag).filter(|it| it.seq <= at);
+        let Some((runs, excerpt)) = excerpt.and_then(|it| Some((self.tables.after(it.seq)?, it)))
+        else {
+            return Ok(None);
+        };
+        excerpt.prefetch();
+        let walk = self.walk(scan, at, runs, Some(&excerpt))?;
+        if !excerpt.covers(walk.page.cursor.as_deref(), direction(scan)) {
+            return Ok(None);
+        }
+        if !runs.is_empty() {
+            self.keep_excerpt(question, &walk, at);
+        }
+        Ok(Some(walk))
     }
 
-    fn walk(&self, scan: &Scan, at: Seq, runs: &[Run]) -> Step<Walk> {
+    /// Walks the newer runs alone, if an earlier scan has shown that they are enough. Only a scan
+    /// that is known to be repeated leaves an excerpt.
+    fn walk_recalled(&self, scan: &Scan, question: &Question<'_>, at: Seq) -> Step<Walk> {
+        let (runs, recall) = (self.tables.runs(), self.forest.recall());
+        let fact = recall.get(question, at);
+        let newer = fact.map_or(runs, |fact| fact.runs(runs));
+        let mut walk = self.walk(scan, at, newer, None)?;
+        if newer.len() < runs.len() && !fact.is_some_and(|it| it.covers(question, &walk.page)) {
+            walk = self.walk(scan, at, runs, None)?;
+        }
+        question.fact(&walk.page, walk.oldest, at).inspect(|&learned| recall.learn(learned));
+        if fact.is_some() && !newer.is_empty() {
+            self.keep_excerpt(question, &walk, at);
+        }
+        Ok(walk)
+    }
+
+    fn keep_excerpt(&self, question: &Question<'_>, walk: &Walk, at: Seq) {
+        if let Some(excerpt) = Excerpt::of(&walk.page.entries, walk.next.as_ref(), at) {
+            self.reader.cache.keep_excerpt(question.tag, excerpt);
+        }
+    }
+
+    /// Walks all the runs and learns nothing, so `at` need not be saved.
+    pub fn page(&self, scan: &Scan, at: Seq) -> Step<Page> {
+        Ok(self.walk(scan, at, self.tables.runs(), None)?.page)
+    }
+
+    fn walk(&self, scan: &Scan, at: Seq, runs: &[Run], under: Option<&Excerpt>) -> Step<Walk> {
         let end = scan.end.clone().map_or(Edge::End, Edge::Before);
         let span = Span { start: Edge::Before(scan.start.clone()), end };
-        let direction = if scan.reverse { Direction::Reverse } else { Direction::Forward };
+        let direction = direction(scan);
         if span.is_empty() {
             return Ok(Walk::default());
         }
@@ -71,10 +105,15 @@ impl View<'_> {
 
         let cover = Cover::within(self.reader, layers, runs, &span)?.with(expiry);
         let log = vec![self.log_cursor(at, &span, direction, scan.limit)];
-        let keys = Merged::new(log, self.reader, runs, &span, direction, scan.limit)?;
+        let mut keys = Merged::new(log, self.reader, runs, &span, direction, scan.limit)?;
+        under.inspect(|excerpt| keys.lay_over(excerpt.cursor(direction)));
         let dead = DeadKeys { direction, at, streak: None, found: Vec::new() };
         take_page(keys, cover, dead, known.as_deref().map_or(&[], Vec::as_slice), scan)
     }
+}
+
+fn direction(scan: &Scan) -> Direction {
+    if scan.reverse { Direction::Reverse } else { Direction::Forward }
 }
 
 /// Takes a page of the live `keys`.
@@ -86,20 +125,20 @@ fn take_page(
     scan: &Scan,
 ) -> Step<Walk> {
     let mut page = Page { entries: Vec::with_capacity(scan.limit.min(64)), cursor: None };
-    let (mut bytes, mut oldest, mut copies) = (0, None, Copies::default());
+    let (mut bytes, mut oldest, mut next, mut copies) = (0, None, None, Copies::default());
     while let Some((key, source)) = keys.peek() {
         let (moment, record) = source.record()?;
         let piece = cover.hiding(key, moment)?;
         if let (Some(value), None) = (record.value, piece) {
             dead.end_streak();
             oldest = Some(record.seq.min(oldest.unwrap_or(Seq::MAX)));
-            let key = copies.of(key);
+            let item = Item { key: copies.of(key), value: source.keep(value), version: record.seq };
             if page.entries.len() == scan.limit || bytes > scan.max_bytes {
-                page.cursor = Some(key);
+                (page.cursor, next) = (Some(item.key.clone()), Some(item));
                 break;
             }
             bytes += key.len() + value.len();
-            page.entries.push(Item { key, value: source.keep(value), version: record.seq });
+            page.entries.push(item);
             keys.advance(None)?;
         } else if let Some(gap) = dead.gap_at(known, key) {
             keys.skip_to(dead.direction.exit(&gap.span))?;
@@ -109,7 +148,7 @@ fn take_page(
         }
     }
     dead.end_streak();
-    Ok(Walk { page, oldest, gaps: dead.found, spared: keys.spared() })
+    Ok(Walk { page, next, oldest, gaps: dead.found })
 }
 
 /// The deleted keys that one scan meets.

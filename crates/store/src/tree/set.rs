@@ -51,10 +51,15 @@ impl TableSet {
     /// These tables, which are flushed up to `flushed`, under those of a peer's that are newer.
     /// `None` if the peer has forgotten deletes that these tables may still need.
     pub fn overlaid(&self, flushed: Seq, theirs: &TableSet) -> Option<TableSet> {
-        let newer = theirs.runs.iter().take_while(|run| run.seq > flushed);
-        let runs = newer.chain(self.runs.iter()).cloned().collect();
+        let runs = theirs.after(flushed)?.iter().chain(self.runs.iter()).cloned().collect();
         let expiry = theirs.expiry.clone().over(&self.expiry);
-        (theirs.settled <= flushed).then_some(TableSet { runs, settled: self.settled, expiry })
+        Some(TableSet { runs, settled: self.settled, expiry })
+    }
+
+    /// The runs that bring a copy of the shard as of `seq` up to date, when laid over it. `None` if
+    /// they have forgotten deletes that it may need.
+    pub(crate) fn after(&self, seq: Seq) -> Option<&[Run]> {
+        (self.settled <= seq).then(|| &self.runs[..self.runs.partition_point(|run| run.seq > seq)])
     }
 
     pub(crate) fn runs(&self) -> &[Run] {
