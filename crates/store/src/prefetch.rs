@@ -5,6 +5,8 @@
 //! pipeline takes each step for all of the shards first, and their misses overlap. Plain loads
 //! would not do: they cannot overlap across the locks between them.
 
+use std::sync::Arc;
+
 const CACHE_LINE: usize = 64;
 
 /// Starts to bring `value` into the cache, and does not wait for it.
@@ -15,6 +17,11 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
 /// As [`prefetch`], for the room in `vec` that its next `len` bytes would take.
 pub(crate) fn prefetch_room(vec: &Vec<u8>, len: usize) {
     prefetch_bytes(vec.as_ptr_range().end, len.min(vec.capacity() - vec.len()));
+}
+
+/// As [`prefetch`], for the counts that a clone of `shared` changes. They lie just before its value.
+pub(crate) fn prefetch_counts<T: ?Sized>(shared: &Arc<T>) {
+    prefetch_line(Arc::as_ptr(shared).cast::<u8>().wrapping_sub(2 * size_of::<usize>()));
 }
 
 fn prefetch_bytes(start: *const u8, len: usize) {

@@ -10,7 +10,7 @@ use futures_channel::oneshot;
 use crate::core::Core;
 use crate::env::Env;
 use crate::pipeline::{Callback, Lane, in_callback};
-use crate::tree::{Lookup, Reach};
+use crate::tree::{Lookup, Reach, prefetch_reads};
 use crate::{
     Answer, Bytes, Cause, Commit, CommitError, Error, Event, Head, Info, Options, Outcome, Page,
     Read, Reads, Recovery, ReplicaLog, Result, Scan, Seq, ShardId, Stats, Versioned, open, read,
@@ -159,6 +159,12 @@ impl Store {
     /// As [`read`](Self::read), but gives `None` rather than hold more than about 1 MiB.
     pub fn read_light(&self, reads: &[Read]) -> Result<Option<Reads>> {
         self.read_within(reads, Reach::Light)
+    }
+
+    /// Says that `reads` are about to be made, so that their waits for memory can overlap. A few
+    /// dozen at a time gain the most.
+    pub fn prefetch(&self, reads: &[Read]) {
+        prefetch_reads(&self.core.trees, reads);
     }
 
     fn read_within(&self, reads: &[Read], reach: Reach) -> Result<Option<Reads>> {

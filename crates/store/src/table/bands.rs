@@ -19,6 +19,7 @@ use xorf::{Filter, Xor8};
 use super::forms::{Digits, Forms, Id, Prefix, SHAPES, Shape, digits, learn};
 use super::{Span, TableMeta, key_hash};
 use crate::Map;
+use crate::prefetch::prefetch;
 
 /// A table's bands. It says nothing of a shape that has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +98,10 @@ impl Band {
 }
 
 impl Bands {
+    pub(super) fn prefetch(&self) {
+        prefetch(&*self.list);
+    }
+
     /// Where `key` lies. `known` is its id by the default forms, which most tables have.
     pub(super) fn fit(&self, key: &[u8], known: Option<&Id>) -> Fit {
         let fit = |id: &Id| Some(self.of(id.prefix.shape)?.fit(id));

@@ -15,6 +15,7 @@ use bytes::Bytes;
 
 use super::Edge;
 use crate::format::entry::{put_bytes, take_bytes};
+use crate::prefetch::prefetch;
 
 /// A builder that has passed this size must take no more entries: their starts would not fit.
 pub(super) const LIMIT: usize = 60 << 10;
@@ -87,8 +88,15 @@ impl Block {
         [self.prefix(), self.entry(at).0].concat()
     }
 
+    /// Prefetches both its ends, where a search starts.
+    pub fn prefetch(&self) {
+        prefetch(&self.bytes[..1]);
+        prefetch(&self.bytes[self.split().0.len()..]);
+    }
+
     /// How many keys are lower than `key`.
     pub fn rank(&self, key: &[u8]) -> usize {
+        self.prefetch();
         let prefix = self.prefix();
         let Some(suffix) = key.strip_prefix(prefix) else {
             return if key < prefix { 0 } else { self.count };

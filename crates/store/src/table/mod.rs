@@ -44,6 +44,7 @@ pub use verify::verify_table;
 pub(crate) use writer::Writer;
 
 use crate::format::Name;
+use crate::prefetch::prefetch;
 use crate::{Root, Seq, ShardId};
 
 /// What the manifest says of one table.
@@ -93,6 +94,14 @@ impl TableMeta {
     /// Names its contents in memory. The `id` would not do: a restored directory can use one again.
     pub(crate) fn identity(&self) -> u64 {
         u64::from_le_bytes(self.hash.0.as_chunks().0[0])
+    }
+
+    /// Prefetches what its fields point to.
+    pub(crate) fn prefetch_parts(&self) {
+        let edges = [&self.span.start, &self.span.end].into_iter();
+        edges.filter_map(|edge| edge.key()?.first()).for_each(prefetch);
+        self.bands.prefetch();
+        self.pins.prefetch();
     }
 
     /// Whether it hides anything in older tables without replacing it.

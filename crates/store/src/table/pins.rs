@@ -14,9 +14,13 @@ use xorf::Xor8;
 
 use super::block::Block;
 use super::parts::{Part, Top};
+use crate::prefetch::prefetch;
 
 /// Only a table with at most this many partitions keeps its filters.
 const SMALL_TABLE: usize = 16;
+
+/// The most partitions whose slots are prefetched.
+const FEW: usize = 4;
 
 /// One table's pinned blocks, shared by the clones of its `TableMeta` and freed with the last.
 #[derive(Clone, Default)]
@@ -68,6 +72,25 @@ impl<T> Drop for Pinned<T> {
 }
 
 impl Pins {
+    pub(super) fn prefetch(&self) {
+        prefetch(&*self.0);
+    }
+
+    /// The step after that. Most tables have one partition, so it takes the first.
+    pub(crate) fn prefetch_top(&self) {
+        if let Some(Pinned { value: Table { top, filters, indexes }, .. }) = self.0.get() {
+            prefetch(&**top);
+            prefetch(&filters[..filters.len().min(FEW)]);
+            prefetch(&indexes[..indexes.len().min(FEW)]);
+        }
+    }
+
+    /// And the step after that.
+    pub(crate) fn prefetch_guides(&self) {
+        self.top().inspect(|top| top.partitions.prefetch());
+        self.filter(0).inspect(|&filter| prefetch(&**filter));
+    }
+
     pub(super) fn top(&self) -> Option<&Arc<Top>> {
         Some(&self.0.get()?.value.top)
     }

@@ -102,6 +102,13 @@ impl<'a> Sought<'a> {
         debug_assert_eq!(hash, key_hash(key));
         Self { key, hash, id: Forms::default().id(key) }
     }
+
+    /// Looks at what `table` has pinned of its filters, which brings that into the processor's cache.
+    pub fn prefetch_filter(&self, table: &TableMeta) {
+        let Some(top) = table.pins.top() else { return };
+        let filter = table.pins.filter(top.partitions.rank(self.key));
+        std::hint::black_box(filter.map(|filter| filter.contains(&self.hash)));
+    }
 }
 
 impl Reader<'_> {

@@ -31,8 +31,8 @@ pub(super) struct Gap {
 pub(super) struct Gaps {
     /// In key order, and disjoint.
     list: Arc<Vec<Gap>>,
-    /// The list allows for every put up to this.
-    checked: Seq,
+    /// The list allows for every put up to this. `None` while it is empty.
+    checked: Option<Seq>,
     /// Where checking goes on, if that is known.
     next: Option<Place>,
 }
@@ -45,26 +45,24 @@ pub(super) fn find(list: &[Gap], key: &[u8]) -> Option<usize> {
 
 impl Gaps {
     pub fn is_ready(&self, at: Seq) -> bool {
-        self.list.is_empty() || self.checked >= at
+        self.checked.is_none_or(|checked| checked >= at)
     }
 
     /// The gaps, for a read that they are ready for.
-    pub fn list(&self) -> Arc<Vec<Gap>> {
-        self.list.clone()
+    pub fn list(&self) -> Option<Arc<Vec<Gap>>> {
+        self.checked.map(|_| self.list.clone())
     }
 
     /// What can be kept for the log after `flushed`.
     pub fn after(&self, flushed: Seq) -> Option<Gaps> {
-        (!self.list.is_empty() && self.checked >= flushed)
+        (self.checked >= Some(flushed))
             .then(|| Gaps { next: None, ..self.clone() })
     }
 
     /// Allows for one more slice of the puts up to `at`.
     pub fn catch_up(&mut self, log: &Log, at: Seq) {
-        if self.is_ready(at) {
-            return;
-        }
-        let ops = log.ops(self.next.unwrap_or_else(|| log.seek(self.checked)));
+        let Some(checked) = self.checked.filter(|&checked| checked < at) else { return };
+        let ops = log.ops(self.next.unwrap_or_else(|| log.seek(checked)));
         for (count, logged) in ops.take_while(|it| it.moment.seq <= at).enumerate() {
             if count == SLICE {
                 return;
@@ -74,7 +72,7 @@ impl Gaps {
             }
             self.next = Some(logged.next);
         }
-        self.checked = at;
+        self.checked = (!self.list.is_empty()).then_some(at);
     }
 
     fn split(&mut self, key: &[u8], seq: Seq) {
@@ -96,7 +94,7 @@ impl Gaps {
 
     /// Adds gaps that a scan found as of `at`.
     pub fn learn(&mut self, found: Vec<Gap>, at: Seq) {
-        self.checked = if self.list.is_empty() { at } else { self.checked.min(at) };
+        self.checked = Some(self.checked.map_or(at, |checked| checked.min(at)));
         self.next = None;
         let list = Arc::make_mut(&mut self.list);
         // Joining makes a gap as young as its youngest part. New ones wait for the next round, so

@@ -8,6 +8,7 @@ use super::log::{Log, Place};
 use super::order::{GROUP, Order};
 use crate::Seq;
 use crate::format::entry::LoggedOp;
+use crate::prefetch::prefetch;
 use crate::table::{Direction, Span, key_hash};
 
 /// Operations indexed under one hold of the memtable's lock.
@@ -95,6 +96,20 @@ impl Index {
             let latest = self.latest.get(hash as u32).filter(has_key);
             self.version(log, latest.or_else(|| self.order.get(log, key))?, at)
         })
+    }
+
+    /// Prefetches the first steps of a get whose key has this `hash`, or else of a scan.
+    pub fn prefetch(&self, log: &Log, hash: Option<u64>) {
+        prefetch(&self.newest[..]);
+        hash.map_or_else(|| self.order.prefetch_root(), |hash| self.latest.prefetch(hash as u32));
+        if self.through < log.last_seq() {
+            log.prefetch(self.next);
+        }
+    }
+
+    /// The first place that [`find`](Self::find) would look at.
+    pub fn guess(&self, hash: u64) -> Option<Place> {
+        self.newest_with(hash).next().or_else(|| self.latest.get(hash as u32))
     }
 
     /// The places in `newest` whose keys may have this `hash`, last first.

@@ -7,6 +7,7 @@
 use std::num::NonZeroU64;
 
 use super::log::{Log, Place};
+use crate::prefetch::prefetch;
 
 /// It has a slot for each so many bytes of log, or up to twice as many slots.
 const LOG_BYTES: usize = 512;
@@ -38,6 +39,10 @@ impl Latest {
     /// The last place that was added for some key, which may be the one with this `hash`.
     pub fn get(&self, hash: u32) -> Option<Place> {
         self.0.get(self.slot(hash))?.map(|slot| (!slot.get()).into())
+    }
+
+    pub fn prefetch(&self, hash: u32) {
+        self.0.get(self.slot(hash)).inspect(|&slot| prefetch(slot));
     }
 
     fn slot(&self, hash: u32) -> usize {

@@ -293,6 +293,11 @@ impl Log {
         (moment, Record { seq: moment.seq, value })
     }
 
+    /// Prefetches what leads to the chunk of `place`.
+    pub fn prefetch_chunk(&self, place: Place) {
+        self.sealed.get(place.chunk()).inspect(|&chunk| prefetch(chunk));
+    }
+
     /// Prefetches the key at `place`, if it is of a usual length.
     pub fn prefetch_key(&self, place: Place) {
         self.prefetch_from(place, HEADER, CACHE_LINE / 2);

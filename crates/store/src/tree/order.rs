@@ -95,6 +95,10 @@ impl Order {
             + self.leaves.capacity() * size_of::<Leaf>()
     }
 
+    pub fn prefetch_root(&self) {
+        self.root.prefetch();
+    }
+
     /// Finds the leaf that each of `keys` belongs in, and prefetches it.
     fn find_leaves(&self, keys: &[&[u8]], found: &mut [usize]) {
         self.root.prefetch();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use super::memtable::{Memtable, indexed};
+use super::prefetch::prefetched_tables;
 use super::{Forest, TableSet};
 use crate::table::{Moment, Reader, Record, Sought, Step, key_hash};
 use crate::{Seq, Versioned};
@@ -41,7 +42,9 @@ impl View<'_> {
 
         below = below.max(Moment::of(self.tables.expiry.below(key)));
         let sought = Sought::new(key, hash);
-        let mut tables = self.tables.runs().iter().filter_map(|run| run.find(key)).peekable();
+        let tables = prefetched_tables(self.tables.runs(), key);
+        tables.iter().for_each(|table| sought.prefetch_filter(table));
+        let mut tables = tables.into_iter().peekable();
         while let Some(table) = tables.next() {
             if table.horizon <= below.seq {
                 continue;

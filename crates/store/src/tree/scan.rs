@@ -4,6 +4,7 @@ use super::copies::Copies;
 use super::cover::Cover;
 use super::gaps::{self, Gap, WORTH_A_JUMP};
 use super::merged::Merged;
+use super::prefetch::prefetched_tables;
 use super::read::View;
 use super::recall::Question;
 use super::run::Run;
@@ -98,11 +99,12 @@ impl View<'_> {
 
         let memtable = self.indexed(at)?;
         let layers = memtable.index().map_or(Vec::new(), |index| index.deletes.touching(&span, at));
-        let known = memtable.index().map(|index| index.gaps.list());
+        let known = memtable.index().and_then(|index| index.gaps.list());
         let mut expiry = self.tables.expiry.clone();
         memtable.index().inspect(|index| index.floors.raise(&mut expiry, at));
         drop(memtable);
 
+        direction.entry(&span).key().inspect(|key| drop(prefetched_tables(runs, key)));
         let cover = Cover::within(self.reader, layers, runs, &span)?.with(expiry);
         let log = vec![self.log_cursor(at, &span, direction, scan.limit)];
         let mut keys = Merged::new(log, self.reader, runs, &span, direction, scan.limit)?;

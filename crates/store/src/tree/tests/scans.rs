@@ -24,7 +24,16 @@ fn a_second_scan_jumps_over_a_queues_deleted_entries() {
 
 /// Five runs, each with the next hundred keys, and a key below and above them all.
 fn history() -> Rig {
-    let mut rig = Rig::new(1 << 22, 1 << 20);
+    history_of(10)
+}
+
+/// The same, with values so large that a scan leaves no excerpt.
+fn heavy_history() -> Rig {
+    history_of(4000)
+}
+
+fn history_of(len: usize) -> Rig {
+    let (mut rig, put) = (Rig::new(1 << 22, 1 << 20), |keys| [Change::Put { keys, len }]);
     for run in 1..=5 {
         rig.commit(&[put(1..2), put(100 * run..100 * (run + 1)), put(900..901)].concat());
         rig.flush(rig.last());
@@ -36,6 +45,10 @@ fn history() -> Rig {
 fn latest_needs_oldest(rig: &Rig, limit: usize) -> bool {
     let scan = Scan::range(SHARD, key(99), key(800)).reverse().limit(limit);
     rig.check(scan.clone(), rig.last());
+    with_oldest_broken(rig, || rig.tree.scan(&rig.forest, &scan, rig.last(), Reach::Disk).is_err())
+}
+
+fn with_oldest_broken(rig: &Rig, read: impl FnOnce() -> bool) -> bool {
     // The same table, but with a top block that is not cached and cannot be read.
     let (tables, flushed) = rig.tree.tables();
     let mut oldest = tables.runs().last().unwrap().clone();
@@ -45,14 +58,14 @@ fn latest_needs_oldest(rig: &Rig, limit: usize) -> bool {
     let broken = tables.dropping(&[oldest.tables[0].id]);
     let broken = broken.with(oldest.seq, oldest.tables.to_vec(), false);
     rig.tree.install(&rig.forest, broken, flushed);
-    let found = rig.tree.scan(&rig.forest, &scan, rig.last(), Reach::Disk);
+    let found = read();
     rig.tree.install(&rig.forest, tables, flushed);
-    found.is_err()
+    found
 }
 
 #[test]
 fn a_second_scan_leaves_out_old_runs_until_it_needs_them() {
-    let mut rig = history();
+    let mut rig = heavy_history();
     assert!(!latest_needs_oldest(&rig, 20));
     assert!(latest_needs_oldest(&rig, 450));
     assert!(!latest_needs_oldest(&rig, 20));
@@ -62,11 +75,42 @@ fn a_second_scan_leaves_out_old_runs_until_it_needs_them() {
 
 #[test]
 fn a_second_scan_leaves_out_expired_runs_only_while_they_are() {
-    let mut rig = history();
+    let mut rig = heavy_history();
     rig.commit(&[Change::DeleteRange { start: 100, end: Some(590), age: None }]);
     assert!(!latest_needs_oldest(&rig, usize::MAX));
     rig.act(Action::RollBack { age: 1 });
     assert!(latest_needs_oldest(&rig, usize::MAX));
+}
+
+#[test]
+fn a_repeated_scan_needs_no_old_run_until_it_passes_its_excerpt() {
+    let mut rig = history();
+    assert!(!latest_needs_oldest(&rig, 450));
+    // Edits, deletes and new keys show through from the log, and then from a run.
+    let range = Change::DeleteRange { start: 300, end: Some(310), age: None };
+    rig.commit(&[&put(590..620)[..], &[Change::Delete { keys: 400..405 }, range]].concat());
+    assert!(!latest_needs_oldest(&rig, 450));
+    rig.flush(rig.last());
+    assert!(!latest_needs_oldest(&rig, 450));
+    rig.commit(&[Change::Delete { keys: 500..520 }]);
+    let (scan, at) = (Scan::range(SHARD, key(99), key(800)).reverse().limit(450), rig.last());
+    assert!(with_oldest_broken(&rig, || rig.tree.scan(&rig.forest, &scan, at, Reach::Disk).is_err()));
+    rig.check(scan, at);
+}
+
+#[test]
+fn an_excerpt_is_not_used_once_a_later_delete_is_forgotten_or_before_its_time() {
+    let (mut rig, scan) = (history(), Scan::range(SHARD, key(99), key(800)).reverse().limit(20));
+    rig.commit(&put(600..601));
+    rig.check(scan.clone(), rig.last());
+    rig.check(scan.clone(), rig.last() - 1);
+
+    rig.commit(&[&put(601..610)[..], &[Change::Delete { keys: 595..596 }]].concat());
+    rig.flush(rig.last());
+    rig.merge_all().unwrap();
+    rig.commit(&put(1..2));
+    rig.flush(rig.last());
+    rig.check(scan, rig.last());
 }
 
 #[test]
