@@ -6,6 +6,7 @@ mod health;
 mod history;
 mod outbox;
 mod parcel;
+mod queries;
 mod queue;
 mod read_stream;
 mod read_threads;

@@ -15,7 +15,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use super::Service;
-use super::reads::parse;
+use super::queries::Queries;
 use super::replies::{Outlet, REPLY_OVERHEAD, Replies, size_of_reply};
 use crate::net::Requests;
 use crate::net::outflow::SMALL_ANSWER;
@@ -164,21 +164,22 @@ impl Service {
         let count: usize = groups.iter().map(EncodedQueries::count).sum();
         self.metrics.reads.inc_by(count as u64);
         let capacity = SMALL_ANSWER.min(count * USUAL_REPLY);
-        let (mut replies, mut query, mut reads) = (Replies::new(capacity), <_>::default(), vec![]);
-        for mut group in groups {
-            while group.next_into(&mut query)? {
+        let (mut replies, mut queries) = (Replies::new(capacity), Queries::new(groups));
+        while queries.advance()? {
+            store.prefetch(queries.first_reads());
+            for (tag, parsed) in queries.iter() {
                 consume_budget().await;
-                let pb::Query { tag, reads: asked } = &mut query;
-                let found = match parse(asked.drain(..), &mut reads) {
-                    Ok(()) if replies.repeat(*tag, &reads) => None,
-                    parsed => Some(parsed.and_then(|()| self.read_cached(store, &reads))),
+                let (reads, found) = match parsed {
+                    Ok(reads) if replies.repeat(tag, reads) => (reads, None),
+                    Ok(reads) => (reads, Some(self.read_cached(store, reads))),
+                    Err(malformed) => (&[][..], Some(Err(malformed))),
                 };
                 match found.map(Result::transpose) {
                     None => {}
-                    Some(None) => self.answer_later(store, *tag, &reads, outlet).await,
+                    Some(None) => self.answer_later(store, tag, reads, outlet).await,
                     Some(Some(answer)) => match size_of_reply(&answer) {
-                        len @ ..=SMALL_ANSWER => replies.add(*tag, &reads, answer, len),
-                        _ => self.send_alone(store, *tag, &reads[..].into(), answer, outlet).await,
+                        len @ ..=SMALL_ANSWER => replies.add(tag, reads, answer, len),
+                        _ => self.send_alone(store, tag, &reads.into(), answer, outlet).await,
                     },
                 }
                 if replies.message.len() >= SMALL_ANSWER {

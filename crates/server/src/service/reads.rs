@@ -1,6 +1,6 @@
 //! Reads. One that memory can answer runs on a read thread, and any other on a blocking thread.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -129,21 +129,23 @@ impl ColdThreads {
     }
 }
 
-/// Parses `asked` over `reads`, and shares the largest answer's size among their scans.
+/// Appends `asked` to `reads`, says where they are, and shares the largest answer's size among
+/// their scans.
 pub(super) fn parse(
     asked: impl IntoIterator<Item = pb::Read>,
     reads: &mut Vec<Read>,
-) -> Result<(), Status> {
-    reads.clear();
+) -> Result<Range<usize>, Status> {
+    let start = reads.len();
     for read in asked {
         reads.push(read.try_into()?);
     }
-    let scans = reads.iter().filter(|read| matches!(read, Read::Scan(_))).count();
-    for read in reads {
+    let added = &mut reads[start..];
+    let scans = added.iter().filter(|read| matches!(read, Read::Scan(_))).count();
+    for read in added {
         if let Read::Scan(scan) = read {
             scan.max_bytes = scan.max_bytes.min(limits::COMMIT_BYTES / scans);
             scan.limit = scan.limit.min(SCAN_ENTRIES / scans);
         }
     }
-    Ok(())
+    Ok(start..reads.len())
 }

@@ -55,8 +55,7 @@ impl Gaps {
 
     /// What can be kept for the log after `flushed`.
     pub fn after(&self, flushed: Seq) -> Option<Gaps> {
-        (self.checked >= Some(flushed))
-            .then(|| Gaps { next: None, ..self.clone() })
+        (self.checked >= Some(flushed)).then(|| Gaps { next: None, ..self.clone() })
     }
 
     /// Allows for one more slice of the puts up to `at`.

@@ -94,7 +94,10 @@ fn a_repeated_scan_needs_no_old_run_until_it_passes_its_excerpt() {
     assert!(!latest_needs_oldest(&rig, 450));
     rig.commit(&[Change::Delete { keys: 500..520 }]);
     let (scan, at) = (Scan::range(SHARD, key(99), key(800)).reverse().limit(450), rig.last());
-    assert!(with_oldest_broken(&rig, || rig.tree.scan(&rig.forest, &scan, at, Reach::Disk).is_err()));
+    assert!(with_oldest_broken(&rig, || rig
+        .tree
+        .scan(&rig.forest, &scan, at, Reach::Disk)
+        .is_err()));
     rig.check(scan, at);
 }
 
