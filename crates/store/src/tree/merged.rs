@@ -96,6 +96,11 @@ impl<'a> Merged<'a> {
         self.sort()
     }
 
+    /// How many runs it has had no need to read.
+    pub fn spared(&self) -> usize {
+        self.sources.iter().filter(|source| source.is_at_ceiling()).count()
+    }
+
     /// A run is read only once the walk has come to its ceiling.
     fn pass_ceilings(&mut self) -> Step<()> {
         while let Some(&at) = self.order.first().filter(|&&at| self.sources[at].is_at_ceiling()) {

@@ -21,6 +21,8 @@ struct Walk {
     oldest: Option<Seq>,
     /// Stretches with no live key.
     gaps: Vec<Gap>,
+    /// How many of the runs their ceilings kept it out of.
+    spared: usize,
 }
 
 impl View<'_> {
@@ -61,18 +63,20 @@ impl View<'_> {
         Ok(Some(walk))
     }
 
-    /// Walks the newer runs alone, if an earlier scan has shown that they are enough. Only a scan
-    /// that is known to be repeated leaves an excerpt.
+    /// Walks the newer runs alone, if an earlier scan has shown that they are enough.
     fn walk_recalled(&self, scan: &Scan, question: &Question<'_>, at: Seq) -> Step<Walk> {
         let (runs, recall) = (self.tables.runs(), self.forest.recall());
         let fact = recall.get(question, at);
-        let newer = fact.map_or(runs, |fact| fact.runs(runs));
+        let mut newer = fact.map_or(runs, |fact| fact.runs(runs));
         let mut walk = self.walk(scan, at, newer, None)?;
         if newer.len() < runs.len() && !fact.is_some_and(|it| it.covers(question, &walk.page)) {
-            walk = self.walk(scan, at, runs, None)?;
+            (newer, walk) = (runs, self.walk(scan, at, runs, None)?);
         }
-        question.fact(&walk.page, walk.oldest, at).inspect(|&learned| recall.learn(learned));
-        if fact.is_some() && !newer.is_empty() {
+        let learned = question.fact(&walk.page, walk.oldest, at);
+        if let Some(learned) = learned.filter(|it| it.runs(runs).len() + walk.spared < runs.len()) {
+            recall.learn(learned);
+        }
+        if newer.len() > walk.spared + 1 {
             self.keep_excerpt(question, &walk, at);
         }
         Ok(walk)
@@ -150,7 +154,7 @@ fn take_page(
         }
     }
     dead.end_streak();
-    Ok(Walk { page, next, oldest, gaps: dead.found })
+    Ok(Walk { page, next, oldest, gaps: dead.found, spared: keys.spared() })
 }
 
 /// The deleted keys that one scan meets.
