@@ -82,9 +82,10 @@ impl Index {
             self.through = at;
         }
         if let Some(&group) = self.newest.first_chunk::<GROUP>() {
-            self.latest.add(log, self.newest.drain(..));
+            self.newest.clear();
             let places = group.map(|(_, place)| place);
             places.iter().for_each(|&place| log.prefetch_key(place));
+            self.latest.add(log, &group);
             self.order.add(log, &places, |new, old| self.replaced.push((new, old)));
         }
     }

@@ -7,10 +7,13 @@
 use std::num::NonZeroU64;
 
 use super::log::{Log, Place};
+use crate::Seq;
 use crate::prefetch::prefetch;
 
-/// It has a slot for each so many bytes of log, or up to twice as many slots.
-const LOG_BYTES: usize = 512;
+/// It wants a slot for each write that its shard gets in so many commits of the store,
+const COMMITS: Seq = 1 << 16;
+/// but grows only while it has fewer than one for each so many bytes of log.
+const LOG_BYTES: usize = 192;
 
 /// Each slot has a place's bits flipped, so that being empty takes no more room.
 #[derive(Default)]
@@ -21,16 +24,18 @@ impl Latest {
         size_of_val(&self.0[..])
     }
 
-    /// Notes puts and deletes that follow all before in `log`, each with its key's hash.
-    pub fn add(&mut self, log: &Log, writes: impl Iterator<Item = (u32, Place)>) {
+    /// Notes some puts and deletes, which follow all before in `log`, each with its key's hash.
+    pub fn add(&mut self, log: &Log, writes: &[(u32, Place)]) {
+        let seq = |at: usize| log.seq(writes[at].1);
+        let wanted = COMMITS * writes.len() as u64 / (1 + seq(writes.len() - 1) - seq(0));
         if self.0.is_empty() {
             self.0 = vec![None; 8];
         }
-        while self.0.len() * LOG_BYTES < log.memory() {
+        while self.0.len() < (wanted as usize).min(log.memory() / LOG_BYTES) {
             // Each slot is repeated, so every key still finds what it had.
             self.0.extend_from_within(..);
         }
-        for (hash, place) in writes {
+        for &(hash, place) in writes {
             let at = self.slot(hash);
             self.0[at] = NonZeroU64::new(!u64::from(place));
         }
