@@ -37,7 +37,7 @@ mod write;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 pub use admit::Recipient;
 pub(crate) use admit::{Callback, Lane};
@@ -67,7 +67,7 @@ pub(crate) struct Pipeline {
     shown: Shown,
     // Each of these belongs to one stage, and to rollback, which runs alone.
     sequencer: Mutex<Sequencer>,
-    hash_tree: Mutex<HashTree>,
+    hash_tree: RwLock<HashTree>,
 }
 
 /// The parts that a pipeline makes work for.
@@ -123,7 +123,7 @@ impl Pipeline {
             state: Mutex::new(state),
             shown: Shown::new(hash_tree.shards()),
             sequencer: Mutex::new(Sequencer::new(last, hash_tree.shards(), memory)),
-            hash_tree: Mutex::new(hash_tree),
+            hash_tree: RwLock::new(hash_tree),
         })
     }
 

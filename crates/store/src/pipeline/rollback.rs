@@ -102,7 +102,7 @@ impl Pipeline {
                 .cut(part)
                 .unwrap_or_else(|error| tracing::warn!(%error, "could not cut a shard's log back"));
         }
-        self.hash_tree.lock().update(roots);
+        self.hash_tree.write().update(roots);
         self.sequencer.lock().rewind(last);
     }
 }

@@ -3,7 +3,10 @@
 //! A leader's followers need the root and not the leader's appends, so the batch goes to them from
 //! here, and all copies append side by side.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering;
+
+use parking_lot::Mutex;
 
 use super::state::Role;
 use super::{Flight, Pipeline};
@@ -17,6 +20,14 @@ pub(super) struct Sealing {
     /// What the batch's entry in the replicated log will say, but for the batch.
     entry: LogEntry,
     own: bool,
+    pub pieces: usize,
+    advanced: Mutex<Advanced>,
+}
+
+/// How many pieces are done, and their shards' roots.
+struct Advanced {
+    pieces: usize,
+    roots: Vec<Root>,
 }
 
 /// What came of sealing a batch.
@@ -28,23 +39,44 @@ pub(super) struct Sealed {
 }
 
 impl Sealing {
-    pub fn of(flight: &Flight) -> Self {
-        let Flight { index, term, own, ref note, .. } = *flight;
-        Self { entry: LogEntry { index, term, note: note.clone(), ..LogEntry::default() }, own }
+    /// The shards' roots are advanced in `pieces` of about the same bytes, which any cores may do.
+    pub fn of(flight: &Flight, pieces: usize) -> Self {
+        let Flight { index, term, own, ref note, ref batch, .. } = *flight;
+        let entry = LogEntry { index, term, note: note.clone(), ..LogEntry::default() };
+        let roots = vec![Root::default(); batch.parts.len()];
+        Self { entry, own, pieces, advanced: Mutex::new(Advanced { pieces: 0, roots }) }
+    }
+
+    fn parts_of(&self, batch: &Batch, piece: usize) -> Range<usize> {
+        let start = |piece| {
+            let byte = batch.data.len() * piece / self.pieces;
+            batch.parts.partition_point(|part| part.range.start < byte)
+        };
+        start(piece)..start(piece + 1)
     }
 }
 
 impl Pipeline {
-    /// Advances the roots of the batch's shards, and the global root above them.
-    pub(super) fn seal(&self, sealing: &Sealing, batch: &Batch) -> Sealed {
-        let mut tree = self.hash_tree.lock();
-        let shards = batch.parts.iter().map(|part| part.shard);
-        let mut roots: Vec<_> = shards.clone().map(|shard| tree.shard_root(shard)).collect();
-        entry::advance_all(&mut roots, batch.parts.iter().map(|part| batch.entries(part)));
-        tree.update(shards.zip(roots.iter().copied()));
+    /// Advances the roots of one piece's shards. The call that ends last also advances the global
+    /// root above them all, and gives the result.
+    pub(super) fn seal(&self, sealing: &Sealing, batch: &Batch, piece: usize) -> Option<Sealed> {
+        let range = sealing.parts_of(batch, piece);
+        let parts = &batch.parts[range.clone()];
+        let mut roots = self.hash_tree.read().shard_roots(parts.iter().map(|part| part.shard));
+        entry::advance_all(&mut roots, parts.iter().map(|part| batch.entries(part)));
+
+        let mut advanced = sealing.advanced.lock();
+        advanced.roots[range].copy_from_slice(&roots);
+        advanced.pieces += 1;
+        if advanced.pieces < sealing.pieces {
+            return None;
+        }
+        let roots = std::mem::take(&mut advanced.roots);
+        let mut tree = self.hash_tree.write();
+        tree.update(batch.parts.iter().map(|part| part.shard).zip(roots.iter().copied()));
         let root = tree.root();
         drop(tree);
-        Sealed { roots, batch: self.set_root(sealing, batch.clone(), root) }
+        Some(Sealed { roots, batch: self.set_root(sealing, batch.clone(), root) })
     }
 
     fn set_root(&self, sealing: &Sealing, mut batch: Batch, root: Root) -> Result<Batch> {

@@ -32,19 +32,19 @@ struct Writing {
 }
 
 enum Piece {
-    Sealed(Box<Sealed>),
+    Sealed(Option<Box<Sealed>>),
     Appended(Appended),
 }
 
 impl Writing {
     fn pieces(&self) -> usize {
-        1 + self.batch.parts.len().div_ceil(self.chunk)
+        self.sealing.pieces + self.batch.parts.len().div_ceil(self.chunk)
     }
 
     fn work(&self, piece: usize) -> Piece {
         let Self { pipeline, batch, carried, sealing, chunk } = self;
-        let Some(at) = piece.checked_sub(1) else {
-            return Piece::Sealed(pipeline.seal(sealing, batch).into());
+        let Some(at) = piece.checked_sub(sealing.pieces) else {
+            return Piece::Sealed(pipeline.seal(sealing, batch, piece).map(Box::new));
         };
         let chunk = at * chunk..batch.parts.len().min((at + 1) * chunk);
         Piece::Appended(pipeline.append_parts(batch, carried, chunk))
@@ -56,7 +56,7 @@ impl Pipeline {
         let batch = flight.batch.clone();
         let width = (batch.parts.len() + batch.data.len() / BYTES_PER_PART) / PARTS_PER_CORE;
         let width = width.min(self.shared.env.scheduler.cores()).min(MOST_CORES);
-        let (carried, sealing) = (self.choose_carried(&batch), Sealing::of(&flight));
+        let (carried, sealing) = (self.choose_carried(&batch), Sealing::of(&flight, width.max(1)));
         let chunk = if width <= 1 { batch.parts.len().max(1) } else { APPEND_CHUNK };
         let writing = Writing { pipeline: self.clone(), batch, carried, sealing, chunk };
         let (pieces, work) = (writing.pieces(), move |piece| writing.work(piece));
@@ -97,7 +97,7 @@ impl Pipeline {
         flight.placed.reserve(flight.batch.parts.len());
         for piece in pieces {
             match piece {
-                Piece::Sealed(done) => sealed = Some(*done),
+                Piece::Sealed(done) => sealed = sealed.or(done),
                 Piece::Appended(parts) => {
                     flight.placed.extend(parts.placed);
                     flight.needs_names |= parts.needs_names;
@@ -105,7 +105,7 @@ impl Pipeline {
                 }
             }
         }
-        let Sealed { roots, batch } = sealed.expect("one piece seals the batch");
+        let Sealed { roots, batch } = *sealed.expect("one piece seals the batch");
         flight.placed.iter_mut().zip(roots).for_each(|(part, root)| part.root = root);
         let sealed = batch.map(|batch| flight.batch = Arc::new(batch));
         let all_carried = flight.placed.iter().all(|part| part.carried);

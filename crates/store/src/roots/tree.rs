@@ -2,6 +2,7 @@
 
 use super::{NODE, Root, global, join, lanes};
 use crate::ShardId;
+use crate::prefetch::prefetch;
 
 /// A complete binary tree over the shard roots, padded with empty ones to a power of two.
 #[derive(Clone)]
@@ -57,6 +58,19 @@ impl HashTree {
     /// One shard's root.
     pub fn shard_root(&self, shard: ShardId) -> Root {
         Root(self.nodes[self.leaf(shard)])
+    }
+
+    /// The roots of shards that are about to be [updated](Self::update). It prefetches the nodes
+    /// above them, which have mostly left the cache since they were last used.
+    pub(crate) fn shard_roots(&self, shards: impl Iterator<Item = ShardId> + Clone) -> Vec<Root> {
+        let mut last = 0;
+        for leaf in shards.clone().map(|shard| self.leaf(shard)) {
+            let path =
+                (0..leaf.ilog2()).take_while(|level| leaf >> level >> 1 != last >> level >> 1);
+            path.for_each(|level| prefetch(&self.nodes.as_chunks::<2>().0[leaf >> level >> 1]));
+            last = leaf;
+        }
+        shards.map(|shard| self.shard_root(shard)).collect()
     }
 
     /// The siblings on the way up from `shard`, lowest first. [`Root::climb`] checks them.
