@@ -127,7 +127,14 @@ impl Opening {
         let recent = Recent::new(&layout.catalog.overview, records);
         let role = if self.events.is_some() { Role::Following } else { Role::Alone };
         let saved_index = tail.saved.position().index;
-        State::new(role, (self.env.random)(), saved_index, tail.flights(), recent)
+        State::new(
+            role,
+            (self.env.random)(),
+            saved_index,
+            tail.flights(),
+            recent,
+            self.env.scheduler.cores(),
+        )
     }
 }
 

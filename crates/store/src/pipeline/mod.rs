@@ -18,6 +18,7 @@
 
 mod admit;
 mod backpressure;
+mod batching;
 mod directory;
 mod draft;
 mod encoded;
@@ -152,8 +153,9 @@ impl Pipeline {
         mut state: MutexGuard<'_, State>,
         keep_one: bool,
     ) -> Option<Task> {
-        let mine = if keep_one { state.next_task() } else { None };
-        let others: Vec<Task> = std::iter::from_fn(|| state.next_task()).collect();
+        let now = self.shared.now();
+        let mine = if keep_one { state.next_task(now) } else { None };
+        let others: Vec<Task> = std::iter::from_fn(|| state.next_task(now)).collect();
         drop(state);
         others.into_iter().for_each(|task| self.spawn_task(Some(task)));
         mine

@@ -1,25 +1,18 @@
 //! Where each batch is, and which stage runs next. It does no I/O.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::Flight;
 use super::admit::{Load, Pending, Queue};
+use super::batching::{Ahead, Batching};
 use super::finish::Replies;
 use super::syncs::{Syncs, Turn};
-use crate::log::SYNC_LANES;
 use crate::replica::{LogEntry, Recent};
 use crate::{Cause, Error};
 
-/// The most batches between order and finish.
-const DEPTH: u64 = 16;
-/// So many waiting commits are worth a batch while another is on its way. The bar rises with each
-/// more that is: a batch has a fixed cost on every copy, so a partition that falls behind must make
-/// fewer of them. Those that wait for this disk count only until they fill the sync lanes.
-const EAGER_COMMITS: usize = 64;
-/// While the disk is free and batches only wait for followers, this many may be on their way.
-const EAGER_DEPTH: u64 = 3;
 /// Finishing this many parts and commits takes about a tenth of a millisecond.
 const BRIEF_FINISH: usize = 1024;
 
@@ -73,6 +66,7 @@ pub(crate) struct State {
     /// See [`Identity::fence`](crate::Identity::fence).
     pub fence: u64,
     pub(super) queue: Queue,
+    batching: Batching,
     /// A leader's entries that a follower has yet to take in.
     pub appends: VecDeque<LogEntry>,
     /// Notes that a leader has yet to make entries of.
@@ -118,6 +112,7 @@ impl State {
         saved_index: u64,
         unsaved: Vec<Flight>,
         recent: Recent,
+        cores: usize,
     ) -> Self {
         let durable_index = saved_index + unsaved.len() as u64;
         let mut waiting: [VecDeque<Flight>; 6] = Default::default();
@@ -126,6 +121,7 @@ impl State {
             role,
             fence,
             queue: Queue::default(),
+            batching: Batching::new(cores),
             appends: VecDeque::new(),
             notes: VecDeque::new(),
             warmed: false,
@@ -152,7 +148,7 @@ impl State {
     }
 
     /// Claims a stage that can run, the latest first.
-    pub(super) fn next_task(&mut self) -> Option<Task> {
+    pub(super) fn next_task(&mut self, now: Duration) -> Option<Task> {
         if self.abandoned || self.busy[Stage::Rollback as usize] {
             return None;
         }
@@ -184,7 +180,11 @@ impl State {
         if wants_rollback {
             return (!self.is_running() && self.claim(Stage::Rollback)).then_some(Task::Rollback);
         }
-        (self.can_order() && self.claim(Stage::Order)).then_some(Task::Order)
+        if !self.can_order(now) || !self.claim(Stage::Order) {
+            return None;
+        }
+        self.batching.note_cut(now);
+        Some(Task::Order)
     }
 
     /// Claims the finish stage if it can run, and has so little to do that waking a thread for it
@@ -326,7 +326,7 @@ impl State {
         self.tickets
     }
 
-    fn can_order(&self) -> bool {
+    fn can_order(&self, now: Duration) -> bool {
         let has_commits = !self.queue.is_empty() || self.warmed;
         if has_commits && self.turns_away().is_some() {
             return true;
@@ -340,13 +340,12 @@ impl State {
         if self.is_catching_up() || self.is_winding_down {
             return false;
         }
-        // A batch cut while the disk is busy costs a record and a sync of its own.
-        let depth = self.ordered_index - self.saved_index;
-        let unsynced = (self.ordered_index - self.durable_index) as usize;
-        let unconfirmed = self.durable_index.saturating_sub(self.commit_index) as usize;
-        let bar = EAGER_COMMITS * (unsynced.min(SYNC_LANES) + unconfirmed).max(1);
-        let worth_it =
-            (unsynced == 0 && depth < EAGER_DEPTH) || (self.queue.len() >= bar && depth < DEPTH);
-        !self.notes.is_empty() || (has_commits && worth_it)
+        let ahead = Ahead {
+            unsaved: (self.ordered_index - self.saved_index) as usize,
+            unsynced: (self.ordered_index - self.durable_index) as usize,
+            unconfirmed: self.durable_index.saturating_sub(self.commit_index) as usize,
+        };
+        !self.notes.is_empty()
+            || (has_commits && self.batching.is_due(self.queue.len(), ahead, now))
     }
 }

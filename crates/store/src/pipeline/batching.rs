@@ -1,0 +1,57 @@
+//! When waiting commits become a batch.
+//!
+//! A batch costs every copy a record, a sync, a message and several wake-ups, whatever it holds. So
+//! commits gather while earlier batches are on their way, and each waits for the next to be cut.
+
+use std::time::Duration;
+
+use crate::log::SYNC_LANES;
+
+/// The most batches between order and finish.
+const DEPTH: usize = 16;
+/// So many waiting commits are worth a batch while another is on its way. The bar rises with each
+/// more that is, so that a partition that falls behind makes fewer and larger batches. Those that
+/// wait for this disk count only until they fill the sync lanes.
+const EAGER_COMMITS: usize = 64;
+/// While the disk is free and batches only wait for followers, this many may be on their way.
+const EAGER_DEPTH: usize = 3;
+
+/// A machine with this many cores can afford a batch every [`GAP`], however few commits it has.
+const ROOMY_CORES: usize = 4;
+const GAP: Duration = Duration::from_millis(1);
+
+pub(super) struct Batching {
+    is_roomy: bool,
+    last_cut: Duration,
+}
+
+/// How many batches are on their way.
+#[derive(Clone, Copy)]
+pub(super) struct Ahead {
+    pub unsaved: usize,
+    /// Those of them that are not yet durable here.
+    pub unsynced: usize,
+    /// Those that are, and wait for followers.
+    pub unconfirmed: usize,
+}
+
+impl Batching {
+    pub fn new(cores: usize) -> Self {
+        Self { is_roomy: cores >= ROOMY_CORES, last_cut: Duration::ZERO }
+    }
+
+    pub fn note_cut(&mut self, now: Duration) {
+        self.last_cut = now;
+    }
+
+    /// Whether `queued` commits should wait no longer. It is asked again whenever a commit comes or
+    /// a batch moves on, so it needs no timer.
+    pub fn is_due(&self, queued: usize, ahead: Ahead, now: Duration) -> bool {
+        let Ahead { unsaved, unsynced, unconfirmed } = ahead;
+        let bar = EAGER_COMMITS * (unsynced.min(SYNC_LANES) + unconfirmed).max(1);
+        let has_waited = self.is_roomy && now >= self.last_cut + GAP;
+        (unsynced == 0 && unsaved < EAGER_DEPTH)
+            || (queued >= bar && unsaved < DEPTH)
+            || (has_waited && unsynced < SYNC_LANES && unsaved < DEPTH / 2)
+    }
+}
