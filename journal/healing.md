@@ -140,3 +140,5 @@ there, and a planted bug for the stories in `losses.rs`.
 
 With three restarts our first three versions of that step failed, each by counting an acknowledgement that the real leader forgets: of a node that it
 has since met anew, or has itself sent for a repair. So the first rule rests on that forgetting too.
+
+With all of this, seeds 40,000 to 64,999 pass, with 6,235 blows aimed at a disk during a repair.
