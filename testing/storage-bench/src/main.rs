@@ -67,6 +67,9 @@ struct Args {
     /// Added to every sync.
     #[arg(long, default_value = "1ms", value_parser = humantime::parse_duration)]
     fsync_delay: Duration,
+    /// In `restart`, a writer commits at `--rate` for up to this long, and not flat out for 5 s.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    life: Option<Duration>,
     /// Does nothing but commit until it is killed, for `restart`.
     #[arg(long, hide = true)]
     victim: bool,
@@ -87,7 +90,7 @@ enum Phase {
     Turns,
     /// Read a queue behind a million deletes, a hot counter, and keys among many range deletes.
     Corners,
-    /// Kill a writer at full load, and time the reopen up to its first saved commit.
+    /// Kill a writer, and time the reopen up to its first saved commit.
     Restart,
     /// Move everything into one run of tables for each shard.
     Compact,
@@ -122,7 +125,7 @@ fn main() -> Result<()> {
     allocator::fit(args.memory.0);
     let traffic = Traffic::new(args.shards, args.live.0, args.habits);
     if args.victim {
-        return writes::flat_out(&args.open()?, &traffic, &args, u64::MAX / 2);
+        return writes::until_killed(&args.open()?, &traffic, &args);
     }
     let mut open = None;
     for phase in &args.phases {

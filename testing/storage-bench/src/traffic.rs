@@ -38,6 +38,9 @@ pub struct Habits {
     /// Old keys are overwritten, and not expired.
     #[arg(long, conflicts_with = "revise")]
     overwrite: bool,
+    /// Nothing expires.
+    #[arg(long)]
+    keep: bool,
     /// Of all messages 10% are edited, 2.5% deleted and 5% imported. Half of the edits come late.
     #[arg(long)]
     revise: bool,
@@ -201,7 +204,7 @@ impl Traffic {
             }
         }
         let expires = seq > self.window && seq.is_multiple_of(self.window / EXPIRIES);
-        if expires && !self.habits.overwrite {
+        if expires && !self.habits.overwrite && !self.habits.keep {
             let shards = 0..self.weights.len() as ShardId;
             commit.ops.extend(shards.map(|shard| self.expiry(shard, seq - self.window)));
         }

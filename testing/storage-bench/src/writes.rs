@@ -95,7 +95,18 @@ pub fn under_load(
     Ok(store.commit(Commit::new()).map(drop)?)
 }
 
-/// Five times: kills a writer at full load, then times the reopen and its first commit.
+pub fn until_killed(store: &Store, traffic: &Traffic, args: &Args) -> Result<()> {
+    match args.life {
+        Some(_) => under_load(store, traffic, args.rate, || {
+            loop {
+                thread::park()
+            }
+        }),
+        None => flat_out(store, traffic, args, u64::MAX / 2),
+    }
+}
+
+/// Five times: kills a writer, then times the reopen and its first commit.
 pub fn restart(traffic: &Traffic, args: &Args) -> Result<()> {
     for _ in 0..5 {
         let mut victim = Command::new(std::env::current_exe()?)
@@ -103,7 +114,9 @@ pub fn restart(traffic: &Traffic, args: &Args) -> Result<()> {
             .arg("--victim")
             .stdout(Stdio::null())
             .spawn()?;
-        thread::sleep(Duration::from_millis(fastrand::u64(3000..5000)));
+        thread::sleep(
+            args.life.unwrap_or(Duration::from_secs(5)).mul_f64(0.6 + 0.4 * fastrand::f64()),
+        );
         ensure!(victim.try_wait()?.is_none(), "the writer ended by itself");
         victim.kill()?;
         victim.wait()?;
@@ -114,10 +127,9 @@ pub fn restart(traffic: &Traffic, args: &Args) -> Result<()> {
         expect_seq(store.commit(traffic.commit(seq)), seq);
         let (seconds, replayed) =
             (round(started.elapsed().as_secs_f64()), store.recovery().replayed_bytes);
-        println!(
-            "{}",
-            json!({ "restart": { "seconds": seconds, "replayed_mib": replayed >> 20 } })
-        );
+        let tables = store.storage_stats().tables;
+        let line = json!({ "seconds": seconds, "replayed_mib": replayed >> 20, "tables": tables });
+        println!("{}", json!({ "restart": line }));
         traffic.pick(&mut Rng::new(), seq, 1.0).read(Ask::Get, &store)?;
         store.close()?;
     }
