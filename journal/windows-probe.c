@@ -25,6 +25,18 @@ static double cpu_us(void) {
 // Blocks are not aligned, so each takes one page more. No two meet.
 static off_t place(int read) { return (off_t)(read * 2654435761u % READS) * (FILE_BYTES / READS); }
 
+static void buffered(int file, int batch) {
+    posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+    double start = cpu_us();
+    for (int read = 0; read < READS; read += batch) {
+        for (int at = 0; at < batch; at++)
+            posix_fadvise(file, place(read + at) + 100, BLOCK, POSIX_FADV_WILLNEED);
+        for (int at = 0; at < batch; at++)
+            assert(pread(file, buffer, BLOCK, place(read + at) + 100) == BLOCK);
+    }
+    printf("buffered, %d at a time: %.1f us a block\n", batch, (cpu_us() - start) / READS);
+}
+
 static void direct(int file, int batch) {
     aio_context_t context = 0;
     struct iocb requests[BATCH], *list[BATCH];
@@ -69,12 +81,6 @@ int main(int, char **args) {
     assert(!fdatasync(file) && wait(NULL) > 0);
     printf("receive and write: %.2f ns a byte\n", (cpu_us() - start) * 1e3 / FILE_BYTES);
 
-    posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
-    start = cpu_us();
-    for (int read = 0; read < READS; read++) {
-        posix_fadvise(file, place(read) + 100, BLOCK, POSIX_FADV_WILLNEED);
-        assert(pread(file, buffer, BLOCK, place(read) + 100) == BLOCK);
-    }
-    printf("buffered: %.1f us a block\n", (cpu_us() - start) / READS);
+    for (int batch = 1; batch <= BATCH; batch *= batch == 1 ? 4 : 8) buffered(file, batch);
     for (int batch = 1; batch <= BATCH; batch *= batch == 1 ? 4 : 8) direct(uncached, batch);
 }
