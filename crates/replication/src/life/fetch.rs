@@ -102,8 +102,8 @@ impl Fetcher {
                         tracing::info!("the fetch goes on with a later image: {why}");
                         opening.only_if_serving = true;
                     }
-                    Err(Failure::Wrong(why)) if !opening.mended => {
-                        tracing::info!("the fetch goes on with mended logs: {why}");
+                    Err(Failure::Wrong(_)) if !opening.mended => {
+                        tracing::info!("a file failed its check, so the source is to mend its logs");
                         opening.mended = true;
                     }
                     Err(Failure::Wrong(why) | Failure::Stuck(why)) => {
