@@ -59,7 +59,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [raft-library](raft-library.md) | How much of the `raft` crate to use |
 | [untrusted-start](untrusted-start.md) | Surviving a disk that was emptied or rolled back |
 | [replication-speed](replication-speed.md) | Making three copies fast |
-| [catching-up](catching-up.md) | The pace of a replay or a fetch |
+| [catching-up](catching-up.md) | The pace of a replay or a fetch, and what it costs commits and reads |
 | [slow-fetch](slow-fetch.md) | A fetch that waited once for each file, or each part of one |
 | [healing](healing.md) | Repairing a copy with no operator |
 | [reading-round-damage](reading-round-damage.md) | Answering reads while a copy is damaged |
@@ -113,4 +113,5 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [other-orders.patch](other-orders.patch) | `789b14d` | commit-speed |
 | [parallel-format.patch](parallel-format.patch) | `8997f65` | beside-the-node |
 | [read-threads.patch](read-threads.patch) | `91b32b9` | read-speed |
+| [rebuild-pace.patch](rebuild-pace.patch) | `81c6236` | catching-up |
 | [rootless-entries.patch](rootless-entries.patch) | `a6097cd` | replication-speed |

@@ -74,3 +74,60 @@ directory that held its whole history, which is more than it allows for an old d
   finished its rebuild after the load had ended. Thirty seconds later it wrote 137 MB, during the last check that a resting
   node writes nothing. That run failed, though no fault was skipped. A store that has taken a commit now reviews them as soon as it is idle.
   One run on 9 machines since has passed, but its rebuilds all ended under load, so only the simulated test covers this case.
+
+## Beside the customer load
+
+On four slow cores a rebuild beside the customer load took the two other copies down to 12,000 to 24,000 commits a second. Most of that went with
+[cheaper reads](reads-beside-commits.md). What was left is below. Each figure is a single run at 25,000 commits/s with five follower reads each, and
+gives the commit p99 of single seconds, in ms, while an emptied node fetches 330 to 470 MB. *Pinned* is two cores a copy on tmpfs, where a quiet
+second has 6 to 9. *Machines* have four cores and are 2 ms apart, where it has 14 to 25. Other changes to reads came between the first rows and the last.
+
+| Each row adds to the last one chosen | Pinned | The leader's CPU, % | Machines | Fetch on them, s |
+|---|---|---|---|---|
+| As it was | 30–107 | 169–184 | 41–94 | 4.9 |
+| The source's threads at a low priority (chosen) | 22–26 | 188–194 | 36–47, and one of 133 | 5.2 |
+| The gear may fall to a sixteenth | | | 27–33, and two of about 100 | 5.9 |
+| A follower is the source | | | 25–33 | 7.4 |
+| The lost follower's reads are split between the other two | 20–41 | 165–185 | | |
+| They all go to the other follower (chosen) | 17–23 | 138–180 | | |
+| The source neither checks nor hashes its logs (chosen) | 10–19, and one of 30 | 115–132 | 20–26 | 3.2 |
+| The gear may fall to an eighth | | | 19–39 | 3.9 |
+| Requests of 128 KiB, not 512 | 9–13 | 125–134 | 14–30 | 6.2 |
+
+The first runs at a low priority had nice 19, and the product has 10. `rebuild-pace.patch` has the switches for the gear, the source and the requests, and applies to `81c6236`.
+
+- **The leader took half of all reads.** The client's stream for the lost follower settled for the first node that served, which is the leader,
+  and then counted as a quick follower. On machines the leader used three of its four cores while the other follower's load did not change.
+- **The source spent 4 ns on each byte,** two fifths of it hashing logs that the fetching node hashes again. It did so only to know that it
+  could trust their files. It now trusts them until the fetching node says otherwise, which costs a second round after a power loss.
+  It no longer holds a whole log in memory, and no longer finds damage in one: as with tables, that is left to the scrub.
+- **A lower gear or smaller requests** were no longer worth their time once the source was cheap, and nor was a follower as the source.
+  `SCHED_IDLE` was not tried, since a rebuild must end on a node that has no idle core.
+
+### A follower that was paused
+
+On machines, the second in which a follower resumed had a commit p99 of 29 to 98 ms in each of six runs. An idle leader looked at its
+followers once a heartbeat, so it saved up 100 ms of its rate, and sent 3 MiB or more at once on the network that commits share. With 10 ms
+saved up, two runs had 17 and 23. The leader now sets a timer while it owes history.
+
+### Reads while a copy is away
+
+Pinned, with one follower behind a proxy, each fault lasted 3 s. The figures are the read p99 of the worst second from the fault until the copy
+had caught up.
+
+| Fault | ms, run by run |
+|---|---|
+| Paused | 19, 22 |
+| Cut off from everyone | 18, 19 |
+| Cut off from its peers, and not from clients | 20, 24 |
+| Killed, and started again | 23, 22, 20 |
+
+That is one hedge: 10 ms, twice the other copy's usual time, a tick of 3 ms, and its answer. Three more faults had 38, 39 and 86, each during one
+of a new store's waves of flushes. Such a second had up to 40 with no fault. On machines, where a read takes about 12 ms and a quiet second has 17 to 25,
+the first second of a pause or a kill had 44 to 59 in four runs.
+
+### A compaction of the source
+
+`compact` [sends a fetch back to its start](healing.md#progress), and the pin keeps the old tables anyway. So a source refuses to compact all
+its shards. The command already failed during a fetch, at the closed node, but only after it had set the others going.
+A compaction that began before the fetch is not stopped.

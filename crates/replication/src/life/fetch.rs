@@ -103,7 +103,9 @@ impl Fetcher {
                         opening.only_if_serving = true;
                     }
                     Err(Failure::Wrong(_)) if !opening.mended => {
-                        tracing::info!("a file failed its check, so the source is to mend its logs");
+                        tracing::info!(
+                            "a file failed its check, so the source is to mend its logs"
+                        );
                         opening.mended = true;
                     }
                     Err(Failure::Wrong(why) | Failure::Stuck(why)) => {

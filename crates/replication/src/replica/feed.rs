@@ -31,6 +31,10 @@ pub(super) const MESSAGES_IN_FLIGHT: usize = 64;
 /// No message is sent to a follower that has yet to acknowledge this many bytes of entries.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
 
+/// No more than this much time is saved up for sending history. It shares the leader's network with
+/// the commits, which would queue behind a longer burst.
+const BURST: Duration = Duration::from_millis(10);
+
 /// Roughly what a commit adds to its entry.
 const USUAL_COMMIT_BYTES: u64 = 512;
 
@@ -64,13 +68,17 @@ struct Allowance {
 }
 
 impl Allowance {
-    /// An idle leader looks once a heartbeat, so that much time may be saved up.
-    fn is_left(&mut self, now: Duration, grown: usize, rate: u64, heartbeat: Duration) -> bool {
+    fn is_left(&mut self, now: Duration, grown: usize, rate: u64) -> bool {
         let (then, grown_then) = std::mem::replace(&mut self.counted, (now, grown));
-        let earned = |time: Duration| rate as f64 * time.as_secs_f64();
-        self.bytes += earned(now - then) + (grown - grown_then) as f64;
-        self.bytes = self.bytes.min(earned(heartbeat));
+        let earned = rate as f64 * (now - then).as_secs_f64() + (grown - grown_then) as f64;
+        let share = BURST.div_duration_f64(now - then).min(1.0);
+        self.bytes = self.bytes.min(MESSAGE_BYTES as f64) + earned * share;
         self.bytes >= 0.0
+    }
+
+    /// When to count again, if it is overdrawn. An idle leader has no other reason to look so soon.
+    fn due(&self) -> Option<Duration> {
+        (self.bytes < 0.0).then(|| self.counted.0 + BURST / 2)
     }
 }
 
@@ -255,15 +263,21 @@ impl Replica {
         }
     }
 
+    /// When a follower may have earned more history.
+    pub(super) fn next_feed(&self) -> Option<Duration> {
+        let followers = self.leader.as_ref()?.followers.values();
+        followers.filter_map(|it| it.feed.allowance.due()).filter(|&due| due > self.now).min()
+    }
+
     fn read_history(&mut self, follower: NodeId, next: u64) {
         if next <= self.membership.seed_index || self.position(next - 1).is_none() {
             return self.set_verdict(follower, Verdict::Behind);
         }
-        let (now, grown, heartbeat) = (self.now, self.raft.store().grown, self.heartbeat());
+        let (now, grown) = (self.now, self.raft.store().grown);
         let rate = self.config.replay_rate / u64::from(TOP_GEAR) * u64::from(self.gear());
         let Some(feed) = self.tracked(follower).map(|tracked| &mut tracked.feed) else { return };
         let is_busy = feed.reading || now < feed.rest_until;
-        if is_busy || !feed.allowance.is_left(now, grown, rate, heartbeat) {
+        if is_busy || !feed.allowance.is_left(now, grown, rate) {
             return;
         }
         feed.reading = true;
@@ -312,21 +326,35 @@ impl Replica {
 mod tests {
     use super::*;
 
+    const RATE: f64 = 32e6;
+
+    /// Sends what `allowance` has at `now`, under a steady `load`.
+    fn spend(allowance: &mut Allowance, now: Duration, load: f64) -> f64 {
+        let (grown, mut sent) = ((load * now.as_secs_f64()) as usize, 0.0);
+        while allowance.is_left(now, grown, RATE as u64) {
+            allowance.bytes -= MESSAGE_BYTES as f64;
+            sent += MESSAGE_BYTES as f64;
+        }
+        sent
+    }
+
     #[test]
     fn history_gains_on_the_log_at_its_rate_under_any_load() {
-        const RATE: f64 = 32e6;
         for load in [0.0, 0.3 * RATE, RATE, 10.0 * RATE] {
-            let (mut allowance, mut sent) = (Allowance::default(), 0.0);
-            let (turn, heartbeat) = (if load == 0.0 { 100 } else { 2 }, Duration::from_millis(100));
-            for now in (0..10_000).step_by(turn).map(Duration::from_millis) {
-                let grown = (load * now.as_secs_f64()) as usize;
-                while allowance.is_left(now, grown, RATE as u64, heartbeat) {
-                    allowance.bytes -= MESSAGE_BYTES as f64;
-                    sent += MESSAGE_BYTES as f64;
-                }
+            let (mut allowance, mut now, mut sent) = (Allowance::default(), Duration::ZERO, 0.0);
+            while now < Duration::from_secs(10) {
+                sent += spend(&mut allowance, now, load);
+                let next_batch = (load > 0.0).then(|| now + Duration::from_millis(2));
+                now = next_batch.or(allowance.due()).unwrap();
             }
             let gain = sent / 10.0 - load;
             assert!((0.9 * RATE..1.1 * RATE).contains(&gain), "{gain} under {load}");
         }
+    }
+
+    #[test]
+    fn a_pause_earns_no_burst() {
+        let sent = spend(&mut Allowance::default(), Duration::from_secs(3), RATE);
+        assert_eq!(sent, MESSAGE_BYTES as f64);
     }
 }

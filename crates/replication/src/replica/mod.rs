@@ -235,7 +235,7 @@ impl Replica {
         // A follower is woken by heartbeats. It looks up once before its leader is overdue, so
         // that it can tell its own stall from the leader's silence.
         let beats = if self.known_leader().is_some() { 3 } else { 1 };
-        let latest = self.now + beats * self.heartbeat();
+        let latest = self.next_feed().unwrap_or(self.now + beats * self.heartbeat());
         // A timer that is due but cannot fire is waiting for an input.
         if due <= self.now { latest } else { latest.min(due) }
     }

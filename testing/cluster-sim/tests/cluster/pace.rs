@@ -157,6 +157,27 @@ fn a_follower_whose_disk_hangs_is_sent_a_bounded_number_of_bytes() {
 }
 
 #[test]
+fn an_idle_leader_replays_history_at_its_rate() {
+    let mut cluster = Cluster::new(9);
+    (cluster.options.history, cluster.replay_rate) = (Some(1 << 30), 4 << 20);
+    cluster.create();
+    let leader = cluster.await_health();
+    let behind = (leader + 1) % 3;
+    cluster.stop(behind);
+    for count in 1..=32 {
+        let commit = Commit::new().put(0, "key", vec![0; 256 << 10]);
+        cluster.nodes[leader].store().unwrap().submit(commit, drop);
+        cluster.wait_for("a commit", |it| it.nodes[leader].store().unwrap().head().seq == count);
+    }
+    // A leader keeps recent entries in memory.
+    (0..3).for_each(|node| cluster.stop(node));
+    (0..3).for_each(|node| cluster.start(node));
+    let has_all = |it: &Cluster| it.nodes[behind].status().unwrap().last_index > 32;
+    let took = cluster.wait_for("the replay", has_all);
+    assert!((ms(1500)..ms(4000)).contains(&took), "{took:?}");
+}
+
+#[test]
 fn a_full_follower_does_not_spin_and_returns_by_itself() {
     let (mut cluster, [_, follower, _]) = loaded(3);
     let disk = cluster.nodes[follower].machine.disk();
