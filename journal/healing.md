@@ -121,8 +121,9 @@ unhealthy and the feed resumes: under 400 ms in the stories. Before, they waited
 A story that repairs all three copies in turn allows commits a gap of 50 ms. It passed on its seed, but 10 of 100 other seeds had gaps of 77 to 194 ms,
 and 8 did without the first rule. Two causes were traced. Both feeds could be stopped at once, and one resumed only at a heartbeat: now the leader stops
 one, and looks at every poll. And Raft drops a whole message whose first entry the follower has already committed, as after a probe, so the new entries in it
-came two heartbeats late: the follower now trims it. 4 of 400 seeds still have a gap. In the two that we read no commit was saved while the
-leader had a healthy follower, so we suspect the simulated clients' timeouts.
+came two heartbeats late: the follower now trims it. A few of 400 seeds still had a gap, of about 226 ms, and that one was the simulation's own.
+All three clients had sent to the node that was closing its store, and waited out their timeouts while the new leader stood idle. A real server ends
+those streams. Now the simulated one does, and none of the 400 passes 46 ms.
 
 A storm aimed at this (`lose_in_repair`) then stopped a new partition for good. An image from before the first returned commit names no members, so
 the repaired node counted as a second empty disk. A node that has witnessed a commit no longer does, unless its store does not open.

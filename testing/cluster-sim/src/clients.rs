@@ -138,7 +138,7 @@ impl Cluster {
     }
 
     fn serve(&mut self, node: usize, at: usize, attempt: u64, commits: Vec<(Ticket, Commit)>) {
-        let Some(store) = self.nodes[node].store() else { return };
+        let Some(store) = self.nodes[node].store() else { return self.hang_up(at, attempt) };
         let stream = store.stream();
         for (ticket, commit) in commits {
             let reply = move |cluster: &mut Self, outcome| {
@@ -151,10 +151,8 @@ impl Cluster {
     fn reply(&mut self, node: usize, at: usize, attempt: u64, ticket: Ticket, outcome: Outcome) {
         tracing::debug!(node, client = at, attempt, ticket, ?outcome, at = ?self.world.now());
         self.history.answered(ticket, &outcome);
-        let (Some(store), Some(&delay)) = (self.nodes[node].store(), self.network.delays().first())
-        else {
-            return;
-        };
+        let Some(store) = self.nodes[node].store() else { return self.hang_up(at, attempt) };
+        let Some(&delay) = self.network.delays().first() else { return };
         let leader = self.nodes[node].announced.as_ref().and_then(|status| status.leader.as_ref());
         let (fence, leader) = (store.fence(), leader.map(|leader| leader.id as usize - 1));
         let leader = leader.or(self.nodes[node].lone.as_ref().map(|_| node));
@@ -169,6 +167,16 @@ impl Cluster {
                 cluster.retry(at, leader, (leader == Some(node)).then_some(fence));
             }
             outcome => cluster.decide(at, ticket, outcome, saved),
+        });
+    }
+
+    /// A server whose store is closed ends the stream, so its client need not wait for a timeout.
+    fn hang_up(&mut self, at: usize, attempt: u64) {
+        let Some(&delay) = self.network.delays().first() else { return };
+        self.agenda.after(delay, move |cluster| {
+            if cluster.is_current(at, attempt) {
+                cluster.retry(at, None, None);
+            }
         });
     }
 

@@ -118,6 +118,23 @@ fn a_repair_drops_nothing_that_only_the_leader_also_holds() {
     }
 }
 
+/// Either could be spared, but not both, and the leader hears of them in the same round.
+#[test]
+fn two_damaged_followers_never_both_go_unfed() {
+    for seed in 0..8 {
+        let (mut cluster, [_, followers @ ..]) = loaded(seed);
+        let start = cluster.world.now();
+        for node in followers {
+            cluster.slow_down(node, ms(2));
+            assert_eq!(cluster.request(node, Request::Repair(0)), Ok(()));
+        }
+        cluster.wait_for("two repairs", |it| it.counts.get("images installed") == Some(&2));
+        let gap = cluster.history.longest_gap(start, cluster.world.now());
+        assert!(gap < ms(50), "seed {seed}: commits stopped for {gap:?}");
+        cluster.finish();
+    }
+}
+
 #[test]
 fn a_disk_may_be_lost_during_a_repair() {
     for seed in 0..8 {

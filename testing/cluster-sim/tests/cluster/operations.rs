@@ -356,14 +356,16 @@ fn an_empty_node_replays_a_short_log_and_takes_an_image_for_a_long_one() {
 
 #[test]
 fn damaged_nodes_are_repaired_one_at_a_time() {
-    let (mut cluster, nodes) = loaded(13);
-    let start = cluster.world.now();
-    for node in nodes {
-        assert_eq!(cluster.request(node, Request::Repair(0)), Ok(()));
+    for seed in 0..20 {
+        let (mut cluster, nodes) = loaded(seed);
+        let start = cluster.world.now();
+        for node in nodes {
+            assert_eq!(cluster.request(node, Request::Repair(0)), Ok(()));
+        }
+        cluster.wait_for("three repairs", |it| it.counts.get("images installed") == Some(&3));
+        assert!(cluster.history.longest_gap(start, cluster.world.now()) < ms(50), "seed {seed}");
+        cluster.finish();
     }
-    cluster.wait_for("three repairs", |cluster| cluster.counts.get("images installed") == Some(&3));
-    assert!(cluster.history.longest_gap(start, cluster.world.now()) < ms(50));
-    cluster.finish();
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Ways to lose a commit that the rules exist to close, each told as a story.
 
 use shardroot_cluster_sim::{Cluster, ms};
-use shardroot_replication::{Input, Request};
+use shardroot_replication::{Input, Request, Traffic};
 use shardroot_sim::{Call, CallKind, Fault};
 use shardroot_store::Commit;
 
@@ -240,5 +240,32 @@ fn a_demoted_node_does_not_block_the_election_of_one_that_missed_its_demotion() 
     cluster.swap_disk(leader, old);
     cluster.network.heal();
     cluster.start(leader);
+    cluster.finish();
+}
+
+/// The leader has heard none of the follower's acknowledgements, so it goes back too far.
+#[test]
+fn a_message_that_begins_with_committed_entries_still_brings_its_new_ones() {
+    let (mut cluster, [leader, follower, _]) = loaded(0);
+    let last = |cluster: &Cluster, node: usize| cluster.nodes[node].status().unwrap().last_index;
+    cluster.network.cuts.insert((follower, leader));
+    await_commit(&mut cluster);
+    cluster.network.starved.insert(follower);
+    await_commit(&mut cluster);
+    cluster.network.starved.clear();
+    let before = cluster.network.tape.len();
+    await_commit(&mut cluster);
+    cluster.stop_clients();
+    assert!(last(&cluster, follower) < last(&cluster, leader));
+
+    // Its rejections get through, and nothing after them does.
+    for (to, message) in cluster.network.tape.split_off(before) {
+        if to == leader && message.traffic() == Traffic::Receipts {
+            cluster.deliver(leader, Input::Message(message));
+        }
+    }
+    cluster.run_for(ms(10));
+    assert_eq!(last(&cluster, follower), last(&cluster, leader));
+    cluster.network.heal();
     cluster.finish();
 }
