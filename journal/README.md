@@ -29,6 +29,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [read-speed](read-speed.md) | Making gets and scans cheap |
 | [beyond-memory](beyond-memory.md) | Reads and commits with far more data than memory |
 | [appends](appends.md) | One system call for a batch's appends, and where the bytes go |
+| [fewer-bytes](fewer-bytes.md) | Counting bytes at the device, and logs that are flushed before they are synced |
 | [steady-state](steady-state.md) | The stalls that short runs hid |
 | [dirty-pages](dirty-pages.md) | Keeping the kernel from writing all logs at once |
 | [giving-way](giving-way.md) | Background work yields the disk to commits |

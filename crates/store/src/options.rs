@@ -33,6 +33,7 @@ pub struct Options {
     /// The most commit-log bytes between checkpoints. Above 16 MiB, it is also held to half of
     /// `memory`. A quarter of it starts a checkpoint if the last was some seconds ago. If checkpoints
     /// fall behind, commits stop at 3.5 times this, or times 1 MiB, which bounds what a restart replays.
+    /// After checkpoints less than 7.5 s apart, it also reads the records of up to three of those.
     pub checkpoint_bytes: u64,
     /// How long after the last commit a checkpoint starts.
     pub idle_checkpoint: Duration,
