@@ -18,10 +18,10 @@ pub(crate) use unsent::Unsent;
 pub(crate) use window::Allowance;
 
 use self::window::{Deferred, Recent, Window};
-use crate::disk::{Files, Handle, Mode};
+use crate::disk::{Files, Handle, Mapping, Mode};
 use crate::format::record::Placed;
 use crate::format::{Dir, Name};
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_counts};
 use crate::{Result, Root, Seq, ShardId};
 
 /// Every shard's log, as far as batches have been written, saved or not.
@@ -85,7 +85,7 @@ struct OpenLog {
     /// How much the kernel had scanned when those pages were last marked as in use.
     marked_at: u64,
     /// Only the tail has one.
-    window: Option<Arc<Window>>,
+    window: Option<Window>,
     recent: Recent,
     _counted: Arc<()>,
 }
@@ -159,8 +159,12 @@ impl ShardLogs {
             };
             if carried {
                 match self.carry(&mut log, &placed, entries) {
-                    Ok(window) => {
-                        deferred.extend(window.map(|window| Deferred { window, placed, entries }));
+                    Ok(mapping) => {
+                        deferred.extend(mapping.map(|mapping| Deferred {
+                            mapping,
+                            placed,
+                            entries,
+                        }));
                     }
                     Err(error) => appended.written = appended.written.and(Err(error)),
                 }
@@ -175,13 +179,13 @@ impl ShardLogs {
         appended
     }
 
-    /// Writes a carried part at the end of `log`, or else gives the window that it must be copied to.
+    /// Writes a carried part at the end of `log`, or else gives the mapping that it must be copied to.
     fn carry(
         &self,
         log: &mut ShardLog,
         placed: &Placed,
         entries: &[u8],
-    ) -> Result<Option<Arc<Window>>> {
+    ) -> Result<Option<Arc<dyn Mapping>>> {
         if !std::mem::replace(&mut log.is_dirty, true) {
             self.dirty.lock().push_back(placed.shard);
         }
@@ -350,6 +354,9 @@ fn prefetch_logs<'a>(slots: impl Iterator<Item = &'a Slot> + Clone) {
     slots.clone().for_each(|slot| prefetch(slot.log.lock().handles.as_slice()));
     for slot in slots {
         let log = slot.log.lock();
-        log.handles.iter().filter_map(|open| open.window.as_deref()).for_each(prefetch);
+        for window in log.handles.iter().flat_map(|open| &open.window) {
+            prefetch_counts(&window.mapping);
+            prefetch(&*window.mapping);
+        }
     }
 }

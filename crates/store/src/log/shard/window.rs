@@ -1,9 +1,9 @@
 //! Lets a batch append to all its busy logs with one system call.
 //!
 //! A write to a file costs microseconds however small it is, and a batch makes one for each dirty
-//! shard. So the end of a busy log is mapped: that is its *window*. The part that first reaches a
-//! window is written the usual way, with zeros after it to the window's end. That write takes the
-//! space and the pages, so the parts that follow need only be copied.
+//! shard. So the end of a busy log is mapped: that is its *window*. The log grows into it in *steps*.
+//! The part that first reaches a step is written the usual way, with zeros after it to the step's
+//! end. That write takes the space and the pages, so the parts that follow need only be copied.
 //!
 //! The zeros are *padding*, which belongs to no commit. The checkpoint that syncs a file's last
 //! carried part cuts them off first, so a store at rest has neither padding nor windows.
@@ -24,10 +24,12 @@ use crate::{Result, Seq, ShardId};
 
 /// A log gets a window once it has had this many recent appends.
 const BUSY_APPENDS: u32 = 4;
-/// A window is at most this share of the log's recent bytes, since a sync writes its padding too.
+/// A step is at most this share of the log's recent bytes, since a sync writes its padding too.
 const RECENT_SHARE: u64 = 8;
-/// A window costs about as much as this many writes, so it must have room for more parts than that.
+/// A step costs about as much as this many writes, so it must have room for more parts than that.
 const LEAST_PARTS: u64 = 4;
+/// Most steps are one page, and mapping and unmapping costs more than padding does.
+const LEAST_MAPPED: u64 = 4 * PAGE;
 
 /// Windows open at most this often, times the square of the number of cores. Each is unmapped in the
 /// end, which waits for every core and holds up every core's copies. Plain writes run side by side.
@@ -44,10 +46,12 @@ pub(crate) struct Allowance {
     busy_until: AtomicU64,
 }
 
-/// The mapped end of a log file. The file is at least as long as the window.
+/// The mapped end of a log file.
 pub(super) struct Window {
-    mapping: Box<dyn Mapping>,
-    range: Range<u64>,
+    pub mapping: Arc<dyn Mapping>,
+    mapped: Range<u64>,
+    /// The file reaches this far, so parts up to here can be copied. The mapping may go further.
+    padded: u64,
     /// Mapped pages count toward the resident size.
     _charge: Charge,
 }
@@ -61,7 +65,7 @@ pub(super) struct Recent {
 
 /// A part that has its place in a window, and has yet to be copied there.
 pub(super) struct Deferred<'a> {
-    pub window: Arc<Window>,
+    pub mapping: Arc<dyn Mapping>,
     pub placed: Placed,
     pub entries: &'a [u8],
 }
@@ -72,19 +76,23 @@ impl Allowance {
         Self { memory, clock: env.clock.clone(), gap_micros, busy_until: AtomicU64::new(0) }
     }
 
-    fn take(&self, bytes: u64) -> Option<Charge> {
+    /// Counts an opening, if one may come now.
+    fn open(&self) -> Option<()> {
         let now = self.clock.monotonic().as_micros() as u64;
         let horizon = now + BURST.as_micros() as u64;
         let book = |until: u64| (until <= horizon).then(|| until.max(now) + self.gap_micros);
-        self.busy_until.fetch_update(Ordering::Relaxed, Ordering::Relaxed, book).ok()?;
+        self.busy_until.fetch_update(Ordering::Relaxed, Ordering::Relaxed, book).ok().map(drop)
+    }
+
+    fn charge(&self, bytes: u64) -> Option<Charge> {
         self.memory.try_charge(Use::Windows, bytes)
     }
 }
 
 impl Recent {
-    /// The window to open for the parts after one of `len` bytes that ends at `end`, if any is
-    /// worth it. Windows are aligned to their size, so that the kernel can keep one in one piece.
-    fn window_after(self, len: u64, end: u64) -> Option<Range<u64>> {
+    /// The step to pad for the parts after one of `len` bytes that ends at `end`, if any is worth
+    /// it. Steps are aligned to their size, so that the kernel can keep one in one piece.
+    fn step_after(self, len: u64, end: u64) -> Option<Range<u64>> {
         let size = 1 << (self.bytes / RECENT_SHARE).clamp(PAGE, MOST_PADDING).ilog2();
         let start = end - end % size;
         let usual = len.min(self.bytes / u64::from(self.appends));
@@ -94,28 +102,28 @@ impl Recent {
 }
 
 impl ShardLogs {
-    /// Writes a carried part, or else gives the window that it must be copied to.
+    /// Writes a carried part, or else gives the mapping that it must be copied to.
     pub(super) fn write_or_defer(
         &self,
         open: &mut OpenLog,
         placed: &Placed,
         entries: &[u8],
-    ) -> Result<Option<Arc<Window>>> {
+    ) -> Result<Option<Arc<dyn Mapping>>> {
         let len = u64::from(placed.len);
         open.recent.appends = open.recent.appends.saturating_add(1);
         open.recent.bytes += len;
-        open.window.take_if(|window| placed.end() > window.range.end);
-        if let Some(window) = &open.window {
-            return Ok(Some(window.clone()));
+        if let Some(window) = open.window.as_ref().filter(|window| placed.end() <= window.padded) {
+            return Ok(Some(window.mapping.clone()));
         }
-        let range = open.recent.window_after(len, placed.end());
-        let Some(window) = range.and_then(|range| self.map(&open.handle, range)) else {
+        open.window.take_if(|window| placed.end() >= window.mapped.end);
+        let step = open.recent.step_after(len, placed.end());
+        let Some(window) = step.and_then(|step| self.window_over(open, step)) else {
             return open.handle.write(entries, placed.offset).map(|()| None);
         };
-        let mut padded = vec![0; (window.range.end - placed.offset) as usize];
+        let mut padded = vec![0; (window.padded - placed.offset) as usize];
         padded[..entries.len()].copy_from_slice(entries);
         match open.handle.write(&padded, placed.offset) {
-            Ok(()) => open.window = Some(Arc::new(window)),
+            Ok(()) => open.window = Some(window),
             // The last of a disk's space may hold the part, though not its padding.
             Err(error) if error.is_disk_full() => open.handle.write(entries, placed.offset)?,
             Err(error) => return Err(error),
@@ -123,16 +131,25 @@ impl ShardLogs {
         Ok(None)
     }
 
-    fn map(&self, file: &Handle, range: Range<u64>) -> Option<Window> {
-        let _charge = self.allowance.take(range.end - range.start)?;
-        Some(Window { mapping: file.map(range.clone())?, range, _charge })
+    /// Takes the log's window and lengthens it to the end of `step`, or else opens a new one.
+    fn window_over(&self, open: &mut OpenLog, step: Range<u64>) -> Option<Window> {
+        if let Some(window) = open.window.take().filter(|window| step.end <= window.mapped.end)
+            && let Some(_charge) = self.allowance.charge(step.end - window.mapped.start)
+        {
+            return Some(Window { padded: step.end, _charge, ..window });
+        }
+        self.allowance.open()?;
+        let _charge = self.allowance.charge(step.end - step.start)?;
+        let mapped = step.start..step.end.max(step.start + LEAST_MAPPED);
+        let mapping = open.handle.map(mapped.clone())?.into();
+        Some(Window { mapping, mapped, padded: step.end, _charge })
     }
 
     /// Copies each part to its window. A copy that fails gives no reason, so that part is then
     /// written the usual way, which works or says why not.
     pub(super) fn copy(&self, parts: &[Deferred<'_>]) -> Result<()> {
         let writes = Vec::from_iter(parts.iter().map(|part| MappedWrite {
-            mapping: &*part.window.mapping,
+            mapping: &*part.mapping,
             offset: part.placed.offset,
             bytes: part.entries,
         }));
