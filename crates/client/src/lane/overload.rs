@@ -14,7 +14,8 @@ use tokio::time::Instant;
 const PERIOD: Duration = Duration::from_millis(250);
 /// An overload needs this many more periods of growth than of relief, and ends after as many of relief.
 const SUSTAINED: u32 = 8;
-/// It also needs a request that has waited this long. A shorter delay is often made up unaided.
+/// It also needs a full queue, or a request that has waited this long. A shorter delay is often made
+/// up unaided.
 const LONG_WAIT: Duration = Duration::from_secs(2);
 
 /// A lane's unanswered requests. A pipeline's depth may bound either measure.
@@ -112,7 +113,7 @@ impl Overload {
         self.capacity += (answered - self.capacity) / 3.0;
         if self.growth == 0 {
             self.floor = None;
-        } else if self.growth == SUSTAINED && longest_wait >= LONG_WAIT {
+        } else if self.growth == SUSTAINED && (longest_wait >= LONG_WAIT || turned_away) {
             self.floor.get_or_insert(1 + self.capacity as usize / 2);
         }
     }
@@ -202,6 +203,13 @@ mod tests {
             assert!(fate(0..10_000).refused > 0);
             assert_eq!(fate(10_000..30_000).refused, 0);
         }
+    }
+
+    #[test]
+    fn a_queue_that_stays_full_is_an_overload_though_its_waits_are_not_long() {
+        let fate = run(|_, _| 8 * CAPACITY, |_| 4 * CAPACITY);
+        assert!(fate(0..30_000).longest_wait < 2_000);
+        assert!(fate(5_000..30_000).longest_wait <= 260);
     }
 
     #[test]
