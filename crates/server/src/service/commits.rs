@@ -12,6 +12,7 @@ use shardroot_store::{
 };
 use shardroot_wire::{Malformed, ReceivedBatch, commit_status, pb, trailers};
 use tokio::sync::oneshot;
+use tokio::task::yield_now;
 use tokio::time::timeout;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Response, Status};
@@ -23,6 +24,10 @@ use crate::net::{Carried, Label, Requests};
 
 /// How long a lone commit waits for room before it is turned away.
 const PATIENCE: Duration = Duration::from_millis(100);
+
+/// A stream that has taken this many bytes lets the thread's other work run, and polls the sockets.
+/// Otherwise one with a backlog would keep other streams, replies and Raft waiting for all of it.
+const TURN_BYTES: usize = 128 << 10;
 
 /// Commits that were taken together. It holds their room until the last is answered.
 struct Taken {
@@ -122,6 +127,7 @@ impl Service {
     ) -> Result<(), Status> {
         // A stream stays with the store and the fence that it began under.
         let mut bound: Option<(Stream, u64)> = None;
+        let mut turn = 0;
         while let Some(message) = batches.try_next().await? {
             let (bytes, mut batch) = (message.len(), ReceivedBatch::split(message)?);
             let store = self.for_commits(batch.head.header.get_or_insert_default()).await?;
@@ -145,6 +151,11 @@ impl Service {
                 taken.map_err(answer).is_ok()
             });
             outbox.wait_for_reader().await;
+            turn += bytes;
+            if turn >= TURN_BYTES {
+                turn = 0;
+                yield_now().await;
+            }
         }
         Ok(())
     }
