@@ -13,6 +13,7 @@ mod identities;
 mod model;
 mod node;
 mod overlapping_syncs;
+mod repeats;
 mod retention;
 mod steady;
 mod storms;

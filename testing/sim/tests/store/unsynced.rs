@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardroot_sim::{CallKind, Rig, Survival};
+use rayon::prelude::*;
+use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Rig, Rng, Survival};
 use shardroot_store::Options;
 use shardroot_store::disk::{Files, PageCache};
 use shardroot_store::format::Name;
@@ -12,7 +13,7 @@ use shardroot_store::image::{self, Source};
 use shardroot_store::layout::Layout;
 use shardroot_store::observer::{Observer, Snapshot};
 
-use crate::{Context, on_log, put_in, roomy_options};
+use crate::{Context, on_log, put_in, roomy_options, strike_once};
 
 /// Two more hold the ledger's markers.
 const SHARDS: u32 = 24;
@@ -189,4 +190,65 @@ fn a_reader_keeps_the_copies_that_its_manifest_relies_on_when_history_moves_on()
     load(&rig, 12);
     image::copy(&source, &target.process.env(), &[]).unwrap();
     target.recover();
+}
+
+/// The kernel reports a failed write-back once, perhaps to a descriptor that is then closed, and
+/// several checkpoints may pass before the log's turn.
+fn lose_pages_while_logs_wait(seed: u64) {
+    let _context = Context(format!("seed {seed}"));
+    let mut rng = Rng::with_seed(seed);
+    let options = Options {
+        descriptors: Some([16, 4096][rng.usize(..2)]),
+        memory: [32 << 10, 64 << 20][rng.usize(..2)],
+        carry_limit: CARRY_LIMITS[rng.usize(1..3)],
+        ..options()
+    };
+    let mut rig = Rig::opened(seed, options);
+    rig.had_many_faults = true;
+    rig.disk().set_page_cache(PageCache { scanned: 0, dirty: rng.u64(..2), most_dirty: 2 });
+    let mut crashes_with_waiting_logs = 0;
+    for _ in 0..6 {
+        for _ in 0..rng.u32(RECORDS..6 * RECORDS) {
+            match rng.u8(..60) {
+                0..4 => drop(rig.disk().fail_write_back()),
+                4 => rig.disk().evict(),
+                5 => drop(strike_once(&rig.process, Fault::Fail, |it| on_log(it, CallKind::Sync))),
+                6 => drop(strike_once(&rig.process, Fault::FailAfter, |call| {
+                    call.kind == CallKind::Rename
+                })),
+                7 => drop(strike_once(&rig.process, Fault::Full, |it| on_log(it, CallKind::Write))),
+                _ => {}
+            }
+            let commit = rig.load.puts();
+            rig.commit(commit);
+            rig.reconnect();
+            rig.world.run_for(Duration::from_millis(10));
+        }
+        if rng.bool() {
+            rig.power_loss(Survival::Random)
+        } else {
+            rig.kill()
+        }
+        rig.disk().forget_errors();
+        crashes_with_waiting_logs += u32::from(unsynced_records(&rig) > 0);
+        let env = rig.machine.process().read_only_env();
+        let snapshot = Snapshot::durable(env, <_>::default()).unwrap();
+        for (shard, state) in snapshot.catalog().written() {
+            state.logs.iter().for_each(|log| drop(snapshot.read_log(shard, log).unwrap()));
+        }
+        drop(snapshot);
+        let mut fork = rig.fork();
+        fork.had_many_faults = true;
+        fork.recover();
+        rig.open().unwrap();
+    }
+    rig.settle();
+    rig.power_loss(Survival::Nothing);
+    rig.recover();
+    assert!(crashes_with_waiting_logs > 0);
+}
+
+#[test]
+fn pages_that_are_lost_while_a_log_waits_are_written_again() {
+    (0..8).into_par_iter().for_each(lose_pages_while_logs_wait);
 }

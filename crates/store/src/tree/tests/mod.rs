@@ -41,6 +41,7 @@ enum Change {
     Put { keys: std::ops::Range<u16>, len: usize },
     Delete { keys: std::ops::Range<u16> },
     DeleteRange { start: u16, end: Option<u16>, age: Option<u64> },
+    Floor { around: u16, age: u64 },
 }
 
 #[derive(Clone, Debug)]
@@ -127,6 +128,13 @@ impl Rig {
                         .encode(&mut log);
                     let is_inside = |key| key >= start && end.as_ref().is_none_or(|end| key < end);
                     model.retain(|key, it| !is_inside(key.clone()) || it.version >= before_seq);
+                }
+                Change::Floor { around, age } => {
+                    // It takes in thirty keys.
+                    let pattern = key(around - around % 30 + 3).slice(..26);
+                    let before_seq = seq.saturating_sub(age);
+                    LoggedOp::Expire { pattern: &pattern, before_seq }.encode(&mut log);
+                    model.retain(|key, it| !key.starts_with(&pattern) || it.version >= before_seq);
                 }
             }
         }
@@ -309,6 +317,7 @@ fn change() -> impl Strategy<Value = Change> {
         2 => range.prop_map(|(keys, ends, age)| {
             Change::DeleteRange { start: keys.start, end: ends.then_some(keys.end), age }
         }),
+        1 => (0..KEYS, 0..30u64).prop_map(|(around, age)| Change::Floor { around, age }),
     ]
 }
 

@@ -116,6 +116,20 @@ fn an_excerpt_is_not_used_once_a_later_delete_is_forgotten_or_before_its_time() 
     rig.check(scan, rig.last());
 }
 
+/// The floor's flush writes no table, so no run is as late as it is.
+#[test]
+fn an_excerpt_is_not_used_once_a_later_floor_is_forgotten() {
+    let (mut rig, scan) = (history(), Scan::range(SHARD, key(99), key(800)).reverse().limit(20));
+    rig.check(scan.clone(), rig.last());
+    rig.commit(&[Change::Floor { around: 599, age: 0 }]);
+    rig.flush(rig.last());
+    rig.merge_all().unwrap();
+    assert_eq!(rig.tree.tables().0.expiry, <_>::default());
+    rig.commit(&put(1..2));
+    rig.flush(rig.last());
+    rig.check(scan, rig.last());
+}
+
 #[test]
 fn a_quick_read_leaves_the_files_alone_while_a_crowd_waits_for_the_disk() {
     let rig = history();
