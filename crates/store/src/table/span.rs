@@ -31,8 +31,9 @@ pub(crate) enum Direction {
 }
 
 impl Edge {
-    /// Below every key.
-    pub const START: Edge = Edge::Before(Bytes::new());
+    /// Below every key. It points into real memory, since `memcmp` is many times slower with a
+    /// dangling pointer, even for no bytes.
+    pub const START: Edge = Edge::Before(Bytes::from_static(b"\0".split_at(0).0));
 
     pub fn before(key: &[u8]) -> Self {
         Edge::Before(Bytes::copy_from_slice(key))

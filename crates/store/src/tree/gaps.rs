@@ -10,7 +10,7 @@ use super::index::SLICE;
 use super::log::{Log, Place};
 use crate::Seq;
 use crate::format::entry::LoggedOp;
-use crate::table::{Edge, Span};
+use crate::table::{Edge, Span, Stems};
 
 /// Fewer deleted keys than this are quicker to walk than to jump over.
 pub(super) const WORTH_A_JUMP: u64 = 32;
@@ -31,6 +31,8 @@ pub(super) struct Gap {
 pub(super) struct Gaps {
     /// In key order, and disjoint.
     list: Arc<Vec<Gap>>,
+    /// Rule most puts out of them.
+    stems: Stems,
     /// The list allows for every put up to this. `None` while it is empty.
     checked: Option<Seq>,
     /// Where checking goes on, if that is known.
@@ -66,7 +68,9 @@ impl Gaps {
             if count == SLICE {
                 return;
             }
-            if let LoggedOp::Put { key, .. } = logged.op {
+            if let LoggedOp::Put { key, .. } = logged.op
+                && self.stems.may_hold(key)
+            {
                 self.split(key, logged.moment.seq);
             }
             self.next = Some(logged.next);
@@ -114,6 +118,11 @@ impl Gaps {
                 list.splice(first..end, [gap]);
             }
             trim(list);
+        }
+        self.stems = Stems::default();
+        for Gap { span: Span { start, end }, .. } in &*self.list {
+            let start = start.key().expect("a gap has a key");
+            self.stems.add(start, end.key().map(|end| &end[..]), ());
         }
     }
 }

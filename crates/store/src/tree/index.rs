@@ -118,44 +118,37 @@ impl Index {
         self.newest.iter().rev().filter(move |it| it.0 == hash as u32).map(|it| it.1)
     }
 
-    /// The last put or delete as of `at` of about the first `count` keys in `span`, in `direction`.
-    /// Also the rest of the span, if that may have more.
-    pub fn within(
+    /// The first `count` keys in `span`, in `direction`, each with a place from which to find its
+    /// [`version`](Self::version) as of `at`.
+    pub fn within<'l>(
         &self,
-        log: &Log,
+        log: &'l Log,
         span: &Span,
         direction: Direction,
         count: usize,
         at: Seq,
-    ) -> (Vec<Place>, Option<Span>) {
+    ) -> Vec<(&'l [u8], Place)> {
         self.newest.iter().for_each(|&(_, place)| log.prefetch_key(place));
-        let mut places = Vec::with_capacity(count + 4);
-        let ordered = self.order.within(log, span, direction).take(count);
-        places.extend(ordered.inspect(|&place| log.prefetch(place)));
-        let last = places.get(count - 1).map(|&place| direction.past(log.key(place)));
-        let rest = last.map(|edge| direction.rest(span, &edge)).filter(|rest| !rest.is_empty());
-        let end = rest.as_ref().map_or(direction.exit(span), |rest| direction.entry(rest));
-        let is_before = |place: &Place, edge| direction.is_short_of(log.key(*place), edge);
-        while places.pop_if(|place| !is_before(place, end)).is_some() {}
-        places.retain_mut(|place| self.version(log, *place, at).map(|it| *place = it).is_some());
+        let mut keys = Vec::with_capacity(count + 1);
+        keys.extend(self.order.within(log, span, direction).take(count).map(|it| (&[][..], it)));
+        keys.iter().for_each(|&(_, place)| log.prefetch(place));
+        keys.iter_mut().for_each(|(key, place)| *key = log.key(*place));
+        keys.truncate(keys.partition_point(|it| direction.is_short_of(it.0, direction.exit(span))));
 
-        let (ordered, start) = (places.len(), direction.entry(span));
-        let newest = self.newest.iter().map(|it| it.1);
-        places.extend(
-            newest.filter(|it| is_before(it, end) && !is_before(it, start) && log.seq(*it) <= at),
-        );
-        if places.len() > ordered {
-            places.sort_by(|&left, &right| {
-                direction.order(log.key(left), log.key(right)).then(right.cmp(&left))
-            });
-            places.dedup_by_key(|place| log.key(*place));
+        let newest = self.newest.iter().map(|&(_, place)| (log.key(place), place));
+        for new in newest.filter(|&(key, place)| span.contains(key) && log.seq(place) <= at) {
+            match keys.binary_search_by(|it| direction.order(it.0, new.0)) {
+                Ok(rank) => keys[rank] = new,
+                Err(rank) => keys.insert(rank, new),
+            }
+            keys.truncate(count);
         }
-        (places, rest)
+        keys
     }
 
     /// The last put or delete as of `at` of the key whose newest is at `place`. Reads are seldom
     /// more than a few batches behind the index, so there are few versions to pass.
-    fn version(&self, log: &Log, mut place: Place, at: Seq) -> Option<Place> {
+    pub fn version(&self, log: &Log, mut place: Place, at: Seq) -> Option<Place> {
         while log.seq(place) > at {
             let found = self.replaced.binary_search_by_key(&place, |&(new, _)| new).ok()?;
             place = self.replaced[found].1;

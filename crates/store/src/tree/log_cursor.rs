@@ -1,6 +1,6 @@
 //! Walks a memtable's keys for a scan, copying out a few at a time so that appends can go on.
 
-use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -22,8 +22,21 @@ struct LogCursor<'a> {
     /// The keys not yet copied, if there may be any.
     rest: Option<Span>,
     batch: usize,
-    copied: VecDeque<(Bytes, Moment, Option<Bytes>)>,
-    copies: Copies,
+    copied: std::vec::IntoIter<Copied>,
+    /// Their keys and values.
+    bytes: Bytes,
+}
+
+struct Copied {
+    key: Range<usize>,
+    moment: Moment,
+    value: Option<Value>,
+}
+
+enum Value {
+    Copied(Range<usize>),
+    /// It is too large to copy.
+    Shared(Bytes),
 }
 
 impl View<'_> {
@@ -42,8 +55,8 @@ impl View<'_> {
             direction,
             rest: Some(span.clone()),
             batch: limit.saturating_add(1).min(BATCH),
-            copied: VecDeque::new(),
-            copies: Copies::default(),
+            copied: Default::default(),
+            bytes: Bytes::new(),
         });
         cursor.fill();
         cursor
@@ -52,48 +65,77 @@ impl View<'_> {
 
 impl LogCursor<'_> {
     fn fill(&mut self) {
-        while self.copied.is_empty()
-            && let Some(span) = self.rest.take()
+        while self.current().is_none()
+            && let Some(span) = self.rest.take().filter(|rest| !rest.is_empty())
         {
             let memtable = self.memtable.read();
             let (log, Some(index)) = (&memtable.log, memtable.index()) else { return };
-            let places;
-            (places, self.rest) = index.within(log, &span, self.direction, self.batch, self.at);
-            self.copied.reserve(places.len());
-            for place in places {
-                let (moment, Record { value, .. }) = log.record(place);
-                let keep = |value| log.share(place, value).unwrap_or_else(|| self.copies.of(value));
-                let value = value.map(keep);
-                self.copied.push_back((self.copies.of(log.key(place)), moment, value));
-            }
+            let keys = index.within(log, &span, self.direction, self.batch, self.at);
+            let last = keys.get(self.batch - 1);
+            self.rest = last.map(|(key, _)| self.direction.rest(&span, &self.direction.past(key)));
             self.batch = (2 * self.batch).min(BATCH);
+
+            // Each key and small value, in the order that they are to be copied.
+            let (mut parts, mut len) = (Vec::with_capacity(2 * keys.len()), 0);
+            let mut add = |part| {
+                let start = len;
+                len += <[u8]>::len(*parts.push_mut(part));
+                start..len
+            };
+            let mut copied = Vec::with_capacity(keys.len());
+            for (key, newest) in keys {
+                let Some(place) = index.version(log, newest, self.at) else { continue };
+                let (key, (moment, Record { value, .. })) = (add(key), log.record(place));
+                let value = value.map(|value| match log.share(place, value) {
+                    Some(shared) => Value::Shared(shared),
+                    None => Value::Copied(add(value)),
+                });
+                copied.push(Copied { key, moment, value });
+            }
+            (self.copied, self.bytes) = (copied.into_iter(), parts.concat().into());
         }
+    }
+
+    fn current(&self) -> Option<&Copied> {
+        self.copied.as_slice().first()
     }
 }
 
 impl Source for LogCursor<'_> {
     fn key(&self) -> Option<&[u8]> {
-        self.copied.front().map(|(key, ..)| &key[..])
+        self.current().map(|copied| &self.bytes[copied.key.clone()])
     }
 
     fn record(&self) -> Step<(Moment, Record<'_>)> {
-        let (_, moment, value) = &self.copied[0];
-        Ok((*moment, Record { seq: moment.seq, value: value.as_deref() }))
+        let Copied { moment, value, .. } = &self.copied.as_slice()[0];
+        let value = value.as_ref().map(|value| match value {
+            Value::Copied(range) => &self.bytes[range.clone()],
+            Value::Shared(shared) => shared,
+        });
+        Ok((*moment, Record { seq: moment.seq, value }))
     }
 
-    fn keep(&self, _: &[u8]) -> Bytes {
-        self.copied[0].2.clone().unwrap_or_default()
+    fn keep(&self, value: &[u8]) -> Bytes {
+        match &self.copied.as_slice()[0].value {
+            Some(Value::Shared(shared)) => shared.clone(),
+            _ => self.bytes.slice_ref(value),
+        }
+    }
+
+    fn keep_key(&self, key: &[u8], _: &mut Copies) -> Bytes {
+        self.bytes.slice_ref(key)
     }
 
     fn advance(&mut self) -> Step<()> {
-        self.copied.pop_front();
+        self.copied.next();
         self.fill();
         Ok(())
     }
 
     fn skip_to(&mut self, edge: &Edge) -> Step<()> {
-        let passed = self.copied.partition_point(|(key, ..)| self.direction.is_short_of(key, edge));
-        self.copied.drain(..passed);
+        while self.key().is_some_and(|key| self.direction.is_short_of(key, edge)) {
+            self.copied.next();
+        }
         self.rest = self.rest.as_ref().map(|rest| self.direction.rest(rest, edge));
         self.fill();
         Ok(())

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 
+use super::copies::Copies;
 use super::cover::Piece;
 use super::run::Run;
 use crate::table::{Cursor, Direction, Edge, ExcerptCursor, Moment, Reader, Record, Span, Step};
@@ -19,6 +20,10 @@ pub(super) trait Source {
     fn record(&self) -> Step<(Moment, Record<'_>)>;
     /// The current `value`, to keep.
     fn keep(&self, value: &[u8]) -> Bytes;
+    /// The same for the current `key`.
+    fn keep_key(&self, key: &[u8], copies: &mut Copies) -> Bytes {
+        copies.of(key)
+    }
     fn advance(&mut self) -> Step<()>;
     /// Goes on to the first key beyond `edge`, unless it is there already.
     fn skip_to(&mut self, edge: &Edge) -> Step<()>;
@@ -175,6 +180,10 @@ impl Source for ExcerptCursor<'_> {
 
     fn keep(&self, value: &[u8]) -> Bytes {
         self.owner().slice_ref(value)
+    }
+
+    fn keep_key(&self, key: &[u8], _: &mut Copies) -> Bytes {
+        self.keep(key)
     }
 
     fn advance(&mut self) -> Step<()> {

@@ -138,12 +138,13 @@ fn take_page(
         if let (Some(value), None) = (record.value, piece) {
             dead.end_streak();
             oldest = Some(record.seq.min(oldest.unwrap_or(Seq::MAX)));
-            let item = Item { key: copies.of(key), value: source.keep(value), version: record.seq };
+            let (key, value) = (source.keep_key(key, &mut copies), source.keep(value));
+            let item = Item { key, value, version: record.seq };
             if page.entries.len() == scan.limit || bytes > scan.max_bytes {
                 (page.cursor, next) = (Some(item.key.clone()), Some(item));
                 break;
             }
-            bytes += key.len() + value.len();
+            bytes += item.key.len() + item.value.len();
             page.entries.push(item);
             keys.advance(None)?;
         } else if let Some(gap) = dead.gap_at(known, key) {
