@@ -5,9 +5,9 @@
 
 use prost::Message;
 use prost::encoding::{
-    DecodeContext, WireType, decode_key, encode_key, encode_varint, encoded_len_varint, message,
-    skip_field,
+    DecodeContext, WireType, decode_key, encoded_len_varint, message, skip_field,
 };
+use shardroot_store::format::entry::put_varint;
 use shardroot_store::{Answer, Bytes, Head, Item, Page, Reads, Versioned};
 use tonic::Status;
 
@@ -156,17 +156,21 @@ fn nested_len(len: usize) -> usize {
     number_len(len as u64) + len
 }
 
-fn put_number(out: &mut Vec<u8>, field: u32, number: u64) {
-    encode_key(field, WireType::Varint, out);
-    encode_varint(number, out);
+fn put_key(out: &mut Vec<u8>, field: u8, kind: WireType) {
+    out.push(field << 3 | kind as u8);
 }
 
-fn start_nested(out: &mut Vec<u8>, field: u32, len: usize) {
-    encode_key(field, WireType::LengthDelimited, out);
-    encode_varint(len as u64, out);
+fn put_number(out: &mut Vec<u8>, field: u8, number: u64) {
+    put_key(out, field, WireType::Varint);
+    put_varint(out, number);
 }
 
-fn put_bytes(out: &mut Vec<u8>, field: u32, bytes: &[u8]) {
+fn start_nested(out: &mut Vec<u8>, field: u8, len: usize) {
+    put_key(out, field, WireType::LengthDelimited);
+    put_varint(out, len as u64);
+}
+
+fn put_bytes(out: &mut Vec<u8>, field: u8, bytes: &[u8]) {
     start_nested(out, field, bytes.len());
     out.extend_from_slice(bytes);
 }

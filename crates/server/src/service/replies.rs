@@ -1,6 +1,5 @@
 //! The replies of a stream of reads: gathered into messages, and sent within the stream's allowance.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use shardroot_store::{Bytes, Read, Reads, Scan, Store};
@@ -20,6 +19,9 @@ const COLD_BACKLOG: usize = 4 << 20;
 /// The bytes of answers that one stream's caller may leave unread, or one larger answer.
 const UNREAD_PER_STREAM: usize = 8 << 20;
 
+/// How far back in its message a scan looks for one that asked the same.
+const RECENT_SCANS: usize = 32;
+
 /// Where a stream's replies go, and what those on their way may hold.
 pub(super) struct Outlet {
     pub sender: Sender<Bytes>,
@@ -33,7 +35,7 @@ pub(super) struct Replies {
     pub message: Framed,
     /// Where the response to each lone scan lies in it. All the queries came before the barrier, so
     /// it answers any other that asks the same, as the readers of a busy conversation do.
-    scans: HashMap<Scan, Range<usize>>,
+    scans: Vec<(Scan, Range<usize>)>,
 }
 
 /// The most that a reply adds to its response: a tag and two lengths, each with its key.
@@ -46,7 +48,7 @@ pub(super) fn size_of_reply(answer: &Result<Reads, Status>) -> usize {
 
 impl Replies {
     pub fn new(capacity: usize) -> Self {
-        Self { message: Framed::with_capacity(capacity), scans: HashMap::new() }
+        Self { message: Framed::with_capacity(capacity), scans: Vec::new() }
     }
 
     /// Adds the `answer` to `reads`, whose [`size_of_reply`] is `len`.
@@ -59,14 +61,15 @@ impl Replies {
         start_reply(out, tag, len);
         put_response(out, &answer);
         if let [Read::Scan(scan)] = reads {
-            self.scans.insert(scan.clone(), out.len() - len..out.len());
+            self.scans.push((scan.clone(), out.len() - len..out.len()));
         }
     }
 
     /// Answers `reads` with a copy of an earlier response, if there is one.
     pub fn repeat(&mut self, tag: u64, reads: &[Read]) -> bool {
         let [Read::Scan(scan)] = reads else { return false };
-        let Some(response) = self.scans.get(scan) else { return false };
+        let mut recent = self.scans.iter().rev().take(RECENT_SCANS);
+        let Some((_, response)) = recent.find(|(earlier, _)| earlier == scan) else { return false };
         start_reply(self.message.buffer(), tag, response.len());
         self.message.buffer().extend_from_within(response.clone());
         true
