@@ -8,7 +8,7 @@ use crate::lane::Lane;
 use crate::reads::{Queries, Request};
 use crate::route::Route;
 use crate::spread::{REPLICAS, Spread};
-use crate::{Read, Reads, Result};
+use crate::{Read, Reads, Result, ShardId};
 
 pub(crate) struct Readers {
     route: Arc<Route>,
@@ -28,15 +28,21 @@ impl Readers {
     ) {
         let shard = reads.first().map_or(0, Read::shard);
         let (replica, is_timed) = match self.route.fleet.config.follower_reads {
-            true => self.spread.choose(
-                shard,
-                self.route.leaders_turn(),
-                self.route.absent(),
-                self.backlogs(),
-            ),
+            true => self.choose(shard),
             false => (0, false),
         };
         self.lane(replica).query(reads, is_timed, done);
+    }
+
+    /// As [`Spread::choose`], but a read is turned away only if no lane has room for it.
+    fn choose(self: &Arc<Self>, shard: ShardId) -> (usize, bool) {
+        let (leader, absent) = (self.route.leaders_turn(), self.route.absent());
+        let (chosen, is_timed) = self.spread.choose(shard, leader, absent, self.backlogs());
+        if self.lane(chosen).has_room() {
+            return (chosen, is_timed);
+        }
+        let others = (0..REPLICAS).filter(|&at| at != chosen && self.lane(at).has_room());
+        (others.min_by_key(|&at| (absent[at], at == leader)).unwrap_or(chosen), is_timed)
     }
 
     /// See [`Spread::stand_in`].
