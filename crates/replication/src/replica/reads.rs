@@ -19,6 +19,9 @@ use crate::{NodeId, Refusal, Reply};
 /// How many asks may be unanswered or unsaved. Older ones are dropped; a later one covers them.
 const ASKS_KEPT: usize = 1024;
 
+/// A longer round trip than this is worth a second ask on its way.
+const ASK_GAP: Duration = Duration::from_micros(800);
+
 #[derive(Default)]
 pub(super) struct Reads {
     waiting: VecDeque<Read>,
@@ -97,14 +100,17 @@ impl Replica {
         self.finish_reads();
     }
 
-    /// One ask for reads is out at a time, unless it seems lost.
+    /// Reads that come while an ask is out share the next, which waits for its answer or for
+    /// [`ASK_GAP`]. One that seems lost is sent again.
     fn should_ask(&self, leader: NodeId) -> bool {
         let reads = &self.reads;
-        let is_out = |(ticket, sent, asked)| {
-            ticket > reads.answered && asked == leader && self.now < sent + self.heartbeat()
+        let Some(last) = reads.waiting.back().filter(|read| read.ticket > reads.answered) else {
+            return false;
         };
-        reads.waiting.back().is_some_and(|read| read.ticket > reads.answered)
-            && !reads.urgent.is_some_and(is_out)
+        let is_out = |&(ticket, _, asked): &_| ticket > reads.answered && asked == leader;
+        reads.urgent.filter(is_out).is_none_or(|(ticket, sent, _)| {
+            self.now >= sent + if last.ticket > ticket { ASK_GAP } else { self.heartbeat() }
+        })
     }
 
     pub(super) fn finish_reads(&mut self) {

@@ -8,6 +8,7 @@ mod outbox;
 mod parcel;
 mod queries;
 mod queue;
+mod read_batches;
 mod read_stream;
 mod read_threads;
 mod reads;

@@ -2,54 +2,30 @@
 //! they are a few gets, the read threads then answer them. Those that need the disk step aside.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use futures_util::future::{join, try_join_all};
-use futures_util::{FutureExt, TryStreamExt};
-use shardroot_store::{Bytes, Read, Reads, Scan, Seq, Store};
+use futures_util::stream::TryReadyChunksError;
+use futures_util::{StreamExt, TryStreamExt};
+use shardroot_store::{Bytes, Read, Reads, Scan, Store};
 use shardroot_wire::pb;
-use shardroot_wire::read_stream::{EncodedQueries, split_read_batch};
+use shardroot_wire::read_stream::EncodedQueries;
 use tokio::task::coop::consume_budget;
-use tokio::time::sleep;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use super::Service;
 use super::queries::Queries;
+use super::read_batches::{BARRIERS, Batch, SHARE_QUERIES};
 use super::replies::{Outlet, REPLY_OVERHEAD, Replies, size_of_reply};
 use crate::net::Requests;
 use crate::net::outflow::SMALL_ANSWER;
 
 /// About what a query that waits for the disk takes, besides its reads.
 const COLD_OVERHEAD: usize = 2 << 10;
-/// The size at which a stream stops gathering queries for one barrier.
-const BATCH_BYTES: usize = 64 << 10;
-/// Another thread is worth waking for this many queries.
-const SHARE_QUERIES: usize = 64;
 /// One message of gets up to this size, about four of them, is less work than a change of thread.
 const QUICK_BYTES: usize = 256;
 /// About what a reply to a get takes.
 const USUAL_REPLY: usize = 512;
-
-/// From this many reads a second, a node that is also committing takes them once a millisecond.
-const BUSY_READS_PER_S: f64 = 16_000.0;
-
-/// How far the node had come when a stream's last barrier ended.
-#[derive(Clone, Copy)]
-struct Progress {
-    at: Instant,
-    reads: u64,
-    seq: Seq,
-    /// Whether it was busy from the barrier before until then.
-    is_busy: bool,
-}
-
-/// Queries that `store` may answer: it shows all that was saved before they came.
-struct Cleared {
-    store: Store,
-    groups: Vec<EncodedQueries>,
-    since: Instant,
-}
 
 impl Service {
     pub fn read_stream(
@@ -63,66 +39,36 @@ impl Service {
 
     async fn answer_all(
         self: Arc<Self>,
-        mut batches: Requests<Bytes>,
+        messages: Requests<Bytes>,
         outlet: &Arc<Outlet>,
     ) -> Result<(), Status> {
-        let (mut next, mut progress) = (self.next_batch(&mut batches, false).await, None);
-        while let Some(cleared) = next? {
-            let is_busy = progress.insert(self.progress(&cleared.store, progress)).is_busy;
-            // A barrier is a wait for other nodes, so the next one starts meanwhile.
-            let answered;
-            (answered, next) =
-                join(self.answer_batch(cleared, outlet), self.next_batch(&mut batches, is_busy))
-                    .await;
-            answered?;
+        let mut cleared = self.cleared_batches(messages).try_ready_chunks(BARRIERS);
+        let mut next = cleared.next().await;
+        while let Some(batches) = next {
+            match batches {
+                Ok(batches) => {
+                    let answered;
+                    (answered, next) = join(self.answer(batches, outlet), cleared.next()).await;
+                    answered?;
+                }
+                Err(TryReadyChunksError(batches, failure)) => {
+                    return self.answer(batches, outlet).await.and(Err(failure));
+                }
+            }
         }
         Ok(())
     }
 
-    fn progress(&self, store: &Store, last: Option<Progress>) -> Progress {
-        let (at, reads, seq) = (Instant::now(), self.metrics.reads.get(), store.head().seq);
-        match last {
-            // Too short a time to tell.
-            Some(last) if at - last.at < Duration::from_millis(20) => last,
-            Some(last) => {
-                let rate = (reads - last.reads) as f64 / (at - last.at).as_secs_f64();
-                Progress { at, reads, seq, is_busy: rate >= BUSY_READS_PER_S && seq > last.seq }
-            }
-            None => Progress { at, reads, seq, is_busy: false },
-        }
-    }
-
-    /// Takes whatever has come, which shares one barrier.
-    ///
-    /// A barrier, a change of thread and a reply cost the same for one query as for many, and all
-    /// run on the thread that commits need. So on a busy node it first waits for the timer's next
-    /// millisecond, when all streams wake together.
-    async fn next_batch(
-        &self,
-        batches: &mut Requests<Bytes>,
-        is_busy: bool,
-    ) -> Result<Option<Cleared>, Status> {
-        let Some(batch) = batches.try_next().await? else { return Ok(None) };
-        let (since, mut bytes, mut groups) = (Instant::now(), batch.len(), Vec::new());
-        let mut header = split_read_batch(&batch, SHARE_QUERIES, &mut groups)?;
-        if is_busy && bytes < BATCH_BYTES / 4 {
-            sleep(Duration::from_micros(1)).await;
-        }
-        while bytes < BATCH_BYTES
-            && let Some(Some(more)) = batches.try_next().now_or_never().transpose()?
-        {
-            bytes += more.len();
-            self.serving(&header)?;
-            header = split_read_batch(&more, SHARE_QUERIES, &mut groups)?;
-        }
-        Ok(Some(Cleared { store: self.for_reads(&header).await?, groups, since }))
-    }
-
-    async fn answer_batch(
+    /// Answers together all the `batches` whose barriers have ended.
+    async fn answer(
         self: &Arc<Self>,
-        Cleared { store, groups, since }: Cleared,
+        mut batches: Vec<(Store, Batch)>,
         outlet: &Arc<Outlet>,
     ) -> Result<(), Status> {
+        let Some((store, _)) = batches.last() else { return Ok(()) };
+        let (store, since) = (store.clone(), batches[0].1.since);
+        let groups = batches.iter_mut().flat_map(|(_, batch)| batch.groups.drain(..));
+        let groups = Vec::from_iter(groups);
         if matches!(&groups[..], [few] if few.are_gets_within(QUICK_BYTES)) {
             self.answer_share(&store, groups, outlet).await?;
         } else {

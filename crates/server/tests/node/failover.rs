@@ -1,10 +1,11 @@
 //! How a client follows leaders. Three nodes share one store here, and the test says who leads.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use shardroot_client::{Client, Commit, Config, Read};
 use shardroot_server::{Listener, Node, Replica, Standing};
@@ -24,6 +25,8 @@ struct Puppet {
     standing: Arc<Mutex<Standing>>,
     map: Arc<Mutex<pb::PartitionMap>>,
     barriers: Arc<AtomicUsize>,
+    /// The tasks that have asked for them, one for each stream.
+    streams: Arc<Mutex<HashSet<tokio::task::Id>>>,
     /// No barrier ends while this is held for writing.
     behind: Arc<tokio::sync::RwLock<()>>,
     /// Counts the requests of any kind.
@@ -43,6 +46,7 @@ impl Replica for Puppet {
 
     async fn read_barrier(&self) -> Result<(), String> {
         self.barriers.fetch_add(1, SeqCst);
+        self.streams.lock().insert(tokio::task::id());
         drop(self.behind.read().await);
         Ok(())
     }
@@ -79,8 +83,9 @@ impl Trio {
             let standing =
                 Standing { partition, addr, members: addrs.clone(), ..Default::default() };
             let (standing, map) = (Arc::new(Mutex::new(standing)), map.clone());
-            let (barriers, behind, asked) = Default::default();
-            let puppet = Puppet { store: store.clone(), standing, map, barriers, behind, asked };
+            let (barriers, streams, behind, asked) = Default::default();
+            let puppet =
+                Puppet { store: store.clone(), standing, map, barriers, streams, behind, asked };
             let listener = Listener::bind(loopback()).await.unwrap();
             let node = listener.memory(memory).serve(Arc::new(puppet.clone()));
             proxy.point_at(Some(node.addr()));
@@ -252,6 +257,31 @@ async fn a_read_does_not_wait_for_a_follower_that_is_up_but_behind() {
     assert!(try_join_all(gets).await.unwrap().iter().all(Option::is_some));
 }
 
+#[tokio::test]
+async fn a_read_does_not_wait_for_the_barrier_before_its_own() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let (leader, client) = (&trio.members[0].0, trio.client(0, Config::default()));
+    let (behind, mut reads) = (leader.behind.write().await, Vec::new());
+    for count in 1..=3 {
+        reads.push(client.read(vec![Read::Get { shard: 0, key: "k".into() }]));
+        eventually("its barrier starts", async || leader.barriers.load(SeqCst) == count).await;
+    }
+    drop(behind);
+    try_join_all(reads).await.unwrap();
+    assert_eq!(leader.streams.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn a_read_is_turned_away_only_when_every_replicas_queue_is_full() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let client = trio.client(0, Config { follower_reads: true, queue_bytes: 1, ..<_>::default() });
+    // Nothing is answered until this thread waits.
+    let reads = [(); 4].map(|()| client.read(vec![Read::Get { shard: 0, key: "k".into() }]));
+    let mut answers = join_all(reads).await;
+    assert_says(answers.pop().unwrap().unwrap_err(), "overloaded");
+    assert!(answers.iter().all(Result::is_ok));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_that_leave_a_backlog_at_the_leader_do_not_block_its_commits() {
     // With so little memory, two streams fill a connection's window.
@@ -266,10 +296,10 @@ async fn reads_that_leave_a_backlog_at_the_leader_do_not_block_its_commits() {
         trio.members[follower].0.standing.lock().role = Role::Recovering;
     }
     let behind = leader.behind.write().await;
-    leader.barriers.store(0, SeqCst);
+    leader.streams.lock().clear();
     let get = |shard| client.read(vec![Read::Get { shard, key: key.clone().into() }]);
     let reads = Vec::from_iter((0..8000).map(|number| get(number % 2)));
-    eventually("two streams wait", async || leader.barriers.load(SeqCst) >= 2).await;
+    eventually("two streams wait", async || leader.streams.lock().len() >= 2).await;
     trio.elect(0, 1, &[1, 2]);
     for read in reads {
         read.await.unwrap();

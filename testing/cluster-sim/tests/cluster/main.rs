@@ -9,6 +9,7 @@ mod losses;
 mod operations;
 mod pace;
 mod races;
+mod reads;
 mod reservations;
 mod rollbacks;
 mod storms;

@@ -1,0 +1,119 @@
+//! Gathers a stream's queries into batches, and waits for each one's barrier.
+//!
+//! A barrier is a wait for other nodes, so a batch does not wait for the one before to start its own.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use futures_util::stream::{BoxStream, try_unfold};
+use futures_util::{FutureExt, TryStreamExt};
+use shardroot_store::{Bytes, Seq, Store};
+use shardroot_wire::pb;
+use shardroot_wire::read_stream::{EncodedQueries, split_read_batch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::sleep;
+use tonic::Status;
+
+use super::Service;
+use crate::net::Requests;
+
+/// The size at which a stream stops gathering queries for one barrier.
+const BATCH_BYTES: usize = 64 << 10;
+/// The most barriers that a stream waits for at once.
+pub(super) const BARRIERS: usize = 4;
+/// The most that its unanswered batches may take, unless there is only one.
+const HELD_BYTES: usize = BARRIERS * BATCH_BYTES;
+/// The most queries in a group. Another thread is worth waking for so many.
+pub(super) const SHARE_QUERIES: usize = 64;
+
+/// From this many reads a second, a node that is also committing counts as busy.
+const BUSY_READS_PER_S: f64 = 16_000.0;
+/// The timer's step.
+const TICK: Duration = Duration::from_millis(1);
+
+/// Queries that share a barrier.
+pub(super) struct Batch {
+    pub groups: Vec<EncodedQueries>,
+    pub since: Instant,
+    _room: OwnedSemaphorePermit,
+}
+
+/// Where a stream's batches come from.
+struct Inlet {
+    messages: Requests<Bytes>,
+    room: Arc<Semaphore>,
+    progress: Option<Progress>,
+    /// Whether a barrier has ever taken less than a [`TICK`].
+    is_near: Arc<AtomicBool>,
+}
+
+/// How far the node had come when a stream last looked.
+#[derive(Clone, Copy)]
+struct Progress {
+    at: Instant,
+    reads: u64,
+    seq: Seq,
+    /// Whether it was busy from the look before until then.
+    is_busy: bool,
+}
+
+impl Service {
+    /// The batches of `messages`, each with a store that shows all that was saved before it came.
+    pub(super) fn cleared_batches(
+        &self,
+        messages: Requests<Bytes>,
+    ) -> BoxStream<'_, Result<(Store, Batch), Status>> {
+        let room = Arc::new(Semaphore::new(HELD_BYTES));
+        let inlet = Inlet { messages, room, progress: None, is_near: Arc::default() };
+        let barriers = try_unfold(inlet, move |mut inlet| async move {
+            let Some((header, batch)) = self.next_batch(&mut inlet).await? else { return Ok(None) };
+            let (began, is_near) = (Instant::now(), inlet.is_near.clone());
+            let barrier = async move {
+                let store = self.for_reads(&header).await?;
+                is_near.fetch_or(began.elapsed() < TICK, Relaxed);
+                Ok((store, batch))
+            };
+            Ok(Some((barrier, inlet)))
+        });
+        Box::pin(barriers.try_buffered(BARRIERS))
+    }
+
+    /// Takes whatever has come, and waits until there is room for it.
+    ///
+    /// A barrier, a change of thread and a reply cost the same for one query as for many, and all
+    /// run on the thread that commits need. A long round trip spaces them out by itself. On a busy
+    /// node with none, it first waits for the timer's next tick, when all streams wake together.
+    async fn next_batch(&self, inlet: &mut Inlet) -> Result<Option<(pb::Header, Batch)>, Status> {
+        let Some(first) = inlet.messages.try_next().await? else { return Ok(None) };
+        let (since, mut bytes, mut groups) = (Instant::now(), first.len(), Vec::new());
+        let mut header = split_read_batch(&first, SHARE_QUERIES, &mut groups)?;
+        let progress = *inlet.progress.insert(self.progress(inlet.progress, since));
+        if inlet.is_near.load(Relaxed) && progress.is_busy && bytes < BATCH_BYTES / 4 {
+            sleep(Duration::from_micros(1)).await;
+        }
+        while bytes < BATCH_BYTES
+            && let Some(Some(more)) = inlet.messages.try_next().now_or_never().transpose()?
+        {
+            bytes += more.len();
+            self.serving(&header)?;
+            header = split_read_batch(&more, SHARE_QUERIES, &mut groups)?;
+        }
+        let room = inlet.room.clone().acquire_many_owned(bytes.min(HELD_BYTES) as u32).await;
+        Ok(Some((header, Batch { groups, since, _room: room.expect("it is never closed") })))
+    }
+
+    fn progress(&self, last: Option<Progress>, at: Instant) -> Progress {
+        // Too short a time to tell.
+        if let Some(last) = last.filter(|last| at - last.at < 20 * TICK) {
+            return last;
+        }
+        let seq = self.replica.store().map_or(0, |store| store.head().seq);
+        let reads = self.metrics.reads.get();
+        let is_busy = last.is_some_and(|last| {
+            let rate = (reads - last.reads) as f64 / (at - last.at).as_secs_f64();
+            rate >= BUSY_READS_PER_S && seq > last.seq
+        });
+        Progress { at, reads, seq, is_busy }
+    }
+}
