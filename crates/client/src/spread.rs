@@ -58,6 +58,11 @@ impl Spread {
         // A backlog alone does not bring the leader in: a long round trip makes one too.
         let followers = choices.into_iter().filter(|&at| at != leader && !absent[at]);
         let best = followers.min_by_key(|&at| waits[at]);
+        // What the leader once took would otherwise keep it out for good.
+        let may_need_leader = best.is_some_and(|at| waits[at] > WAIT_SLACK.as_micros() as u64);
+        if may_need_leader && leader < REPLICAS && count.is_multiple_of(2 * PROBE_EVERY) {
+            return (leader, true);
+        }
         let is_open = |&at: &usize| match at == leader {
             true => !best.is_some_and(is_quick),
             false => Some(at) == best || (is_quick(at) && !absent[at]) || is_probe,
@@ -153,6 +158,18 @@ mod tests {
         };
         assert_eq!(shares([false, false, true]), [0, 5770, 10]);
         assert_eq!(shares([false, true, true]), [5760, 10, 10]);
+    }
+
+    #[test]
+    fn a_leader_that_was_slow_helps_again_once_it_is_quick() {
+        let (spread, full) = (Spread::default(), 2 * BACKLOG_SLACK);
+        let choose = || spread.choose(0, 0, [false; 3], [0, full, full]).0;
+        spread.note(0, Duration::from_secs(2));
+        let [probes, ..] = shares(&spread, [500, 100, 100]);
+        assert!(probes < 20, "{probes}");
+        assert_eq!(choose(), 1);
+        (0..2).for_each(|_| _ = shares(&spread, [1, 100, 100]));
+        assert_eq!(choose(), 0);
     }
 
     #[test]
