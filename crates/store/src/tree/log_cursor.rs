@@ -79,7 +79,8 @@ impl LogCursor<'_> {
             let (mut parts, mut len) = (Vec::with_capacity(2 * keys.len()), 0);
             let mut add = |part| {
                 let start = len;
-                len += <[u8]>::len(*parts.push_mut(part));
+                len += <[u8]>::len(part);
+                parts.push(part);
                 start..len
             };
             let mut copied = Vec::with_capacity(keys.len());
