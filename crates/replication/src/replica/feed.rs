@@ -72,7 +72,9 @@ impl Allowance {
         let (then, grown_then) = std::mem::replace(&mut self.counted, (now, grown));
         let earned = rate as f64 * (now - then).as_secs_f64() + (grown - grown_then) as f64;
         let share = BURST.div_duration_f64(now - then).min(1.0);
-        self.bytes = self.bytes.min(MESSAGE_BYTES as f64) + earned * share;
+        // A debt is paid from all that was earned. Only what is saved up is limited.
+        let most = self.bytes.clamp(0.0, MESSAGE_BYTES as f64) + earned * share;
+        self.bytes = most.min(self.bytes + earned);
         self.bytes >= 0.0
     }
 
@@ -350,6 +352,24 @@ mod tests {
             let gain = sent / 10.0 - load;
             assert!((0.9 * RATE..1.1 * RATE).contains(&gain), "{gain} under {load}");
         }
+    }
+
+    /// Nothing is counted while a job reads. Were that time lost, the log could outgrow a replay.
+    #[test]
+    fn the_time_that_a_read_takes_counts_too() {
+        let (mut allowance, mut now, mut sent) = (Allowance::default(), Duration::ZERO, 0.0);
+        let (rate, load, read) = (RATE / 4.0, RATE / 2.0, Duration::from_millis(40));
+        while now < Duration::from_secs(10) {
+            if allowance.is_left(now, (load * now.as_secs_f64()) as usize, rate as u64) {
+                now += read;
+                allowance.bytes -= MESSAGE_BYTES as f64;
+                sent += MESSAGE_BYTES as f64;
+            } else {
+                now += Duration::from_millis(2);
+            }
+        }
+        let gain = sent / 10.0 - load;
+        assert!((0.9 * rate..1.1 * rate).contains(&gain), "{gain}");
     }
 
     #[test]
