@@ -301,18 +301,15 @@ impl Rig {
         let files = Arc::new(Files::new(self.machine.process().read_only_env().disk, 4));
         let mut layout = Layout::open(&files).expect("the store has opened");
         while layout.read_next().expect("the store has opened") {}
-        if let Name::Log { shard, first_seq } = log
-            && first_seq <= layout.catalog.shard(shard).flushed_seq
-        {
+        let Name::Log { shard, first_seq } = log else { return };
+        if first_seq <= layout.catalog.shard(shard).flushed_seq {
             return bytes.fill(0);
         }
-        let parts = layout.unreturned.iter().flat_map(|(record, _)| &record.parts);
-        for part in parts.filter(|part| part.carried && part.extent().file == log) {
-            bytes
-                .iter_mut()
-                .take(part.end() as usize)
-                .skip(part.offset as usize)
-                .for_each(|b| *b = 0);
+        let Layout { mut copies, unreturned, .. } = layout;
+        unreturned.iter().for_each(|(record, _)| copies.add(record));
+        for copy in copies.of(shard).filter(|copy| copy.log == first_seq) {
+            let under = bytes.iter_mut().skip(copy.offset as usize).take(copy.source.len as usize);
+            under.for_each(|byte| *byte = 0);
         }
     }
 
