@@ -27,6 +27,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [compaction](compaction.md) | Trading bytes written against space and cold reads |
 | [windows](windows.md) | Sealing time windows, finding a key among them, and the counts of 2 TB. Its probe is [windows-probe.c](windows-probe.c) |
 | [read-speed](read-speed.md) | Making gets and scans cheap |
+| [read-cost](read-cost.md) | Fewer cache misses for a read, excerpts of scans, and overlapping barriers |
 | [beyond-memory](beyond-memory.md) | Reads and commits with far more data than memory |
 | [appends](appends.md) | One system call for a batch's appends, and where the bytes go |
 | [fewer-bytes](fewer-bytes.md) | Counting bytes at the device, and logs that are flushed before they are synced |
@@ -109,6 +110,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [early-write.patch](early-write.patch) | `a76e284` | steady-state |
 | [giving-way.patch](giving-way.patch) | `89bef4b` | giving-way |
 | [hashing.patch](hashing.patch) | `b584e4e` | hashing |
+| [interleaved-reads.patch](interleaved-reads.patch) | `c6fcd7c` | read-cost |
 | [observers.patch](observers.patch) | `a211922` | observers |
 | [one-loop.patch](one-loop.patch) | `710e150` | commit-path |
 | [other-orders.patch](other-orders.patch) | `789b14d` | commit-speed |
