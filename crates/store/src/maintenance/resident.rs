@@ -18,8 +18,12 @@ use crate::shared::Part;
 /// promised, since memory is looked at only now and then.
 const ALLOWANCE: u64 = 104 << 20;
 
-/// This part of the budget is room for bursts, so that they need no trim.
-const HEADROOM: u64 = 8;
+/// The store stops growing this far short of that: a share of the budget, up to a size. The overhead
+/// goes on rising for minutes, in blocks that the store's holes cannot serve.
+const HEADROOM: (u64, u64) = (5, 256 << 20);
+
+/// It shrinks only once all but this share of the headroom is gone.
+const LAST_HEADROOM: u64 = 4;
 
 /// A trim holds up other threads' allocations for up to 300 ms a gigabyte. So it comes only this far
 /// above the budget, and then this seldom.
@@ -45,9 +49,12 @@ impl Heap {
     /// for `shards` is left beforehand, since the heap does not shrink when a checkpoint needs it.
     fn withheld(&mut self, budget: u64, spent: u64, resident: u64, shards: u64) -> u64 {
         self.most_spent = self.most_spent.max(spent);
-        let overhead = resident.saturating_sub(self.most_spent);
         let for_shards = shards.saturating_sub(FREE_SHARDS) * SHARD_BYTES;
-        ((overhead + budget / HEADROOM).saturating_sub(ALLOWANCE) + for_shards).min(budget / 2)
+        let overhead = resident.saturating_sub(self.most_spent);
+        let leaving = |headroom: u64| (overhead + headroom).saturating_sub(ALLOWANCE) + for_shards;
+        let headroom = (budget / HEADROOM.0).min(HEADROOM.1);
+        let unspent = budget.saturating_sub(self.most_spent);
+        unspent.clamp(leaving(headroom / LAST_HEADROOM), leaving(headroom)).min(budget / 2)
     }
 
     /// Whether to trim now, in a process that is `excess` bytes above its budget.
@@ -82,10 +89,10 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
-    const BUDGET: u64 = 1024 * MIB;
+    const BUDGET: u64 = 1000 * MIB;
 
     #[test]
-    fn a_burst_costs_the_store_no_more_than_it_takes_and_only_while_it_lasts() {
+    fn a_burst_costs_the_store_only_what_the_headroom_lacks_and_only_while_it_lasts() {
         let (mut heap, mut spent, mut kept) = (Heap::default(), 0, 0);
         // The allocator gives nothing back, and the rest of the process takes `others`.
         let mut settle = |others: u64| {
@@ -97,8 +104,9 @@ mod tests {
             spent
         };
         let calm = settle(100 * MIB);
-        assert_eq!(calm, 900 * MIB);
-        assert_eq!(settle(200 * MIB), calm - 100 * MIB);
+        assert_eq!(calm, 804 * MIB);
+        assert_eq!(settle(250 * MIB), calm);
+        assert_eq!(settle(290 * MIB), calm - 40 * MIB);
         assert_eq!(settle(100 * MIB), calm);
     }
 }
