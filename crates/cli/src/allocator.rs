@@ -30,13 +30,13 @@ const SMALL_BUDGET: u64 = 512 << 20;
 static IS_FRUGAL: AtomicBool = AtomicBool::new(false);
 
 /// A larger block and the C library's header together take a multiple of this.
-const STEP: usize = 1024;
+const STEP: usize = 512;
 const HEADER: usize = size_of::<usize>();
 /// What the C library aligns every block to.
 const ALIGN: usize = 2 * HEADER;
 
-/// By class, up to 33 KiB: 4.4 MiB at most.
-static SPARES: [Spares; 34] = [const { Spares([const { AtomicPtr::new(null_mut()) }; _]) }; _];
+/// By class, up to a chunk of a shard's log in memory: 8.4 MiB at most.
+static SPARES: [Spares; 66] = [const { Spares([const { AtomicPtr::new(null_mut()) }; _]) }; _];
 
 /// Free blocks of one size.
 #[repr(align(64))]
