@@ -26,6 +26,7 @@ struct Leftovers {
     cuts: Vec<Cut>,
     /// Dead files that readers may still need.
     orphans: Vec<Garbage>,
+    next_table: u64,
 }
 
 /// What a repair leaves for the store to start from.
@@ -34,6 +35,8 @@ pub(super) struct Repaired {
     pub tail: Tail,
     /// Dead files that readers may still need.
     pub orphans: Vec<Garbage>,
+    /// No table in the directory has this id or a higher one.
+    pub next_table: u64,
 }
 
 /// Reads the log to its end, and repairs.
@@ -65,7 +68,7 @@ pub(super) fn repair(
         ..Recovery::default()
     };
     let tail = Tail::replay(files, layout, replicated)?;
-    let Leftovers { cuts, orphans } = survey(files, layout, &tail, &mut recovery)?;
+    let Leftovers { cuts, orphans, next_table } = survey(files, layout, &tail, &mut recovery)?;
     let cutter = Cutter { env, files, width: sync_width };
     let (cuts, mut padded) = cutter.set_padding_apart(cuts, &mut recovery)?;
     let dropped = remains.written || recovery.dropped_bytes > 0;
@@ -86,7 +89,7 @@ pub(super) fn repair(
         tracing::warn!(after_seq, records, shard_bytes, "dropped the unsaved tail of the log");
     }
     recovery.damaged.iter().for_each(|error| tracing::error!(%error));
-    Ok(Repaired { recovery, tail, orphans })
+    Ok(Repaired { recovery, tail, orphans, next_table })
 }
 
 /// A replica must be able to take back what is not known to be saved, and so to read it. If it
@@ -152,7 +155,7 @@ fn survey(
     let replicated = durable.overview.replicated;
     let dead_through =
         |state: &ShardState| if replicated { state.last_seq() } else { state.flushed_seq };
-    let mut orphans = Vec::new();
+    let (mut orphans, mut next_table) = (Vec::new(), layout.manifest.next_table);
     for name in unnamed {
         let size = files.size(name)?.unwrap_or(0);
         match name {
@@ -162,8 +165,11 @@ fn survey(
             Name::Log { shard, first_seq } if first_seq <= dead_through(saved.shard(shard)) => {
                 orphans.push(Garbage::new(name, size, layout.checkpointed.position().index));
             }
-            Name::Table { id, .. } if id < layout.manifest.next_table => {
-                orphans.push(Garbage::new(name, size, 0))
+            // There may be thousands that no manifest ever named. Those too are removed later, unless
+            // passing one would use up the ids.
+            Name::Table { id, .. } if id < layout.manifest.next_table.max(u64::MAX / 2) => {
+                next_table = next_table.max(id + 1);
+                orphans.push(Garbage::new(name, size, 0));
             }
             _ => {
                 cuts.push((name, 0));
@@ -171,7 +177,7 @@ fn survey(
             }
         }
     }
-    Ok(Leftovers { cuts, orphans })
+    Ok(Leftovers { cuts, orphans, next_table })
 }
 
 /// Takes each file that `durable` names out of `listed`, and notes those that are missing or short.

@@ -30,7 +30,7 @@ use crate::watermark::Watermark;
 
 impl Opening {
     pub fn start(self, mut layout: Layout, repaired: Repaired) -> Result<Arc<Core>> {
-        let Repaired { mut recovery, tail, mut orphans } = repaired;
+        let Repaired { mut recovery, tail, mut orphans, next_table } = repaired;
         let segments = self.segments(&mut orphans)?;
         let first_index = first_index(&segments, &mut layout);
         let (state, hash_tree) = (self.state(&layout, &tail), hash_tree(&layout, &tail)?);
@@ -59,7 +59,6 @@ impl Opening {
         let watermark = Watermark::take(&files, ledger.returned(), info.epoch, (env.random)())?;
         recovery.took = env.clock.monotonic() - started;
 
-        let next_table = AtomicU64::new(manifest.next_table);
         let published = Published { manifest, catalog: checkpointed, version: 0, log_bytes: 0 };
         let shared = Arc::new(Shared {
             info,
@@ -71,7 +70,7 @@ impl Opening {
             sync_width: descriptors.syncs,
             forest: Forest::new(files.clone(), options.memory),
             trees: (0..info.shards).map(|_| OnceLock::new()).collect(),
-            next_table,
+            next_table: AtomicU64::new(next_table),
             visible: ledger.saved().head.into(),
             returned: AtomicU64::new(ledger.returned()),
             ledger: Mutex::new(ledger),
