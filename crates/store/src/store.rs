@@ -164,7 +164,11 @@ impl Store {
     /// Says that `reads` are about to be made, so that their waits for memory can overlap. A few
     /// dozen at a time gain the most.
     pub fn prefetch(&self, reads: &[Read]) {
-        prefetch_reads(&self.core.trees, reads);
+        let keys = reads.iter().map(|read| match read {
+            Read::Get { shard, key } => (*shard, Some(&key[..])),
+            Read::Scan(scan) => (scan.shard, None),
+        });
+        prefetch_reads(&self.core.trees, keys);
     }
 
     fn read_within(&self, reads: &[Read], reach: Reach) -> Result<Option<Reads>> {

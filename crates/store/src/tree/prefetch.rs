@@ -9,31 +9,35 @@ use std::sync::OnceLock;
 
 use super::Tree;
 use super::run::Run;
-use crate::Read;
+use crate::ShardId;
 use crate::prefetch::{prefetch, prefetch_counts};
 use crate::table::{TableMeta, key_hash};
 
-/// Prefetches the shards of `reads`, and the keys of their gets that were written lately. It waits
-/// for no lock.
-pub(crate) fn prefetch_reads(trees: &[OnceLock<Box<Tree>>], reads: &[Read]) {
-    let slots = reads.iter().filter_map(|read| Some((trees.get(read.shard() as usize)?, read)));
+/// Prefetches the shards of `reads`, and those of their keys that were written lately. Only a get
+/// has a key. It waits for no lock.
+pub(crate) fn prefetch_reads<'a>(
+    trees: &[OnceLock<Box<Tree>>],
+    reads: impl ExactSizeIterator<Item = (ShardId, Option<&'a [u8]>)> + Clone,
+) {
+    let slots = reads.clone().filter_map(|(shard, key)| Some((trees.get(shard as usize)?, key)));
     slots.clone().for_each(|(slot, _)| prefetch(slot));
-    let trees = slots.filter_map(|(slot, read)| Some((&**slot.get()?, read)));
+    let trees = slots.filter_map(|(slot, key)| Some((&**slot.get()?, key)));
     trees.clone().for_each(|(tree, _)| prefetch(tree));
-    let states = trees.filter_map(|(tree, read)| Some((tree.state.try_read()?, read)));
+    let states = trees.filter_map(|(tree, key)| Some((tree.state.try_read()?, key)));
     for (state, _) in states.clone() {
         prefetch_counts(&state.tables.runs);
         prefetch_counts(&state.memtable);
         prefetch(&*state.memtable);
     }
     let mut memtables = Vec::with_capacity(reads.len());
-    memtables.extend(states.map(|(state, read)| (state.memtable.clone(), read)));
+    memtables.extend(states.map(|(state, key)| (state.memtable.clone(), key)));
 
     let mut locked = Vec::with_capacity(reads.len());
-    locked.extend(memtables.iter().filter_map(|(memtable, read)| {
-        let hash = if let Read::Get { key, .. } = read { Some(key_hash(key)) } else { None };
-        Some((memtable.try_read()?, hash))
-    }));
+    locked.extend(
+        memtables
+            .iter()
+            .filter_map(|(memtable, key)| Some((memtable.try_read()?, key.map(key_hash)))),
+    );
     let indexes = locked.iter().filter_map(|(it, hash)| Some((&it.log, it.index()?, *hash)));
     indexes.clone().for_each(|(_, index, _)| prefetch(index));
     indexes.clone().for_each(|(log, index, hash)| index.prefetch(log, hash));

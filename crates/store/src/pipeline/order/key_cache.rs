@@ -26,6 +26,9 @@ const SHORT_VALUE: usize = COUNTER_BYTES;
 const ENTRY_BYTES: u64 = 176;
 /// An eviction passes over at most this many entries that are in use.
 const MOST_SPARED: usize = 4;
+/// A full cache takes in one of this many keys that it is offered. Replacing an entry costs half as
+/// much as the read that it may save, and a key that is read often is soon offered again.
+const ADMIT_ONE_IN: u64 = 8;
 
 type Name = (ShardId, Arc<[u8]>);
 
@@ -36,6 +39,8 @@ pub(super) struct KeyCache {
     names: BTreeSet<Name>,
     /// The last name that eviction looked at.
     hand: Name,
+    /// How many keys it has been offered while full.
+    offers: u64,
     bytes: u64,
     memory: Memory,
     charge: Charge,
@@ -104,6 +109,7 @@ impl KeyCache {
             hasher: RandomState::default(),
             names: BTreeSet::new(),
             hand: Name::default(),
+            offers: 0,
             bytes: 0,
             charge: memory.force(Use::Keys, 0),
             memory,
@@ -118,14 +124,17 @@ impl KeyCache {
         *self = Self::new(self.memory.clone());
     }
 
-    /// Prefetches the entries of `keys`, and gives the shards of those that surely have none.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (ShardId, &'a [u8])>) -> Vec<ShardId> {
-        let hashes: Vec<_> = keys.map(|name| (name.0, self.hasher.hash_one(name))).collect();
+    /// Prefetches the entries of `keys`, and gives those that surely have none.
+    pub fn prefetch<'a>(
+        &self,
+        keys: impl Iterator<Item = (ShardId, &'a [u8])>,
+    ) -> Vec<(ShardId, &'a [u8])> {
+        let hashes: Vec<_> = keys.map(|name| (name, self.hasher.hash_one(name))).collect();
         let (mut likely, mut missed) = (Vec::with_capacity(hashes.len()), Vec::new());
-        for (shard, hash) in hashes {
+        for (name, hash) in hashes {
             match self.entries.iter_hash(hash).next() {
                 Some(entry) => prefetch(*likely.push_mut(entry)),
-                None => missed.push(shard),
+                None => missed.push(name),
             }
         }
         likely.iter().for_each(|entry| prefetch(&*entry.name.1));
@@ -145,14 +154,18 @@ impl KeyCache {
         Some(entry.state)
     }
 
-    /// Keeps what a tree said of a key, which must be as every ordered commit leaves it.
-    pub fn insert(&mut self, shard: ShardId, key: &[u8], state: State) {
-        if self.find(shard, key).is_some() {
+    /// May keep what a tree said of a key, which must be as every ordered commit leaves it.
+    pub fn offer(&mut self, shard: ShardId, key: &[u8], state: State) {
+        let (limit, weight) = (self.memory.limit(Use::Keys), weight(key));
+        let is_full = self.bytes + weight > limit;
+        self.offers += u64::from(is_full);
+        if (is_full && !self.offers.is_multiple_of(ADMIT_ONE_IN)) || self.find(shard, key).is_some()
+        {
             return;
         }
         let (hash, name) = (self.hasher.hash_one((shard, key)), (shard, Arc::from(key)));
-        self.bytes += weight(&name);
-        while self.bytes > self.memory.limit(Use::Keys) {
+        self.bytes += weight;
+        while self.bytes > limit {
             self.evict();
         }
         self.names.insert(name.clone());
@@ -214,11 +227,11 @@ impl KeyCache {
             self.entries.find_entry(self.hasher.hash_one((shard, key)), |it| it.is(shard, key));
         entry.ok().expect("each name has its entry").remove();
         self.names.remove(name);
-        self.bytes -= weight(name);
+        self.bytes -= weight(key);
     }
 }
 
-fn weight((_, key): &Name) -> u64 {
+fn weight(key: &[u8]) -> u64 {
     ENTRY_BYTES + key.len() as u64
 }
 
@@ -262,7 +275,7 @@ mod tests {
                     let need = if rng.bool() { Need::Value } else { Need::Version };
                     let real = truth.get(&name).map(|it| Stored { version: it.0, value: &it.1 });
                     let Some(state) = cache.get(shard, key, need) else {
-                        cache.insert(shard, key, State::of(real));
+                        cache.offer(shard, key, State::of(real));
                         continue;
                     };
                     hits += 1;

@@ -43,7 +43,7 @@ impl Earlier for Latest<'_> {
         self.sequencer.show(self.pipeline, shard);
         self.read = self.trees.get(shard, key)?;
         let stored = self.read.as_ref().map(|it| Stored { version: it.version, value: &it.value });
-        self.sequencer.keys.insert(shard, key, State::of(stored));
+        self.sequencer.keys.offer(shard, key, State::of(stored));
         Ok(stored)
     }
 

@@ -18,7 +18,7 @@ use crate::pipeline::finish::Verdict;
 use crate::pipeline::resolve::{Request, Stop};
 use crate::pipeline::show::PREFETCHED;
 use crate::replica::Event;
-use crate::tree::Reach;
+use crate::tree::{Reach, prefetch_reads};
 use crate::{Cause, CommitError, Identity, Result, ShardId, ledger};
 
 const UNSETTLED: &str = "an earlier attempt must be settled first; retry on a new stream";
@@ -69,7 +69,11 @@ impl<'a> Round<'a> {
         requests.clone().for_each(|request| request.ops.prefetch());
         let keys = requests.flat_map(|request| request.keys_read().take(2));
         let missed = self.sequencer.keys.prefetch(keys.map(|(shard, key, _)| (shard, key)));
-        self.pipeline.prefetch_shards(missed.iter().map(|&shard| (shard, 0)));
+        if !missed.is_empty() {
+            self.pipeline.prefetch_shards(missed.iter().map(|&(shard, _)| (shard, 0)));
+            let gets = missed.iter().map(|&(shard, key)| (shard, Some(key)));
+            prefetch_reads(&self.pipeline.shared.trees, gets);
+        }
     }
 
     fn unpark(&mut self) {
