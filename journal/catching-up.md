@@ -101,14 +101,21 @@ The first runs at a low priority had nice 19, and the product has 10. `rebuild-p
 - **The source spent 4 ns on each byte,** two fifths of it hashing logs that the fetching node hashes again. It did so only to know that it
   could trust their files. It now trusts them until the fetching node says otherwise, which costs a second round after a power loss.
   It no longer holds a whole log in memory, and no longer finds damage in one: as with tables, that is left to the scrub.
-- **A lower gear or smaller requests** were no longer worth their time once the source was cheap, and nor was a follower as the source.
+- **A lower gear or smaller requests** were no longer worth their time once the source was cheap. A follower as the source was not tried
+  again, since it now has all the reads.
   `SCHED_IDLE` was not tried, since a rebuild must end on a node that has no idle core.
+
+**What is left.** Four more runs on machines, at `4dbedb5`, kept the rate and fetched in 3.6 to 4.4 s, but their worst seconds had 59, 79, 66 and 23. In the first three
+the remaining follower's machine was slower than before, and used three of its four cores. Commits then wait for it as they did for the leader. Giving the
+leader half of the lost follower's shards might help there, and was not timed there. Pinned, in turns of 3 s, it took about 30% more of a core from the
+leader and gave the follower back under 10, with no gain in waits. At 38,000 commits/s two cores fall behind on reads even with no fault, and
+with a rebuild three runs had seconds of waits and refusals.
 
 ### A follower that was paused
 
 On machines, the second in which a follower resumed had a commit p99 of 29 to 98 ms in each of six runs. An idle leader looked at its
 followers once a heartbeat, so it saved up 100 ms of its rate, and sent 3 MiB or more at once on the network that commits share. With 10 ms
-saved up, two runs had 17 and 23. The leader now sets a timer while it owes history.
+saved up, two runs had 17 and 23. The four on a slower follower had 20 to 49, about as much as during the pause. The leader now sets a timer while it owes history.
 
 ### Reads while a copy is away
 
@@ -124,7 +131,8 @@ had caught up.
 
 That is one hedge: 10 ms, twice the other copy's usual time, a tick of 3 ms, and its answer. Three more faults had 38, 39 and 86, each during one
 of a new store's waves of flushes. Such a second had up to 40 with no fault. On machines, where a read takes about 12 ms and a quiet second has 17 to 25,
-the first second of a pause or a kill had 44 to 59 in four runs.
+the first second of a pause or a kill had 44 to 63. Hedging once the other copy has answered a read that came 10 ms later gave 40 to 63 in two runs,
+and one of them had about 40 in its quiet seconds, so the rule stays. `read-spread.patch` has that and the split, and applies to `4dbedb5`.
 
 ### A compaction of the source
 
