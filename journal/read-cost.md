@@ -3,7 +3,7 @@
 ## The problem
 
 Under the customer load, reads took more of a follower than commits did: about 10 µs each on its read threads after a minute, and more as runs
-piled up. The aim was a third of that. **It came to between a half and two thirds.**
+piled up. The aim was a third of that. **It came to between 54% and 72%.**
 
 *Replay* figures are one thread's CPU time in the store alone. It answered the even shards' share of `bench`'s reads, 16 at a time, while other
 threads committed, after 1.5 million commits unless a row says otherwise. The host was busy, and one build ranged from 5.7 to 8.3 µs, so each
@@ -73,10 +73,24 @@ if one of its barriers has ever been quicker than that.
 The client had two faults. It turned a read away when its usual copy's queue was full, though another had room. And it never timed the leader again after a slow spell, so one such spell
 left two overloaded followers without help for good.
 
+## End to end
+
+Machines, one run each, `b4aa685` and then this work under the same generator. The later build has the same hour's changes to commits, the log's order and the allocator too.
+
+| Load | Read threads, µs a read | Read p50, ms | Read p99, ms | Commit p50, ms | All three nodes, µs a commit |
+|---|---|---|---|---|---|
+| `customer`, 15,000/s for 100 s, before the barriers overlapped | 9.2, 5.7 | 22, 19 | 606, 442 | 14.5, 13.9 | 157, 154 |
+| `customer`, 15,000/s for 62 s | 6.6, 4.7 | 15.0, 11.6 | 54, 50 | 12.4, 14.9 | 137, 146 |
+| `history`, 12,000/s for 62 s | 12.0, 6.5 | 16.9, 9.6 | 375, 35 | 12.9, 12.6 | 181, 165 |
+| `crowd`, 10,000/s for 62 s | 9.2, 6.6 | 17.0, 10.4 | 76, 68 | 14.2, 16.0 | 153, 158 |
+
+**The nodes' whole CPU hardly fell.** A follower's network thread now takes about 3 s more in a minute, at least part of it for the extra barriers and replies, and the hosts withheld
+up to 7 s of a node's time in some runs. Two of these cores did not carry 25,000 commits/s with their reads, in the last build tried at that rate.
+
 ## What is left
 
 - A get of an older key takes several times a recent one: the log's order, a filter in each run, an index, four misses in the cache, and the block.
-- Putting keys in order is about a tenth of a read thread's time, and the search for a scan's first key a twentieth.
+- Putting keys in order is about a tenth of a read thread's time, and the search for a scan's first key a twentieth. Taking a batch's searches of the order down to their leaves together gained 2%, and was not kept.
 - Answers are still built as `Bytes` and then encoded. Writing them straight from their sources might save a tenth. It was not built.
 - A reply repeats its root, which I reckon at 6% of the customer load's bytes. Leaving it out would need a flag from the client.
 - Sending a batch to the first read thread until it has a backlog would save wake-ups on four cores. But one long scan would then hold up others while threads were idle, so it was dropped untimed.
