@@ -37,6 +37,7 @@ order, 2 of header and summary, and 49 of padding. A log's 501 bytes reach the d
 Zeros spare a record's sync the journal's commit. With no journal they spared little: the sync wrote the inode anyway, for its modification time, six times
 in ten. So segments are now filled only where there may be a journal. **That is the whole gain at 25,000/s, and a store on a journal does not get it** until
 its history is full and its segments are reused, as before. `FALLOC_FL_WRITE_ZEROES` would do it with no bytes, and we had no device that supports it.
+Three copies on one core each, at 20,000/s on a shared disk with no journal, had medians of 4.1 to 4.6 ms with zeros and 4.2 to 4.5 without, in three pairs of 15 s.
 
 The surprise was ext4's journal. Each `pwrite` changes a log's modification time, so each commit of the journal holds about 90 blocks of inodes, and a checkpoint
 makes a hundred such commits a second. Mounting with `lazytime` took that from 1,644 bytes to 361. On four cores, where most appends go through windows and leave the inode alone, it was 282.
@@ -72,6 +73,8 @@ if each of them was at the limit. After a power loss (ext4 shut down with no flu
 |---|---|---|---|---|
 | 150,000/s, two runs | 698, 679 | 1,210, 1,151 | 1.4, 1.3 | 2.3, 2.5 |
 | 25,000/s on 64 MiB | 89 | 165 | 0.30 | 0.43 |
+
+[Unread bytes after two faults](../docs/guarantees.md#where-the-promises-end) can also stay for up to four checkpoints, where it was one. Three storms in 20,000 showed that.
 
 All six stores then passed `verify`. A small budget makes checkpoints frequent at any rate, so it gains too. With 12 GB on 56 MiB, at 25,000/s for 140 s with expiry, the device
 took 3.78 bytes for each committed, of which flushes and merges were 1.98. That leaves 1.8 for the two logs and the metadata, where the logs took 2.8. The page cache was not capped.
