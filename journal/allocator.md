@@ -106,3 +106,7 @@ On 256 MiB under `ulimit -n 256`, the documented 460 MiB was a lucky run: anothe
 
 Smaller logs mean twice as many tables, and cost about a third of the rate (131,000 commits/s before and 77,000 to 102,000 after, in tmpfs).
 Doubling a small log's chunk was tried first. It wasted so much of a tiny budget that a test's damaged shard was refused commits too soon.
+
+## One arena, and classes
+
+The arenas' holes and the withholding later [brought long runs down](long-runs.md#1-the-heap). The spare chunks are gone again.

@@ -61,6 +61,33 @@ A shard of over 1,000 flushes merges twice. At 2 TB on 8 GiB such shards have ab
 - With expiry by pattern, space reached 2.2, and I blamed the pacing of sweeps. A trace showed reviews multiplying: each resumed one left
   a second entry in the queue for ever, and one shard's hundreds kept the others waiting.
 
+## Ids in other spellings
+
+At first an id had to be digits after the last separator. Binary keys, and keys without separators, were all strays.
+
+| Way to find the id | Verdict |
+|---|---|
+| The last 8 bytes | Not built: they wrap within an hour for decimal ids, and miss ids of 4 or 16 bytes |
+| The highest suffix at every offset | Not built: one other kind of key of that length spoils it |
+| An option that names the layout | Not built: it is one more thing to get wrong, and each shard may differ |
+| Try every place on 96 keys of a flush, in the order of their commits (`table/forms/learn.rs`) | Chosen. Bands, ceilings and marks work as before, on the prefix that it finds |
+
+The benchmark of [the figures above](#figures) with `--keys`, at `c812aa7`, side by side on a busy machine:
+
+| Keys | Merged | Space | Get | Latest 20 | Earlier 50 | CPU µs a commit |
+|---|---|---|---|---|---|---|
+| `c/0000081/m/000000012340` | 1.19 | 1.02–1.12 | 1.16 | 8.9 | 5.3 | 34.1 |
+| Letters and digits alone | 1.23 | 1.01–1.08 | 1.14 | 8.9 | 5.2 | 33.8 |
+| Big-endian numbers | 1.18 | 1.01–1.08 | 1.14 | 8.9 | 5.3 | 34.7 |
+
+Two mistakes. Keys that arrive in their own order rise under any form, so a load taught one that hid the right one; a form now needs keys
+from several owners in turn. And a search at every fourth run, the first included, took 1.9% of a node's CPU where ids never rise.
+It is now every seventh, from the third, and about 4% of the background's.
+
+**A counter in each conversation still gains nothing,** and so neither do `bench`'s `customer` and `edits`. Their counters do rise roughly
+together, but only because the generator picks conversations evenly, so a band with slack would fit the benchmark and no real service. A filter of
+keys less their last byte was reasoned through. It helps only where a conversation has many keys in a window, and does nothing for a first scan.
+
 ## Two probes
 
 `windows-probe.c`, twice, on a busy virtual machine with ext4. Neither was built into the store.
@@ -72,6 +99,17 @@ the tables, and copies lose the independence that lets one repair another's bad 
 **Direct reads.** A cold block of 16 KiB takes 57 to 61 µs of CPU through the page cache. Direct, it takes 47 to 51 alone, 18 in batches of four, and
 8.6 in batches of 32. So the gain is in the batch, and it is large. It needs reads that can be suspended, and would give up the page cache, which
 holds the filters and indexes that the budget cannot. It is the best next step for cold reads.
+
+That comparison gave only direct reads a batch. With one on both sides, on a quieter day, most of the gain needs no direct I/O:
+
+| CPU µs for a cold block | Alone | 4 at a time | 32 at a time |
+|---|---|---|---|
+| Buffered, with `fadvise` for the whole batch first | 35 | 19 | 14 |
+| Direct | 27 | 11 | 5 |
+
+In the [half-hour run](long-runs.md) a follower made at most 3,400 disk reads a second. Direct batches would save it a tenth of a core at best,
+and would send to the disk the 25,000 blocks a second that the page cache served. So they stay unbuilt. In that run all merging took about a fifth
+of a core on each node (estimated from the background's CPU against its bytes), which bounds what a follower could save by being sent tables.
 
 ## The counts of 2 TB
 
@@ -95,6 +133,30 @@ One restart in five missed 1 s. What grew with the tables, and no longer does:
 - A flush held the ledger's lock while it made a set of the shard's tables. It now looks only into the runs that changed.
 
 An open, a backup's description and a rebuild's still take in every table. A cold cache was not timed.
+
+### The restart
+
+The benchmark's writer ran flat out, so its data expired within one life and only the first restart had all the tables. With `--keep` they stay.
+Timing each step showed that the tables are 0.2 s of an open, and that the rest follows the load before the crash:
+
+| Step, after 250,000 commits/s | Before | What changed |
+|---|---|---|
+| Read the manifest; list and check the files | 0.05 to 0.1 s; 0.1 s | Nothing |
+| Replay 540 to 930 MiB | 0.4 to 0.6 s | Nothing |
+| Cut the logs' padding, and remove tables that no manifest named | 0.2 to 0.4 s | The next checkpoint cuts padding anyway. Those tables go later, and their ids are skipped |
+| List each shard's carried copies | 0.14 to 0.2 s | They stay packed until the log is read |
+
+| With 136,000 tables, five kills each | Replayed, MiB | To the first saved commit |
+|---|---|---|
+| At 25,000 commits/s, on four cores, before the tables' removal was put off | 204 to 343 | 0.40 to 0.57 s |
+| Flat out, on ten, before all this (most tables expired) | 543 to 927 | 0.94 to 1.38 s |
+| Flat out, after | 299 to 762 | 0.49 to **1.21 s** |
+
+I blamed the padding for all of the third step, and flat out it was as slow with only that put off. A store that was taking ten times the customer's rate can still
+miss 1 s: a restart may have to replay 3.5 times `checkpoint_bytes`, at about 0.65 ms for each MiB.
+
+On the same store with 0.9 GB more in its logs, under 25,000 commits/s: an open after a clean close took 0.26 s and 74 MiB, an observer's first read 0.1 s,
+a checkpoint 0.8 to 1.2 s, the start of a rebuild 0.55 to 0.70 s, and an incremental backup of 144 to 482 MiB 1.8 to 3.8 s.
 
 ## The largest store
 
