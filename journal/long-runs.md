@@ -4,7 +4,7 @@
 
 Three copies on 4-core machines held the customer load for 13 minutes, and then fell up to 16 s behind. The suspects were waves of flushes and merges,
 deep shards, range deletes and cold reads. A lone node on two cores, with a figure for each second, collapsed the same way within three minutes, and it was none of those.
-Merges came at an even 5 to 20 MB/s, and commits were never held for them.
+Merges came at an even 5 to 20 MB/s.
 
 ## 1. The heap
 
@@ -26,11 +26,27 @@ We had blamed the arenas alone. But sizes were rounded without their header, so 
 Steps of 512 give the store 5% more memory than steps of 1,024.
 
 The store now measures the overhead from the most that it has spent, so its own holes do not count. That was not enough: the overhead rises for
-minutes, as the cache's bytes move from data blocks to small and very large ones that the holes cannot serve. A follower still trimmed six times in half an hour, for 76 to 115 ms.
+minutes, as the cache's bytes move from data blocks to small and very large ones that the holes cannot serve. A follower still trimmed seven times in half an hour, for about 100 ms.
 So the store stops growing a fifth of its budget short, and shrinks only when most of that is gone. The logs' limits are shares of what is left, so they keep their distances.
 
 **Huge pages** for both heaps saved 9% of the nodes' CPU, in two alternating pairs of 45 s on separate machines. But commit p99 went from 20 and 20 ms to 58 and 35, presumably
 from first touches while the heap grows. For mimalloc alone they saved nothing. A thread that touches the heap ahead of its growth might keep the gain, and was not built.
+
+## The half-hour run
+
+At `c812aa7`, with one arena and steps of 1,024 but before the headroom, on three 4-core machines with 9 GiB and 16,000 IOPS. It saved 24,992 commits/s at a p99 of 33 ms, with no collapse.
+
+| Minutes | The median second's p99, ms: commits | Reads | Longest commit | Background CPU on the leader, % of a core | Merged, MB/s |
+|---|---|---|---|---|---|
+| 0 to 5 | 27 | 66 | 57 | 21 | 5 |
+| 5 to 10 | 26 | 77 | 215 | 33 | 13 |
+| 10 to 15 | 26 | 212 | 385 | 38 | 16 |
+| 15 to 20 | 25 | 355 | 350 | 38 | 15 |
+| 20 to 25 | 27 | 1,966 | 276 | 42 | 18 |
+| 25 to 30 | 27 | Refused | 618 | 45 | 20 |
+
+Of about 16 stalls over 100 ms, seven match the leader's flusher to the second. In two the generator was itself 179 and 582 ms late. The others, of 111 to 362 ms, were not traced.
+The background's profile is flat: a third is the kernel's, and no function has over 7%.
 
 ## 2. The leader took no reads
 

@@ -170,3 +170,6 @@ a checkpoint 0.8 to 1.2 s, the start of a rebuild 0.55 to 0.70 s, and an increme
 
 So the target of 5 is missed by a little: the two logs take 2.8, and the largest shards merge twice. The run is an eighth of a turnover, and the device's own count
 was of no use on a shared disk. Five restarts after `kill -9` took 0.07 to 0.18 s.
+
+At `6502b0d`, with `--keys binary` and the logs' later savings, filling wrote 4.0 and 180 s of the steady state 3.89. Merges were 0.93 of that, and 329 MiB of them were
+still due, which is 0.18 more. Other work overloaded the machine, and reads fell up to 13 s behind.
