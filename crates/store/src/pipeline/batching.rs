@@ -18,7 +18,7 @@ const EAGER_DEPTH: usize = 3;
 
 /// A machine with this many cores can afford a batch every [`GAP`], however few commits it has.
 const ROOMY_CORES: usize = 4;
-const GAP: Duration = Duration::from_millis(1);
+const GAP: Duration = Duration::from_micros(1500);
 
 pub(super) struct Batching {
     is_roomy: bool,
@@ -53,5 +53,24 @@ impl Batching {
         (unsynced == 0 && unsaved < EAGER_DEPTH)
             || (queued >= bar && unsaved < DEPTH)
             || (has_waited && unsynced < SYNC_LANES && unsaved < DEPTH / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_alone_cuts_a_batch_only_with_cores_to_spare_and_followers_that_keep_up() {
+        let is_due = |cores, unconfirmed: usize, waited| {
+            let (mut batching, cut) = (Batching::new(cores), Duration::from_secs(1));
+            batching.note_cut(cut);
+            let ahead = Ahead { unsaved: 1 + unconfirmed, unsynced: 1, unconfirmed };
+            batching.is_due(1, ahead, cut + waited)
+        };
+        assert!(is_due(ROOMY_CORES, 2, GAP));
+        assert!(!is_due(ROOMY_CORES, 2, GAP / 2));
+        assert!(!is_due(ROOMY_CORES - 1, 2, GAP));
+        assert!(!is_due(ROOMY_CORES, DEPTH / 2, GAP));
     }
 }
