@@ -15,6 +15,8 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [overlapping-syncs](overlapping-syncs.md) | Several syncs of the commit log at once |
 | [hashing](hashing.md) | Hashing many small inputs at once |
 | [commit-path](commit-path.md) | What a commit costs on nodes of one or two cores |
+| [ordering](ordering.md) | Counters, appends and conditions in the order stage |
+| [batching](batching.md) | When to cut a batch; wide commits, mappings and huge pages |
 | [identities](identities.md) | Remembering commits for retries, in bounded space |
 | [append](append.md) | Appending after keys that were put |
 | [returned](returned.md) | When a root counts as returned |
