@@ -81,7 +81,8 @@ impl Traffic for Commits {
     type Batch = EncodedBatch;
     type Answers = pb::OutcomeBatch;
 
-    const MESSAGES: u32 = 4;
+    const MESSAGES: u32 = 8;
+    const ENOUGH: usize = 24;
     const LONGEST_HOLD: Duration = Duration::from_millis(5);
 
     async fn open(

@@ -124,6 +124,7 @@ impl Traffic for Queries {
 
     // A busy node takes reads once a millisecond, and the oldest may be waiting for its disk.
     const MESSAGES: u32 = 2;
+    const ENOUGH: usize = 512;
     const LONGEST_HOLD: Duration = Duration::from_micros(1);
 
     async fn open(

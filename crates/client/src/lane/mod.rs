@@ -51,6 +51,8 @@ pub(crate) trait Traffic: Send + 'static {
     /// about this many in flight. After each, new requests gather until they make up that share of
     /// those in flight, or until that share of the oldest one's wait has passed.
     const MESSAGES: u32;
+    /// So many requests are worth a message in any case.
+    const ENOUGH: usize;
     /// The most that they gather for, before the timer rounds it up to a millisecond.
     const LONGEST_HOLD: Duration;
 
@@ -236,7 +238,7 @@ impl<T: Traffic> Pump<T> {
 
         while self.has_callers || !self.window.is_empty() {
             let share = self.window.in_flight() / T::MESSAGES as usize;
-            let wanted = if gathering.is_terminated() { 1 } else { 1 + share };
+            let wanted = if gathering.is_terminated() { 1 } else { T::ENOUGH.min(1 + share) };
             let sending = sender.as_ref().ok().filter(|_| self.may_send()).cloned();
             tokio::select! {
                 answer = call.next() => {
