@@ -119,6 +119,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [one-loop.patch](one-loop.patch) | `710e150` | commit-path |
 | [other-orders.patch](other-orders.patch) | `789b14d` | commit-speed |
 | [parallel-format.patch](parallel-format.patch) | `8997f65` | beside-the-node |
+| [read-spread.patch](read-spread.patch) | `4dbedb5` | catching-up |
 | [read-threads.patch](read-threads.patch) | `91b32b9` | read-speed |
 | [rebuild-pace.patch](rebuild-pace.patch) | `81c6236` | catching-up |
 | [rootless-entries.patch](rootless-entries.patch) | `a6097cd` | replication-speed |
