@@ -10,7 +10,7 @@ use std::hint::select_unpredictable;
 use crate::prefetch::prefetch;
 use crate::table::shared_prefix;
 
-/// A node's room grows by this many slots.
+/// A node's room grows by at most this many slots.
 const GROWTH: usize = 16;
 
 #[derive(Default)]
@@ -95,7 +95,16 @@ impl Node {
     }
 
     pub fn find<'k>(&self, key: &[u8], key_of: impl FnOnce(u64) -> &'k [u8]) -> Spot {
-        let at = self.nearest(key);
+        self.find_from(self.nearest(key), key, key_of)
+    }
+
+    /// As [`find`](Self::find), given that the [`nearest`](Self::nearest) slot is `at`.
+    pub fn find_from<'k>(
+        &self,
+        at: usize,
+        key: &[u8],
+        key_of: impl FnOnce(u64) -> &'k [u8],
+    ) -> Spot {
         let Some(nearest) = self.slots.get(at).map(|slot| key_of(slot.id)) else {
             return Spot::Vacant(Vacancy {
                 rank: 0,
@@ -127,10 +136,11 @@ impl Node {
         self.slots.insert(rank, slot);
     }
 
-    /// Takes away the upper half.
-    pub fn split(&mut self) -> Node {
-        let upper = Node { slots: self.slots.split_off(self.slots.len() / 2) };
-        self.slots.shrink_to(self.slots.len() + GROWTH);
+    /// Takes away the upper half. Both are left with `room` for so many slots.
+    pub fn split(&mut self, room: usize) -> Node {
+        let mut upper = Node { slots: Vec::with_capacity(room) };
+        upper.slots.extend(self.slots.drain(self.slots.len() / 2..));
+        self.slots.shrink_to(room);
         upper
     }
 }

@@ -143,15 +143,21 @@ impl Order {
         let (keys, found) = (&mut keys[..places.len()], &mut found[..places.len()]);
         keys.iter_mut().zip(places).for_each(|(key, &place)| *key = log.key(place));
         self.find_leaves(keys, found);
-        let mut nearest = [None; GROUP];
-        for ((key, &at), nearest) in keys.iter().zip(&*found).zip(&mut nearest) {
+        let mut guesses = [(0, 0); GROUP];
+        for ((key, &at), guess) in keys.iter().zip(&*found).zip(&mut guesses) {
             let node = &self.leaves[at].node;
-            *nearest = node.slots.get(node.nearest(key)).map(|slot| Place::from(slot.id));
+            *guess = (node.nearest(key), node.slots.len());
         }
-        nearest.iter().flatten().for_each(|&place| log.prefetch_key(place));
-        for ((key, &at), &place) in keys.iter().zip(&*found).zip(places) {
+        for (&at, (nearest, _)) in found.iter().zip(guesses) {
+            self.leaves[at].node.slots.get(nearest).inspect(|it| log.prefetch_key(it.id.into()));
+        }
+        for (((key, &at), &place), (nearest, len)) in
+            keys.iter().zip(&*found).zip(places).zip(guesses)
+        {
             let node = &mut self.leaves[at].node;
-            match node.find(key, |id| log.key(id.into())) {
+            // An earlier key of the group may have gone into the same leaf.
+            let nearest = if node.slots.len() == len { nearest } else { node.nearest(key) };
+            match node.find_from(nearest, key, |id| log.key(id.into())) {
                 Spot::At(at) => {
                     replaced(place, node.slots[at].id.into());
                     node.slots[at].id = place.into();
@@ -173,7 +179,7 @@ impl Order {
             return;
         }
         self.node_bytes -= leaf.node.memory();
-        let node = leaf.node.split();
+        let node = leaf.node.split(LEAF);
         self.node_bytes += leaf.node.memory() + node.memory();
         // The shortest key that is above all of the lower half.
         let fence = &log.key(node.slots[0].id.into())[..=node.slots[0].shared()];
