@@ -135,3 +135,4 @@ On a quiet machine, at `c9d7407` and `da6caee`, the customer load often had one 
 of all three copies, the first large flushes ran at about that point, and for 0.4 s of them the read threads' time doubled, in `Log::key`,
 `Order::push` and `Index::find`. Our guess is that a hot shard's reads move to a copy that must first index a log of up to 32 MiB.
 We did not show it. Runs of 15 s at 25,000/s end before this, and so had a read p99 of 5 ms where runs of 60 s have 350.
+[log-index](log-index.md) has the cause and its cure.
