@@ -43,9 +43,13 @@ helped, since the work was the sum of all the logs.
 
 ## Who indexes
 
-Appends do, once a shard has 64 operations waiting, and a read does the rest. That costs every copy about 2 µs a commit here and a tenth
+Appends do, once a shard has 32 operations waiting, and a read does the rest. That costs every copy about 2 µs a commit here and a tenth
 more memory in its logs. A load that only writes should not pay that, so appends index only if some shard of the store was read lately: within the
 time that the logs take to grow by the whole budget. The first read of a long-unread store therefore still meets unindexed logs, once.
+
+The bar was 64 at first, as in all the figures here. A copy that took over reads then had a whole group to put in order in most of its
+thousands of shards, which is probably what one run's read stall of 49 ms was. At 32, the replay's slowest batch after the move took 0.5 ms in place of 1.2,
+and about 0.6 µs a commit moved from reads to appends.
 
 Other moments leave a long log without an index:
 
@@ -68,13 +72,15 @@ one client. The new one has that day's other changes too, and the patch for rest
 | New | 16, 14, 14 | 22, 22, 20 | 26, 25, 25 | 24, 20, 21 | 44, 41, 41 |
 
 The median second's commit p99 was 12 to 14 ms, and its read p99 about 20, so what is left to gain there is not in stalls. With this change alone, on two
-pinned cores of a busy machine, the read p99 of 45 s fell from 139 to 8 ms and the commit p99 from 22 to 12, in one run each.
+pinned cores of a busy machine, the read p99 of 45 s fell from 139 to 8 ms and the commit p99 from 22 to 12, in one run each. On tmpfs, away from that
+machine's busy disk, two runs of 60 s had commit p99s of 7.5 and 6.9 ms, and read p99s of 8.1 and 6.4.
 
 ## What is left, and wrong guesses
 
 - **Reads that wait 40 to 55 ms for a fifth of a second,** a few times a minute on separate machines, while all cores have time to spare.
   The length suggested BBR, which was those machines' default and shrinks its window for 200 ms every 10 s. Our sockets on Reno showed the same spells,
   and Reno, CUBIC and BBR had the same medians. Their traffic also crosses a tunnel that we did not change. The cause was not found.
+- **One stall of 40 ms for commits and reads,** about 13 s after a follower restarted, in two pinned runs of six. It was not traced.
 - **Fresh pages.** Those machines give free memory back to their host, so a page's first touch is dear. That was 5 to 25% of the
   commit threads' time, most of it in the shard logs' page cache.
 - **Windows' `mmap` and `munmap`** wait for each other and for the copies. That was 0.4% of the time with cores to spare, and 14% while another process took one of four.

@@ -12,14 +12,16 @@ use super::forest::Charge;
 use super::gaps::Gap;
 use super::index::{Index, SLICE};
 use super::log::Log;
+use super::order::GROUP;
 use crate::table::{Access, Step, Stop};
 use crate::{Seq, ShardId};
 
 /// The slices that a read may index when it must be quick: a few hundred microseconds of work.
 const QUICK_SLICES: usize = 16;
 
-/// Appends index their operations once they have this many.
-const LAG: usize = if cfg!(test) { 8 } else { 64 };
+/// Appends index their operations once they have this many. With more, a copy that took over the
+/// reads of thousands of shards would have a group to put in order in each.
+const LAG: usize = if cfg!(test) { 8 } else { GROUP };
 
 /// What a range delete takes once a read has indexed it, and a flush sorts it too. That is many
 /// times its size in the log, so it is charged from the start.
