@@ -38,6 +38,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [giving-way](giving-way.md) | Background work yields the disk to commits |
 | [governor](governor.md) | One owner for all pacing |
 | [allocator](allocator.md) | Keeping the process within its memory budget |
+| [long-runs](long-runs.md) | Why a node slowed down after some minutes, and the stall that is left |
 | [space](space.md) | One account of disk space |
 | [reserve](reserve.md) | The file that lets a full disk take deletes |
 | [retention](retention.md) | Expiry by rule, erasure, and moving keys with their ages |
