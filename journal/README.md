@@ -26,6 +26,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | Entry | Decision |
 |---|---|
 | [shard-tree](shard-tree.md) | A shard's log in memory, and its tables |
+| [log-index](log-index.md) | An index of the unflushed log that every copy keeps, and the stalls that it ended |
 | [compaction](compaction.md) | Trading bytes written against space and cold reads |
 | [windows](windows.md) | Sealing time windows, finding a key among them, and the counts of 2 TB. Its probe is [windows-probe.c](windows-probe.c) |
 | [read-speed](read-speed.md) | Making gets and scans cheap |
@@ -116,6 +117,8 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [giving-way.patch](giving-way.patch) | `89bef4b` | giving-way |
 | [hashing.patch](hashing.patch) | `b584e4e` | hashing |
 | [interleaved-reads.patch](interleaved-reads.patch) | `c6fcd7c` | read-cost |
+| [log-index.patch](log-index.patch) | `8b28a82` | log-index |
+| [warm-logs.patch](warm-logs.patch) | `6502b0d` | log-index |
 | [observers.patch](observers.patch) | `a211922` | observers |
 | [one-loop.patch](one-loop.patch) | `710e150` | commit-path |
 | [other-orders.patch](other-orders.patch) | `789b14d` | commit-speed |
