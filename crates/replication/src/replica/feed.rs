@@ -16,6 +16,7 @@ use raft::{Progress, ProgressState};
 use shardroot_store::env::Pool;
 use shardroot_store::{Error, LogEntry, Result};
 
+use super::allowance::Allowance;
 use super::{Replica, TOP_GEAR};
 use crate::NodeId;
 use crate::driver::News;
@@ -30,10 +31,6 @@ pub(super) const MESSAGES_IN_FLIGHT: usize = 64;
 
 /// No message is sent to a follower that has yet to acknowledge this many bytes of entries.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
-
-/// No more than this much time is saved up for sending history. It shares the leader's network with
-/// the commits, which would queue behind a longer burst.
-const BURST: Duration = Duration::from_millis(10);
 
 /// Roughly what a commit adds to its entry.
 const USUAL_COMMIT_BYTES: u64 = 512;
@@ -56,31 +53,6 @@ impl Feed {
     fn has_room(&mut self, matched: u64, next: u64) -> bool {
         self.in_flight.retain(|&(last, _)| matched < last && last < next);
         self.in_flight.iter().map(|&(_, bytes)| bytes).sum::<usize>() < BYTES_IN_FLIGHT
-    }
-}
-
-/// The bytes of history that a follower may be sent. Time earns them, and so does the log's growth.
-#[derive(Default)]
-struct Allowance {
-    bytes: f64,
-    /// When it was last counted, and how much the log had grown by then.
-    counted: (Duration, usize),
-}
-
-impl Allowance {
-    fn is_left(&mut self, now: Duration, grown: usize, rate: u64) -> bool {
-        let (then, grown_then) = std::mem::replace(&mut self.counted, (now, grown));
-        let earned = rate as f64 * (now - then).as_secs_f64() + (grown - grown_then) as f64;
-        let share = BURST.div_duration_f64(now - then).min(1.0);
-        // A debt is paid from all that was earned. Only what is saved up is limited.
-        let most = self.bytes.clamp(0.0, MESSAGE_BYTES as f64) + earned * share;
-        self.bytes = most.min(self.bytes + earned);
-        self.bytes >= 0.0
-    }
-
-    /// When to count again, if it is overdrawn. An idle leader has no other reason to look so soon.
-    fn due(&self) -> Option<Duration> {
-        (self.bytes < 0.0).then(|| self.counted.0 + BURST / 2)
     }
 }
 
@@ -310,7 +282,7 @@ impl Replica {
             _ if !wanted => {}
             Ok(entries) => {
                 let entries: Vec<_> = entries.into_iter().map(log::to_raft).collect();
-                feed.allowance.bytes -= entries.iter().map(log::weight).sum::<usize>() as f64;
+                feed.allowance.spend(entries.iter().map(log::weight).sum());
                 self.send_entries(id, entries);
             }
             Err(Error::TooOld { .. } | Error::Damaged { .. }) => {
@@ -321,60 +293,5 @@ impl Replica {
                 feed.rest_until = rest_until;
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const RATE: f64 = 32e6;
-
-    /// Sends what `allowance` has at `now`, under a steady `load`.
-    fn spend(allowance: &mut Allowance, now: Duration, load: f64) -> f64 {
-        let (grown, mut sent) = ((load * now.as_secs_f64()) as usize, 0.0);
-        while allowance.is_left(now, grown, RATE as u64) {
-            allowance.bytes -= MESSAGE_BYTES as f64;
-            sent += MESSAGE_BYTES as f64;
-        }
-        sent
-    }
-
-    #[test]
-    fn history_gains_on_the_log_at_its_rate_under_any_load() {
-        for load in [0.0, 0.3 * RATE, RATE, 10.0 * RATE] {
-            let (mut allowance, mut now, mut sent) = (Allowance::default(), Duration::ZERO, 0.0);
-            while now < Duration::from_secs(10) {
-                sent += spend(&mut allowance, now, load);
-                let next_batch = (load > 0.0).then(|| now + Duration::from_millis(2));
-                now = next_batch.or(allowance.due()).unwrap();
-            }
-            let gain = sent / 10.0 - load;
-            assert!((0.9 * RATE..1.1 * RATE).contains(&gain), "{gain} under {load}");
-        }
-    }
-
-    /// Nothing is counted while a job reads. Were that time lost, the log could outgrow a replay.
-    #[test]
-    fn the_time_that_a_read_takes_counts_too() {
-        let (mut allowance, mut now, mut sent) = (Allowance::default(), Duration::ZERO, 0.0);
-        let (rate, load, read) = (RATE / 4.0, RATE / 2.0, Duration::from_millis(40));
-        while now < Duration::from_secs(10) {
-            if allowance.is_left(now, (load * now.as_secs_f64()) as usize, rate as u64) {
-                now += read;
-                allowance.bytes -= MESSAGE_BYTES as f64;
-                sent += MESSAGE_BYTES as f64;
-            } else {
-                now += Duration::from_millis(2);
-            }
-        }
-        let gain = sent / 10.0 - load;
-        assert!((0.9 * rate..1.1 * rate).contains(&gain), "{gain}");
-    }
-
-    #[test]
-    fn a_pause_earns_no_burst() {
-        let sent = spend(&mut Allowance::default(), Duration::from_secs(3), RATE);
-        assert_eq!(sent, MESSAGE_BYTES as f64);
     }
 }

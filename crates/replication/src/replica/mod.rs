@@ -3,6 +3,7 @@
 //! The Raft library matches logs, paces entries, counts acknowledgements and judges votes. All
 //! timers are here, and so is everything that decides whom Raft gets to hear.
 
+mod allowance;
 mod damage;
 mod election;
 mod epoch;
