@@ -28,7 +28,7 @@ pub enum Traffic {
     /// Answers to calls.
     Replies,
     /// Answers to entries.
-    Receipts,
+    Acks,
 }
 
 /// Who a message is from and for.
@@ -183,14 +183,14 @@ pub(crate) enum Round {
 }
 
 impl Traffic {
-    const ALL: [Self; 4] = [Self::Calls, Self::Entries, Self::Replies, Self::Receipts];
+    const ALL: [Self; 4] = [Self::Calls, Self::Entries, Self::Replies, Self::Acks];
 
     /// The traffic that it answers, whose connection it should take back.
     pub fn answers(self) -> Option<Self> {
         match self {
             Self::Calls | Self::Entries => None,
             Self::Replies => Some(Self::Calls),
-            Self::Receipts => Some(Self::Entries),
+            Self::Acks => Some(Self::Entries),
         }
     }
 }
@@ -199,7 +199,7 @@ impl Body {
     fn traffic(&self) -> Traffic {
         match self {
             Body::Append { .. } => Traffic::Entries,
-            Body::Accepted { .. } | Body::Rejected { .. } => Traffic::Receipts,
+            Body::Accepted { .. } | Body::Rejected { .. } => Traffic::Acks,
             Body::Echo(_) | Body::Answer(_) | Body::Voted { .. } => Traffic::Replies,
             Body::Hello(_)
             | Body::Beat(_)

@@ -39,14 +39,14 @@ pub(super) struct Answered {
 pub(super) struct Overload {
     period: Period,
     /// The backlog that a period must pass to count as growth.
-    record: Backlog,
+    highest: Backlog,
     /// Periods of growth less periods of relief, up to [`SUSTAINED`].
     growth: u32,
     /// The cost that a period has had answered lately.
     capacity: f64,
     /// Set during an overload: the limit goes no lower. If the node takes over a period to answer
     /// however little it is sent, a lower limit gets less answered, which would lower it again.
-    floor: Option<usize>,
+    least_limit: Option<usize>,
 }
 
 struct Period {
@@ -66,17 +66,17 @@ impl Overload {
     pub fn new(now: Instant) -> Self {
         Self {
             period: Period::new(now),
-            record: Backlog::default(),
+            highest: Backlog::default(),
             growth: 0,
             capacity: 0.0,
-            floor: None,
+            least_limit: None,
         }
     }
 
     /// The cost that the lane may hold, if it is overloaded.
     pub fn limit(&self, now: Instant) -> Option<usize> {
-        let floor = self.floor.filter(|_| !self.has_lapsed(now))?;
-        Some(floor.max(self.capacity as usize))
+        let least_limit = self.least_limit.filter(|_| !self.has_lapsed(now))?;
+        Some(least_limit.max(self.capacity as usize))
     }
 
     /// Whether the lane has been idle, or its node away, for so long that the past says nothing.
@@ -101,20 +101,20 @@ impl Overload {
     fn end_period(&mut self, longest_wait: Duration, now: Instant) {
         let Period { began, peak, answered, turned_away } =
             std::mem::replace(&mut self.period, Period::new(now));
-        let has_grown = peak.count > self.record.count && peak.cost > self.record.cost;
+        let has_grown = peak.count > self.highest.count && peak.cost > self.highest.cost;
         self.growth = match has_grown || turned_away {
             true => SUSTAINED.min(self.growth + 1),
             false => self.growth.saturating_sub(1),
         };
         if has_grown || self.growth == 0 {
-            self.record = peak;
+            self.highest = peak;
         }
         let answered = answered as f64 * PERIOD.div_duration_f64(now - began);
         self.capacity += (answered - self.capacity) / 3.0;
         if self.growth == 0 {
-            self.floor = None;
+            self.least_limit = None;
         } else if self.growth == SUSTAINED && (longest_wait >= LONG_WAIT || turned_away) {
-            self.floor.get_or_insert(1 + self.capacity as usize / 2);
+            self.least_limit.get_or_insert(1 + self.capacity as usize / 2);
         }
     }
 }

@@ -185,7 +185,7 @@ impl Replica {
     }
 
     /// An acknowledgement of `index`, or with a hint, a rejection.
-    pub(super) fn receive_receipt(&mut self, from: NodeId, index: u64, hint: Option<Position>) {
+    pub(super) fn receive_ack(&mut self, from: NodeId, index: u64, hint: Option<Position>) {
         let following =
             self.tracked(from).is_some_and(|tracked| tracked.verdict == Verdict::Follow);
         if !following || index > self.raft.raft_log.last_index() {

@@ -45,8 +45,8 @@ impl Replica {
         let from = envelope.from;
         match (body, self.leader.is_some()) {
             (Body::Echo(echo), true) => self.receive_echo(from, &echo),
-            (Body::Accepted { index }, true) => self.receive_receipt(from, index, None),
-            (Body::Rejected { index, hint }, true) => self.receive_receipt(from, index, Some(hint)),
+            (Body::Accepted { index }, true) => self.receive_ack(from, index, None),
+            (Body::Rejected { index, hint }, true) => self.receive_ack(from, index, Some(hint)),
             (Body::Ask { ticket }, true) => {
                 self.receive_ask(Ask { node: from, ticket, urgent: true })
             }
@@ -200,7 +200,7 @@ impl Replica {
             let inbox = self.inbox.clone();
             self.promise.raise(self.raft.term, &self.env, move |it| inbox.post(News::Promised(it)));
         }
-        self.outbox.release(self.promise.durable().term);
+        self.outbox.let_out(self.promise.durable().term);
     }
 
     /// A message for Raft from `from`, in the present term.

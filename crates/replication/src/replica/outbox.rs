@@ -19,7 +19,7 @@ impl Outbox {
     }
 
     /// Lets out the messages of the terms up to `durable`.
-    pub fn release(&mut self, durable: u64) {
+    pub fn let_out(&mut self, durable: u64) {
         let free = self.held.extract_if(.., |(term, _)| *term <= durable);
         self.ready.extend(free.map(|(_, message)| message));
     }

@@ -20,10 +20,11 @@ const ALLOWANCE: u64 = 104 << 20;
 
 /// The store stops growing this far short of that: a share of the budget, up to a size. The overhead
 /// goes on rising for minutes, in blocks that the store's holes cannot serve.
-const HEADROOM: (u64, u64) = (5, 256 << 20);
+const HEADROOM_SHARE: u64 = 5;
+const MOST_HEADROOM: u64 = 256 << 20;
 
 /// It shrinks only once all but this share of the headroom is gone.
-const LAST_HEADROOM: u64 = 4;
+const LAST_SHARE: u64 = 4;
 
 /// A trim holds up other threads' allocations for up to 300 ms a gigabyte. So it comes only this far
 /// above the budget, and then this seldom.
@@ -52,9 +53,9 @@ impl Heap {
         let for_shards = shards.saturating_sub(FREE_SHARDS) * SHARD_BYTES;
         let overhead = resident.saturating_sub(self.most_spent);
         let leaving = |headroom: u64| (overhead + headroom).saturating_sub(ALLOWANCE) + for_shards;
-        let headroom = (budget / HEADROOM.0).min(HEADROOM.1);
+        let headroom = (budget / HEADROOM_SHARE).min(MOST_HEADROOM);
         let unspent = budget.saturating_sub(self.most_spent);
-        unspent.clamp(leaving(headroom / LAST_HEADROOM), leaving(headroom)).min(budget / 2)
+        unspent.clamp(leaving(headroom / LAST_SHARE), leaving(headroom)).min(budget / 2)
     }
 
     /// Whether to trim now, in a process that is `excess` bytes above its budget.

@@ -14,7 +14,7 @@ impl Pipeline {
         self.background.maintenance.after_batches();
         let delay = self.push_back();
         if !delay.is_zero() && !std::mem::replace(&mut self.state.lock().held, true) {
-            self.clone().release_after(delay);
+            self.clone().end_hold_after(delay);
         }
     }
 
@@ -26,12 +26,12 @@ impl Pipeline {
     }
 
     /// Ends a hold after `delay`, unless the background work still pushes back.
-    fn release_after(self: Arc<Self>, delay: Duration) {
+    fn end_hold_after(self: Arc<Self>, delay: Duration) {
         let this = self.clone();
         self.shared.env.spawn_after(delay, Pool::Commit, move || {
             let more = this.push_back();
             if !more.is_zero() && !this.shared.is_closing() {
-                return this.release_after(more);
+                return this.end_hold_after(more);
             }
             let mut state = this.state.lock();
             state.held = false;

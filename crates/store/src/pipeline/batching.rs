@@ -27,7 +27,7 @@ pub(super) struct Batching {
 
 /// How many batches are on their way.
 #[derive(Clone, Copy)]
-pub(super) struct Ahead {
+pub(super) struct UnderWay {
     pub unsaved: usize,
     /// Those of them that are not yet durable here.
     pub unsynced: usize,
@@ -46,8 +46,8 @@ impl Batching {
 
     /// Whether `queued` commits should wait no longer. It is asked again whenever a commit comes or
     /// a batch moves on, so it needs no timer.
-    pub fn is_due(&self, queued: usize, ahead: Ahead, now: Duration) -> bool {
-        let Ahead { unsaved, unsynced, unconfirmed } = ahead;
+    pub fn is_due(&self, queued: usize, under_way: UnderWay, now: Duration) -> bool {
+        let UnderWay { unsaved, unsynced, unconfirmed } = under_way;
         let bar = EAGER_COMMITS * (unsynced.min(SYNC_LANES) + unconfirmed).max(1);
         let has_waited = self.is_roomy && now >= self.last_cut + GAP;
         (unsynced == 0 && unsaved < EAGER_DEPTH)
@@ -65,8 +65,8 @@ mod tests {
         let is_due = |cores, unconfirmed: usize, waited| {
             let (mut batching, cut) = (Batching::new(cores), Duration::from_secs(1));
             batching.note_cut(cut);
-            let ahead = Ahead { unsaved: 1 + unconfirmed, unsynced: 1, unconfirmed };
-            batching.is_due(1, ahead, cut + waited)
+            let under_way = UnderWay { unsaved: 1 + unconfirmed, unsynced: 1, unconfirmed };
+            batching.is_due(1, under_way, cut + waited)
         };
         assert!(is_due(ROOMY_CORES, 2, GAP));
         assert!(!is_due(ROOMY_CORES, 2, GAP / 2));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::Flight;
 use super::admit::{Load, Pending, Queue};
-use super::batching::{Ahead, Batching};
+use super::batching::{Batching, UnderWay};
 use super::finish::Replies;
 use super::syncs::{Syncs, Turn};
 use crate::replica::{LogEntry, Recent};
@@ -340,12 +340,12 @@ impl State {
         if self.is_catching_up() || self.is_winding_down {
             return false;
         }
-        let ahead = Ahead {
+        let under_way = UnderWay {
             unsaved: (self.ordered_index - self.saved_index) as usize,
             unsynced: (self.ordered_index - self.durable_index) as usize,
             unconfirmed: self.durable_index.saturating_sub(self.commit_index) as usize,
         };
         !self.notes.is_empty()
-            || (has_commits && self.batching.is_due(self.queue.len(), ahead, now))
+            || (has_commits && self.batching.is_due(self.queue.len(), under_way, now))
     }
 }

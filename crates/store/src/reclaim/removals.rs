@@ -71,7 +71,7 @@ impl Reclaimer {
         self.spawn_after(rest, Pool::Checkpoint, |this| {
             let (mut removals, pacer) = (this.removals.lock(), this.shared.pacer(Backlog::Space));
             let next = removals.files.front().map(|(due, file)| (*due, file.is_only_cached));
-            let (deadline, is_free) = next.unwrap_or_default();
+            let (deadline, is_only_cached) = next.unwrap_or_default();
             let left = deadline.saturating_sub(this.shared.now());
             let crowding = ramp(removals.files.len() as u64, 0..MOST_WAITING as u64 / 2);
             pacer.lag.set(lag_to_finish(removals.files.len(), left).max(crowding));
@@ -80,7 +80,7 @@ impl Reclaimer {
                 false => (left / removals.files.len().max(1) as u32).min(LONGEST_GAP),
             };
             match removals.remove_next(&this.shared) {
-                Ok(true) if is_free => return this.remove_after(SHORTEST_GAP),
+                Ok(true) if is_only_cached => return this.remove_after(SHORTEST_GAP),
                 Ok(true) => return this.remove_after(pacer.end_slice(1).max(gap)),
                 Ok(false) => {}
                 Err(error) => {

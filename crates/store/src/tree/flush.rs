@@ -14,8 +14,8 @@ use crate::{Result, Seq};
 
 /// A shard whose ids never rise would search for them in vain, so only one flush in so many does.
 /// The first is early, but not in a store's first minute, when every shard flushes.
-const LESSON_EVERY: usize = 7;
-const FIRST_LESSON: usize = 2;
+const LEARN_EVERY: usize = 7;
+const LEARN_FIRST: usize = 2;
 
 /// Synced tables that hold a stretch of log, and are not yet part of the tree.
 pub(crate) struct Flushed {
@@ -43,7 +43,7 @@ impl Tree {
         let mut expiry = view.tables.expiry.clone();
         let (sorted, ranges) = Sorted::of(&log, &mut expiry, &Ticker::new(&|| (output.pause)(0)));
         let mut backdrop = Backdrop::new(view.tables.forms(), view.tables.tables());
-        if view.tables.depth() % LESSON_EVERY == FIRST_LESSON {
+        if view.tables.depth() % LEARN_EVERY == LEARN_FIRST {
             backdrop.learn(&sorted.sample(SAMPLE_KEYS));
         }
         let sorted: Box<dyn Source> = Box::new(sorted);

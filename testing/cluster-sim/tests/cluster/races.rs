@@ -260,7 +260,7 @@ fn a_message_that_begins_with_committed_entries_still_brings_its_new_ones() {
 
     // Its rejections get through, and nothing after them does.
     for (to, message) in cluster.network.tape.split_off(before) {
-        if to == leader && message.traffic() == Traffic::Receipts {
+        if to == leader && message.traffic() == Traffic::Acks {
             cluster.deliver(leader, Input::Message(message));
         }
     }

@@ -18,12 +18,12 @@ pub type LogId = (ShardId, Seq);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Unsynced {
     /// One for each checkpoint since the oldest that has a log left. No log is in two.
-    rounds: VecDeque<Round>,
+    cohorts: VecDeque<Cohort>,
 }
 
 /// The logs that one checkpoint found newly unsynced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Round {
+struct Cohort {
     /// Where the checkpoint before it ended. All their unsynced parts are in later records.
     since: Position,
     /// How much of each is synced.
@@ -33,24 +33,24 @@ struct Round {
 impl Unsynced {
     /// Whether every log is synced.
     pub fn is_empty(&self) -> bool {
-        self.rounds.is_empty()
+        self.cohorts.is_empty()
     }
 
     /// The last record before any unsynced part.
     pub fn since(&self) -> Option<Position> {
-        self.rounds.front().map(|round| round.since)
+        self.cohorts.front().map(|cohort| cohort.since)
     }
 
     /// How much of `log` is synced, unless that is all of it.
     pub fn synced_len(&self, log: LogId) -> Option<u64> {
-        self.rounds.iter().find_map(|round| round.logs.get(&log).copied())
+        self.cohorts.iter().find_map(|cohort| cohort.logs.get(&log).copied())
     }
 
     /// Moves on from the catalog `from` to `to`: drops the logs that were flushed in between, and
     /// adds those that gained carried parts.
     pub(crate) fn advance(&mut self, from: &Catalog, to: &Catalog) {
-        for round in &mut self.rounds {
-            round.logs.retain(|&(shard, first_seq), _| to.shard(shard).log(first_seq).is_some());
+        for cohort in &mut self.cohorts {
+            cohort.logs.retain(|&(shard, first_seq), _| to.shard(shard).log(first_seq).is_some());
         }
         let mut logs = BTreeMap::new();
         for (shard, state) in to.changed_since(from) {
@@ -62,20 +62,21 @@ impl Unsynced {
                 }
             }
         }
-        self.rounds.push_back(Round { since: *from.position(), logs });
+        self.cohorts.push_back(Cohort { since: *from.position(), logs });
     }
 
     /// Takes the logs to sync now, each with its synced length, so that the work is spread evenly
     /// over `turns` checkpoints and no log waits for more.
     pub(crate) fn take_due(&mut self, turns: usize) -> Vec<(LogId, u64)> {
-        let share = self.rounds.iter().map(|round| round.logs.len()).sum::<usize>().div_ceil(turns);
+        let share =
+            self.cohorts.iter().map(|cohort| cohort.logs.len()).sum::<usize>().div_ceil(turns);
         let mut due = Vec::with_capacity(share);
-        while let Some(mut round) = self.rounds.pop_front() {
-            let is_late = self.rounds.len() + 1 >= turns;
+        while let Some(mut cohort) = self.cohorts.pop_front() {
+            let is_late = self.cohorts.len() + 1 >= turns;
             let count = if is_late { usize::MAX } else { share.saturating_sub(due.len()) };
-            due.extend(std::iter::from_fn(|| round.logs.pop_first()).take(count));
-            if !round.logs.is_empty() {
-                self.rounds.push_front(round);
+            due.extend(std::iter::from_fn(|| cohort.logs.pop_first()).take(count));
+            if !cohort.logs.is_empty() {
+                self.cohorts.push_front(cohort);
                 break;
             }
         }

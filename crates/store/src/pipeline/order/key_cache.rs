@@ -30,15 +30,15 @@ const MOST_SPARED: usize = 4;
 /// much as the read that it may save, and a key that is read often is soon offered again.
 const ADMIT_ONE_IN: u64 = 8;
 
-type Name = (ShardId, Arc<[u8]>);
+type ShardKey = (ShardId, Arc<[u8]>);
 
 pub(super) struct KeyCache {
     entries: HashTable<Entry>,
     hasher: RandomState,
     /// The same keys in order, for range deletes and eviction.
-    names: BTreeSet<Name>,
+    names: BTreeSet<ShardKey>,
     /// The last name that eviction looked at.
-    hand: Name,
+    hand: ShardKey,
     /// How many keys it has been offered while full.
     offers: u64,
     bytes: u64,
@@ -48,21 +48,21 @@ pub(super) struct KeyCache {
 
 struct Entry {
     hash: u64,
-    name: Name,
-    state: State,
+    name: ShardKey,
+    known: Known,
     /// It was read again since the hand last passed.
     is_used: bool,
 }
 
 /// What is known of a key.
 #[derive(Clone, Copy)]
-pub(super) enum State {
+pub(super) enum Known {
     Absent,
     Short { version: Seq, len: u8, bytes: [u8; SHORT_VALUE] },
     Long { version: Seq, len: u32 },
 }
 
-impl State {
+impl Known {
     pub fn of(stored: Option<Stored<'_>>) -> Self {
         let Some(Stored { version, value }) = stored else { return Self::Absent };
         let mut bytes = [0; SHORT_VALUE];
@@ -108,7 +108,7 @@ impl KeyCache {
             entries: HashTable::new(),
             hasher: RandomState::default(),
             names: BTreeSet::new(),
-            hand: Name::default(),
+            hand: ShardKey::default(),
             offers: 0,
             bytes: 0,
             charge: memory.force(Use::Keys, 0),
@@ -144,18 +144,18 @@ impl KeyCache {
     /// Whether [`get`](Self::get) would answer.
     pub fn has(&self, shard: ShardId, key: &[u8], need: Need) -> bool {
         let entry = self.entries.find(self.hasher.hash_one((shard, key)), |it| it.is(shard, key));
-        entry.is_some_and(|entry| entry.state.meets(need))
+        entry.is_some_and(|entry| entry.known.meets(need))
     }
 
-    /// The key's state, if enough of it is known.
-    pub fn get(&mut self, shard: ShardId, key: &[u8], need: Need) -> Option<State> {
-        let entry = self.find(shard, key).filter(|entry| entry.state.meets(need))?;
+    /// What is known of the key, if that meets the `need`.
+    pub fn get(&mut self, shard: ShardId, key: &[u8], need: Need) -> Option<Known> {
+        let entry = self.find(shard, key).filter(|entry| entry.known.meets(need))?;
         entry.is_used = true;
-        Some(entry.state)
+        Some(entry.known)
     }
 
     /// May keep what a tree said of a key, which must be as every ordered commit leaves it.
-    pub fn offer(&mut self, shard: ShardId, key: &[u8], state: State) {
+    pub fn offer(&mut self, shard: ShardId, key: &[u8], known: Known) {
         let (limit, weight) = (self.memory.limit(Use::Keys), weight(key));
         let is_full = self.bytes + weight > limit;
         self.offers += u64::from(is_full);
@@ -169,7 +169,7 @@ impl KeyCache {
             self.evict();
         }
         self.names.insert(name.clone());
-        self.entries.insert_unique(hash, Entry { hash, name, state, is_used: false }, |it| it.hash);
+        self.entries.insert_unique(hash, Entry { hash, name, known, is_used: false }, |it| it.hash);
         if self.bytes > self.charge.bytes() {
             self.charge.resize(self.bytes);
         }
@@ -190,7 +190,7 @@ impl KeyCache {
             LoggedOp::SetRetention { .. } | LoggedOp::Backdate { .. } => return,
         };
         if let Some(entry) = self.find(shard, key) {
-            entry.state = State::of(stored);
+            entry.known = Known::of(stored);
         }
     }
 
@@ -221,7 +221,7 @@ impl KeyCache {
         self.remove(&self.hand.clone());
     }
 
-    fn remove(&mut self, name: &Name) {
+    fn remove(&mut self, name: &ShardKey) {
         let (shard, key) = (name.0, &*name.1);
         let entry =
             self.entries.find_entry(self.hasher.hash_one((shard, key)), |it| it.is(shard, key));
@@ -274,14 +274,14 @@ mod tests {
                 _ => {
                     let need = if rng.bool() { Need::Value } else { Need::Version };
                     let real = truth.get(&name).map(|it| Stored { version: it.0, value: &it.1 });
-                    let Some(state) = cache.get(shard, key, need) else {
-                        cache.offer(shard, key, State::of(real));
+                    let Some(known) = cache.get(shard, key, need) else {
+                        cache.offer(shard, key, Known::of(real));
                         continue;
                     };
                     hits += 1;
-                    assert_eq!(state.stored().map(|it| it.version), real.map(|it| it.version));
+                    assert_eq!(known.stored().map(|it| it.version), real.map(|it| it.version));
                     if need == Need::Value {
-                        assert_eq!(state.stored().map(|it| it.value), real.map(|it| it.value));
+                        assert_eq!(known.stored().map(|it| it.value), real.map(|it| it.value));
                     }
                 }
             }

@@ -4,7 +4,7 @@
 //! are saved, so that no answer reveals state that may yet be rolled back.
 
 mod key_cache;
-mod latest;
+mod reads;
 mod round;
 
 use std::collections::{HashMap, VecDeque};

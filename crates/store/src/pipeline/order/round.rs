@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 
-use super::latest::{Latest, TreeReader};
+use super::reads::{CommitReads, TreeReader};
 use super::{BATCH, Decided, Sequencer};
 use crate::catalog::Catalog;
 use crate::env::Pool;
@@ -191,7 +191,7 @@ impl<'a> Round<'a> {
         let (pipeline, sequencer) = (self.pipeline, &mut *self.sequencer);
         let seq = sequencer.draft.seq() + 1;
         let Some(request) = request else { return refuse(Cause::Overloaded, OVERLOADED) };
-        let encoded = request.resolve(seq, &mut Latest::new(pipeline, sequencer, reach))?;
+        let encoded = request.resolve(seq, &mut CommitReads::new(pipeline, sequencer, reach))?;
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
         }

@@ -1,7 +1,7 @@
 //! Reads keys as every ordered commit leaves them, saved or not.
 
 use super::Sequencer;
-use super::key_cache::State;
+use super::key_cache::Known;
 use crate::commit::Number;
 use crate::pipeline::Pipeline;
 use crate::pipeline::resolve::{Earlier, Need, Stop, Stored};
@@ -10,12 +10,12 @@ use crate::tree::{Lookup, Reach};
 use crate::{CommitError, Result, Seq, ShardId, Versioned, limits};
 
 /// The reads of the commit that is being ordered.
-pub(super) struct Latest<'a> {
+pub(super) struct CommitReads<'a> {
     pipeline: &'a Pipeline,
     sequencer: &'a mut Sequencer,
     trees: TreeReader<'a>,
     /// The last answer, from the cache or from a tree.
-    cached: State,
+    cached: Known,
     read: Option<Versioned>,
 }
 
@@ -26,24 +26,24 @@ pub(super) struct TreeReader<'a> {
     bytes: usize,
 }
 
-impl<'a> Latest<'a> {
+impl<'a> CommitReads<'a> {
     pub fn new(pipeline: &'a Pipeline, sequencer: &'a mut Sequencer, reach: Reach) -> Self {
         let trees = TreeReader::new(&pipeline.shared, reach);
-        Self { pipeline, sequencer, trees, cached: State::Absent, read: None }
+        Self { pipeline, sequencer, trees, cached: Known::Absent, read: None }
     }
 }
 
-impl Earlier for Latest<'_> {
+impl Earlier for CommitReads<'_> {
     fn get(&mut self, shard: ShardId, key: &[u8], need: Need) -> Result<Option<Stored<'_>>, Stop> {
-        if let Some(state) = self.sequencer.keys.get(shard, key, need) {
-            self.trees.count(state.value_bytes())?;
-            self.cached = state;
+        if let Some(known) = self.sequencer.keys.get(shard, key, need) {
+            self.trees.count(known.value_bytes())?;
+            self.cached = known;
             return Ok(self.cached.stored());
         }
         self.sequencer.show(self.pipeline, shard);
         self.read = self.trees.get(shard, key)?;
         let stored = self.read.as_ref().map(|it| Stored { version: it.version, value: &it.value });
-        self.sequencer.keys.offer(shard, key, State::of(stored));
+        self.sequencer.keys.offer(shard, key, Known::of(stored));
         Ok(stored)
     }
 
