@@ -2,8 +2,8 @@
 //!
 //! Commits are many small blocks, made on one thread and freed on another, which mimalloc does
 //! best. But it keeps pages for each thread, and with a hundred threads filling one cache of large
-//! blocks that doubled a node's memory. So those share one arena, where what the logs free on one
-//! thread can serve the cache on another.
+//! blocks that would double a node's memory. So those share one arena, where what the logs free on
+//! one thread can serve the cache on another.
 //!
 //! Their sizes are rounded up to a few classes. Otherwise the arena fills with slivers of every
 //! size, which serve nothing and must all be searched. A few spare blocks of each class keep most

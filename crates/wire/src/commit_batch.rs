@@ -1,7 +1,7 @@
 //! A message of commits, as a node takes it.
 //!
 //! It stays encoded while it waits for room. Its commits are then decoded one at a time, each over the
-//! last, since allocating for each cost a busy node more than decoding it.
+//! last, since allocating for each would cost a busy node more than decoding it.
 
 use prost::Message;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};

@@ -11,6 +11,7 @@ const COMMIT_COST: usize = 1 << 10;
 /// Roughly what an operation or a condition holds besides its key and value.
 const PART_COST: usize = 200;
 
+/// The room that `commits` take. `parts` counts their conditions and operations.
 pub(super) fn cost(bytes: usize, commits: usize, parts: usize) -> u64 {
     (bytes + COMMIT_COST * commits + PART_COST * parts) as u64
 }

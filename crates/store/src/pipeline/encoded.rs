@@ -1,7 +1,7 @@
 //! A commit's log entries, encoded before it has a `seq`.
 //!
 //! The order stage is serial, and following a commit's many small allocations from another core
-//! was most of its work. So every commit is encoded on its caller's thread, into one buffer.
+//! would be most of its work. So every commit is encoded on its caller's thread, into one buffer.
 //! Ordering only stamps it, once any `add` or `append` in it has been [resolved](super::resolve).
 
 use std::ops::Range;

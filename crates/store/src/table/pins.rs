@@ -76,7 +76,7 @@ impl Pins {
         prefetch(&*self.0);
     }
 
-    /// The step after that. Most tables have one partition, so it takes the first.
+    /// Prefetches the top block and the first partitions' slots. It follows `prefetch`.
     pub(crate) fn prefetch_top(&self) {
         if let Some(Pinned { value: Table { top, filters, indexes }, .. }) = self.0.get() {
             prefetch(&**top);
@@ -85,7 +85,8 @@ impl Pins {
         }
     }
 
-    /// And the step after that.
+    /// Prefetches where a search starts, and follows `prefetch_top`. Most tables have one partition,
+    /// so it takes the first one's filter.
     pub(crate) fn prefetch_guides(&self) {
         self.top().inspect(|top| top.partitions.prefetch());
         self.filter(0).inspect(|&filter| prefetch(&**filter));

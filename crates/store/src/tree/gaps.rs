@@ -31,7 +31,7 @@ pub(super) struct Gap {
 pub(super) struct Gaps {
     /// In key order, and disjoint.
     list: Arc<Vec<Gap>>,
-    /// Rule most puts out of them.
+    /// The gaps' stems, which show at once that most puts are in none.
     stems: Stems,
     /// The list allows for every put up to this. `None` while it is empty.
     checked: Option<Seq>,

@@ -10,9 +10,9 @@ use super::log::{Log, Place};
 use crate::Seq;
 use crate::prefetch::prefetch;
 
-/// It wants a slot for each write that its shard gets in so many commits of the store,
+/// It wants a slot for each write that its shard gets in so many commits of the store.
 const COMMITS: Seq = 1 << 16;
-/// but grows only while it has fewer than one for each so many bytes of log.
+/// It grows only while it has fewer than one for each so many bytes of log.
 const LOG_BYTES: usize = 192;
 
 /// Each slot has a place's bits flipped, so that being empty takes no more room.
