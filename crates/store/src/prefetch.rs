@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-const CACHE_LINE: usize = 64;
+pub(crate) const CACHE_LINE: usize = 64;
 
 /// Starts to bring `value` into the cache, and does not wait for it.
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {

@@ -3,8 +3,8 @@
 //! When Linux finds a tenth of its page cache dirty, or when reclaim comes to a row of dirty pages,
 //! it writes *every* dirty file at once. That is thousands of requests ahead of the next record's
 //! sync. So a log's pages are sent to the disk as soon as they make a request of a good size, and
-//! those that must wait are marked as in use, which keeps them away from reclaim. Only under a
-//! load that flushes most logs before their turn to be synced do they wait, while the cache has room.
+//! those that must wait are marked as in use, which keeps them away from reclaim. The exception is a
+//! load that flushes most logs before their turn to be synced: then all wait, while the cache has room.
 //!
 //! A log that goes out bit by bit also ends up in many pieces, and ext4 then gives it a block to
 //! list them in. Those blocks get dirty too, where no hint can reach them. So under lasting load

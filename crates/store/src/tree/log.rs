@@ -8,7 +8,7 @@ use crate::Seq;
 use crate::commit::limits::COMMIT_BYTES;
 use crate::commit::number_ahead;
 use crate::format::entry::{self, Entry, HEADER, LoggedOp};
-use crate::prefetch::{prefetch, prefetch_room};
+use crate::prefetch::{CACHE_LINE, prefetch, prefetch_room};
 use crate::table::{Moment, Record};
 
 /// A log grows by about an eighth at a time, within these sizes, so a small one wastes little.
@@ -16,8 +16,6 @@ const CHUNK_BYTES: RangeInclusive<usize> = 128..=32 << 10;
 
 /// Up to this size the last chunk itself grows, since each new one costs a hundred bytes to keep.
 const SMALL_CHUNK: usize = 2 << 10;
-
-const CACHE_LINE: usize = 64;
 
 /// Whole entries. None lies across two chunks.
 #[derive(Clone, Default)]
