@@ -48,6 +48,9 @@ At `c812aa7`, with one arena and steps of 1,024 but before the headroom, on thre
 Of about 16 stalls over 100 ms, seven match the leader's flusher to the second. In two the generator was itself 179 and 582 ms late. The others, of 111 to 362 ms, were not traced.
 The background's profile is flat: a third is the kernel's, and no function has over 7%.
 
+At `6502b0d`, with the headroom and much other work, 11 minutes on those machines had no trim and peaked at 1,070 MiB. The store kept 76 to 80% of its budget. Commits had a p99 of 32 ms,
+and reads of 96. Four stalls of 104 to 111 ms in the third and fourth minutes were not traced, and one of 168 ms was the flusher. Memory was still rising slowly, so a later trim is not ruled out.
+
 ## 2. The leader took no reads
 
 From the 13th minute the client sent the leader almost none, while both followers were 80% busy and reads waited for seconds. One slow spell had ruled it
