@@ -143,7 +143,7 @@ Timing each step showed that the tables are 0.2 s of an open, and that the rest 
 |---|---|---|
 | Read the manifest; list and check the files | 0.05 to 0.1 s; 0.1 s | Nothing |
 | Replay 540 to 930 MiB | 0.4 to 0.6 s | Nothing |
-| Cut the logs' padding, and remove tables that no manifest named | 0.2 to 0.4 s | The next checkpoint cuts padding anyway. Those tables go later, and their ids are skipped |
+| Cut the logs' padding, and remove tables that no manifest named | 0.2 to 0.4 s | Those tables go later, and their ids are skipped. Leaving the padding to the next checkpoint was tried and taken back: the format says that an open cuts every log to its recorded length |
 | List each shard's carried copies | 0.14 to 0.2 s | They stay packed until the log is read |
 
 | With 136,000 tables, five kills each | Replayed, MiB | To the first saved commit |

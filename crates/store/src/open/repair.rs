@@ -70,7 +70,7 @@ pub(super) fn repair(
     let tail = Tail::replay(files, layout, replicated)?;
     let Leftovers { cuts, orphans, next_table } = survey(files, layout, &tail, &mut recovery)?;
     let cutter = Cutter { env, files, width: sync_width };
-    let (cuts, mut padded) = cutter.set_padding_apart(cuts, &mut recovery)?;
+    let (cuts, padded) = cutter.set_padding_apart(cuts, &mut recovery)?;
     let dropped = remains.written || recovery.dropped_bytes > 0;
     recovery.clean = layout.closed_cleanly() && !dropped && !files.is_voiding()?;
     if !recovery.clean {
@@ -79,8 +79,6 @@ pub(super) fn repair(
     adopt(files, layout)?;
     cutter.cut(cuts)?;
     if !recovery.clean {
-        // Cutting thousands of logs is slow, and the checkpoint that syncs one cuts it anyway.
-        padded.retain(|&(log, _)| !tail.awaits_sync(log));
         cutter.trim(padded)?;
     }
     if dropped {

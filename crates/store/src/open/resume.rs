@@ -7,7 +7,6 @@ use bytes::Bytes;
 use crate::Result;
 use crate::catalog::Catalog;
 use crate::disk::Files;
-use crate::format::Name;
 use crate::format::batch::Batch;
 use crate::format::manifest::Manifest;
 use crate::format::record::Record;
@@ -48,12 +47,6 @@ impl Tail {
         let mut durable = saved.clone();
         unsaved.iter().for_each(|(_, record)| durable.apply(record));
         Ok(Self { saved, copies: Arc::new(copies), unsaved, durable })
-    }
-
-    /// Whether `log` has saved parts that are durable only in their copies.
-    pub fn awaits_sync(&self, log: Name) -> bool {
-        let Name::Log { shard, first_seq } = log else { return false };
-        self.copies.of(shard).any(|copy| copy.log == first_seq)
     }
 
     /// A ledger that goes on from `returned` with the saved ones among `records`.

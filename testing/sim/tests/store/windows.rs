@@ -91,12 +91,11 @@ fn a_checkpoint_cuts_off_no_part_that_came_after_its_start() {
 }
 
 #[test]
-fn padding_is_no_dropped_tail_and_costs_an_open_no_sync() {
+fn padding_is_no_dropped_tail_and_goes_without_a_sync() {
     let mut rig = busy();
     rig.kill();
     let ((), calls) = rig.process.clone().trace(|| rig.open().unwrap());
     assert!(!calls.iter().any(|call| on_log(call, CallKind::Sync)));
-    rig.store().checkpoint().unwrap();
     assert_eq!((rig.store().recovery().dropped_bytes, padded_logs(&rig)), (0, 0));
 }
 
