@@ -100,6 +100,6 @@ the first second's is 80 to 90. With no shard log written at all, a trial kept u
 
 ## Wrong guesses
 
-- That fewer bytes would show in the process's count. A page counts when it is dirtied, and is taken off only when its file goes. `bench` now takes those off. Dead logs also waited
+- That fewer bytes would show in the process's count. A page counts when it is dirtied, and is taken off only when its file goes. `bench --dir` now takes those off; a node's own count still has them. Dead logs also waited
   in the queue of removals, which fell behind at 130 files a second, so those with no blocks now go first.
 - That the hashing of a batch set the median of 8 ms at 420,000/s. That trial was built with no link-time optimization, which makes the hashing 2.5 times slower, so it proved little.
