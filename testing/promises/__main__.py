@@ -19,11 +19,15 @@ import busy
 import epochs
 import expiry
 import handing
+import hot
 import moves
+import overload
 import past
 import quiet
+import repairs
 import resources
 import scans
+import unsynced
 from forgeries import FORGED, check_forgeries
 from judge import judge
 from machine import Rig
@@ -34,6 +38,7 @@ from verdict import report, required
 
 STORIES = busy.STORIES | resources.STORIES | quiet.STORIES | expiry.STORIES
 STORIES |= epochs.STORIES | scans.STORIES | past.STORIES | handing.STORIES | moves.STORIES
+STORIES |= unsynced.STORIES | repairs.STORIES | hot.STORIES | overload.STORIES
 NAMES = [*STORIES, *PLANS]
 # These mount nothing, and fit in three minutes on two cores when three run at a time.
 SHORT = ["three-python", "retention-lone", FORGED, "returned", "purge-lone", "dir-replaced"]

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import pairwise
 
 from model import proven_root
 from record import DAY, MIB, Json, Tally
@@ -123,6 +124,28 @@ RULES = {
         [{"errors": set()}, {"errors": {"refused", "unknown"}}],
     ),
     "Refused: a full store frees its space by itself": NO_FAILURES,
+    "Refused: a shed commit never appears": Rule(
+        lambda f: (
+            0 < f["refused"] == f["sent"] - f["found"]
+            and f["found"] == f["saved"]
+            and not f["wrong"]
+        ),
+        [
+            lambda f: {"found": f["found"] + 1},
+            lambda f: {"found": f["found"] - 1},
+            lambda f: {"refused": 0, "sent": f["found"]},
+            {"wrong": 1},
+        ],
+    ),
+    "Refused: shedding stops with the load": AGREE,
+    "Commits: shedding keeps their order": Rule(
+        lambda f: all(a < b for a, b in pairwise(f["applied"])),
+        [{"applied": [0, 2, 1]}, {"applied": [0, 1, 1]}],
+    ),
+    "Forgeries: stale answers to repeated scans": Rule(
+        lambda f: 100 <= f["forged"] == f["caught"],
+        [lambda f: {"caught": f["forged"] - 1}, {"forged": 0, "caught": 0}],
+    ),
     "Backup: a gap in history is reported": fails_with("history"),
     "Growth: the epoch stays": AGREE,
     "Backup: a schedule covers the last commit": AGREE,

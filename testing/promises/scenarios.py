@@ -464,7 +464,7 @@ class Scenario:
             # The manual lets a full disk end a dump's pin.
             rig.look("served dump", "dump", *rig.target())
 
-    def lose_unsynced(self, nodes: list[Node], running: bool) -> None:
+    def lose_unsynced(self, nodes: list[Node], running: bool, restart: bool = True) -> None:
         with ExitStack() as held:
             for node in nodes:
                 held.enter_context(node.present)
@@ -484,7 +484,7 @@ class Scenario:
                 self.rig.run("backup", "--dir", nodes[0].dir, "--to", place, "--durable")
                 self.restore("durable", place)
                 shutil.rmtree(place)
-        self.start(nodes)
+        self.start(nodes if restart else [])
 
     def power_loss(self) -> None:
         self.lose_unsynced(self.nodes, running=False)

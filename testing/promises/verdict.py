@@ -3,6 +3,7 @@
 from collections import Counter
 
 import busy
+import unsynced
 from forgeries import FORGED, FORGERIES
 from record import Tally
 from rules import RULES
@@ -77,7 +78,7 @@ REQUIRED = {
     "History": [],
     "Pins": [],
     "Budgets": [],
-    "Load": busy.REQUIRED,
+    "Load": busy.REQUIRED + unsynced.REQUIRED,
     "Faults": ["tables written", "tables removed"],
     "Forgeries": [*FORGERIES, "facts of stories"],
     "Run": ["scenarios finish"],
