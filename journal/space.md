@@ -25,3 +25,8 @@ And history was given up only once puts were refused. It now shrinks over the la
 **Checks.** `full_disk::tight` overwrites and expires two thirds of a disk in four shapes (1 to 96 shards, data in tables or
 in logs) and requires that the disk never fills, and that a full store digs itself out of a lack of bytes or of inodes. The
 storms take bytes or inodes away at random.
+
+**A test that passed by its seed.** Digging out by retention took 13 to 26 s on 11 of 24 other seeds, where the test allows 10. After
+an hour on a full disk, failed flushes were half a minute apart, and nothing told them that an expiry had made room. Waking them when
+room grows was not built: a failed flush removes its file, which is room that grows, so it could wake itself for ever. Instead, commits that come to
+a low disk have failed work tried again, at most once a second. An idle store keeps the long waits. All of 32 seeds then passed.

@@ -131,6 +131,15 @@ impl Flushes {
         self.chosen -= 1;
     }
 
+    /// Lets every failed flush start again at once, as if for the first time, unless it met damage.
+    pub fn forgive_undamaged(&mut self) {
+        let failed = self.failed.iter().map(|&(_, shard)| shard);
+        for shard in Vec::from_iter(failed.filter(|shard| !self.unflushable.contains(shard))) {
+            self.request(shard);
+            self.change(shard, |log| log.backoff = Backoff::default());
+        }
+    }
+
     /// When the next failed flush is to be tried again.
     pub fn next_retry(&self) -> Option<Duration> {
         self.failed.first().map(|&(due, _)| due)

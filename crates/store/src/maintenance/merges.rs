@@ -88,6 +88,7 @@ struct Failure {
     run: Seq,
     /// Until this passes: when to try that run again.
     retry_at: Option<Duration>,
+    is_damaged: bool,
     backoff: Backoff,
 }
 
@@ -212,7 +213,7 @@ impl Shard {
     fn block(&mut self, run: Seq, is_damaged: bool, now: Duration) -> Duration {
         let mut backoff = self.failure.map(|failure| failure.backoff).unwrap_or_default();
         let due = now + backoff.next(is_damaged);
-        self.failure = Some(Failure { run, retry_at: Some(due), backoff });
+        self.failure = Some(Failure { run, retry_at: Some(due), is_damaged, backoff });
         due
     }
 
@@ -383,6 +384,16 @@ impl Merges {
     /// Lets a shard's failed merge start again at once.
     pub fn forgive(&mut self, shard: ShardId, now: Duration) {
         self.change(shard, now, |state| state.failure = None);
+    }
+
+    /// Forgives every failed merge that met no damage.
+    pub fn forgive_undamaged(&mut self, now: Duration) {
+        for (due, shard) in std::mem::take(&mut self.failed) {
+            match self.shards[&shard].failure {
+                Some(Failure { is_damaged: true, .. }) => drop(self.failed.insert((due, shard))),
+                _ => self.forgive(shard, now),
+            }
+        }
     }
 
     pub fn next_retry(&self) -> Option<Duration> {

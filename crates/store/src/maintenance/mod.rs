@@ -168,6 +168,9 @@ impl Maintenance {
         let is_idle = self.shared.governor.is_idle(now);
         self.shared.space.note_data(planner.data());
         planner.saw(self.shared.space.look(), now);
+        if !is_idle {
+            planner.in_use(now);
+        }
         self.adopt_shards(&mut planner, now);
 
         for shard in self.shared.forest.take_notices() {

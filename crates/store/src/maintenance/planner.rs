@@ -37,6 +37,9 @@ const REVIEW_REST: u32 = 30;
 /// Puts wait this long at most for reclaiming to lift the disk above the floor.
 const LONGEST_SHORTAGE: Duration = Duration::from_secs(10);
 
+/// While commits come to a low disk, work that has failed is tried again this often.
+const RETRY_FOR_ROOM: Duration = Duration::from_secs(1);
+
 pub(super) struct Planner {
     pub budget: Budget,
     /// The disk, as of this round of planning.
@@ -55,6 +58,7 @@ pub(super) struct Planner {
     /// Logs that can be flushed, and up to where.
     pub closed: VecDeque<(ShardId, Seq)>,
     next_review: Duration,
+    next_retry_for_room: Duration,
     running: Workers,
     most: Workers,
 }
@@ -109,6 +113,7 @@ impl Planner {
             closing: Vec::new(),
             closed: VecDeque::new(),
             next_review: now,
+            next_retry_for_room: now,
             running: Workers::default(),
             most,
         }
@@ -147,6 +152,16 @@ impl Planner {
         self.level = level;
         self.short_since = level.stays_short().then(|| self.short_since.unwrap_or(now));
         self.reviews.tighten(Tolerance::of(level), now);
+    }
+
+    /// Hears that commits are coming. On a low disk they may be the deletes that let work fit which
+    /// has failed for hours, so it must not sit out the wait that those failures earned.
+    pub fn in_use(&mut self, now: Duration) {
+        if self.level.is_low() && now >= self.next_retry_for_room {
+            self.next_retry_for_room = now + RETRY_FOR_ROOM;
+            self.flushes.forgive_undamaged();
+            self.merges.forgive_undamaged(now);
+        }
     }
 
     /// Whether the disk has been short for so long that puts should no longer wait.

@@ -1,7 +1,7 @@
 //! The store's own work never fills the disk, and a full store digs itself out.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use shardroot_sim::{CallKind, Fault, Rig, Survival};
@@ -227,6 +227,36 @@ fn a_full_store_digs_itself_out_by_retention_when_only_puts_come() {
             tight.fill_to(full / 2);
             tight.check();
         });
+    }
+}
+
+#[test]
+fn work_that_has_failed_for_an_hour_is_tried_again_as_soon_as_commits_come_to_a_low_disk() {
+    // Failures are half a minute apart by then, so each of these meets a different wait.
+    for phase in [0, 10, 20] {
+        let mut tight = Tight::new(1, 1 << 20, 1 << 20, 0);
+        tight.fill_to(DISK / 2);
+        tight.rig.settle();
+        let is_failing = Arc::new(AtomicBool::new(true));
+        let fails = is_failing.clone();
+        tight.rig.process.set_hook(move |call| {
+            let is_table =
+                matches!((call.kind, call.name()), (CallKind::Write, Some(Name::Table { .. })));
+            if is_table && fails.load(Ordering::Relaxed) { Fault::Full } else { Fault::None }
+        });
+        while tight.rig.store().storage_stats().failures == 0 {
+            tight.add_keys().unwrap();
+        }
+        let disk = tight.rig.disk();
+        disk.write("filler", &vec![1; (DISK - disk.used() - DISK / 16) as usize]);
+        tight.rig.world.run_for(Duration::from_secs(3600 + phase));
+
+        is_failing.store(false, Ordering::Relaxed);
+        let before = tight.rig.store().storage_stats().flushed_bytes;
+        tight.rig.store().commit(Commit::new().delete(0, "absent")).unwrap();
+        tight.rig.world.run_for(Duration::from_secs(2));
+        assert!(tight.rig.store().storage_stats().flushed_bytes > before, "phase {phase}");
+        tight.check();
     }
 }
 
