@@ -128,6 +128,11 @@ impl SimDisk {
         self.volume().used
     }
 
+    /// The part of those bytes that only open handles keep.
+    pub fn removed_but_open(&self) -> u64 {
+        self.volume().removed_but_open()
+    }
+
     /// How many handles all processes have open.
     pub fn open_files(&self) -> usize {
         self.volume().open_files()

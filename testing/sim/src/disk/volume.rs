@@ -92,6 +92,11 @@ impl Volume {
         self.nodes.values().filter(|node| node.linked || node.handles > 0).count() as u64
     }
 
+    pub fn removed_but_open(&self) -> u64 {
+        let held = self.nodes.values().filter(|node| !node.linked && node.handles > 0);
+        held.map(|node| node.content.space()).sum()
+    }
+
     pub fn free_inodes(&self) -> u64 {
         if self.inodes == 0 { 0 } else { self.inodes.saturating_sub(self.used_inodes()) }
     }

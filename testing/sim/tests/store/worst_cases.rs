@@ -199,7 +199,7 @@ fn a_flushed_log_is_not_kept_on_disk_by_an_open_handle() {
         }
         gate.wait();
     });
-    let used = rig.disk().used();
+    assert!(!rig.disk().names().iter().any(|name| matches!(name, Name::Log { shard: 1, .. })));
+    assert_eq!(rig.disk().removed_but_open(), 0);
     store.close().unwrap();
-    assert!(used < rig.disk().used() + (1 << 18), "closing freed a removed file");
 }
