@@ -190,6 +190,39 @@ forgeries and 1,704 lies were caught. That it passed does not explain the run be
 - In `lone-power` a remount gave back the file system that had been shut down: the kernel's log shows no unmount. The Rust tests that
   mount file systems ran in that second, so this is most likely the trap with mount namespaces above.
 
+## The fifth audit
+
+A fifth tester, again without the code, compared the check with what the manual has promised since `b4aa685`. These had no check.
+
+| Promise | Check | How we know that it can fail |
+|---|---|---|
+| Checkpoints that leave logs unsynced | A checkpoint comes every two or three seconds, on ext4, beside observers and backups. Then power is lost: once, twice in a row, after a `kill -9`, and before a peer's disk is emptied. The crashed directory is dumped and verified, a lone one is backed up and restored, and the usual judge reads it all | It counts the logs that lost bytes which a checkpoint covered, and a full run with none is not exercised. The last run had 658. A lone node of `b4aa685` has none |
+| Overload | `bench` replays 15,000 commits a second at a partition that saves under half of that. On three copies the leader is killed at the first refusal. The store holds exactly as many as were saved, in their order, and all that come after the load has eased | Lies about each fact. `b4aa685` fails it, since it refuses nothing |
+| A second fault in a repair | One copy's tables are damaged. Then nodes crash during the repair; or the leader dies while only it and the damaged copy have the last commits; or its disk is emptied as soon as the image is installed | The judge's forgeries only. `b4aa685` passes it too, so it does not reach the lost commits that the changelog tells of, which took a second disk *during* the repair |
+| Excerpts and cached keys | Three conversations are posted to, edited, deleted and range-deleted, and so are the counters that `add` has just read. Followers answer the same few scans throughout, under kills, pauses, cuts, handovers and compactions | Wherever a scan showed an entry of its last answer to be outdated, that old answer is forged again just after. The judge must reject every one, and at least 100: 2,107 of 2,107 in one run |
+
+Both full runs had seed 1, in tmpfs on a shared 32-core machine. Neither found a commit lost, torn, doubled or misread.
+
+| Commit | Scenarios | Seconds | Random faults | Saved commits | Exit | Why |
+|---|---|---|---|---|---|---|
+| 755cd24 | 61 | 439 | 607 | 1,714,620 | 1 | The padding, below. The machine was overloaded too, so three copies never reached 20,000 commits a second, nor refilled a disk under full load in 20 s |
+| a9cac7e | 67 | 476 | 689 | 2,115,608 | 0 | |
+
+The last had 2,699,151 requests, 39,859 refusals, 27,988 retries that got their receipt, 336,502 reads, 365,942 observed roots, 262,250
+recomputed roots and 3,227,484 lines of feed, besides the overload stories' commits. All 39 forgeries and 1,843 lies were caught.
+
+| Finding | Scenario |
+|---|---|
+| After `kill -9` and an open, logs kept their padding until the next checkpoint: 202 of 4,095 when it was repeated by hand, all zeros. That made the open faster, but the format says that it cuts each log to its recorded length. It does again since 210ea80, and the check is unchanged | `busy-lone`, `busy-crash` |
+| A partition that answers in bursts, about 3 s apart or more, is not shed. At 755cd24, with `--memory 4MiB`, 1,024 shards and slow syncs, waits grew to 33 s and to 298 s under a timeout of 5 minutes, with no refusal. The manual sheds only "while answers came", so this may be taken for a failover. Not looked into | By hand |
+
+### Where the rig was wrong in this audit
+
+The new scenarios' first runs, all at 755cd24, tested less than they seemed to.
+
+- The power losses passed with checkpoints 9 s apart, which leave no log unsynced. Only the count of lost logs showed it. The load is now heavier.
+- The overload stories failed twice by their own fault: `bench --trace` takes no `--threads`, and then the partition kept up, so nothing was refused.
+
 ## Not covered
 
 TLS, S3, the Rust client as a library, Python's reads and feeds, nodes whose clocks differ from each other, a disk that fills
@@ -199,4 +232,5 @@ many reads the followers answered. Power loss is a file system shut down without
 kernel counts no written bytes, so there only the files' sizes and change times show that a resting node writes nothing.
 
 The seed fixes each client's random draws and the faults, but not the timing, so a failed scenario keeps its logs and its
-record. Replies are held back only on a lone node.
+record. Replies are held back only on a lone node. `bench` counts its refusals and does not name them, so shed commits are matched by
+their number. Nothing checks shed reads, a second disk that is lost during a repair, or that a scan was in fact served from an excerpt.
