@@ -101,8 +101,8 @@ impl Replica {
         let waiting =
             leader.followers.iter().filter(|(_, it)| it.damaged && it.verdict == Verdict::Follow);
         let next = waiting.map(|(&id, _)| id).find(|&id| self.can_spare(id));
-        // An heir must be fed to the end.
-        let next = next.filter(|_| leader.handover.is_none());
+        // An heir must be fed to the end, and a membership on its way may need this follower.
+        let next = next.filter(|_| leader.handover.is_none() && !leader.proposing);
         let Some(leader) = &mut self.leader else { return };
         leader.stopped_feed.take_if(|(id, _)| Some(*id) != next);
         let Some(id) = next else { return };

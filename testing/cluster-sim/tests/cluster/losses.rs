@@ -135,6 +135,30 @@ fn two_damaged_followers_never_both_go_unfed() {
     }
 }
 
+/// The leader proposes the absent node's demotion, and hears from it before that is an entry.
+#[test]
+fn no_repair_relies_on_a_voter_whose_demotion_is_on_its_way() {
+    for seed in 0..8 {
+        let (mut cluster, [leader, damaged, absent]) = loaded(seed);
+        cluster.stop_clients();
+        cluster.run_for(ms(300));
+        cluster.pause(absent);
+        cluster.run_for(ms(1000));
+        assert_eq!(cluster.request(damaged, Request::Repair(0)), Ok(()));
+        cluster.run_for(cluster.timing.demotion - ms(1150));
+        // This stops the jobs of its store, and not its replica.
+        cluster.nodes[leader].process.pause();
+        cluster.run_for(ms(300));
+        cluster.resume(absent);
+        cluster.run_for(ms(5));
+        cluster.nodes[leader].process.resume();
+        cluster.wait_for("a repair", |cluster| cluster.nodes[damaged].store().is_none());
+        let status = cluster.nodes[leader].status().unwrap();
+        assert!(status.members[absent].voter && !status.changing, "seed {seed}: {status:?}");
+        cluster.finish();
+    }
+}
+
 #[test]
 fn a_disk_may_be_lost_during_a_repair() {
     for seed in 0..8 {
