@@ -146,5 +146,6 @@ With all of this, seeds 40,000 to 64,999 pass, with 6,235 blows aimed at a disk 
 
 **A repair beside a demotion.** Seed 95,754 of 100,000 then stopped a partition for good. Its leader proposed the demotion of an absent voter, which answered
 0.8 ms later, before that was an entry. So the leader counted it, and sent the other follower for a repair, which the joint step then needed. That follower
-dismantled its store, and the leader's disk was taken. The last node could commit nothing alone, and so offered an image one `seq` older than what the follower
+dismantled its store, and the leader's disk was taken. The others could commit nothing without it, and so offered an image one `seq` older than what the follower
 had staged, which it refuses. No repair now begins while a membership is proposed. The model could not see this, since there a proposal is an entry at once.
+All 100,000 seeds then passed.
