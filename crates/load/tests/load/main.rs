@@ -13,8 +13,11 @@ use shardroot_store::{Bytes, Commit, Op, Read};
 const SHARDS: u32 = 512;
 
 fn drive(model: &dyn Target, workload: Workload, requests: u64) -> Report {
-    let plan =
-        Plan { lanes: 2, connections: 5, conversations: 32, ..Plan::new(workload, SHARDS, 7) };
+    drive_on(2, model, workload, requests)
+}
+
+fn drive_on(lanes: usize, model: &dyn Target, workload: Workload, requests: u64) -> Report {
+    let plan = Plan { lanes, connections: 5, conversations: 32, ..Plan::new(workload, SHARDS, 7) };
     let mix = Mix { reads_per_commit: 2.0, recent: 0.5, ..workload.mix() };
     let phase = Phase { pace: Pace::InFlight(16), length: Length::Requests(requests), mix };
     let mut generator = Generator::new(&plan);
@@ -55,7 +58,8 @@ fn each_planted_fault_is_caught() {
         (Fault::PageHasAGap, Workload::Crowd),
         (Fault::IgnoresConditions, Workload::Conditions),
     ] {
-        let report = drive(&Model::new(Some(fault)), workload, 6000);
+        // Reads sample what was written. On one lane the seed alone decides which commits are hit.
+        let report = drive_on(1, &Model::new(Some(fault)), workload, 6000);
         assert!(report.wrong > 0 && report.first_wrong.is_some(), "{fault:?} got through");
     }
 }
