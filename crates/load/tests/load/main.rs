@@ -65,6 +65,18 @@ fn each_planted_fault_is_caught() {
 }
 
 #[test]
+fn faults_that_many_reads_meet_are_caught_on_two_lanes_too() {
+    for (fault, workload) in [
+        (Fault::FlipsABit, Workload::Standard),
+        (Fault::LosesAnAppend, Workload::Crowd),
+        (Fault::PageLacksItsFirst, Workload::Crowd),
+        (Fault::PageHasAGap, Workload::Crowd),
+    ] {
+        assert!(drive(&Model::new(Some(fault)), workload, 6000).wrong > 0, "{fault:?} got through");
+    }
+}
+
+#[test]
 fn honest_failures_are_misses_and_not_wrong() {
     for fault in [Fault::Refuses, Fault::LosesAReply] {
         let report = drive(&Model::new(Some(fault)), Workload::Customer, 6000);
