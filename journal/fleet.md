@@ -173,7 +173,7 @@ committing, at about 20 a second.
 ## The fleet of 0.2.0
 
 We meant to run 30, 300 and 900 machines. Of eight requests for machines, four were turned down outright and two were met in part, and the most that
-we held was 78, generators included. So the fault run had 15 nodes, and the others 18 to 39. The figures are in [scale](../docs/scale.md).
+we held was 78, generators included. So the fault run had 15 nodes, and the others 18 to 39. Their p99s were 20 ms for lone nodes, 112 for three copies on two cores, and 946 on one.
 
 - **One machine misled us.** Pinned to one core there, a node had a p99 near 10 ms. On one-core machines of its own it had 100 to 1,000. Their cores
   are about half as quick, the tunnel takes a sixth, the host up to a fifth more, and each wake-up or disk request leaves the virtual machine. We
@@ -186,3 +186,18 @@ we held was 78, generators included. So the fault run had 15 nodes, and the othe
 - **The lost machine only lost power and stayed off.** A destroyed one might not have been given back. A machine that returns empty was covered by the
   rig's emptied disk alone.
 - **Lone nodes at da6caee,** on 18 machines with two of four cores offline, had a p99 of 26 ms where there was no fault.
+
+## The whole fleet, at a9cac7e
+
+For a later build, 979 machines could be had. The figures are in [scale](../docs/scale.md).
+
+- **Thirty machines passed at the first try,** on both kinds of disk. A rebuild no longer overruns four cores: the requests that failed fell from
+  5.1 million in five partitions to 0.4 million in ten, and those came when a zone was cut off or a partition was being rebuilt.
+- **The rig now names missed targets,** and counts requests that were never sent. Its exit code still judges only promises.
+- **We ran 900 one-core machines without trying 30 first.** One partition on such machines had kept the rate, with nothing beside its nodes. The fleet, with an observer and a witness
+  on each core, saved 19,000 commits/s a partition on true one-core machines and 23,300 on those with a core offline. Thirty would have shown that for a thirtieth of the price, and we
+  would have used two cores. Starting the machines took nine minutes and most of what we could spend, so there was no second run.
+- **Five of those nodes wrote when they should have rested.** Their logs were not kept, so we cannot tell a backlog of merges from a fault. The check stands, and the run failed it.
+  The next step is one overloaded partition on slow cores, watched until it rests.
+- **Shedding changed what overload looks like.** Half of all commits waited under 262 ms in a fleet that was a sixth short. But a refusal counts as an endless wait, so every p99 is lost.
+- **The half-hour run shared its hosts with the fleets,** to save time. It was worse than [the one before](long-runs.md#the-half-hour-run), and we cannot say how much of that they caused.
