@@ -192,7 +192,7 @@ we held was 78, generators included. So the fault run had 15 nodes, and the othe
 For a later build, 979 machines could be had. The figures are in [scale](../docs/scale.md).
 
 - **Thirty machines passed at the first try,** on both kinds of disk. A rebuild no longer overruns four cores: the requests that failed fell from
-  5.1 million in five partitions to 0.4 million in ten, and those came when a zone was cut off or a partition was being rebuilt.
+  5.1 million in five partitions to 0.4 million in ten.
 - **The rig now names missed targets,** and counts requests that were never sent. Its exit code still judges only promises.
 - **We ran 900 one-core machines without trying 30 first.** One partition on such machines had kept the rate, with nothing beside its nodes. The fleet, with an observer and a witness
   on each core, saved 19,000 commits/s a partition on true one-core machines and 23,300 on those with a core offline. Thirty would have shown that for a thirtieth of the price, and we
