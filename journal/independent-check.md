@@ -201,14 +201,15 @@ A fifth tester, again without the code, compared the check with what the manual 
 | A second fault in a repair | One copy's tables are damaged. Then nodes crash during the repair; or the leader dies while only it and the damaged copy have the last commits; or its disk is emptied as soon as the image is installed | The judge's forgeries only. `b4aa685` passes it too, so it does not reach the lost commits that the changelog tells of, which took a second disk *during* the repair |
 | Excerpts and cached keys | Three conversations are posted to, edited, deleted and range-deleted, and so are the counters that `add` has just read. Followers answer the same few scans throughout, under kills, pauses, cuts, handovers and compactions | Wherever a scan showed an entry of its last answer to be outdated, that old answer is forged again just after. The judge must reject every one, and at least 100: 2,107 of 2,107 in one run |
 
-Both full runs had seed 1, in tmpfs on a shared 32-core machine. Neither found a commit lost, torn, doubled or misread.
+The full runs had seed 1, in tmpfs on a shared 32-core machine. None found a commit lost, torn, doubled or misread.
 
 | Commit | Scenarios | Seconds | Random faults | Saved commits | Exit | Why |
 |---|---|---|---|---|---|---|
 | 755cd24 | 61 | 439 | 607 | 1,714,620 | 1 | The padding, below. The machine was overloaded too, so three copies never reached 20,000 commits a second, nor refilled a disk under full load in 20 s |
 | a9cac7e | 67 | 476 | 689 | 2,115,608 | 0 | |
+| 0a74a8d | 67 | 420 | 687 | 2,231,529 | 0 | Run again, unchanged, since a storm had led to one more fix |
 
-The last had 2,699,151 requests, 39,859 refusals, 27,988 retries that got their receipt, 336,502 reads, 365,942 observed roots, 262,250
+The second had 2,699,151 requests, 39,859 refusals, 27,988 retries that got their receipt, 336,502 reads, 365,942 observed roots, 262,250
 recomputed roots and 3,227,484 lines of feed, besides the overload stories' commits. All 39 forgeries and 1,843 lies were caught.
 
 | Finding | Scenario |
