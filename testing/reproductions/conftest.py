@@ -1,0 +1,7 @@
+"""The scripts are programs, which `test_reproductions.py` runs."""
+
+collect_ignore_glob = ["*/*.py"]
+
+
+def pytest_addoption(parser):
+    parser.addoption("--every-script", action="store_true", help="not only those of bugs.toml")

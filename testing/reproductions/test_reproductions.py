@@ -1,0 +1,74 @@
+"""Runs the scripts that `bugs.toml` names. Those of open bugs are expected to show their fault."""
+
+import os
+import re
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+REPOSITORY = HERE.parents[1]
+BUGS = tomllib.loads((HERE / "bugs.toml").read_text())
+SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/*.py"))
+OPEN = {test: number for number, tests in BUGS["open"].items() for test in tests}
+
+
+class Fault(Exception):
+    """The script came to its verdict, and found the fault. Nothing else is an expected failure."""
+
+
+def pytest_generate_tests(metafunc):
+    def case(script):
+        if script not in OPEN:
+            return script
+        is_sure = script not in BUGS["races"]
+        return pytest.param(
+            script, marks=pytest.mark.xfail(reason=OPEN[script], raises=Fault, strict=is_sure)
+        )
+
+    if "script" in metafunc.fixturenames:
+        is_every = metafunc.config.getoption("--every-script")
+        chosen = [it for it in SCRIPTS if is_every or it in OPEN or it in BUGS["fixed"]]
+        metafunc.parametrize("script", map(case, chosen))
+
+
+def test_script(script):
+    # A mount that other processes can see stays alive in their copies of the namespace.
+    private = ["unshare", "--mount", "--propagation", "private"]
+    done = subprocess.run(
+        ["timeout", "-k", "10", "900", *private, sys.executable, "-B", HERE / f"{script}.py"],
+        cwd=REPOSITORY,
+        env=os.environ | {"PYTHONPATH": str(HERE)},
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+    )
+    last = "".join(done.stdout.splitlines()[-1:])
+    if done.returncode == 1 and last.startswith("fault: "):
+        raise Fault(last)
+    assert done.returncode == 0, f"{last}\n{done.stderr[-2000:]}"
+
+
+def test_the_readme_names_the_open_bugs_and_no_other():
+    section = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1]
+    listed = re.findall(r"^- \*\*(\d+)\.\*\* ", section.split("\n## ")[0], re.MULTILINE)
+    assert sorted(listed) == sorted(BUGS["open"])
+
+
+def test_the_journal_calls_no_open_bug_fixed_and_no_other_open():
+    for entry in (REPOSITORY / "journal/bugs").glob("[0-9]*.md"):
+        is_fixed = re.search(r"^Status: fixed$", entry.read_text(), re.MULTILINE)
+        assert bool(is_fixed) != (str(int(entry.name.split("-")[0])) in BUGS["open"]), entry.name
+
+
+def test_each_open_bug_has_a_test_that_exists():
+    assert all(BUGS["open"].values())
+    assert set(BUGS["races"]) <= set(OPEN)
+    assert set(BUGS["fixed"]) <= set(SCRIPTS) - set(OPEN)
+    for test in set(OPEN) - set(SCRIPTS):
+        file, name = test.split("::")
+        marked = rf"#\[should_panic\(expected = .*\)\]\s*(async )?fn {name}\("
+        assert re.search(marked, (REPOSITORY / file).read_text()), test
