@@ -82,6 +82,13 @@ pub(crate) enum Body {
     TakeOver,
 }
 
+/// What may follow a body. Release 0.2.0 neither sends nor reads it, so its absence says nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Trailer {
+    /// How many bytes have come of a message of entries that is still on its way.
+    pub arriving: u64,
+}
+
 /// Introduces a node. It alone is accepted from an incarnation that is not yet known.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -217,20 +224,53 @@ impl Message {
         Traffic::ALL.into_iter().find(is_ours).unwrap_or(Traffic::Calls)
     }
 
-    pub(crate) fn encode(envelope: Envelope, body: &Body, batches: Vec<Bytes>) -> Self {
+    pub(crate) fn encode(
+        envelope: Envelope,
+        body: &Body,
+        trailer: Option<Trailer>,
+        batches: Vec<Bytes>,
+    ) -> Self {
         let prefix = vec![VERSION, body.traffic() as u8];
-        let head =
-            postcard::to_extend(&(envelope, body), prefix).expect("messages always serialize");
+        let head = postcard::to_extend(&(envelope, body, trailer), prefix)
+            .expect("messages always serialize");
         Self { head: head.into(), batches }
     }
 
     /// The error says what the sender is.
-    pub(crate) fn decode(&self) -> Result<(Envelope, Body), String> {
+    pub(crate) fn decode(&self) -> Result<(Envelope, Body, Option<Trailer>), String> {
+        let with_trailer =
+            |((envelope, body), rest)| (envelope, body, postcard::from_bytes(rest).ok().flatten());
         match &self.head[..] {
-            [VERSION, _, rest @ ..] => postcard::from_bytes(rest)
+            [VERSION, _, rest @ ..] => postcard::take_from_bytes(rest)
+                .map(with_trailer)
                 .map_err(|error| format!("a peer whose message cannot be read ({error})")),
             [version, ..] => Err(format!("a peer of protocol version {version}, not {VERSION}")),
             [] => Err("a peer whose message is empty".into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trailer_may_be_left_out_and_may_be_left_unread() {
+        let envelope = Envelope {
+            from: 1,
+            from_incarnation: 2,
+            to: 3,
+            to_incarnation: 4,
+            term: 5,
+            trusted: true,
+        };
+        let (body, trailer) = (Body::Accepted { index: 6 }, Some(Trailer::default()));
+        let message = Message::encode(envelope, &body, trailer, Vec::new());
+        assert!(matches!(message.decode(), Ok((_, Body::Accepted { index: 6 }, Some(_)))));
+
+        let unread = postcard::from_bytes::<(Envelope, Body)>(&message.head[2..]).unwrap();
+        let head = postcard::to_extend(&unread, message.head[..2].to_vec()).unwrap().into();
+        let bare = Message { head, batches: Vec::new() };
+        assert!(matches!(bare.decode(), Ok((_, Body::Accepted { index: 6 }, None))));
     }
 }

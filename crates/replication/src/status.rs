@@ -19,6 +19,8 @@ pub struct Status {
     pub damaged: bool,
     /// Why it does not serve, and the way out.
     pub waiting: Option<String>,
+    /// Why it fails its reads or its commits, though it leads or follows.
+    pub stall: Option<String>,
     /// The members. Empty until it holds part of the partition.
     pub members: Vec<MemberStatus>,
     /// On a leader: a change of members is under way. Until it ends, a new voter cannot stand in
@@ -28,6 +30,8 @@ pub struct Status {
     pub membership_index: u64,
     /// The last entry in its log.
     pub last_index: u64,
+    /// That entry's term. Logs are compared by this first, and then by their length.
+    pub last_term: u64,
     /// The last entry that is committed, and durable here.
     pub saved_index: u64,
     /// How fast a peer may fetch from it without slowing commits, from

@@ -58,6 +58,8 @@ pub struct Standing {
     pub members: Arc<[String]>,
     /// Why the replica is recovering or waiting.
     pub detail: Option<Arc<str>>,
+    /// Why it fails its reads or its commits, though it leads or follows.
+    pub stall: Option<Arc<str>>,
 }
 
 /// The only copy of a store: it always leads.

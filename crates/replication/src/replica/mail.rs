@@ -13,7 +13,7 @@ use crate::{Message, NodeId, Output};
 
 impl Replica {
     pub(super) fn receive(&mut self, message: Message) {
-        let (envelope, body) = match message.decode() {
+        let (envelope, body, _) = match message.decode() {
             Ok(decoded) => decoded,
             Err(stranger) => return self.peers.refuse(stranger, self.now),
         };
@@ -147,7 +147,7 @@ impl Replica {
         let Some(to_incarnation) = peer.incarnation.or(is_hello.then_some(0)) else { return };
         let (from, from_incarnation, trusted) = (self.me(), self.incarnation, self.trusted);
         let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };
-        let message = Message::encode(envelope, &body, batches);
+        let message = Message::encode(envelope, &body, None, batches);
         let output = Output::Send { to, address: peer.member.address.clone(), message };
         self.outbox.hold(if is_hello { 0 } else { self.raft.term }, output);
     }

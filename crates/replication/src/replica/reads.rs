@@ -36,6 +36,8 @@ pub(super) struct Reads {
     answers: VecDeque<(Answer, Duration)>,
     /// Once observers are shown each `seq`, they are current as of its time.
     fresh: VecDeque<(Seq, Duration)>,
+    /// A read that came before this time could be served by now, or the node had no role then.
+    served_through: Duration,
 }
 
 /// A request for the leader's commit index.
@@ -83,11 +85,23 @@ impl Replica {
         if !self.trusted || self.removed || self.failure.is_some() {
             return reply(Err(self.unavailable()));
         }
-        let deadline = self.now + 2 * self.config.timing.election;
+        let deadline = self.now + self.read_patience();
         self.reads.waiting.push_back(Read { ticket: self.reads.ticket + 1, deadline, reply });
     }
 
+    fn read_patience(&self) -> Duration {
+        2 * self.config.timing.election
+    }
+
+    /// Whether every read would have failed for a while. The observers' asks show that, with no reader.
+    pub(super) fn are_reads_overdue(&self) -> bool {
+        self.now >= self.reads.served_through + 2 * self.read_patience()
+    }
+
     pub(super) fn advance_reads(&mut self) {
+        if !self.has_a_role() {
+            self.reads.served_through = self.now;
+        }
         if let Some(leader) = self.known_leader().filter(|&leader| self.should_ask(leader)) {
             let ticket = self.reads.ask(self.now);
             self.reads.urgent = Some((ticket, self.now, leader));
@@ -118,6 +132,7 @@ impl Replica {
         while let Some((answer, sent)) =
             self.reads.answers.pop_front_if(|(answer, _)| answer.commit <= saved_index)
         {
+            self.reads.served_through = self.reads.served_through.max(sent);
             if let Some(returned) = answer.returned {
                 self.log().release(returned);
                 self.reads.fresh.truncate(ASKS_KEPT - 1);

@@ -16,10 +16,12 @@ impl Replica {
             trusted: self.trusted,
             damaged: self.damage.needs_repair(),
             waiting: self.waiting(),
+            stall: self.stall().map(Into::into),
             members: self.membership.seats.iter().map(|seat| self.member_status(seat)).collect(),
             changing: self.leader.is_some() && !self.are_members_settled(),
             membership_index: self.membership_index,
             last_index: self.raft.raft_log.last_index(),
+            last_term: self.last().term,
             saved_index: self.log().bounds().saved_index,
             gear: self.gear(),
         }
@@ -46,6 +48,7 @@ impl Replica {
                 && last.leader.as_ref().map(|leader| leader.id) == self.known_leader()
                 && last.membership_index == self.membership_index
                 && last.waiting == self.waiting()
+                && last.stall.as_deref() == self.stall()
         });
         if !same {
             let status = self.status();
@@ -63,6 +66,17 @@ impl Replica {
             None if self.trusted && following && self.known_leader().is_some() => Role::Follower,
             _ => Role::Recovering,
         }
+    }
+
+    pub(super) fn has_a_role(&self) -> bool {
+        matches!(self.role(), Role::Leader | Role::Follower)
+    }
+
+    fn stall(&self) -> Option<&'static str> {
+        let stall = self.are_reads_overdue().then_some(
+            "it takes too long to save what its partition has committed, so its reads fail",
+        );
+        stall.filter(|_| self.has_a_role())
     }
 
     pub(super) fn leading_member(&self) -> Option<Member> {

@@ -166,9 +166,9 @@ impl Driver {
     }
 
     fn show(&mut self, status: Status) {
-        let Status { role, term, leader, waiting, members, .. } = status;
+        let Status { role, term, leader, waiting, stall, members, .. } = status;
         let leader = leader.map(|leader| leader.address);
-        tracing::info!(%role, term, leader, members = members.len(), waiting);
+        tracing::info!(%role, term, leader, members = members.len(), waiting, stall);
         let hosts: Vec<_> = members.into_iter().map(|it| host(it.member)).collect();
         let mut standing = Standing {
             role: match role {
@@ -180,6 +180,7 @@ impl Driver {
             term,
             leader: leader.map(Into::into),
             detail: waiting.map(Into::into),
+            stall: stall.map(Into::into),
             ..self.standing_by.clone()
         };
         if !hosts.is_empty() {

@@ -194,6 +194,8 @@ impl Host for Counting {
             changing: false,
             membership_index: 0,
             last_index: 0,
+            last_term: 0,
+            stall: None,
             saved_index: 0,
             gear: TOP_GEAR,
         };
