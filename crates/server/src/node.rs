@@ -79,7 +79,7 @@ impl Listener {
             Some(addr) => Some(Port::bind(resolve(addr).await?)?),
             None => None,
         };
-        let max_connections = net::connection_limit();
+        let max_connections = shardroot_store::connection_limit();
         let memory = shardroot_store::Options::default().memory;
         let (scrub, port) = (Scrub::default(), Port::bind(addr)?);
         Ok(Self { tls: config.tls, max_connections, memory, scrub, backups: None, port, metrics })

@@ -69,7 +69,7 @@ pub use delivery::{Delivery, Sending};
 pub use error::{Cause, CommitError, Error, Result};
 pub use governor::{Charge, Memory, Use};
 pub use maintenance::{Compacted, ShardStats, StorageStats};
-pub use open::Recovery;
+pub use open::{Recovery, connection_limit};
 pub use options::Options;
 pub use pipeline::Recipient;
 pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned};

@@ -21,7 +21,6 @@ use futures_util::future::{Either, FutureExt, TryFutureExt, ready};
 use hyper::body::Incoming;
 use hyper::{Request, service::service_fn};
 use hyper_util::rt::TokioIo;
-use shardroot_store::env::raise_descriptor_limit;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -41,8 +40,6 @@ use intake::Meter;
 use outgoing::Outgoing;
 use room::Rooms;
 
-/// The most connections to keep, if half of the process's descriptors is more.
-const MAX_CONNECTIONS: usize = 20_000;
 /// Connections beyond the limit, which only peers may keep.
 const SPARE_CONNECTIONS: usize = 16;
 /// The most single commits and reads under way. Each holds up to 20 KiB, however small it is.
@@ -221,11 +218,6 @@ impl Front {
             }
         }))
     }
-}
-
-/// How many connections to keep by default. The other half of the descriptors is the store's.
-pub(crate) fn connection_limit() -> usize {
-    (raise_descriptor_limit() / 2).min(MAX_CONNECTIONS)
 }
 
 /// The next connection. Failures, such as running out of descriptors, pass.

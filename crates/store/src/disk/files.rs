@@ -10,6 +10,7 @@ use std::time::Duration;
 use quick_cache::UnitWeighter;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 
+use super::relief::Relief;
 use super::{Disk, File, Lock, MappedWrite, Mapping, Mode, Space, Watch};
 use crate::format::{Dir, Extent, Name};
 use crate::{Error, Result, watermark};
@@ -20,7 +21,7 @@ type Readers = Cache<Name, Arc<Handle>, UnitWeighter, foldhash::fast::FixedState
 pub struct Files {
     disk: Arc<dyn Disk>,
     readers: Readers,
-    relief: Arc<Relief>,
+    pub(super) relief: Arc<Relief>,
     /// The writer's lock owns it, so that it ends when the store is closed.
     watch: OnceLock<Weak<dyn Watch>>,
     disturbance: OnceLock<Error>,
@@ -33,24 +34,6 @@ pub struct Handle {
     watch: Option<Arc<dyn Watch>>,
     file: Box<dyn File>,
     relief: Arc<Relief>,
-}
-
-/// What makes room when a commit's own write finds the disk full.
-#[derive(Default)]
-struct Relief(OnceLock<Box<dyn Fn() + Send + Sync>>);
-
-impl Relief {
-    /// Runs `call`, which must be safe to repeat: a sync is not.
-    fn retry<T>(&self, name: Name, call: impl Fn() -> Result<T>) -> Result<T> {
-        let is_commits = matches!(name, Name::Log { .. } | Name::Segment { .. });
-        match (call(), self.0.get()) {
-            (Err(error), Some(make_room)) if is_commits && error.is_disk_full() => {
-                make_room();
-                call()
-            }
-            (result, _) => result,
-        }
-    }
 }
 
 fn dir_error(dir: Dir) -> impl FnOnce(io::Error) -> Error {
@@ -70,11 +53,6 @@ impl Files {
         );
         let (relief, watch, disturbance) = Default::default();
         Self { disk, readers, relief, watch, disturbance }
-    }
-
-    /// From now on, a write to a log that finds no space calls `make_room`, and tries once more.
-    pub(crate) fn when_full(&self, make_room: impl Fn() + Send + Sync + 'static) {
-        self.relief.0.get_or_init(|| Box::new(make_room));
     }
 
     /// The disk underneath.

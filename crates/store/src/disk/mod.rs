@@ -7,6 +7,7 @@ mod files;
 mod mapping;
 mod os;
 mod page_cache;
+mod relief;
 mod watch;
 
 use std::any::Any;

@@ -2,6 +2,7 @@
 
 mod create;
 mod cuts;
+mod descriptors;
 mod repair;
 mod resume;
 mod start;
@@ -10,13 +11,15 @@ mod upgrade;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use descriptors::connection_limit;
+
+use self::descriptors::Descriptors;
 use crate::catalog::Catalog;
 use crate::core::Core;
 use crate::disk::{Files, Handle};
-use crate::env::{Env, raise_descriptor_limit};
+use crate::env::Env;
 use crate::format::Dir;
 use crate::layout::Layout;
-use crate::log::SYNC_LANES;
 use crate::shared::Events;
 use crate::space::SpaceGuard;
 use crate::{Error, Options, Result, image};
@@ -42,29 +45,6 @@ pub struct Recovery {
     pub damaged: Vec<Error>,
     /// How long it took.
     pub took: Duration,
-}
-
-/// How the descriptors are shared out.
-struct Descriptors {
-    readers: usize,
-    writers: usize,
-    syncs: usize,
-}
-
-impl Descriptors {
-    fn of(options: &Options) -> Self {
-        // The rest is for sockets, and for the files that are open only for a moment.
-        let all = options
-            .descriptors
-            .unwrap_or_else(|| (raise_descriptor_limit() / 4 * 3).saturating_sub(64));
-        let (readers, syncs) = ((all / 4).max(2), (all / 16).clamp(1, 256));
-        // Flushes open as many files as syncs do, and a few more are always open.
-        Self {
-            readers,
-            writers: all.saturating_sub(readers + 2 * syncs + 6 + 2 * SYNC_LANES).max(1),
-            syncs,
-        }
-    }
 }
 
 /// A store that is being opened. It holds the writer's lock.
