@@ -42,6 +42,8 @@ pub trait Replica: Send + Sync + 'static {
 /// A replica's part in its partition.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Standing {
+    /// The nonce of the node's cluster, or 0 if it is in none.
+    pub cluster: u64,
     /// The partition's number.
     pub partition: u32,
     /// Rises when the number is given to new nodes.

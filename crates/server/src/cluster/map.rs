@@ -55,9 +55,10 @@ pub(super) fn digest(map: &ClusterMap) -> u64 {
 /// The map as clients see it: the partitions that exist, and their addresses.
 pub(super) fn for_clients(map: ClusterMap) -> pb::PartitionMap {
     let version = map.placements.iter().map(|it| (it.generation << 20) + it.version).sum();
-    let partition = |Placement { partition, generation, hosts, .. }| pb::Partition {
+    let partition = |Placement { partition, generation, version, hosts }| pb::Partition {
         id: partition,
         generation,
+        version,
         members: hosts.into_iter().map(|it| pb::Member { addr: it.addr, zone: it.zone }).collect(),
     };
     pb::PartitionMap { version, partitions: map.placements.into_iter().map(partition).collect() }

@@ -269,6 +269,7 @@ impl Shared {
         let map = self.map.load();
         let placement = partition.and_then(|partition| map::placement(&map, partition));
         Standing {
+            cluster: self.seat.get().and_then(|it| it.cluster.as_ref()).map_or(0, |it| it.nonce),
             partition: partition.unwrap_or_default(),
             generation: self.seat.get().map_or(0, |seat| seat.generation),
             addr: self.addr().into(),

@@ -280,10 +280,12 @@ impl Service {
             }
             let (memory, head, mut news) = (store.memory().clone(), store.head().seq, None);
             drop(store);
+            let after_seq = Some(sent.seq);
             if head > feed.cursor().seq {
                 let next = move || {
                     let changes = repeated(feed.next(CHUNK_BYTES)?);
-                    let batch = pb::ChangeBatch { changes, cursor: feed.cursor().to_string() };
+                    let cursor = feed.cursor().to_string();
+                    let batch = pb::ChangeBatch { changes, cursor, after_seq };
                     Ok((frame(&batch), (!batch.changes.is_empty(), feed)))
                 };
                 let (batch, has_changes);
@@ -292,7 +294,8 @@ impl Service {
             }
             let caught_up = news.is_none();
             if !caught_up || Instant::now() >= heartbeat {
-                let empty = pb::ChangeBatch { changes: vec![], cursor: feed.cursor().to_string() };
+                let cursor = feed.cursor().to_string();
+                let empty = pb::ChangeBatch { changes: vec![], cursor, after_seq };
                 news.unwrap_or_else(|| Parcel::of(&empty, &memory)).send(sender).await?;
                 *sent = feed.cursor();
                 heartbeat = Instant::now() + HEARTBEAT;

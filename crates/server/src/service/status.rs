@@ -13,6 +13,7 @@ impl Service {
         let standing = self.standing();
         let mut info = pb::NodeInfo {
             version: PROTOCOL_VERSION,
+            cluster: standing.cluster,
             partition: standing.partition,
             generation: standing.generation,
             role: standing.role.into(),

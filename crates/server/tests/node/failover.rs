@@ -75,7 +75,7 @@ impl Trio {
         let addrs: Arc<[String]> = proxies.iter().map(|proxy| proxy.addr.clone()).collect();
         let listed = addrs.iter().map(|addr| pb::Member { addr: addr.clone(), zone: "z".into() });
         let members = listed.collect();
-        map.lock().partitions.push(pb::Partition { id: partition, members, generation: 0 });
+        map.lock().partitions.push(pb::Partition { id: partition, members, ..<_>::default() });
 
         let mut members = Vec::new();
         for proxy in proxies {
