@@ -1,8 +1,10 @@
-//! What release 0.1.0 wrote opens whole, with the same roots.
+//! What each release wrote opens whole, with the same roots.
 //!
-//! The archive's bytes come from that release's binary, and never change. A partition of three
+//! An archive's bytes come from its release's binary, and never change. A partition of three
 //! took `requests.jsonl`, answered with `results.jsonl`, printed `dump.jsonl`, and was killed.
 //! Copy 2 had been killed 20 commits earlier. `backups` has two backups of copy 0.
+//! From 0.2.0 on, the requests also set rules, expire and backdate, and `scheduled` has what the
+//! nodes' own schedule had made by then.
 
 use std::fs::{self, File};
 use std::process::Command;
@@ -15,15 +17,17 @@ use crate::support::{Call, Node, Running, Signal, eventually, shardroot};
 /// The copies' names, which their directories hold.
 const ADDRS: [&str; 3] = ["127.0.1.77:7411", "127.0.1.77:7412", "127.0.1.77:7413"];
 const LAST: usize = 120;
+const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
 
 struct Released(TempDir);
 
 impl Released {
-    fn unpack() -> Self {
-        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/release-0.1.0.tar.gz");
+    fn unpack(release: &str) -> Self {
+        println!("release {release}");
+        let archive = format!("{}/tests/cli/release-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         let home = TempDir::new().unwrap();
         let mut tar = Command::new("tar");
-        tar.args(["--no-same-owner", "-xzf", archive]).current_dir(&home);
+        tar.args(["--no-same-owner", "-xzf", &archive]).current_dir(&home);
         assert!(tar.status().unwrap().success());
         Self(home)
     }
@@ -37,10 +41,10 @@ impl Released {
         text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
-    fn serve(&self) -> [Running; 3] {
+    fn serve(&self, more: &[&str]) -> [Running; 3] {
         [0, 1, 2].map(|copy| {
             let flags = ["--cluster", "test", "--history", "1GiB", "--listen", ADDRS[copy]];
-            shardroot(["serve"]).args(flags).dir(self.path(copy)).spawn()
+            shardroot(["serve"]).args(flags).args(more).dir(self.path(copy)).spawn()
         })
     }
 
@@ -66,18 +70,26 @@ fn at_partition(args: &[&str]) -> Call {
     shardroot(args).args(["--addr", &ADDRS.join(",")])
 }
 
-#[test]
-fn a_partition_goes_on_with_its_data_receipts_history_and_backups() {
-    // The addresses are fixed, so runs of this test on one machine take turns.
+/// The addresses are fixed, so tests that serve on one machine take turns.
+fn take_turn() -> File {
     let turn = File::create(std::env::temp_dir().join("shardroot-upgrade-test.lock")).unwrap();
     turn.lock().unwrap();
-    let released = Released::unpack();
-    let mut nodes = released.serve();
+    turn
+}
+
+#[test]
+fn a_partition_goes_on_with_its_data_receipts_history_and_backups() {
+    let _turn = take_turn();
+    RELEASES.iter().for_each(|release| assert_goes_on(&Released::unpack(release)));
+}
+
+fn assert_goes_on(released: &Released) {
+    let mut nodes = released.serve(&[]);
     nodes.iter().for_each(|node| drop(node.line()));
     released.assert_dump(at_partition(&["dump"]));
     released.assert_retries(at_partition(&["apply"]), LAST);
 
-    // Its tables do not say that a key is ahead of the store's `seq`.
+    // The tables of 0.1.0 do not say that a key is ahead of the store's `seq`.
     let append = r#"{"ops":[{"op":"append","shard":3,"prefix":"c/copied/m/","value":"later"}]}"#;
     at_partition(&["apply"]).input(append).run().success();
     let scan = at_partition(&["scan", "--shard", "3", "--prefix", "c/copied/m/"]);
@@ -88,9 +100,9 @@ fn a_partition_goes_on_with_its_data_receipts_history_and_backups() {
 
     let saved = at_partition(&["put", "--shard", "1", "k", "v"]).run().success().last();
 
-    // The log now holds records of both formats.
+    // The log now holds records of both releases.
     nodes.iter_mut().for_each(|node| _ = node.stop(Signal::KILL));
-    let nodes = released.serve();
+    let nodes = released.serve(&[]);
     nodes.iter().for_each(|node| drop(node.line()));
     released.assert_retries(at_partition(&["apply"]), LAST);
     // The kill may have come before any disk said that the last root was returned.
@@ -113,7 +125,10 @@ fn a_partition_goes_on_with_its_data_receipts_history_and_backups() {
 
 #[test]
 fn a_copy_is_read_in_place_before_any_node_has_upgraded_it() {
-    let released = Released::unpack();
+    RELEASES.iter().for_each(|release| assert_is_read_in_place(&Released::unpack(release)));
+}
+
+fn assert_is_read_in_place(released: &Released) {
     let results = released.lines("results.jsonl");
     for dir in [0, 1, 2].map(|copy| released.path(copy)) {
         let shown = shardroot(["observe"]).dir(&dir).run().last();
@@ -126,7 +141,10 @@ fn a_copy_is_read_in_place_before_any_node_has_upgraded_it() {
 
 #[test]
 fn the_backups_of_a_copy_restore_with_their_receipts() {
-    let released = Released::unpack();
+    RELEASES.iter().for_each(|release| assert_restores(&Released::unpack(release)));
+}
+
+fn assert_restores(released: &Released) {
     let results = released.lines("results.jsonl");
     for near in [30, 60, 80, 100] {
         let (root, seq) = (&results[near - 1]["root"], &results[near - 1]["root_seq"]);
@@ -135,5 +153,33 @@ fn the_backups_of_a_copy_restore_with_their_receipts() {
         assert_eq!(&restore.run().success().last()["root"], root);
         let server = Node::start(released.path(near + 1000), &[]);
         released.assert_retries(server.call(["apply"]), near);
+    }
+}
+
+#[test]
+fn a_partition_keeps_its_rules_and_ages_and_goes_on_with_its_schedule() {
+    let _turn = take_turn();
+    let released = Released::unpack("0.2.0");
+    let places = released.path("scheduled");
+    let nodes = released.serve(&["--backup-every", "1s", "--backup-to", places.to_str().unwrap()]);
+    nodes.iter().for_each(|node| drop(node.line()));
+
+    let rules = at_partition(&["retention", "list"]).run().success().lines();
+    assert!(rules.iter().map(|rule| &rule["keys"]).eq(["c/*/m/", "s/"].iter()), "{rules:?}");
+    let loaded = at_partition(&["dump", "--shard", "69", "--prefix", "loaded/"]).run().success();
+    let loaded = loaded.lines().into_iter().find(|line| line["key"] == "loaded/a").unwrap();
+    // It was loaded at 20 days, which may be rounded down by 3%.
+    assert!(loaded["age_s"].as_u64().unwrap() > 19 * 86_400, "{loaded}");
+
+    let saved = at_partition(&["put", "--shard", "1", "k", "v"]).run().success().last();
+    let results = released.lines("results.jsonl");
+    for wanted in [&saved, &results[49], &results[LAST - 1]] {
+        let seq = wanted["seq"].to_string();
+        let restored = eventually("the schedule covers the commit", || {
+            let restore = shardroot(["restore", "--seq", &seq, "--from"]);
+            let restore = restore.args([places.join("partition-0")]);
+            restore.dir(released.path(format!("at-{seq}"))).run().lines().pop()
+        });
+        assert_eq!(restored["root"], wanted["root"]);
     }
 }
