@@ -1,13 +1,12 @@
 //! Makes a backup: copies what the place lacks, then writes the record.
 
-use std::time::{Duration, Instant};
-
 use shardroot_store::image::{Image, Source};
 use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{self as store, Head};
 
 use crate::copier::Copier;
 use crate::held::{Held, Unfinished};
+use crate::latest::{Latest, Look};
 use crate::line::{self, Owner};
 use crate::pack::{Needs, Packer, Stock};
 use crate::record::{self, History, Numbers, Record};
@@ -15,10 +14,6 @@ use crate::{Error, Place, Result, Work, history};
 
 /// A backup gives up after this many pins in a row that left it no nearer its end.
 const PATIENCE: u32 = 3;
-/// How long a backup that has lost its pin waits for a node that is restarting or cut off.
-const STALE_WAIT: Duration = Duration::from_secs(60);
-/// How far an observer that is not stale may be behind, in microseconds.
-pub(crate) const OBSERVER_LAG: u64 = 1_000_000;
 
 /// What a backup copies.
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,11 +55,28 @@ struct Progress {
 ///
 /// If the commits since the last backup are wanted and gone, the backup is made all the same, and
 /// the result is [`Error::Gap`].
-pub fn backup(mut snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> Result<Made> {
+pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> Result<Made> {
+    let (env, may_be_stale) = (snapshot.env().clone(), snapshot.status().stale.is_some());
+    let look = || {
+        let next = Observer::open_in(env.clone(), Default::default())?.snapshot()?;
+        let will_do = may_be_stale || next.status().stale.is_none();
+        will_do.then(|| Latest::observed(next)).transpose()
+    };
+    backup_latest(Latest::observed(snapshot)?, &look, place, scope, work)
+}
+
+/// As [`backup`], for the process that has the store open, which knows more than an observer does.
+/// `look` gives the later roots.
+pub fn backup_latest(
+    mut latest: Latest,
+    look: Look,
+    place: &Place,
+    scope: Scope,
+    work: &Work,
+) -> Result<Made> {
     let (mut progress, mut least_lacking, mut in_vain) = (Progress::default(), u64::MAX, 0);
-    let may_be_stale = snapshot.status().stale.is_some();
     loop {
-        let lost = match under_pin(&snapshot, place, scope, work, &mut progress) {
+        let lost = match under_pin(&latest, place, scope, work, &mut progress) {
             Err(lost @ Error::Store(store::Error::Unavailable(_))) => lost,
             result => return result,
         };
@@ -73,34 +85,20 @@ pub fn backup(mut snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) 
         if in_vain == PATIENCE {
             return Err(lost);
         }
-        snapshot = successor(&snapshot, may_be_stale)?.ok_or(lost)?;
-        tracing::info!(
-            seq = snapshot.head().seq,
-            "the node ended the pin: going on at a later root"
-        );
+        latest = latest.successor(look)?.ok_or(lost)?;
+        let seq = latest.snapshot.head().seq;
+        tracing::info!(seq, "the node ended the pin: going on at a later root");
     }
-}
-
-/// A new snapshot of the store that `lost` was of, unless another has taken its directory.
-fn successor(lost: &Snapshot, may_be_stale: bool) -> Result<Option<Snapshot>> {
-    let observer = Observer::open_in(lost.env().clone(), Default::default())?;
-    let deadline = Instant::now() + STALE_WAIT;
-    while !may_be_stale && observer.poll()?.stale.is_some() && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_millis(100));
-    }
-    let next = observer.snapshot()?;
-    let continues = next.info() == lost.info() && next.head().seq >= lost.head().seq;
-    Ok((continues && (may_be_stale || next.status().stale.is_none())).then_some(next))
 }
 
 fn under_pin(
-    snapshot: &Snapshot,
+    &Latest { ref snapshot, current_at }: &Latest,
     place: &Place,
     scope: Scope,
     work: &Work,
     progress: &mut Progress,
 ) -> Result<Made> {
-    let (owner, current_at) = (Owner::of(snapshot)?, current_at(snapshot)?);
+    let owner = Owner::of(snapshot)?;
     let snapshot = snapshot.in_background()?;
     let source = Source::new(snapshot.clone());
     let (image, numbers) = (source.image(), Numbers::list(place)?);
@@ -186,14 +184,6 @@ fn under_pin(
             _ => Ok(made),
         }
     })
-}
-
-/// A time until which the store had no later root than that of `snapshot`, or 0 if none is known.
-fn current_at(snapshot: &Snapshot) -> Result<u64> {
-    let now = snapshot.env().clock.wall_micros();
-    let status = Observer::open_in(snapshot.env().clone(), Default::default())?.poll()?;
-    let is_current = status.stale.is_none() && status.head == snapshot.head();
-    Ok(if is_current { now.saturating_sub(OBSERVER_LAG) } else { 0 })
 }
 
 impl Made {

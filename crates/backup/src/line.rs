@@ -121,6 +121,12 @@ pub fn continued(
         None
     } else if head.seq < last.head.seq {
         let (theirs, ours) = (last.head.seq, head.seq);
+        if snapshot.status().stale.is_some() && !take_over {
+            // A node's schedule also backs up the saved commits that no observer is shown yet.
+            return Err(Error::Invalid(format!(
+                "{place} covers up to seq {theirs} already, and this directory is stale at {ours}"
+            )));
+        }
         Some(format!("has a backup at seq {theirs}, and this directory is only at {ours}"))
     } else {
         diverged()?

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use crate::backup::OBSERVER_LAG;
+use crate::latest::OBSERVER_LAG;
 use crate::pack::Stock;
 use crate::record::{self, Numbers, Record};
 use crate::{Error, Lease, Place, Result, Target};

@@ -8,6 +8,7 @@
 //! All that is remembered is in the place. Nothing is written to the node's own disk.
 
 mod round;
+mod saved;
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -17,14 +18,14 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prost::Message;
-use shardroot_backup::{Covered, Holder, Lease, Place, Result};
-use shardroot_store::Store;
-use shardroot_store::observer::{Observer, ObserverOptions, Snapshot};
+use shardroot_backup::{Covered, Error, Holder, Lease, Place, Result};
 use shardroot_wire::pb;
+use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::service::Service;
 use round::Round;
+use saved::{Pinned, Saved};
 
 /// Looks at the place in one period.
 const BEATS: u32 = 5;
@@ -68,6 +69,7 @@ pub(crate) struct State {
 struct Schedule {
     settings: Backups,
     service: Arc<Service>,
+    saved: Saved,
     state: State,
     /// The lease's number, and when that was first seen.
     seen: (u64, Instant),
@@ -78,6 +80,8 @@ struct Schedule {
     /// It leaves the lease to others until then.
     rests_until: Instant,
     next_prune: Instant,
+    /// Since when it has not been able to tell what its partition has saved.
+    cut_off_since: Option<Instant>,
 }
 
 impl Backups {
@@ -88,6 +92,7 @@ impl Backups {
         let schedule = Schedule {
             state: State { period: self.period, since: SystemTime::now(), holds_lease: false },
             settings: self,
+            saved: Saved { service: service.clone(), runtime: Handle::current() },
             service,
             seen: (0, now),
             running: None,
@@ -95,6 +100,7 @@ impl Backups {
             failures_in_a_row: 0,
             rests_until: now,
             next_prune: now,
+            cut_off_since: None,
         };
         thread::spawn(move || schedule.run(&cut));
     }
@@ -104,19 +110,21 @@ impl Schedule {
     fn run(mut self, cut: &CancellationToken) {
         let mut next_beat = Instant::now();
         while !cut.is_cancelled() {
-            let store = self.service.serving(&pb::Header::default()).ok();
-            *self.service.metrics.backups.state.lock() = store.is_some().then_some(self.state);
+            let serves = self.service.serving(&pb::Header::default()).is_ok();
+            *self.service.metrics.backups.state.lock() = serves.then_some(self.state);
             let has_news = self.collect();
-            match store {
-                Some(store) if has_news || next_beat <= Instant::now() => {
-                    next_beat = Instant::now() + self.settings.period / BEATS;
-                    if let Err(error) = self.beat(store) {
-                        self.service.metrics.backups.failures.inc();
-                        tracing::warn!("cannot back up: {error}");
-                    }
-                }
-                _ => thread::sleep(POLL),
+            let now = Instant::now();
+            if !serves || (!has_news && now < next_beat) {
+                thread::sleep(POLL);
+                continue;
             }
+            if let Err(error) = self.beat() {
+                self.service.metrics.backups.failures.inc();
+                tracing::warn!("cannot back up: {error}");
+            }
+            // An election takes far less than a beat.
+            let longest = self.cut_off_since.map_or(Duration::MAX, |_| SHORTEST_LAPSE);
+            next_beat = now + longest.min(self.settings.period / BEATS);
         }
     }
 
@@ -143,10 +151,12 @@ impl Schedule {
     }
 
     /// Reads the lease, renews or takes it if this node may, and starts a backup if one is due.
-    fn beat(&mut self, store: Store) -> Result<()> {
+    fn beat(&mut self) -> Result<()> {
+        let cut_off_since = *self.cut_off_since.get_or_insert_with(Instant::now);
+        let Some(Pinned { snapshot, complete_at }) = self.saved.pin()? else { return Ok(()) };
+        self.cut_off_since.take_if(|_| complete_at.is_ok());
         let standing = self.service.replica.standing();
         let place = Place::create_for_partition(&self.settings.to, standing.partition)?;
-        let (began, snapshot) = (SystemTime::now(), pin(store)?);
         let holder = Holder::admitted(&place, &standing.addr, &snapshot)?;
         let (number, lease) = Lease::read(&place)?;
         if number != self.seen.0 {
@@ -154,7 +164,6 @@ impl Schedule {
         }
         let was_mine = lease.as_ref().is_some_and(|lease| lease.holder == holder);
         let is_free = number == 0 || self.seen.1.elapsed() >= self.lapse();
-        let is_fit = snapshot.status().stale.is_none() && self.rests_until <= Instant::now();
         if !was_mine {
             (self.running, self.news) = (None, None);
         }
@@ -162,8 +171,17 @@ impl Schedule {
         let since = covered.and_then(|covered| covered.until(snapshot.info()));
         self.state.since = since.unwrap_or(self.state.since);
 
+        let began = match complete_at {
+            Ok(began) => began,
+            Err(why) => {
+                self.state.holds_lease = false;
+                let is_stuck = is_free && cut_off_since.elapsed() >= self.lapse();
+                let why = format!("this node cannot tell what its partition has saved: {why}");
+                return if is_stuck { Err(Error::Invalid(why)) } else { Ok(()) };
+            }
+        };
         let map = self.service.replica.cluster_map().encode_to_vec();
-        self.state.holds_lease = is_fit
+        self.state.holds_lease = self.rests_until <= Instant::now()
             && (was_mine || is_free)
             && Lease { holder, covered, map }.succeed(&place, number)?;
         if !self.state.holds_lease {
@@ -182,13 +200,10 @@ impl Schedule {
             if prunes {
                 self.next_prune = Instant::now() + keep / 8;
             }
-            self.running = Some(Round::start(&self.settings, place, snapshot, began, prunes));
+            let saved = self.saved.clone();
+            self.running =
+                Some(Round::start(&self.settings, saved, place, snapshot, began, prunes));
         }
         Ok(())
     }
-}
-
-/// Takes the store, so that no wait for the place holds on to it.
-fn pin(store: Store) -> Result<Snapshot> {
-    Ok(Observer::open_in(store.env().clone(), ObserverOptions { memory: 8 << 20 })?.snapshot()?)
 }

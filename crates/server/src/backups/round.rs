@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
-use shardroot_backup::{Covered, Error, Keep, Place, Result, Scope, Work, backup, prune};
+use shardroot_backup::{
+    Covered, Error, Keep, Latest, Place, Result, Scope, Work, backup_latest, prune,
+};
 use shardroot_store::observer::{Snapshot, give_way};
 
 use super::Backups;
+use super::saved::{Pinned, Saved};
 
 /// Packs in flight. They take memory beyond the store's budget.
 const JOBS: usize = 2;
@@ -22,9 +25,10 @@ pub(super) struct Round {
 struct Halt(Arc<Place>);
 
 impl Round {
-    /// Backs up `snapshot`, which was taken after `began` and is not stale.
+    /// Backs up `snapshot`, which has all that was saved before `began`.
     pub fn start(
         settings: &Backups,
+        saved: Saved,
         place: Place,
         snapshot: Snapshot,
         began: SystemTime,
@@ -37,7 +41,9 @@ impl Round {
         let thread = thread::spawn(move || {
             give_way();
             let info = snapshot.info();
-            let made = match backup(snapshot, &place, Scope::default(), &work) {
+            let look = || Ok(saved.pin()?.and_then(Pinned::latest));
+            let latest = Latest::saved_by(snapshot, began);
+            let made = match backup_latest(latest, &look, &place, Scope::default(), &work) {
                 Err(Error::Gap { made, after, why }) => {
                     let seq = made.head.seq;
                     tracing::warn!("no root between seq {after} and {seq} can be restored: {why}");

@@ -1,5 +1,7 @@
 //! Backups on a schedule, and the restore of a whole cluster from them.
 
+mod schedule;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -15,7 +17,7 @@ use crate::backup::Seaweed;
 use crate::support::{Call, Signal, eventually, program, shardroot};
 
 /// Blank nodes that back up each second, and have metrics.
-fn scheduled(machines: usize, to: &Path) -> Rig {
+pub fn scheduled(machines: usize, to: &Path) -> Rig {
     let to = to.to_str().unwrap();
     let mut rig = Rig::blank(0, &["--shards", "8", "--backup-to", to, "--backup-every", "1s"]);
     let metrics = Vec::from_iter((0..machines).map(|machine| metrics_addr(&rig, machine)));
@@ -29,11 +31,11 @@ fn scheduled(machines: usize, to: &Path) -> Rig {
     rig
 }
 
-fn metrics_addr(rig: &Rig, machine: usize) -> String {
+pub fn metrics_addr(rig: &Rig, machine: usize) -> String {
     rig.addr(machine + 8)
 }
 
-fn metric(rig: &Rig, machine: usize, name: &str) -> Option<f64> {
+pub fn metric(rig: &Rig, machine: usize, name: &str) -> Option<f64> {
     let (mut socket, mut text) =
         (TcpStream::connect(metrics_addr(rig, machine)).ok()?, String::new());
     socket.write_all(b"GET /metrics HTTP/1.1\r\nHost: x\r\n\r\n").ok()?;
@@ -42,20 +44,26 @@ fn metric(rig: &Rig, machine: usize, name: &str) -> Option<f64> {
     line.rsplit(' ').next()?.parse().ok()
 }
 
-fn holder(rig: &Rig, among: &[usize]) -> usize {
+pub fn holder(rig: &Rig, among: &[usize]) -> usize {
     eventually("one node holds the lease", || {
         let holders = among.iter().filter(|&&it| metric(rig, it, "lease") == Some(1.0));
         <[_; 1]>::try_from(Vec::from_iter(holders)).ok().map(|[one]| *one)
     })
 }
 
-fn backups(all: &Path, partition: u32) -> Vec<Value> {
+pub fn backups(all: &Path, partition: u32) -> Vec<Value> {
     let place = all.join(format!("partition-{partition}"));
     shardroot(["backup", "list", "--from"]).args([place]).run().lines()
 }
 
 /// Writes a partition's key, and waits for a backup that has it.
-fn put_and_back_up(rig: &Rig, machine: usize, partition: u32, value: &str, all: &Path) -> Value {
+pub fn put_and_back_up(
+    rig: &Rig,
+    machine: usize,
+    partition: u32,
+    value: &str,
+    all: &Path,
+) -> Value {
     let receipt = rig.put(machine, partition, value).run().success().last();
     eventually("a backup has the commit", || {
         backups(all, partition).into_iter().find(|it| it["root"] == receipt["root"])
@@ -63,7 +71,7 @@ fn put_and_back_up(rig: &Rig, machine: usize, partition: u32, value: &str, all: 
 }
 
 /// Waits until a node knows that its backups have all that was saved by `time`.
-fn covers(rig: &Rig, machine: usize, time: SystemTime) {
+pub fn covers(rig: &Rig, machine: usize, time: SystemTime) {
     eventually("the backup's age falls", || {
         let since = time.elapsed().ok()?.as_secs_f64();
         (metric(rig, machine, "age_seconds")? < since).then_some(())
@@ -71,14 +79,14 @@ fn covers(rig: &Rig, machine: usize, time: SystemTime) {
 }
 
 /// `cluster restore` onto the first machines.
-fn restore(rig: &Rig, partitions: usize, replicas: usize, from: &Path) -> Call {
+pub fn restore(rig: &Rig, partitions: usize, replicas: usize, from: &Path) -> Call {
     drop(rig.init(partitions, replicas));
     shardroot(["cluster", "restore", "--take-over", "--from"])
         .args([from, &rig.path("topology.toml")])
 }
 
 /// The backups of two lone partitions, which hold "zero" and "one", and their cluster.
-fn two_backed_up() -> (TempDir, Rig) {
+pub fn two_backed_up() -> (TempDir, Rig) {
     let all = TempDir::new().unwrap();
     let rig = scheduled(2, all.path());
     rig.init(2, 1).run().success();

@@ -1,0 +1,52 @@
+//! The roots that a backup copies, and how it comes by a later one.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use shardroot_store::observer::{Observer, Snapshot};
+
+use crate::{Result, record};
+
+/// How long a backup that has lost its pin waits for a node that is restarting or cut off.
+const STALE_WAIT: Duration = Duration::from_secs(60);
+/// How far an observer that is not stale may be behind, in microseconds.
+pub(crate) const OBSERVER_LAG: u64 = 1_000_000;
+
+/// A pinned root, and what is known of its being the store's latest.
+#[derive(Clone)]
+pub struct Latest {
+    pub(crate) snapshot: Snapshot,
+    /// The store had saved no later root until this time. 0 if that is not known.
+    pub(crate) current_at: u64,
+}
+
+/// Pins the store's latest root. `None` while it cannot be known to be the latest.
+pub type Look<'a> = &'a dyn Fn() -> Result<Option<Latest>>;
+
+impl Latest {
+    /// `snapshot` has every commit that was saved before `time`, as after a read barrier.
+    pub fn saved_by(snapshot: Snapshot, time: SystemTime) -> Self {
+        Self { snapshot, current_at: record::micros(time) }
+    }
+
+    /// An observer's snapshot, which may have been taken long ago.
+    pub(crate) fn observed(snapshot: Snapshot) -> Result<Self> {
+        let now = snapshot.env().clock.wall_micros();
+        let status = Observer::open_in(snapshot.env().clone(), Default::default())?.poll()?;
+        let is_current = status.stale.is_none() && status.head == snapshot.head();
+        let current_at = if is_current { now.saturating_sub(OBSERVER_LAG) } else { 0 };
+        Ok(Self { snapshot, current_at })
+    }
+
+    /// A new root of the same store, unless another has taken its directory.
+    pub(crate) fn successor(&self, look: Look) -> Result<Option<Self>> {
+        let (lost, deadline) = (&self.snapshot, Instant::now() + STALE_WAIT);
+        while Instant::now() < deadline {
+            if let Some(next) = look()? {
+                let (info, seq) = (next.snapshot.info(), next.snapshot.head().seq);
+                return Ok((info == lost.info() && seq >= lost.head().seq).then_some(next));
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok(None)
+    }
+}

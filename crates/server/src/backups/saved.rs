@@ -1,0 +1,56 @@
+//! Pins all that the partition has saved.
+//!
+//! An observer will not do. It stops at the last root that was returned to a caller, and after a
+//! crash, a failover or an expiry, a quiet store has saved more than that for as long as it is quiet.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use shardroot_backup::{Latest, Result};
+use shardroot_store::observer::{Observer, ObserverOptions, Snapshot};
+use shardroot_wire::pb;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use crate::service::Service;
+
+/// The node's store, for threads outside its runtime.
+#[derive(Clone)]
+pub(super) struct Saved {
+    pub service: Arc<Service>,
+    pub runtime: Handle,
+}
+
+/// This copy's root.
+pub(super) struct Pinned {
+    pub snapshot: Snapshot,
+    /// It has every commit that was saved before this time. Otherwise, why that is not known.
+    pub complete_at: Result<SystemTime, String>,
+}
+
+impl Saved {
+    /// `None` if the node does not serve. The store is let go, so no wait for a place holds on to it.
+    pub fn pin(&self) -> Result<Option<Pinned>> {
+        let (began, barrier) = (SystemTime::now(), self.read_barrier());
+        let Ok(store) = self.service.serving(&pb::Header::default()) else { return Ok(None) };
+        let saved = store.head().seq;
+        let observer = Observer::of_saved(&store, ObserverOptions { memory: 8 << 20 })?;
+        let snapshot = observer.snapshot()?;
+        // A store that is closing shows no more than it has returned.
+        let is_whole = snapshot.head().seq >= saved;
+        Ok(is_whole.then(|| Pinned { snapshot, complete_at: barrier.map(|()| began) }))
+    }
+
+    fn read_barrier(&self) -> Result<(), String> {
+        let (replica, (sender, passed)) = (self.service.replica.clone(), oneshot::channel());
+        self.runtime.spawn(async move { sender.send(replica.read_barrier().await) });
+        passed.blocking_recv().unwrap_or_else(|_| Err("the node is stopping".into()))
+    }
+}
+
+impl Pinned {
+    /// The root to back up, if it is known to be the partition's latest.
+    pub fn latest(self) -> Option<Latest> {
+        Some(Latest::saved_by(self.snapshot, self.complete_at.ok()?))
+    }
+}
