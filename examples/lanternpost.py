@@ -3,11 +3,15 @@
 Each user lives in one partition, and each partition keeps its own copy of the conversations that
 its users are in. A commit stays within one partition, so the others are reached by outbox.
 
-    c/CHAT/m/SEQ          a message, in the chat's shard
-    c/CHAT/id/ID          empty; its version is the SEQ of the message with that id
+    c/CHAT/m/N            a message, in the chat's shard
+    c/CHAT/id/AUTHOR/ID   empty; that message has been sent
     unread/USER/CHAT      a counter, in the user's shard
-    outbox/TO/SEQ         an event that partition TO has yet to apply
-    inbox/FROM            the last outbox key of partition FROM that was applied here
+    outbox/TO/N           an event that partition TO has yet to apply
+    inbox/FROM@ORIGIN     the last outbox key applied here, of those that FROM made under ORIGIN
+    undelivered/FROM/N    an event that this partition could not take
+
+`append` gives each N. No key is worked out from a `seq`, and none is compared across origins: a
+move keeps keys and not `seq`s, and after a restore a partition uses its `seq`s again.
 """
 
 import argparse
@@ -20,17 +24,20 @@ import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
+from functools import cache
 from itertools import permutations
 from threading import Thread
 from typing import Literal
 
 import shardroot
-from shardroot import Client, Commit, Conflict, Scan, Tls, appended_key
+from shardroot import Client, Commit, Conflict, Invalid, Scan, Tls
+
+LONGEST_KEY = 4096
 
 
 @dataclass(frozen=True)
 class Event:
-    """Something that `author` did to message `id`. A chat is its members, joined by `+`."""
+    """Something that `author` did to their message `id`. A chat is its members, joined by `+`."""
 
     kind: Literal["send", "edit", "delete"]
     chat: str
@@ -38,14 +45,28 @@ class Event:
     author: str
     text: str = ""
 
-    def encode(self) -> str:
-        return json.dumps(asdict(self))
+    def encode(self, **more: str) -> str:
+        return json.dumps(asdict(self) | more)
+
+    def check(self) -> None:
+        """Refuses, for the author to see, what some member's partition could not take."""
+        if "/" in self.chat + self.author:
+            raise ValueError("a name may have no /")
+        keys = [unread_key(user, self.chat) for user in self.chat.split("+")]
+        if max(len(key.encode()) for key in keys) > LONGEST_KEY:
+            raise ValueError("the members' names are too long")
+
+
+def unread_key(user: str, chat: str) -> str:
+    return f"unread/{user}/{chat}"
 
 
 class Lanternpost:
     def __init__(self, client: Client) -> None:
         self.partitions = [client.partition(number) for number in client.partitions()]
-        self.shards = client.info().shards
+        self.shards = self.partitions[0].info().shards
+        # A client stays with one store and epoch, so its origin never changes.
+        self.origin = cache(lambda number: self.partitions[number].info().origin)
 
     def home(self, user: str) -> int:
         # A real service would look this up, so that it can add partitions.
@@ -57,13 +78,15 @@ class Lanternpost:
     def post(self, event: Event) -> bool:
         """Saves an event and its outbox entries in one commit. False if it changes nothing.
 
-        A message is sent once for each id, so a caller that lost the answer can send it again.
+        A message is sent once for each author and id, so a caller that lost the answer can send it
+        again.
         """
+        event.check()
         home = self.home(event.author)
         while (commit := self.changes(home, event)) is not None:
             for target in {self.home(user) for user in event.chat.split("+")} - {home}:
                 outbox = f"outbox/{target}/"
-                commit.append(self.shard(outbox), outbox, event.encode())
+                commit.append(self.shard(outbox), outbox, event.encode(origin=self.origin(home)))
             with suppress(Conflict):
                 self.partitions[home].commit(commit)
                 return True
@@ -72,24 +95,36 @@ class Lanternpost:
     def changes(self, partition: int, event: Event) -> Commit | None:
         """What `event` does to one partition, on condition that what was read still holds."""
         client, shard = self.partitions[partition], self.shard(event.chat)
-        id_key, messages = f"c/{event.chat}/id/{event.id}", f"c/{event.chat}/m/"
-        known = client.get(shard, id_key)
-        if known is None and event.kind == "send":
+        id_key = f"c/{event.chat}/id/{event.author}/{event.id}"
+        if event.kind == "send":
+            if client.get(shard, id_key) is not None:
+                return None
             commit = Commit().if_absent(shard, id_key).put(shard, id_key, "")
             for user in event.chat.split("+"):
                 if user != event.author and self.home(user) == partition:
-                    commit.add(self.shard(user), f"unread/{user}/{event.chat}", 1)
-            return commit.append(shard, messages, event.encode())
-        if known is None or event.kind == "send":
+                    commit.add(self.shard(user), unread_key(user, event.chat), 1)
+            return commit.append(shard, f"c/{event.chat}/m/", event.encode())
+        if (message := self.find(client, event)) is None:
             return None
-        key = appended_key(messages, known.version)
-        message = client.get(shard, key)
-        if message is None or json.loads(message.value)["author"] != event.author:
-            return None
-        commit = Commit().if_version(shard, key, message.version)
-        if event.kind == "edit":
-            return commit.put(shard, key, replace(event, kind="send").encode())
-        return commit.delete(shard, key)
+        commit = Commit().if_version(shard, message.key, message.version)
+        if event.kind == "delete":
+            return commit.delete(shard, message.key)
+        # The id is renewed with its message, so that they expire together.
+        edited = replace(event, kind="send").encode()
+        return commit.put(shard, message.key, edited).put(shard, id_key, "")
+
+    def find(self, client: Client, event: Event) -> shardroot.Entry | None:
+        """The message that `event` is about. Most are recent, so the search goes backward."""
+        scan = Scan.prefix(self.shard(event.chat), f"c/{event.chat}/m/", reverse=True, limit=100)
+        while True:
+            page = client.scan(scan)
+            for entry in page.entries:
+                message = Event(**json.loads(entry.value))
+                if (message.author, message.id) == (event.author, event.id):
+                    return entry
+            if page.cursor is None:
+                return None
+            scan = scan.resume(page.cursor)
 
     def history(
         self, user: str, chat: str, limit: int = 20, cursor: bytes | None = None
@@ -100,21 +135,21 @@ class Lanternpost:
         return [Event(**json.loads(entry.value)) for entry in page.entries], page.cursor
 
     def unread(self, user: str, chat: str) -> int:
-        counter = self.partitions[self.home(user)].get(self.shard(user), f"unread/{user}/{chat}")
+        counter = self.partitions[self.home(user)].get(self.shard(user), unread_key(user, chat))
         return int(counter.value) if counter else 0
 
     def mark_read(self, user: str, chat: str) -> None:
-        commit = Commit(skip_unchanged=True).delete(self.shard(user), f"unread/{user}/{chat}")
+        commit = Commit(skip_unchanged=True).delete(self.shard(user), unread_key(user, chat))
         self.partitions[self.home(user)].commit(commit)
 
     def expire(self, chat: str, seconds: float) -> None:
-        """Drops the messages that are at least so old, from every copy of the chat."""
-        shard, messages = self.shard(chat), f"c/{chat}/m/"
+        """Drops, from every copy of the chat, the messages last written there so long ago."""
+        shard = self.shard(chat)
         for home in {self.home(user) for user in chat.split("+")}:
-            client = self.partitions[home]
+            client, commit = self.partitions[home], Commit()
             kept = client.seq_older_than(seconds) + 1
-            commit = Commit().delete_range(shard, messages, appended_key(messages, kept))
-            commit.delete_range(shard, f"c/{chat}/id/", f"c/{chat}/id0", before_seq=kept)
+            for kind in (f"c/{chat}/m", f"c/{chat}/id"):
+                commit.delete_range(shard, f"{kind}/", f"{kind}0", before_seq=kept)
             client.commit(commit)
 
     def relay(self, source: int, target: int) -> None:
@@ -128,28 +163,22 @@ class Lanternpost:
 
     def deliver(self, source: int, target: int, entry: shardroot.Entry) -> None:
         """Applies an outbox entry once: the same commit moves the inbox mark past it."""
-        inbox = f"inbox/{source}"
-        client, shard = self.partitions[target], self.shard(inbox)
+        fields = json.loads(entry.value)
+        origin = fields.pop("origin", None)
+        inbox = f"inbox/{source}@{origin}" if origin else f"inbox/{source}"
+        client, shard = self.partitions[target], self.shard(f"inbox/{source}")
         while (mark := client.get(shard, inbox)) is None or mark.value < entry.key:
-            commit = self.changes(target, Event(**json.loads(entry.value))) or Commit()
-            if mark is None:
-                commit.if_absent(shard, inbox)
-            else:
-                commit.if_version(shard, inbox, mark.version)
             with suppress(Conflict):
-                client.commit(commit.put(shard, inbox, entry.key))
+                try:
+                    commit = self.changes(target, Event(**fields)) or Commit()
+                    client.commit(moving_mark(commit, shard, inbox, mark, entry.key))
+                except Invalid as error:
+                    # It must not hold up the mail behind it. If the fault is not the event's,
+                    # this commit fails too, and the entry stays in the outbox.
+                    commit = Commit().append(shard, f"undelivered/{source}/", entry.value)
+                    client.commit(moving_mark(commit, shard, inbox, mark, entry.key))
+                    print(f"relay {source} to {target}: set one aside: {error}", file=sys.stderr)
                 return
-
-    def after_restore(self) -> None:
-        """Readies a restored cluster. Nothing else may post or relay meanwhile.
-
-        A partition that went further back than another gives out SEQs that the other has marked
-        as applied. A mark is not needed once its outbox is empty, so none is kept.
-        """
-        for source, target in permutations(range(len(self.partitions)), 2):
-            self.relay(source, target)
-            inbox = f"inbox/{source}"
-            self.partitions[target].commit(Commit().delete(self.shard(inbox), inbox))
 
     def relay_forever(self, source: int, target: int) -> None:
         """The outbox is the truth. The change feed only says when to look at it."""
@@ -164,6 +193,15 @@ class Lanternpost:
             except shardroot.Error as error:
                 print(f"relay {source} to {target}: {error}", file=sys.stderr)
                 time.sleep(1)
+
+
+def moving_mark(
+    commit: Commit, shard: int, inbox: str, mark: shardroot.Versioned | None, to: bytes
+) -> Commit:
+    """Has `commit` move an inbox mark, on condition that it is still as it was read."""
+    if mark is None:
+        return commit.if_absent(shard, inbox).put(shard, inbox, to)
+    return commit.if_version(shard, inbox, mark.version).put(shard, inbox, to)
 
 
 def run_relays(service: Lanternpost) -> None:
@@ -204,11 +242,7 @@ def tour(service: Lanternpost) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description="A small chat service on Shardroot.")
-    commands: dict[str, Callable[[Lanternpost], None]] = {
-        "tour": tour,
-        "relay": run_relays,
-        "after-restore": Lanternpost.after_restore,
-    }
+    commands: dict[str, Callable[[Lanternpost], None]] = {"tour": tour, "relay": run_relays}
     parser.add_argument("command", choices=commands)
     parser.add_argument("--addr", required=True, help="any nodes, as HOST:PORT[,...]")
     parser.add_argument("--tls", nargs=3, metavar=("CA", "CERT", "KEY"), help="PEM files")

@@ -33,7 +33,9 @@ def encode_optional(data: Data | None) -> bytes | None:
 
 
 def appended_key(prefix: Data, seq: int) -> bytes:
-    """The key that `Commit.append` wrote in commit `seq`."""
+    """The key that `Commit.append` wrote in commit `seq`, if no key was ever put or loaded under
+    `prefix`. Otherwise scan for it: its number may be higher, and a loaded key has a new version.
+    """
     return encode(prefix) + b"%020d" % seq
 
 
@@ -92,7 +94,7 @@ class Commit:
         return self
 
     def append(self, shard: int, prefix: Data, value: Data) -> Self:
-        """Puts `value` under `appended_key(prefix, seq)`."""
+        """Puts `value` under `prefix` and a number that sorts last there: see `appended_key`."""
         fields = _shard(shard), encode(prefix), encode(value)
         op = self.message.ops.add().append
         op.shard, op.prefix, op.value = fields
