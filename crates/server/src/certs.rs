@@ -21,10 +21,16 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// Opens the authority in `dir`, or makes one if it has none.
+    /// Opens the authority in `dir`, or makes one if it has none. Its key is never replaced.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let (cert, key) = (dir.join("ca.pem"), dir.join("ca.key"));
-        if !cert.exists() {
+        let exists = |path: &Path| path.try_exists().map_err(|error| blame(path, error));
+        if !exists(&cert)? {
+            if exists(&key)? {
+                let advice = "this authority has no certificate here: put ca.pem back beside it, \
+                              or delete this key to start a new authority";
+                return Err(blame(&key, advice));
+            }
             let mut params = params("Shardroot test authority", &[], AUTHORITY_LIFE)?;
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];

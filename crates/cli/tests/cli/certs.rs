@@ -15,6 +15,18 @@ pub fn flags<'a>(made: &'a [Value], role: &str) -> Vec<&'a str> {
 }
 
 #[test]
+fn an_authority_s_key_is_kept_when_its_certificate_was_moved_away() {
+    let certs = tempfile::tempdir().unwrap();
+    let make = || shardroot(["certs"]).dir(&certs).run();
+    make().success();
+    let read = || ["ca.key", "peer.pem"].map(|name| fs::read(certs.path().join(name)).unwrap());
+    let before = read();
+    fs::remove_file(certs.path().join("ca.pem")).unwrap();
+    make().fails_with("put ca.pem back");
+    assert_eq!(read(), before);
+}
+
+#[test]
 fn certificates_carry_their_roles_and_can_be_renewed_under_a_running_node() {
     let (certs, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let make = || shardroot(["certs"]).dir(&certs);
