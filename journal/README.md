@@ -127,3 +127,11 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [read-threads.patch](read-threads.patch) | `91b32b9` | read-speed |
 | [rebuild-pace.patch](rebuild-pace.patch) | `81c6236` | catching-up |
 | [rootless-entries.patch](rootless-entries.patch) | `a6097cd` | replication-speed |
+
+## Bugs
+
+[Each bug](bugs) has an entry under its number: who found it, how it showed, its cause, its fix and its test.
+
+| Entry | Decision |
+|---|---|
+| [limits](limits.md) | Which losses no fix can prevent, and why |
