@@ -29,7 +29,7 @@ impl Folder {
         let draft =
             format!("{object}#{}", getrandom::u64().expect("Linux always has random bytes"));
         let mut file = fs::File::create_new(root.join(&draft))?;
-        let written = file.write_all(bytes).and_then(|()| file.sync_all());
+        let written = file.write_all(bytes).and_then(|()| shardroot_store::disk::sync_all(&file));
         let named = written.and_then(|()| name(root.join(&draft), root.join(object)));
         self.remove(&draft)?;
         named.and_then(|()| self.sync(dir))
@@ -62,7 +62,7 @@ impl Folder {
             file.uncache();
             at = end;
         }
-        snapshot.take_turn(|| file.sync())?;
+        snapshot.take_turn(|| file.sync_checked())?;
         self.0.rename(draft.as_ref(), path)
     }
 
@@ -81,8 +81,9 @@ impl Folder {
 
     /// Makes the names in `dir` durable.
     pub fn sync(&self, dir: &str) -> io::Result<()> {
-        self.0.sync_dir(dir.as_ref())?;
-        self.0.sync_dir("".as_ref())
+        let disk: &dyn Disk = &self.0;
+        disk.sync_dir_checked(dir.as_ref())?;
+        disk.sync_dir_checked("".as_ref())
     }
 
     /// Removes the drafts that killed puts left in `dir`, of the objects that are `abandoned`.

@@ -196,14 +196,25 @@ impl Layout {
     /// Reads every record, absorbs those that the log proves were returned, and checks that what
     /// follows the last is a torn tail and not damage.
     pub fn read_to_end(&mut self) -> Result<Remains> {
-        while self.read_next()? {
-            let newest = self.unreturned.back().expect("one was just read").clone();
-            let (vouched, returned_seq) = (newest.0.header.vouched, newest.0.summary.returned_seq);
-            self.unvouched.retain(|(record, _)| record.header.index > vouched);
-            self.unvouched.push_back(newest);
-            self.absorb_through(returned_seq);
+        loop {
+            while let Some(next) = self.reader.next(&self.last())? {
+                self.take_in(next);
+            }
+            let remains = self.reader.check_end(&self.last(), self.manifest.vouched)?;
+            // Nothing vouches for such a record, so an open writes it again.
+            let mended =
+                if remains.written { self.reader.next_mended(&self.last())? } else { None };
+            let Some(next) = mended else { return Ok(remains) };
+            self.take_in(next);
         }
-        self.reader.check_end(&self.last(), self.manifest.vouched)
+    }
+
+    fn take_in(&mut self, next: (Record, Bytes)) {
+        let (vouched, returned_seq) = (next.0.header.vouched, next.0.summary.returned_seq);
+        self.unvouched.retain(|(record, _)| record.header.index > vouched);
+        self.unvouched.push_back(next.clone());
+        self.unreturned.push_back(next);
+        self.absorb_through(returned_seq);
     }
 
     /// The last record that is known to have been synced and saved.

@@ -5,8 +5,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
+use shardroot_store::disk::OsDisk;
 use shardroot_store::env::Env;
 use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, CommitError, Error, Options, Outcome, Store};
@@ -22,9 +24,14 @@ fn put(store: &Store, shard: u32) -> Outcome {
 
 /// An open store in `volume/store`, with a table and a log.
 fn open() -> (TempDir, PathBuf, Store) {
+    open_on(|disk| disk)
+}
+
+fn open_on(disk: fn(OsDisk) -> OsDisk) -> (TempDir, PathBuf, Store) {
     let home = tempfile::tempdir().unwrap();
     let dir = home.path().join("volume/store");
-    let store = Store::open(&dir, options()).unwrap();
+    let env = Env { disk: Arc::new(disk(OsDisk::new(&dir))), ..Env::os(&dir) };
+    let store = Store::open_in(env, options()).unwrap();
     put(&store, 0).unwrap();
     store.compact(Some(0)).unwrap();
     put(&store, 1).unwrap();
@@ -59,11 +66,33 @@ fn assert_stopped(store: &Store, what: &str) {
 
 #[test]
 fn nothing_is_saved_after_any_part_is_removed_moved_or_replaced() {
+    harm_each_part(|disk| disk);
+}
+
+#[test]
+fn the_same_holds_without_inotify() {
+    harm_each_part(OsDisk::without_inotify);
+}
+
+#[test]
+fn without_inotify_a_store_knows_its_own_changes_and_notices_a_copy_over_it() {
+    let (_home, dir, store) = open_on(OsDisk::without_inotify);
+    for shard in (0..4).cycle().take(12) {
+        put(&store, shard).unwrap();
+        store.compact(None).unwrap();
+    }
+    fs::remove_file(dir.join("reserve")).unwrap();
+    put(&store, 0).unwrap();
+    fs::write(dir.join("lock"), "").unwrap();
+    assert_stopped(&store, "lock overwritten");
+}
+
+fn harm_each_part(disk: fn(OsDisk) -> OsDisk) {
     let folders = ["commits", "logs", "tables", "manifests"];
     let files = ["lock", "watermark", "commits/*", "logs/*", "tables/*", "manifests/*"];
     for part in folders.into_iter().chain(files) {
         for harm in ["removed", "moved", "replaced"] {
-            let (home, dir, store) = open();
+            let (home, dir, store) = open_on(disk);
             let (path, aside) = (find(&dir, part), home.path().join("aside"));
             match (harm, path.is_dir()) {
                 ("removed", true) => fs::remove_dir_all(&path),

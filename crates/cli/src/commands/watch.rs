@@ -39,6 +39,10 @@ pub struct Args {
     target: Target,
 }
 
+/// The date of `--since`, until a later commit has come. The feed may start before that one: a node's
+/// answer for a date may be early, and a directory may be behind.
+struct Early(Option<u64>);
+
 #[derive(Serialize)]
 struct ChangeLine<'a> {
     seq: Seq,
@@ -87,11 +91,10 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
     };
     let mut feed = observer.feed(from, &args.shard)?;
     let until = args.last_seq(feed.status().head.seq);
-    let mut warned = None;
+    let (mut warned, mut early) = (None, args.early());
     // Beyond the root, go on until the observer catches up or the feed says that it never will.
     let is_ahead = |feed: &Feed| feed.cursor().seq > feed.status().head.seq;
-    while feed.cursor().seq < until || is_ahead(&feed) {
-        let changes = feed.next(CHUNK_BYTES)?;
+    loop {
         let stale = feed.status().stale;
         if let Some(why) = stale.filter(|_| is_ahead(&feed) && from.seq >= until) {
             let head = feed.status().head.seq;
@@ -102,12 +105,19 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
             tracing::warn!("stale at seq {}: {why}", feed.status().head.seq);
         }
         warned = stale;
-        print(&mut lines, &changes, feed.cursor(), until, Some(stale.is_some()))?;
-        if changes.is_empty() {
+        if feed.cursor().seq >= until && !is_ahead(&feed) {
+            return Ok(());
+        }
+        let mut changes = feed.next(CHUNK_BYTES)?;
+        let is_caught_up = changes.is_empty();
+        early.drop_from(&mut changes);
+        print(&mut lines, &changes, feed.cursor(), until, |seq| {
+            Some(feed.staleness_at(seq).is_some())
+        })?;
+        if is_caught_up {
             thread::sleep(POLL_INTERVAL);
         }
     }
-    Ok(())
 }
 
 async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result<()> {
@@ -123,30 +133,28 @@ async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result
     cursor.check_reached(head)?;
     let until = args.last_seq(head);
     let mut watch = client.watch(cursor, args.shard.clone());
-    // A node's answer for a date may be a little early.
-    let mut early = args.since.map(|_| args.since_micros());
+    let mut early = args.early();
     while cursor.seq < until {
         let mut changes;
         (changes, cursor) = watch.next().await?;
-        if let Some(since) = early {
-            changes
-                .drain(..changes.iter().take_while(|change| change.wall_micros <= since).count());
-            early = early.filter(|_| changes.is_empty());
-        }
-        print(&mut lines, &changes, cursor, until, None)?;
+        early.drop_from(&mut changes);
+        print(&mut lines, &changes, cursor, until, |_| None)?;
     }
     Ok(())
 }
 
+/// Each line is judged as it is written, since the one before it may have waited for the reader.
+/// `is_stale` gets the last `seq` that the reader has all commits up to, once it has that line.
 fn print(
     lines: &mut Lines,
     changes: &[Change],
     cursor: Cursor,
     until: Seq,
-    stale: Option<bool>,
+    mut is_stale: impl FnMut(Seq) -> Option<bool>,
 ) -> Result<()> {
-    for &Change { seq, wall_micros, ref ops } in
-        changes.iter().take_while(|change| change.seq <= until)
+    let covered = changes.iter().skip(1).map(|next| next.seq - 1).chain([cursor.seq]);
+    for (&Change { seq, wall_micros, ref ops }, covered) in
+        changes.iter().take_while(|change| change.seq <= until).zip(covered)
     {
         let time =
             humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(wall_micros))
@@ -157,13 +165,26 @@ fn print(
             time,
             ops: ops.iter().map(OpLine::from).collect(),
             cursor,
-            stale,
+            stale: is_stale(covered),
         })?;
     }
     lines.flush()
 }
 
+impl Early {
+    fn drop_from(&mut self, changes: &mut Vec<Change>) {
+        if let Some(since) = self.0 {
+            changes.drain(..changes.iter().take_while(|it| it.wall_micros <= since).count());
+            self.0.take_if(|_| !changes.is_empty());
+        }
+    }
+}
+
 impl Args {
+    fn early(&self) -> Early {
+        Early(self.since.map(|_| self.since_micros()))
+    }
+
     fn since_micros(&self) -> u64 {
         let since = self.since.and_then(|since| since.duration_since(UNIX_EPOCH).ok());
         since.unwrap_or_default().as_micros() as u64

@@ -40,7 +40,7 @@ pub fn write(disk: &dyn Disk, path: &Path, message: &impl Message) -> io::Result
         }
     }
     file.set_size(bytes.len() as u64)?;
-    file.sync()?;
+    file.sync_checked()?;
     disk.rename(&draft, path)?;
-    disk.sync_dir(Path::new(""))
+    disk.sync_dir_checked(Path::new(""))
 }

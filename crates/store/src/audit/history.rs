@@ -3,7 +3,7 @@
 //! Each segment is walked on its own, so that they can be checked at once. Then their ends must
 //! join up. A pin does not hold history, so a fault counts only in a segment that has not expired.
 
-use super::verify::{Finding, damage_in};
+use super::verify::{Damage, Finding, damage_in};
 use crate::Result;
 use crate::format::Name;
 use crate::format::record::{Header, Place, Position};
@@ -70,7 +70,8 @@ fn walk(snapshot: &Snapshot, segment: Name) -> Result<Finding> {
 }
 
 /// Checks that each segment's records end where the next one's begin, and the last at the root.
-pub(super) fn check_joins(snapshot: &Snapshot, mut stretches: Vec<Stretch>) -> Result<()> {
+pub(super) fn check_joins(snapshot: &Snapshot, mut stretches: Vec<Stretch>) -> Result<Vec<Damage>> {
+    let mut damage = Vec::new();
     stretches.sort_by_key(|stretch| stretch.segment);
     let root = snapshot.catalog().position();
     for (at, Stretch { segment, last, .. }) in stretches.iter().enumerate() {
@@ -87,10 +88,11 @@ pub(super) fn check_joins(snapshot: &Snapshot, mut stretches: Vec<Stretch>) -> R
         };
         if !joins && is_history(snapshot, *segment)? {
             let (index, offset) = (last.index + 1, last.end.offset);
-            return Err(segment.damaged(format!("saved record {index} is not at byte {offset}")));
+            let detail = format!("saved record {index} is not at byte {offset}");
+            damage.push(segment.damaged(detail).try_into()?);
         }
     }
-    Ok(())
+    Ok(damage)
 }
 
 fn follows(header: &Header, last: &Position) -> bool {

@@ -2,6 +2,7 @@
 
 mod history;
 mod proof;
+mod tail;
 mod verify;
 
 pub use proof::Proof;

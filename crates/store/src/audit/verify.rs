@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use futures_channel::oneshot;
 
 use super::history::{self, Stretch};
+use super::tail;
 use crate::catalog::LogFile;
 use crate::disk::Files;
 use crate::env::Pool;
@@ -75,6 +76,7 @@ pub fn verify(
     snapshot: &Snapshot,
     progress: impl Fn(u64) + Send + Sync + 'static,
 ) -> Result<Report> {
+    let mut damage = tail::check(snapshot)?;
     let mut tasks = all_tasks(snapshot)?;
     // Largest first, so that no long file is left to run alone at the end.
     tasks.sort_by_key(|task| Reverse(task.size()));
@@ -89,13 +91,13 @@ pub fn verify(
     let found =
         env.wait(receiver).ok_or_else(|| Error::Unavailable("the check was cut short".into()))?;
 
-    let (mut damage, mut stretches) = (Vec::new(), Vec::new());
+    let mut stretches = Vec::new();
     for finding in found {
         let finding = finding?;
         damage.extend(finding.damage);
         stretches.extend(finding.stretch);
     }
-    damage.extend(damage_in(history::check_joins(snapshot, stretches))?);
+    damage.extend(history::check_joins(snapshot, stretches)?);
     damage.extend(damage_in(snapshot.hash_tree().map(drop))?);
     damage.sort_by(|a, b| a.file.cmp(&b.file));
     damage.dedup_by(|a, b| a.file == b.file);

@@ -15,6 +15,9 @@ use super::{Disk, File, Lock, MappedWrite, Mapping, Mode, Space, Watch};
 use crate::format::{Dir, Extent, Name};
 use crate::{Error, Result, watermark};
 
+const STEP: usize = super::STEP_BYTES as usize;
+const ZEROS: [u8; super::PAGE as usize] = [0; _];
+
 type Readers = Cache<Name, Arc<Handle>, UnitWeighter, foldhash::fast::FixedState>;
 
 /// The files of one store.
@@ -110,6 +113,16 @@ impl Files {
             self.disturbance.get_or_init(|| Error::Unavailable(self.cannot_write(what)));
         }
         self.check_undisturbed()
+    }
+
+    /// Fails, and counts as a disturbance, if `file` has less than the `len` that it is known to
+    /// have had. A write past its end would hide that behind a hole.
+    pub(crate) fn check_not_shortened(&self, file: &Handle, len: u64) -> Result<()> {
+        if len == 0 || file.size()? >= len {
+            return Ok(());
+        }
+        let what = format!("{} was shortened while in use", file.name.path().display());
+        Err(self.disturbance.get_or_init(|| Error::Unavailable(self.cannot_write(&what))).clone())
     }
 
     /// What the last [look](Self::look_for_disturbance) found. It makes no system call.
@@ -216,7 +229,7 @@ impl Files {
 
     /// See [`Disk::sync_dir`].
     pub fn sync_dir(&self, dir: Dir) -> Result<()> {
-        self.disk.sync_dir(dir.path()).map_err(dir_error(dir))
+        self.disk.sync_dir_checked(dir.path()).map_err(dir_error(dir))
     }
 
     /// See [`Disk::write_mapped`]. Only shard logs are mapped.
@@ -293,7 +306,6 @@ impl Handle {
     /// Writes `bytes`, and has each whole step of them reach the device before the next. The sync
     /// that follows is then short, and so is a record's that queues behind it.
     pub fn write_in_steps(&self, bytes: &[u8], offset: u64) -> Result<()> {
-        const STEP: usize = super::STEP_BYTES as usize;
         for (step, offset) in bytes.chunks(STEP).zip((offset..).step_by(STEP)) {
             self.write(step, offset)?;
             if step.len() == STEP {
@@ -310,7 +322,7 @@ impl Handle {
 
     /// See [`File::sync`].
     pub fn sync(&self) -> Result<()> {
-        self.named(self.file.sync())
+        self.named(self.file.sync_checked())
     }
 
     /// See [`File::write_back`].
@@ -328,9 +340,28 @@ impl Handle {
         self.named(self.file.set_size(size))
     }
 
-    /// See [`File::punch`].
-    pub fn punch(&self, range: Range<u64>) -> Result<()> {
-        self.named(self.file.punch(range))
+    /// Makes `range` read as zeros, from the cache and from the disk. It syncs the file.
+    ///
+    /// A hole needs no space, so that comes first. But btrfs skips the punch where the disk has a
+    /// hole already, and goes on serving the pages that it failed to write there.
+    pub fn blank(&self, range: Range<u64>) -> Result<()> {
+        self.named(self.file.punch(range.clone()))?;
+        self.sync()?;
+        self.uncache();
+        let (mut buffer, mut has_written) = (Vec::new(), false);
+        for start in range.clone().step_by(STEP) {
+            buffer.resize(STEP.min((range.end - start) as usize), 0);
+            let len = self.read_some(&mut buffer, start)?;
+            for (page, offset) in
+                buffer[..len].chunks(ZEROS.len()).zip((start..).step_by(ZEROS.len()))
+            {
+                if page != &ZEROS[..page.len()] {
+                    self.write(&ZEROS[..page.len()], offset)?;
+                    has_written = true;
+                }
+            }
+        }
+        if has_written { self.sync() } else { Ok(()) }
     }
 
     /// See [`File::allocate`].

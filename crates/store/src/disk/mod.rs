@@ -1,9 +1,11 @@
 //! The one door to the disk. Everything that a store or an observer does to files passes here, so
 //! the same code runs on a real file system and on a simulated one.
 
+mod census;
 mod claim;
 mod file_system;
 mod files;
+mod liveness;
 mod mapping;
 mod os;
 mod page_cache;
@@ -17,6 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use files::{Files, Handle};
+pub use liveness::sync_all;
 pub use os::OsDisk;
 pub use page_cache::PageCache;
 
@@ -51,8 +54,13 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     /// Removes a file's name. Open handles keep working.
     fn remove(&self, path: &Path) -> io::Result<()>;
-    /// Makes a directory's entries durable.
+    /// Makes a directory's entries durable, unless its file system fails meanwhile. Callers use
+    /// `sync_dir_checked`.
     fn sync_dir(&self, path: &Path) -> io::Result<()>;
+    /// As [`File::check_alive`], for a directory.
+    fn check_alive(&self, _path: &Path) -> io::Result<()> {
+        Ok(())
+    }
     /// Makes some of `writes`, in order, and says how many of them are whole. Each counts as a
     /// [`write_at`](File::write_at) on the file that was mapped. None at all means that the first
     /// cannot be made this way, and it may then be partly made.
@@ -110,8 +118,13 @@ pub trait File: Send + Sync {
         None
     }
     /// Makes the contents and length durable. After an error, the bytes written since the last
-    /// good sync may never reach the disk, whatever later syncs say.
+    /// good sync may never reach the disk, whatever later syncs say. A file system that fails
+    /// meanwhile may give no error, so callers use `sync_checked`.
     fn sync(&self) -> io::Result<()>;
+    /// Fails if the file system has shut down or turned read-only. It changes nothing.
+    fn check_alive(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// Sends a range to the disk, so that the next sync has less to do. It makes nothing durable,
     /// and an error here means what one from a sync does.
     fn write_back(&self, _range: Range<u64>) -> io::Result<()> {
@@ -122,6 +135,7 @@ pub trait File: Send + Sync {
     /// Cuts the file, or extends it with a hole.
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Turns a range into a hole, which reads as zeros. It keeps the length and needs no space.
+    /// Pages that a failed write-back left in the cache may stay: see [`Handle::blank`].
     fn punch(&self, range: Range<u64>) -> io::Result<()>;
     /// Extends the file to `size` and takes the space for it.
     fn allocate(&self, size: u64) -> io::Result<()>;
@@ -141,6 +155,20 @@ pub trait File: Send + Sync {
     fn try_lock(&self, lock: Lock, range: Range<u64>) -> io::Result<bool>;
     /// Where another handle's exclusive lock that overlaps `range` starts, if there is one.
     fn exclusive_lock_start(&self, range: Range<u64>) -> io::Result<Option<u64>>;
+}
+
+impl dyn Disk + '_ {
+    /// [`sync_dir`](Disk::sync_dir), which counts only if the file system is alive after it.
+    pub fn sync_dir_checked(&self, path: &Path) -> io::Result<()> {
+        self.sync_dir(path).and_then(|()| self.check_alive(path))
+    }
+}
+
+impl dyn File + '_ {
+    /// [`sync`](File::sync), which counts only if the file system is alive after it.
+    pub fn sync_checked(&self) -> io::Result<()> {
+        self.sync().and_then(|()| self.check_alive())
+    }
 }
 
 /// Some pages of a file, which only the disk that mapped them can use. It needs no descriptor.

@@ -15,13 +15,14 @@ use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{
-    Advice, AtFlags, CWD, FallocateFlags, OFlags, ResolveFlags, Stat, fallocate, mkdirat, openat,
-    openat2, renameat, statat, unlinkat,
+    Advice, AtFlags, CWD, FallocateFlags, OFlags, ResolveFlags, Stat, StatxFlags, fallocate,
+    mkdirat, openat, openat2, renameat, statat, statx, unlinkat,
 };
 use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, pwrite, retry_on_intr};
 
 use super::claim::Claim;
 use super::file_system::FileSystem;
+use super::liveness;
 use super::mapping::{self, OsMapping};
 use super::watch::{Disturbance, OsWatch};
 use super::{Disk, File, Lock, MappedWrite, Mapping, Mode, PageCache, Space, Watch};
@@ -32,6 +33,7 @@ use crate::format::Dir;
 pub struct OsDisk {
     dir: PathBuf,
     sync_delay: Duration,
+    shuns_inotify: bool,
     claim: OnceLock<Arc<Claim>>,
     watch: RwLock<Weak<OsWatch>>,
     /// Held for each sync of the commit log, where the file system cannot overlap them.
@@ -49,13 +51,18 @@ struct OsFile {
 impl OsDisk {
     /// The directory `dir`, which need not exist yet.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        let (sync_delay, claim, watch, sync_turn) = Default::default();
-        Self { dir: dir.into(), sync_delay, claim, watch, sync_turn }
+        let (sync_delay, shuns_inotify, claim, watch, sync_turn) = Default::default();
+        Self { dir: dir.into(), sync_delay, shuns_inotify, claim, watch, sync_turn }
     }
 
     /// Makes every sync take this much longer, so that a test rig can stand in for a slower disk.
     pub fn with_sync_delay(self, sync_delay: Duration) -> Self {
         Self { sync_delay, ..self }
+    }
+
+    /// Watches the directory as it would if its user had no inotify queue left. For tests.
+    pub fn without_inotify(self) -> Self {
+        Self { shuns_inotify: true, ..self }
     }
 
     fn current_watch(&self) -> Option<Arc<OsWatch>> {
@@ -130,7 +137,12 @@ impl Disk for OsDisk {
         }
         let file = self.open_untouched(path, flags, permissions)?;
         let mut file = OsFile::new(file.into(), self.sync_delay);
-        file.disturbance = self.current_watch().map(|watch| watch.disturbance.clone());
+        if let Some(watch) = self.current_watch() {
+            if flags.contains(OFlags::CREATE) {
+                watch.note_made(path);
+            }
+            file.disturbance = Some(watch.disturbance.clone());
+        }
         if mode == Mode::Write
             && self.claim.get().is_some_and(|claim| !claim.file_system.may_overlap_syncs())
             && path.starts_with(Dir::Commits.path())
@@ -164,7 +176,7 @@ impl Disk for OsDisk {
         fs::create_dir_all(&dir)?;
         if path.as_os_str().is_empty() {
             for parent in dir.ancestors().skip(1).take(missing.max(1)) {
-                fs::File::open(parent)?.sync_all()?;
+                liveness::sync_all(&fs::File::open(parent)?)?;
             }
         }
         Ok(())
@@ -207,6 +219,10 @@ impl Disk for OsDisk {
         fs::File::from(self.open_dir(path)?).sync_all()
     }
 
+    fn check_alive(&self, path: &Path) -> io::Result<()> {
+        liveness::check(self.open_dir(path)?)
+    }
+
     fn write_mapped(&self, writes: &[MappedWrite<'_>]) -> io::Result<usize> {
         self.current_watch().map_or(Ok(()), |watch| watch.disturbance.check())?;
         Ok(mapping::write(writes))
@@ -244,7 +260,7 @@ impl Disk for OsDisk {
 
     fn watch(&self) -> io::Result<Option<Arc<dyn Watch>>> {
         let Some(claim) = self.claim.get() else { return Ok(None) };
-        let watch = Arc::new(OsWatch::start(claim.clone(), &self.dir)?);
+        let watch = Arc::new(OsWatch::start(claim.clone(), &self.dir, self.shuns_inotify)?);
         *self.watch.write() = Arc::downgrade(&watch);
         Ok(Some(watch))
     }
@@ -289,6 +305,10 @@ impl File for OsFile {
         self.file.sync_data()
     }
 
+    fn check_alive(&self) -> io::Result<()> {
+        liveness::check(&self.file)
+    }
+
     #[expect(unsafe_code, reason = "rustix has no sync_file_range")]
     fn write_back(&self, range: Range<u64>) -> io::Result<()> {
         let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
@@ -301,7 +321,8 @@ impl File for OsFile {
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        // Asking for the times too would make the next write store a new one.
+        Ok(statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::SIZE)?.stx_size)
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {

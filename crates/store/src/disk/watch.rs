@@ -17,6 +17,7 @@ use rustix::fs::{Mode, OFlags, openat};
 use rustix::io::Errno;
 
 use super::Watch;
+use super::census::Census;
 use super::claim::{Claim, refusal};
 use crate::format::{Dir, Name};
 
@@ -35,11 +36,19 @@ pub(super) struct OsWatch {
     claim: Arc<Claim>,
     /// A subdirectory can be swapped too, so each is reached through its own descriptor.
     subdirs: Vec<(Dir, OwnedFd)>,
-    /// A user may have only so many queues, and a lack of them must not keep a node from starting.
-    queue: io::Result<Queue>,
+    means: Means,
     /// The paths that the store itself is removing or renaming. Held while the queue is read.
     own_changes: Mutex<Vec<PathBuf>>,
     pub disturbance: Arc<Disturbance>,
+}
+
+enum Means {
+    Queue(Queue),
+    /// A user may have only so many queues, and a lack of them must not keep a node from starting.
+    Census {
+        census: Mutex<Census>,
+        why: io::Error,
+    },
 }
 
 struct Queue {
@@ -63,7 +72,7 @@ impl Disturbance {
 }
 
 impl OsWatch {
-    pub fn start(claim: Arc<Claim>, location: &Path) -> io::Result<Self> {
+    pub fn start(claim: Arc<Claim>, location: &Path, shuns_inotify: bool) -> io::Result<Self> {
         let mut subdirs = Vec::new();
         for &dir in &Dir::ALL[1..] {
             match openat(claim.dir(), dir.path(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
@@ -72,9 +81,17 @@ impl OsWatch {
                 opened => subdirs.push((dir, opened?)),
             }
         }
-        let queue = Queue::open(location, subdirs.iter().map(|(dir, _)| *dir));
+        let dirs = || subdirs.iter().map(|(dir, _)| *dir).chain([Dir::Top]);
+        let queue =
+            if shuns_inotify { Err(Errno::MFILE.into()) } else { Queue::open(location, dirs()) };
+        let means = match queue {
+            Ok(queue) => Means::Queue(queue),
+            Err(why) => {
+                Means::Census { census: Census::take(claim.dir(), dirs(), is_needed)?.into(), why }
+            }
+        };
         let (own_changes, disturbance) = Default::default();
-        Ok(Self { claim, subdirs, queue, own_changes, disturbance })
+        Ok(Self { claim, subdirs, means, own_changes, disturbance })
     }
 
     /// The subdirectory that holds `path`, and the rest of the path.
@@ -88,24 +105,51 @@ impl OsWatch {
         self.own_changes.lock().extend(paths.iter().map(PathBuf::from));
         let result = change();
         let mut own_changes = self.own_changes.lock();
-        self.read_queue(&own_changes);
+        if let Means::Queue(queue) = &self.means {
+            self.read_queue(queue, &own_changes);
+        }
         for path in paths {
+            self.note_own(path, true);
             let at = own_changes.iter().position(|own| own == path).expect("it was added above");
             own_changes.swap_remove(at);
         }
         result
     }
 
+    /// Hears that the store may have made the file at `path`.
+    pub fn note_made(&self, path: &Path) {
+        self.note_own(path, false);
+    }
+
+    fn note_own(&self, path: &Path, replaces: bool) {
+        let entry = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+        if let Means::Census { census, .. } = &self.means
+            && Dir::ALL
+                .iter()
+                .any(|&dir| Some(dir.path()) == path.parent() && is_needed(dir, entry))
+        {
+            census.lock().note(self.claim.dir(), path, replaces);
+        }
+    }
+
     pub fn unmet_assumption(&self) -> Option<String> {
-        let error = self.queue.as_ref().err()?;
+        let Means::Census { why, .. } = &self.means else { return None };
         Some(format!(
-            "inotify is not available ({error}), so a file that is removed under the store may go \
-             unnoticed: raise fs.inotify.max_user_instances"
+            "inotify is not available ({why}), so the store must look for removed files itself, \
+             which slows commits: raise fs.inotify.max_user_instances"
         ))
     }
 
-    fn read_queue(&self, own_changes: &[PathBuf]) {
-        let Ok(queue) = &self.queue else { return };
+    fn note_lost(&self, path: &Path, is_removed: bool) {
+        let what = format!("{} was removed, moved or replaced while in use", path.display());
+        if path == Name::Lock.path() && is_removed {
+            self.disturbance.note_lost_lock(what);
+        } else {
+            self.disturbance.note(what);
+        }
+    }
+
+    fn read_queue(&self, queue: &Queue, own_changes: &[PathBuf]) {
         let mut buffer = [MaybeUninit::uninit(); 1024];
         let mut reports = inotify::Reader::new(&queue.inotify, &mut buffer);
         // The one error that this read can give says that the queue is empty.
@@ -115,13 +159,7 @@ impl OsWatch {
             } else if let Some(path) = queue.path_of(report.wd(), report.file_name())
                 && !own_changes.contains(&path)
             {
-                let what =
-                    format!("{} was removed, moved or replaced while in use", path.display());
-                if path == Name::Lock.path() && report.events().contains(ReadFlags::DELETE) {
-                    self.disturbance.note_lost_lock(what);
-                } else {
-                    self.disturbance.note(what);
-                }
+                self.note_lost(&path, report.events().contains(ReadFlags::DELETE));
             }
         }
     }
@@ -130,26 +168,33 @@ impl OsWatch {
 impl Watch for OsWatch {
     fn look(&self) -> Option<&str> {
         if let Err(lost) = self.claim.check() {
-            // With no queue, nothing shows that the other files are still in place.
-            if self.queue.is_ok() && self.claim.is_in_place() {
+            // With no queue, the loss of the other files may show only later.
+            if matches!(self.means, Means::Queue(_)) && self.claim.is_in_place() {
                 self.disturbance.note_lost_lock(lost.to_string());
             } else {
                 self.disturbance.note(lost.to_string());
             }
         }
-        self.read_queue(&self.own_changes.lock());
+        let own_changes = self.own_changes.lock();
+        match &self.means {
+            Means::Queue(queue) => self.read_queue(queue, &own_changes),
+            Means::Census { census, .. } => {
+                let lost = census.lock().lost(self.claim.dir(), &own_changes);
+                lost.iter().for_each(|path| self.note_lost(path, false));
+            }
+        }
         self.disturbance.first.get().map(String::as_str)
     }
 }
 
 impl Queue {
-    fn open(location: &Path, subdirs: impl Iterator<Item = Dir>) -> io::Result<Self> {
+    fn open(location: &Path, dirs: impl Iterator<Item = Dir>) -> io::Result<Self> {
         let inotify = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
         let watch = |path: &Path, what| inotify::add_watch(&inotify, location.join(path), what);
         // `cp` overwrites files in place. No store writes to its lock, so that gives a copy away.
         watch(&Name::Lock.path(), WatchFlags::MODIFY)?;
         let changes = WatchFlags::DELETE | WatchFlags::MOVE;
-        let dirs = subdirs.chain([Dir::Top]).map(|dir| Ok((watch(dir.path(), changes)?, dir)));
+        let dirs = dirs.map(|dir| Ok((watch(dir.path(), changes)?, dir)));
         Ok(Self { dirs: dirs.collect::<io::Result<_>>()?, inotify })
     }
 
@@ -160,8 +205,12 @@ impl Queue {
         };
         let Some(entry) = entry else { return Some(dir.path().into()) };
         let entry = entry.to_str().ok()?;
-        let path = dir.path().join(entry);
-        let is_needed = Name::parse(dir, entry).is_some_and(|name| name != Name::Reserve);
-        (is_needed || Dir::ALL.iter().any(|dir| dir.path() == path)).then_some(path)
+        is_needed(dir, entry).then(|| dir.path().join(entry))
     }
+}
+
+/// Whether the store cannot do without `entry` of `dir`.
+fn is_needed(dir: Dir, entry: &str) -> bool {
+    Name::parse(dir, entry).is_some_and(|name| name != Name::Reserve)
+        || Dir::ALL.iter().any(|subdir| subdir.path() == dir.path().join(entry))
 }

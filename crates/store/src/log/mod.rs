@@ -4,13 +4,14 @@
 //! The last one is always unused. So a shortened or missing segment is never mistaken for the end
 //! of the log.
 
+mod flipped_bit;
 mod reader;
 mod segments;
 mod shard;
 mod writer;
 
-pub(crate) use reader::history_segments;
 pub use reader::{Reader, Remains, batch_of};
+pub(crate) use reader::{history_segments, list_segments};
 pub(crate) use segments::Segments;
 pub use segments::create_segments;
 pub(crate) use shard::{Allowance, Appended, ShardLogs, ShardTail, Unsent};

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::flipped_bit;
 use crate::catalog::Overview;
 use crate::disk::{Files, Handle, Mode};
 use crate::format::batch::{Batch, Part};
 use crate::format::record::{ALIGN, Header, Place, Position, Record};
 use crate::format::{Dir, Extent, Name, entry};
-use crate::{Result, Seq};
+use crate::{Result, Seq, image};
 
 /// Reads a store's records.
 pub struct Reader {
@@ -52,6 +53,21 @@ impl Reader {
         }
     }
 
+    /// The record that would follow `after` but for a flipped bit, given that no whole one does.
+    pub fn next_mended(&mut self, after: &Position) -> Result<Option<(Record, Bytes)>> {
+        for place in places_after(after.end) {
+            let mut bytes = [0; Header::SIZE];
+            self.segment(place.segment)?.read_some(&mut bytes, place.offset)?;
+            if let Some(header) = flipped_bit::header(bytes, self.salt, place)
+                && (header.index, header.previous) == (after.index + 1, after.checksum)
+                && let Some((extent, body)) = self.raw_body(place, header)?
+            {
+                return Ok(flipped_bit::record(header, extent, body, self.shards));
+            }
+        }
+        Ok(None)
+    }
+
     /// The first record past `after` that reaches `seq`. Of those before it, only headers are read.
     pub fn skip_to(&mut self, after: &Position, seq: Seq) -> Result<Option<(Record, Bytes)>> {
         let mut next = self.successor(after.end, after.index, after.checksum)?;
@@ -73,8 +89,11 @@ impl Reader {
 
     /// The first record in history that `reached` accepts, or `None` if there is none. `reached`
     /// must be false up to some record and true from there on. If history starts later than the
-    /// caller hoped, the record's header shows that.
+    /// caller hoped, the record's header shows that. An install leaves no history.
     pub fn find(&mut self, reached: impl Fn(&Header) -> bool) -> Result<Option<(Record, Bytes)>> {
+        if image::is_installing(&self.files)? {
+            return Ok(None);
+        }
         self.relist()?;
         let numbers: Vec<u64> =
             unbroken_end(&self.listed).iter().map(|name| name.segment_number()).collect();
@@ -164,7 +183,7 @@ impl Reader {
         index: u64,
         checksum: u32,
     ) -> Result<Option<(Place, Header)>> {
-        for place in [end, Place { segment: end.segment + 1, offset: 0 }] {
+        for place in places_after(end) {
             if let Some(header) = self.header(place)?
                 && (header.index, header.previous) == (index + 1, checksum)
             {
@@ -185,6 +204,13 @@ impl Reader {
     }
 
     fn body(&mut self, place: Place, header: Header) -> Result<Option<(Record, Bytes)>> {
+        let body = self.raw_body(place, header)?;
+        Ok(body
+            .and_then(|(extent, body)| Record::decode(header, extent, &body.into(), self.shards)))
+    }
+
+    /// The whole record's extent, and its body as it lies there.
+    fn raw_body(&mut self, place: Place, header: Header) -> Result<Option<(Extent, Vec<u8>)>> {
         let file = self.segment(place.segment)?;
         let (start, length) = (place.offset + Header::SIZE as u64, header.body_length as usize);
         // Only a record too large for its segment makes the file grow, and that may be torn.
@@ -194,7 +220,7 @@ impl Reader {
             return Ok(None);
         }
         let extent = Extent { file: file.name(), offset: place.offset, len: header.record_size() };
-        Ok(Record::decode(header, extent, &file.read(start, length)?.into(), self.shards))
+        Ok(Some((extent, file.read(start, length)?)))
     }
 
     fn name(&self, number: u64) -> Option<Name> {
@@ -225,12 +251,34 @@ impl Reader {
     }
 }
 
-pub(super) fn list_segments(files: &Files) -> Result<Vec<Name>> {
-    Ok(files.list(Dir::Commits)?.into_iter().filter(|name| name.segment_number() > 0).collect())
+/// Where the record after the one that ends at `end` may start.
+fn places_after(end: Place) -> [Place; 2] {
+    [end, Place { segment: end.segment + 1, offset: 0 }]
+}
+
+/// A listing can miss a segment that is made while it runs, and have a later one. The next listing
+/// then has both, so a gap is real only if two in a row end their last one at the same segment.
+pub(crate) fn list_segments(files: &Files) -> Result<Vec<Name>> {
+    let mut last_start = None;
+    loop {
+        let mut listed = files.list(Dir::Commits)?;
+        listed.retain(|name| name.segment_number() > 0);
+        let start = unbroken_end(&listed).first().copied();
+        if start == listed.first().copied() || start == last_start {
+            return Ok(listed);
+        }
+        last_start = start;
+    }
 }
 
 /// The segments that hold history, and the spares after them.
+///
+/// There are none while an image is installed. Its manifest comes before the gap that sets the old
+/// log apart, and that log may end in records that were never saved.
 pub(crate) fn history_segments(files: &Files) -> Result<Vec<Name>> {
+    if image::is_installing(files)? {
+        return Ok(Vec::new());
+    }
     Ok(unbroken_end(&list_segments(files)?).to_vec())
 }
 

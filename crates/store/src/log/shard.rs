@@ -72,12 +72,16 @@ pub(crate) struct ShardTail {
     pub len: u64,
     /// Its directory entry is durable, or will be before any later record is written.
     pub named: bool,
+    /// The file has this much, whether or not the kernel keeps it in memory. 0 if in doubt.
+    pub synced: u64,
 }
 
 struct OpenLog {
     first_seq: Seq,
     handle: Arc<Handle>,
     trusted_from: u64,
+    /// The end of the last carried part that was written through this handle.
+    reached: u64,
     /// The carried parts that may be only in the page cache. Durability never rests on this.
     unsent: Range<u64>,
     /// The size that space is booked for.
@@ -101,6 +105,19 @@ pub(crate) struct Appended {
 }
 
 impl ShardLog {
+    /// The least length that a file can have, unless something else has cut it.
+    fn known_len(&self, first_seq: Seq) -> u64 {
+        let Some(tail) = self.tail.filter(|tail| tail.first_seq == first_seq) else { return 0 };
+        let open = self.handles.iter().find(|open| open.first_seq == first_seq);
+        tail.synced.max(open.map_or(0, |open| open.reached))
+    }
+
+    fn note_synced(&mut self, first_seq: Seq, len: u64) {
+        if let Some(tail) = self.tail.as_mut().filter(|tail| tail.first_seq == first_seq) {
+            tail.synced = len;
+        }
+    }
+
     fn drop_windows(&mut self) {
         self.handles.iter_mut().for_each(|open| open.window = None);
     }
@@ -147,8 +164,8 @@ impl ShardLogs {
         let mut deferred = Vec::with_capacity(parts.len());
         for (shard, entries, carried) in parts {
             let mut log = self.slot(shard).log.lock();
-            let tail =
-                *log.tail.get_or_insert(ShardTail { first_seq: batch.start, len: 0, named: false });
+            let fresh = ShardTail { first_seq: batch.start, len: 0, named: false, synced: 0 };
+            let tail = *log.tail.get_or_insert(fresh);
             let placed = Placed {
                 shard,
                 root: Root::default(),
@@ -189,17 +206,23 @@ impl ShardLogs {
         if !std::mem::replace(&mut log.is_dirty, true) {
             self.dirty.lock().push_back(placed.shard);
         }
+        let known_len = log.known_len(placed.log);
         let open = self.open(placed.shard, log, placed.log)?;
         let start = if open.unsent.is_empty() { placed.offset } else { open.unsent.start };
         open.unsent = start..placed.end();
-        self.write_or_defer(open, placed, entries)
+        let mapping = self.write_or_defer(open, placed, entries, known_len)?;
+        open.reached = placed.end();
+        Ok(mapping)
     }
 
     /// Writes an uncarried part in its place, and syncs it.
     pub fn write_synced(&self, part: &Placed, entries: &[u8]) -> Result<()> {
+        let log = &self.slot(part.shard).log;
         self.take_turn(part.shard, part.log, |file, _| {
+            let known_len = log.lock().known_len(part.log);
+            self.files.check_not_shortened(file, known_len)?;
             file.write(entries, part.offset)?;
-            file.sync()
+            file.sync().map(|()| log.lock().note_synced(part.log, part.end()))
         })
     }
 
@@ -276,7 +299,9 @@ impl ShardLogs {
 
     /// Drops the handle of one log file.
     fn release(&self, shard: ShardId, first_seq: Seq) {
-        self.slot(shard).log.lock().handles.retain(|open| open.first_seq != first_seq);
+        let mut log = self.slot(shard).log.lock();
+        log.handles.retain(|open| open.first_seq != first_seq);
+        log.note_synced(first_seq, 0);
     }
 
     /// Drops every handle.
@@ -307,6 +332,7 @@ impl ShardLogs {
             first_seq,
             handle,
             trusted_from,
+            reached: 0,
             unsent: 0..0,
             booked: 0,
             marked_at: 0,

@@ -101,6 +101,7 @@ impl Writer {
         let file = self.segment(place.segment)?;
         self.buffer[..Header::SIZE].copy_from_slice(&header.encode(self.salt, place));
         self.buffer.resize(len as usize, 0);
+        self.files.check_not_shortened(file.file(), file.name().segment_size())?;
         self.touched = Place { offset: place.offset + len, ..place };
         file.file().write(&self.buffer, place.offset)?;
 
@@ -175,8 +176,7 @@ impl Writer {
             let file = segment.file();
             let range = if number == from.segment { from.offset } else { 0 }..file.size()?;
             if !range.is_empty() {
-                file.punch(range)?;
-                file.sync()?;
+                file.blank(range)?;
             }
         }
         Ok(())

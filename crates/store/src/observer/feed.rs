@@ -1,5 +1,6 @@
 //! The change feed: every commit, in order, from the commit log's history.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 
 use super::pin::look_again;
 use super::source::Source;
-use super::status::FRESH_FOR;
-use super::{Cursor, Observer, Snapshot, Status};
+use super::status::{FRESH_FOR, is_recent};
+use super::{Cursor, Observer, Snapshot, Stale, Status};
 use crate::disk::Files;
 use crate::format::batch::Batch;
 use crate::format::entry::{self, LoggedOp};
@@ -45,6 +46,8 @@ pub struct Feed {
     track: Option<Track>,
     /// When it was made, on the monotonic clock.
     opened: Duration,
+    /// The `seq`s of recent roots, oldest first, each with the last time that it was current.
+    recent: VecDeque<(Seq, Duration)>,
 }
 
 #[derive(Clone)]
@@ -119,7 +122,8 @@ impl Feed {
         let mut shards = shards.to_vec();
         shards.sort_unstable();
         let (cursor, opened) = (from.within(info)?, upstream.now());
-        let mut feed = Self { upstream, shards, cursor, status, track: None, opened };
+        let mut feed =
+            Self { upstream, shards, cursor, status, track: None, opened, recent: VecDeque::new() };
         // A cursor that is too old is refused now, and not at the first read.
         feed.step(|track, cursor, head, _| {
             (cursor < head).then(|| track.record_after(cursor, head)).transpose()?;
@@ -182,6 +186,22 @@ impl Feed {
         self.status
     }
 
+    /// Why a consumer that has every commit up to `seq` may be over a second behind the node now.
+    /// [`status`](Self::status) speaks only of the latest root, which a slow consumer is far from.
+    pub fn staleness_at(&mut self, seq: Seq) -> Option<Stale> {
+        // The node may have returned nothing since the last look. An error shows at the next read.
+        if !self.is_current(seq) && seq >= self.status.head.seq {
+            drop(self.sight());
+        }
+        (!self.is_current(seq)).then(|| self.status.stale.unwrap_or(Stale::Behind))
+    }
+
+    fn is_current(&mut self, seq: Seq) -> bool {
+        let now = self.upstream.now();
+        while self.recent.pop_front_if(|(_, as_of)| !is_recent(*as_of, now)).is_some() {}
+        self.recent.front().is_some_and(|&(oldest, _)| oldest <= seq)
+    }
+
     /// Calls `read` with the cursor's `seq`, the head's and the filter, and moves the cursor to
     /// where it got. After an error, the cursor has not moved.
     fn step<T>(
@@ -220,6 +240,16 @@ impl Feed {
             Upstream::Observer(observer) => {
                 let sight = observer.sight()?;
                 self.status = observer.judge(&sight);
+                if let Ok(as_of) = sight.as_of {
+                    self.recent.pop_back_if(|(seq, _)| *seq == sight.head.seq);
+                    // Of two roots that were current at one time, the earlier says more.
+                    if self.recent.back().is_none_or(|&(_, last)| last < as_of) {
+                        self.recent.push_back((sight.head.seq, as_of));
+                    }
+                    self.recent.pop_front_if(|(_, oldest)| *oldest + FRESH_FOR < as_of);
+                } else {
+                    self.recent.clear();
+                }
                 sight.source().cloned()
             }
             Upstream::Snapshot(snapshot) => {

@@ -92,7 +92,6 @@ fn blank_and_cut(files: &Files, (name, len): Cut) -> Result<()> {
         // While they are blank only in the cache, they must not pass for padding.
         file.set_size(size + 1)?;
     }
-    file.punch(len..size)?;
-    file.sync()?;
+    file.blank(len..size)?;
     file.set_size(len)
 }

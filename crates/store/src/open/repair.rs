@@ -115,9 +115,7 @@ fn drop_unreadable(files: &Files, layout: &mut Layout) -> Result<bool> {
 /// looks blank may be so only in the cache, if the last writer died while it voided a record.
 fn clear(files: &Files, remains: &Remains) -> Result<()> {
     remains.extents.iter().try_for_each(|extent| {
-        let file = files.open(extent.file, Mode::Write)?;
-        file.punch(extent.offset..extent.offset + extent.len)?;
-        file.sync()
+        files.open(extent.file, Mode::Write)?.blank(extent.offset..extent.offset + extent.len)
     })
 }
 

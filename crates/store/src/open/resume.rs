@@ -1,10 +1,10 @@
 //! Brings a store's memory to where its repaired directory leaves off.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::Result;
 use crate::catalog::Catalog;
 use crate::disk::Files;
 use crate::format::batch::Batch;
@@ -17,6 +17,7 @@ use crate::pipeline::Flight;
 use crate::reclaim::Relocations;
 use crate::shared::Shared;
 use crate::tree::{ColdLog, Tree};
+use crate::{Error, Result};
 
 /// The end of the commit log, parted into what is saved and what is only durable.
 pub(super) struct Tail {
@@ -94,12 +95,27 @@ impl Tail {
     }
 
     /// Tells each shard's log where its next part goes.
-    pub fn resume_logs(&self, logs: &ShardLogs, manifest: &Manifest, checkpointed: &Catalog) {
+    pub fn resume_logs(
+        &self,
+        logs: &ShardLogs,
+        manifest: &Manifest,
+        checkpointed: &Catalog,
+        damaged: &[Error],
+    ) {
+        let damaged: BTreeSet<_> = damaged
+            .iter()
+            .filter_map(|error| match error {
+                Error::Damaged { shard, .. } => *shard,
+                _ => None,
+            })
+            .collect();
         for (shard, state) in self.durable.written() {
-            let tail = state.logs.last().map(|log| ShardTail {
-                first_seq: log.first_seq,
-                len: log.len,
-                named: manifest.synced_len(checkpointed, (shard, log.first_seq)) > 0,
+            let tail = state.logs.last().map(|log| {
+                let synced = manifest.synced_len(checkpointed, (shard, log.first_seq));
+                // Damage that the open has reported must not stop the other shards later.
+                let (named, synced) =
+                    (synced > 0, if damaged.contains(&shard) { 0 } else { synced });
+                ShardTail { first_seq: log.first_seq, len: log.len, named, synced }
             });
             let closed_through = state.logs.iter().rev().nth(1).map_or(0, |log| log.last_seq);
             // The shard's own last batch, so that only a shard with an unreturned one waits to flush.

@@ -48,7 +48,7 @@ impl Opening {
             descriptors.writers,
             Allowance::new(&env, governor.memory.clone()),
         );
-        tail.resume_logs(&logs, &manifest, &checkpointed);
+        tail.resume_logs(&logs, &manifest, &checkpointed, &recovery.damaged);
         if !recovery.clean {
             for (shard, state) in tail.durable.written() {
                 state.logs.iter().for_each(|log| logs.note_booked(shard, log.first_seq));

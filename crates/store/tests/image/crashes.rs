@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use shardroot_sim::{Fault, SimDisk, Survival, World};
 use shardroot_store::image::{self, Source};
-use shardroot_store::{Error, Seq};
+use shardroot_store::observer::Cursor;
+use shardroot_store::{Error, Seq, audit};
 
 use crate::support::{History, Replica, assert_holds, observe};
 
@@ -134,4 +135,27 @@ fn observers_see_the_old_root_and_then_the_new() {
     let mut seen: Vec<Seq> = seen.try_iter().collect();
     seen.dedup();
     assert_eq!(seen, [BEHIND, AHEAD]);
+}
+
+#[test]
+fn no_step_of_an_install_lets_a_feed_read_records_that_were_never_saved() {
+    let world = World::new(3);
+    let history = History::random(&world, 3, 50);
+    let (peer, disk) = scene(&world, &history);
+    let source = peer.source();
+    let mut installed = 0;
+    for nth in 0.. {
+        let ours = Replica::on(world.machine_with(disk.copy()), 4096);
+        if !copy_with_fault(&source, &ours, nth, Fault::Kill) {
+            return assert!(installed > 3, "{installed}");
+        }
+        let observer = observe(&ours.machine.process());
+        if observer.poll().unwrap().head.seq == AHEAD {
+            installed += 1;
+            let read = observer.feed(Cursor::after(BEHIND), &[]).and_then(|mut feed| feed.next(0));
+            assert!(matches!(read, Err(Error::TooOld { oldest: AHEAD })), "call {nth}: {read:?}");
+            let report = audit::verify(&observer.snapshot().unwrap(), |_| ()).unwrap();
+            assert_eq!(report.damage, [], "call {nth}");
+        }
+    }
 }

@@ -61,6 +61,10 @@ pub enum Fault {
     /// A write moves this many bytes, then gives an I/O error. A file's sync keeps some sectors,
     /// drops the others and gives the error. Any other call fails as with `Fail`.
     Torn(usize),
+    /// It gives no error, and does less than it should. A sync makes nothing durable, and its file
+    /// system takes no change until the power is cut, as when ext4 meets an error. A punch leaves
+    /// the cache as it was, as btrfs may. Any other call goes ahead.
+    Lie,
     /// The process dies before the call.
     Kill,
 }

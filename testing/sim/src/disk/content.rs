@@ -197,6 +197,13 @@ impl Content {
         }
     }
 
+    /// Punches only on the way to the medium.
+    pub fn punch_past_cache(&mut self, range: Range<u64>) {
+        let cache = self.cache.clone();
+        self.punch(range);
+        (self.cache, self.has_dropped) = (cache, true);
+    }
+
     fn change(&mut self, change: Change) {
         self.cache.apply(&change);
         self.unsynced.push(change);

@@ -1,7 +1,7 @@
 //! A disk that does the worst that Linux and a drive are allowed to.
 //!
 //! It promises two things: a 512-byte sector is written whole or not at all, and what a successful
-//! sync covered is durable. A file's sync does not cover its name, and a failed sync of a directory
+//! sync covered is durable if the file system is alive after it. A file's sync does not cover its name, and a failed sync of a directory
 //! leaves the entries waiting for the next one.
 
 mod call;
@@ -80,6 +80,11 @@ impl SimDisk {
     /// Empties the page cache, so that reads stop showing what a failed sync dropped.
     pub fn evict(&self) {
         self.volume().evict();
+    }
+
+    /// Makes the kernel ignore requests to drop pages, as it does for those that something has mapped.
+    pub fn pin_cache(&self) {
+        self.volume().is_cache_pinned = true;
     }
 
     /// Fails the kernel's own write-back of some file with unsynced sectors, and drops them. The

@@ -41,15 +41,27 @@ struct Mapped {
 }
 
 /// Asks the hook about a call.
-fn admit(process: &Process, writable: bool, call: Call) -> io::Result<Fault> {
-    assert!(writable || !call.kind.changes_disk(), "{call} without the right to write");
-    process.admit(call).ok_or(errno(libc::EIO))
+fn admit(
+    process: &Process,
+    disk: impl Fn() -> SimDisk,
+    writable: bool,
+    call: Call,
+) -> io::Result<Fault> {
+    let kind = call.kind;
+    assert!(writable || !kind.changes_disk(), "{call} without the right to write");
+    let fault = process.admit(call).ok_or(errno(libc::EIO))?;
+    if matches!(kind, CallKind::Sync | CallKind::SyncDir) && fault == Fault::Lie {
+        disk().volume().has_failed = true;
+    } else if kind.changes_disk() {
+        disk().volume().check_alive()?;
+    }
+    Ok(fault)
 }
 
 /// Runs `action` unless `fault` prevents it, and fails as `fault` says.
 fn suffer<T>(fault: Fault, action: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
     match fault {
-        Fault::None | Fault::Short(_) => action(),
+        Fault::None | Fault::Short(_) | Fault::Lie => action(),
         Fault::FailAfter => action().and(Err(errno(libc::EIO))),
         Fault::Full => Err(errno(libc::ENOSPC)),
         Fault::Fail | Fault::Torn(_) | Fault::Kill => Err(errno(libc::EIO)),
@@ -76,8 +88,12 @@ impl View {
         action: impl FnOnce(&SimDisk) -> io::Result<T>,
     ) -> io::Result<T> {
         let call = Call { number: 0, kind, path: path.into(), range: 0..0 };
-        let fault = admit(&self.process, self.writable, call)?;
-        suffer(fault, || action(&self.disk.clone().unwrap_or(self.process.machine().disk())))
+        let fault = admit(&self.process, || self.disk(), self.writable, call)?;
+        suffer(fault, || action(&self.disk()))
+    }
+
+    fn disk(&self) -> SimDisk {
+        self.disk.clone().unwrap_or(self.process.machine().disk())
     }
 }
 
@@ -134,7 +150,14 @@ impl Disk for View {
     }
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
-        self.call(CallKind::SyncDir, path, |disk| disk.volume().sync_dir(path))
+        self.call(CallKind::SyncDir, path, |disk| {
+            let mut volume = disk.volume();
+            if volume.has_failed { Ok(()) } else { volume.sync_dir(path) }
+        })
+    }
+
+    fn check_alive(&self, _: &Path) -> io::Result<()> {
+        self.disk().volume().check_alive()
     }
 
     /// The hook sees each as a write of its own. As on Linux, a failure gives no reason.
@@ -153,7 +176,7 @@ impl Disk for View {
     }
 
     fn page_cache(&self) -> Option<PageCache> {
-        self.disk.clone().unwrap_or(self.process.machine().disk()).volume().page_cache
+        self.disk().volume().page_cache
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -168,7 +191,7 @@ impl Disk for View {
 impl OpenFile {
     fn admit(&self, kind: CallKind, range: Range<u64>) -> io::Result<Fault> {
         let call = Call { number: 0, kind, path: self.path.clone(), range };
-        admit(&self.process, self.writable, call)
+        admit(&self.process, || self.disk.clone(), self.writable, call)
     }
 
     fn with<T>(&self, action: impl FnOnce(&mut Volume, u64) -> io::Result<T>) -> io::Result<T> {
@@ -247,7 +270,14 @@ impl File for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.flush(self.admit(CallKind::Sync, 0..0)?, Content::sync)
+        match self.admit(CallKind::Sync, 0..0)? {
+            Fault::Lie => Ok(()),
+            fault => self.flush(fault, Content::sync),
+        }
+    }
+
+    fn check_alive(&self) -> io::Result<()> {
+        self.disk.volume().check_alive()
     }
 
     fn write_back(&self, range: Range<u64>) -> io::Result<()> {
@@ -267,7 +297,8 @@ impl File for OpenFile {
     fn punch(&self, range: Range<u64>) -> io::Result<()> {
         assert!(!range.is_empty(), "the kernel refuses to punch {range:?}");
         let fault = self.admit(CallKind::Punch, range.clone())?;
-        suffer(fault, || self.edit(|content| content.punch(range)))
+        let punch = if fault == Fault::Lie { Content::punch_past_cache } else { Content::punch };
+        suffer(fault, || self.edit(|content| punch(content, range)))
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
@@ -282,8 +313,10 @@ impl File for OpenFile {
     }
 
     fn uncache(&self) {
-        // A dead process has nothing to evict.
-        let _ = self.edit(Content::evict);
+        if !self.disk.volume().is_cache_pinned {
+            // A dead process has nothing to evict.
+            let _ = self.edit(Content::evict);
+        }
     }
 
     fn try_lock(&self, lock: Lock, range: Range<u64>) -> io::Result<bool> {

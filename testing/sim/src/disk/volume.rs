@@ -55,6 +55,10 @@ pub(super) struct Volume {
     /// The most files and directories, or 0 for no limit.
     pub inodes: u64,
     pub page_cache: Option<PageCache>,
+    /// It takes no change until it is mounted again.
+    pub has_failed: bool,
+    /// A process cannot have pages dropped from the cache.
+    pub is_cache_pinned: bool,
     nodes: BTreeMap<NodeId, Node>,
     durable: BTreeMap<Place, NodeId>,
     unsynced: Vec<Move>,
@@ -75,12 +79,18 @@ impl Volume {
             used: 0,
             inodes: 0,
             page_cache: None,
+            has_failed: false,
+            is_cache_pinned: false,
             nodes: BTreeMap::from([(ROOT, root)]),
             durable: BTreeMap::new(),
             unsynced: Vec::new(),
             handles: BTreeMap::new(),
             last_id: ROOT,
         }
+    }
+
+    pub fn check_alive(&self) -> io::Result<()> {
+        if self.has_failed { Err(errno(libc::EROFS)) } else { Ok(()) }
     }
 
     pub fn free(&self) -> u64 {
@@ -305,6 +315,7 @@ impl Volume {
 
     pub fn power_loss(&mut self, survival: Survival) {
         self.close_where(|_| true);
+        self.has_failed = false;
         let mut rng = self.rng.fork();
         let mut luck = Luck { percent: survival.percent(&mut rng), rng: &mut rng };
         for step in std::mem::take(&mut self.unsynced).into_iter().filter(|_| luck.keeps()) {

@@ -16,6 +16,7 @@ pub(super) struct Weather {
     outage: Option<(Range<u64>, Fault)>,
     changes: u64,
     short_transfers: bool,
+    punches_lie: bool,
     /// Before one call in this many, the kernel fails a write-back or empties its cache.
     kernel_trouble: Option<u32>,
     /// The process ends after this many more of these calls.
@@ -70,6 +71,7 @@ impl Weather {
     pub fn draw(mut rng: Rng) -> Self {
         let start = rng.u64(..800) >> rng.u8(..5);
         Self {
+            punches_lie: rng.get_seed().is_multiple_of(3),
             errors: rng.bool().then(|| Aim::draw(&mut rng)).map(|(aim, odds)| (aim, odds + 2)),
             outage: (rng.u8(..5) == 0).then(|| (start..start + rng.u64(1..60), error(&mut rng))),
             changes: 0,
@@ -102,6 +104,7 @@ impl Weather {
             }
             (_, Some((aim, odds))) if aim.covers(call) && rng.u32(..*odds) == 0 => error(rng),
             _ if self.short_transfers && rng.bool() => Fault::Short(rng.usize(..3000)),
+            _ if self.punches_lie && call.kind == CallKind::Punch => Fault::Lie,
             _ => Fault::None,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use shardroot_sim::{CARRY_LIMITS, Fault, SimDisk, Survival, World};
+use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Machine, SimDisk, Survival, World};
 use shardroot_store::audit::{self, Damage, Proof};
 use shardroot_store::format::Name;
 use shardroot_store::observer::{Change, Cursor, Observer, ObserverOptions};
@@ -13,7 +13,11 @@ use crate::stage::{SHARDS, Seat, Stage, keeping_history, tiny};
 /// The files that `verify` names in a copy of `disk`, or that keep it from opening.
 fn damaged_files(disk: &SimDisk) -> Vec<PathBuf> {
     let world = World::new(0);
-    let env = world.machine_with(disk.copy()).process().read_only_env();
+    damaged_files_on(&world.machine_with(disk.copy()))
+}
+
+fn damaged_files_on(machine: &Machine) -> Vec<PathBuf> {
+    let env = machine.process().read_only_env();
     let verify = || -> Result<_> {
         audit::verify(&Observer::open_in(env, ObserverOptions::default())?.snapshot()?, |_| ())
     };
@@ -228,4 +232,45 @@ fn a_proof_holds_only_as_it_was_made() {
         forge(&mut proof);
         assert!(!proof.holds(), "{proof:?}");
     }
+}
+
+#[test]
+fn damage_to_a_commit_that_a_crash_has_hidden_is_named() {
+    for (is_record, restarts) in [(false, false), (false, true), (true, false)] {
+        let mut stage = Stage::new(1, keeping_history(0));
+        stage.commit(Commit::new().put(1, "first", "value"));
+        let (_, calls) =
+            stage.process.trace(|| stage.commit(Commit::new().put(2, "last", "value")));
+        stage.kill();
+        if restarts {
+            stage.open().unwrap();
+        }
+        assert_eq!(damaged_files_on(&stage.machine), [] as [PathBuf; 0]);
+        let mut writes = calls.iter().filter(|call| call.kind == CallKind::Write);
+        let write = writes.nth(usize::from(is_record)).unwrap();
+        stage.disk().flip_bit(&write.path, write.range.start + 10, 0);
+        assert_eq!(damaged_files_on(&stage.machine), [&*write.path]);
+    }
+}
+
+#[test]
+fn damage_to_the_spare_segments_of_a_live_node_is_named() {
+    for at in 1..3 {
+        let mut stage = Stage::new(1, keeping_history(150));
+        stage.save(1);
+        let spare =
+            stage.disk().names().into_iter().filter(|name| name.segment_number() > 0).nth(at);
+        let spare = spare.unwrap().path();
+        stage.disk().truncate(&spare, 4096);
+        assert_eq!(damaged_files_on(&stage.machine), [spare]);
+    }
+}
+
+#[test]
+fn each_segment_that_ends_early_is_named() {
+    let disk = closed_store(150);
+    let segments = disk.names().into_iter().filter(|name| name.segment_number() > 0);
+    let harmed: Vec<_> = segments.step_by(2).take(2).map(Name::path).collect();
+    harmed.iter().for_each(|path| disk.flip_bit(path, 4096 + 20, 0));
+    assert_eq!(damaged_files(&disk), harmed);
 }

@@ -2,10 +2,10 @@
 
 use shardroot_sim::{CARRY_LIMITS, CallKind, Model, Verdict};
 use shardroot_store::format::Name;
-use shardroot_store::observer::{Change, Cursor, Feed, Origin};
+use shardroot_store::observer::{Change, Cursor, Feed, Origin, Stale};
 use shardroot_store::{Commit, Error, Op, Options, appended_key};
 
-use crate::stage::{SECOND, SHARDS, Stage, keeping_history, tiny};
+use crate::stage::{SECOND, SHARDS, Stage, fresh, keeping_history, tiny};
 
 fn drain(feed: &mut Feed, max_bytes: usize) -> Vec<Change> {
     let next = || Some(feed.next(max_bytes).unwrap()).filter(|changes| !changes.is_empty());
@@ -172,4 +172,27 @@ fn a_cursor_beyond_the_root_is_refused_once_lag_cannot_explain_it() {
     stage.world.run_for(2 * SECOND);
     assert_eq!(Vec::from_iter(drain(&mut early, 0).iter().map(|it| it.seq)), [seq + 2]);
     assert!(matches!(wrong.next(0), Err(Error::Invalid(_))));
+}
+
+#[test]
+fn a_consumer_that_falls_behind_is_stale_though_the_directory_is_fresh() {
+    let mut stage = Stage::new(1, keeping_history(150));
+    let start = stage.save(1).seq;
+    stage.world.run_for(SECOND);
+    let mut feed = stage.seat().observer.feed(Cursor::after(start), &[]).unwrap();
+    let head = stage.save(3);
+    assert_eq!(feed.next(0).unwrap().len(), 1);
+    assert_eq!(feed.staleness_at(start + 1), None);
+
+    stage.world.run_for(2 * SECOND);
+    assert_eq!(feed.next(0).unwrap().len(), 1);
+    assert_eq!(feed.status(), fresh(head));
+    assert_eq!(feed.staleness_at(start + 2), Some(Stale::Behind));
+
+    assert_eq!(feed.next(0).unwrap().len(), 1);
+    stage.world.run_for(2 * SECOND);
+    assert_eq!(feed.staleness_at(head.seq), None);
+    stage.kill();
+    stage.world.run_for(2 * SECOND);
+    assert_eq!(feed.staleness_at(head.seq), Some(Stale::NoNode));
 }

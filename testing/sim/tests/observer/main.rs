@@ -4,6 +4,7 @@ mod audit;
 mod costs;
 mod feed;
 mod freshness;
+mod listings;
 mod pins;
 mod races;
 mod stage;

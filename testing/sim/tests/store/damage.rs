@@ -230,7 +230,7 @@ fn a_crash_with_damage_to_the_last_record_drops_it_and_says_so() {
     let ((), calls) = rig.process.clone().trace(|| rig.save(1));
     let last = calls.iter().rfind(|call| on_commit_log(call, CallKind::Write)).unwrap();
     rig.power_loss(Survival::Nothing);
-    rig.disk().flip_bit(&last.path, last.range.start + 60, 0);
+    (0..2).for_each(|bit| rig.disk().flip_bit(&last.path, last.range.start + 60, bit));
     let store = Store::open_in(rig.process.env(), rig.options.clone()).unwrap();
     assert_eq!((store.head(), store.recovery().dropped_records), (before, 1));
     assert!(store.recovery().dropped_bytes > 0);

@@ -102,12 +102,14 @@ impl Recent {
 }
 
 impl ShardLogs {
-    /// Writes a carried part, or else gives the mapping that it must be copied to.
+    /// Writes a carried part, or else gives the mapping that it must be copied to. The file should
+    /// have `known_len` bytes, and a copy past its end fails by itself.
     pub(super) fn write_or_defer(
         &self,
         open: &mut OpenLog,
         placed: &Placed,
         entries: &[u8],
+        known_len: u64,
     ) -> Result<Option<Arc<dyn Mapping>>> {
         let len = u64::from(placed.len);
         open.recent.appends = open.recent.appends.saturating_add(1);
@@ -115,6 +117,7 @@ impl ShardLogs {
         if let Some(window) = open.window.as_ref().filter(|window| placed.end() <= window.padded) {
             return Ok(Some(window.mapping.clone()));
         }
+        self.files.check_not_shortened(&open.handle, known_len)?;
         open.window.take_if(|window| placed.end() >= window.mapped.end);
         let step = open.recent.step_after(len, placed.end());
         let Some(window) = step.and_then(|step| self.window_over(open, step)) else {
@@ -159,8 +162,10 @@ impl ShardLogs {
             if count == 0 {
                 let Deferred { placed, entries, .. } = &parts[done];
                 let mut log = self.slot(placed.shard).log.lock();
+                let known_len = log.known_len(placed.log);
                 let open = self.open(placed.shard, &mut log, placed.log)?;
                 open.window = None;
+                self.files.check_not_shortened(&open.handle, known_len)?;
                 open.handle.write(entries, placed.offset)?;
             }
             done += count.max(1);
@@ -183,6 +188,8 @@ impl ShardLogs {
             Some(tail) => (log.last_carried <= seq).then_some(tail.len),
             None => (log.closed_through <= seq).then_some(saved.len),
         };
+        // If the sync fails, that is forgotten with the handle.
+        log.note_synced(saved.first_seq, saved.carried_end.min(size));
         let cut = final_len.filter(|&len| len < size);
         if let Some(open) = log.handles.iter_mut().find(|open| open.first_seq == saved.first_seq) {
             let Recent { appends, bytes } = open.recent;

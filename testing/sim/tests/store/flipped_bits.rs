@@ -1,0 +1,32 @@
+//! One flipped bit in a crashed store's last record, which nothing vouches for.
+
+use rayon::prelude::*;
+use shardroot_sim::{CARRY_LIMITS, CallKind, Rig, Survival};
+
+use crate::{Context, on_commit_log, put_in, roomy_options};
+
+#[test]
+fn a_flipped_bit_in_the_last_record_is_mended_for_good() {
+    for (carry_limit, len) in CARRY_LIMITS.into_iter().flat_map(|it| [(it, 10), (it, 20_000)]) {
+        let mut rig = Rig::opened(1, roomy_options(6, carry_limit));
+        rig.save(3);
+        let commit = put_in([1, 2]).put(3, "long", vec![7; len]);
+        let (_, calls) = rig.process.trace(|| rig.commit(commit).unwrap().unwrap());
+        let last = calls.iter().rfind(|call| on_commit_log(call, CallKind::Write)).unwrap();
+        let head = rig.store().head();
+        rig.power_loss(Survival::Nothing);
+        let offsets =
+            (0..400).step_by(3).chain((400..last.range.end - last.range.start).step_by(997));
+        let cases: Vec<_> = offsets.map(|offset| (offset, rig.fork())).collect();
+        cases.into_par_iter().for_each(|(offset, mut rig)| {
+            let _context = Context(format!("carry limit {carry_limit}, byte {offset}"));
+            rig.disk().flip_bit(&last.path, last.range.start + offset, offset as u8 % 8);
+            rig.recover();
+            assert_eq!(rig.store().head(), head);
+            // A later record vouches for it, so it must be whole on the disk by then.
+            rig.save(1);
+            rig.power_loss(Survival::Nothing);
+            rig.recover();
+        });
+    }
+}
