@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::Result;
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::Offset;
 use serde_json::json;
 use shardroot_backup::{Place, Target};
 
@@ -21,7 +23,7 @@ pub struct Args {
     /// Restore the root at this seq [default: the newest backup's]
     #[arg(long)]
     seq: Option<u64>,
-    /// Restore a root saved by this time in UTC, such as "2027-01-04 13:30:00"
+    /// Restore a root saved by this time, such as "2027-01-04 13:30:00" in UTC, or with an offset
     #[arg(long, value_name = "TIME", conflicts_with_all = ["seq", "backup"])]
     #[arg(value_parser = parse_time)]
     at: Option<SystemTime>,
@@ -32,8 +34,16 @@ pub struct Args {
     pace: Pace,
 }
 
+/// A date and a time of day, in UTC unless it has an offset.
 pub(super) fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
-    humantime::parse_rfc3339_weak(text).map_err(|_| "write a time in UTC, like 2027-01-04T13:30:00")
+    let parse = || {
+        let pieces = Pieces::parse(text).ok()?;
+        // A zone's name alone would need a database of zones.
+        let in_utc = pieces.time_zone_annotation().is_none().then_some(Offset::UTC);
+        let offset = pieces.to_numeric_offset().or(in_utc)?;
+        offset.to_timestamp(pieces.date().to_datetime(pieces.time()?)).ok()?.try_into().ok()
+    };
+    parse().ok_or("write a time like 2027-01-04T13:30:00 in UTC, or like 2027-01-04T15:30:00+02:00")
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -58,4 +68,32 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         "backup": restored.backup,
         "partition": restored.partition,
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use super::*;
+
+    #[test]
+    fn an_offset_counts_with_or_without_a_fraction() {
+        let noon = UNIX_EPOCH + Duration::from_hours(12);
+        for (text, millis) in [
+            ("1970-01-01 12:00:00", 0),
+            ("1970-01-01T12:00:00.25Z", 250),
+            ("1970-01-01T14:00:00+02:00", 0),
+            ("1970-01-01T14:00:00.500000+02:00", 500),
+            ("1970-01-01 06:30:00.001-05:30", 1),
+        ] {
+            assert_eq!(parse_time(text), Ok(noon + Duration::from_millis(millis)), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_time_that_could_be_misread_is_refused() {
+        for text in ["2027-01-04", "2027-01-04 13:30:00.5 CET", "2027-01-04T13:30:00[Asia/Tokyo]"] {
+            assert!(parse_time(text).is_err(), "{text}");
+        }
+    }
 }
