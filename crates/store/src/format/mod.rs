@@ -8,6 +8,7 @@ mod label;
 pub mod manifest;
 mod names;
 pub mod note;
+pub mod purge_mark;
 pub mod record;
 pub(crate) mod v1;
 

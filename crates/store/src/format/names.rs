@@ -35,6 +35,8 @@ pub enum Name {
     Replica,
     /// The partition that the data belongs to. See [`Label`](super::Label).
     Label,
+    /// See [`purge_mark`](super::purge_mark).
+    Purged,
     /// A file being written, before it is renamed into place.
     Draft(Dir),
     /// A file of the commit log.
@@ -106,7 +108,12 @@ impl Name {
     /// The directory that holds it.
     pub fn dir(self) -> Dir {
         match self {
-            Name::Lock | Name::Watermark | Name::Reserve | Name::Replica | Name::Label => Dir::Top,
+            Name::Lock
+            | Name::Watermark
+            | Name::Reserve
+            | Name::Replica
+            | Name::Label
+            | Name::Purged => Dir::Top,
             Name::Draft(dir) => dir,
             Name::Segment { .. } => Dir::Commits,
             Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
@@ -147,6 +154,7 @@ impl Name {
             Name::Reserve => "reserve".into(),
             Name::Replica => "replica".into(),
             Name::Label => "label".into(),
+            Name::Purged => "purged".into(),
             Name::Draft(_) => "draft".into(),
             Name::Segment { number, size } => format!("{number:010}-{size}.commits"),
             Name::Manifest(generation) => format!("{generation:010}.manifest"),
@@ -166,7 +174,7 @@ impl Name {
         let name = match text.split_once('.') {
             None => [Name::Lock, Name::Watermark, Name::Reserve, Name::Replica, Name::Draft(dir)]
                 .into_iter()
-                .chain([Name::Label, Name::Install, Name::Progress, Name::Dismantled])
+                .chain([Name::Label, Name::Purged, Name::Install, Name::Progress, Name::Dismantled])
                 .find(|name| name.file_name() == text)?,
             Some((stem, "manifest")) => Name::Manifest(stem.parse().ok()?),
             Some((stem, "pages")) => Name::Pages(stem.parse().ok()?),

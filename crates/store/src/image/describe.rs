@@ -7,7 +7,6 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use crate::catalog::{Catalog, Clients, Info, Overview, Pages, ShardState};
-use crate::format::batch::Batch;
 use crate::format::{self, Name, VERSION, Versioned, entry};
 use crate::roots::HashTree;
 use crate::table::TableMeta;
@@ -91,15 +90,6 @@ impl Image {
     /// wall clock said. See [`Ages`](crate::catalog::Ages).
     pub fn seq_older_than(&self, age: Duration) -> Seq {
         self.catalog.overview.ages.seq_older_than(age)
-    }
-
-    /// Whether `batch` was made on top of this root.
-    pub fn is_followed_by(&self, batch: &Batch) -> bool {
-        let mut tree = self.catalog.hash_tree();
-        tree.update(batch.parts.iter().map(|part| {
-            (part.shard, entry::advance(self.catalog.shard(part.shard).root, batch.entries(part)))
-        }));
-        tree.root() == batch.summary.head.root
     }
 
     /// Whether it is of the store that `own` describes, or of one that a forced recovery made of it

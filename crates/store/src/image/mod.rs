@@ -7,6 +7,7 @@
 
 mod describe;
 mod install;
+mod lineage;
 mod plan;
 mod progress;
 mod request;
@@ -18,6 +19,7 @@ mod stock;
 pub use describe::{Blob, BlobKind, Image};
 pub use install::start_epoch;
 pub(crate) use install::{check_not_dismantled, finish_install, is_installing};
+pub use lineage::Course;
 pub use request::{Piece, Request};
 pub use source::Source;
 pub use staging::Staging;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Reclaimer;
-use crate::format::Dir;
+use crate::format::{Dir, purge_mark};
 use crate::shared::Part;
 use crate::{Compacted, Error, Result, ShardId, Store};
 
@@ -60,6 +60,10 @@ impl Store {
             held_by = open()?.remove_before(first_clean, generation)?;
             Ok(held_by.is_empty())
         })?;
+        if held_by.is_empty() {
+            let shared = &open()?.shared;
+            purge_mark::write(&shared.files, (shared.env.random)())?;
+        }
         Ok(Compacted { held_by, ..compacted })
     }
 }
