@@ -1,19 +1,17 @@
-//! Makes a backup: copies what the place lacks, then writes the record.
+//! Makes a backup, over as many pins as that takes.
 
-use shardroot_store::image::{Image, Source};
 use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{self as store, Head};
 
-use crate::copier::Copier;
-use crate::held::{Held, Unfinished};
+use crate::attempt::{Attempt, Ended, Progress};
 use crate::latest::{Latest, Look};
-use crate::line::{self, Owner};
-use crate::pack::{Needs, Packer, Stock};
-use crate::record::{self, History, Numbers, Record};
-use crate::{Error, Place, Result, Work, history};
+use crate::record::{Numbers, Record};
+use crate::{Damage, Error, Place, Result, Work};
 
 /// A backup gives up after this many pins in a row that left it no nearer its end.
 const PATIENCE: u32 = 3;
+/// A full backup gives up once others have finished first this many times.
+const OVERTAKINGS: u32 = 20;
 
 /// What a backup copies.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,16 +38,6 @@ pub struct Made {
     pub from_seq: u64,
 }
 
-/// What one pin's work hands on to the next.
-#[derive(Default)]
-struct Progress {
-    unfinished: Unfinished,
-    /// The commits copied so far, and the image that they lead to. The node may have dropped them.
-    history: Option<(History, Image)>,
-    /// Bytes of the store that the last pin began without.
-    lacking: u64,
-}
-
 /// Backs up the root of `snapshot`. If the node ends that pin first, it goes on with a later root.
 /// If it is interrupted, the next one reuses what it copied.
 ///
@@ -62,132 +50,60 @@ pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> R
         let will_do = may_be_stale || next.status().stale.is_none();
         will_do.then(|| Latest::observed(next)).transpose()
     };
-    backup_latest(Latest::observed(snapshot)?, &look, place, scope, work)
+    backup_latest(Latest::observed(snapshot)?, &look, place, &[], scope, work)
 }
 
 /// As [`backup`], for the process that has the store open, which knows more than an observer does.
-/// `look` gives the later roots.
+/// `look` gives the later roots. It relies on no pack that is known to be `damaged`.
 pub fn backup_latest(
     mut latest: Latest,
     look: Look,
     place: &Place,
+    damaged: &[Damage],
     scope: Scope,
     work: &Work,
 ) -> Result<Made> {
-    let (mut progress, mut least_lacking, mut in_vain) = (Progress::default(), u64::MAX, 0);
+    let mut progress = Progress::avoiding(damaged);
+    let (mut least_lacking, mut in_vain, mut overtaken) = (u64::MAX, 0, 0);
     loop {
-        let lost = match under_pin(&latest, place, scope, work, &mut progress) {
-            Err(lost @ Error::Store(store::Error::Unavailable(_))) => lost,
-            result => return result,
+        let attempt = Attempt { latest: &latest, place, scope, work };
+        latest = match attempt.run(&mut progress) {
+            Ok(Ended::Made(made)) => return Ok(made),
+            // A schedule's backup may be of a root that was saved just now, or was never returned.
+            Ok(Ended::Behind(seq)) => match latest.reaching(seq, look)? {
+                // If the store cannot reach it, the next try says that it was rolled back.
+                Some(next) if scope.full || next.snapshot.head().seq < seq => next,
+                _ => {
+                    let ours = latest.snapshot.head().seq;
+                    return Err(Error::Invalid(format!(
+                        "{place} is covered up to seq {seq} already, and this backup is only at {ours}"
+                    )));
+                }
+            },
+            Ok(Ended::Overtaken) => {
+                overtaken += 1;
+                let goes_on = scope.full && overtaken < OVERTAKINGS;
+                let next = if goes_on { latest.successor(look)? } else { None };
+                next.ok_or_else(|| finished_first(place))?
+            }
+            Err(lost @ Error::Store(store::Error::Unavailable(_))) => {
+                in_vain = if progress.lacking < least_lacking { 0 } else { in_vain + 1 };
+                least_lacking = least_lacking.min(progress.lacking);
+                let next = if in_vain < PATIENCE { latest.successor(look)? } else { None };
+                next.ok_or(lost)?
+            }
+            Err(error) => return Err(error),
         };
-        in_vain = if progress.lacking < least_lacking { 0 } else { in_vain + 1 };
-        least_lacking = least_lacking.min(progress.lacking);
-        if in_vain == PATIENCE {
-            return Err(lost);
-        }
-        latest = latest.successor(look)?.ok_or(lost)?;
-        let seq = latest.snapshot.head().seq;
-        tracing::info!(seq, "the node ended the pin: going on at a later root");
+        tracing::info!(seq = latest.snapshot.head().seq, "the backup goes on at the latest root");
     }
 }
 
-fn under_pin(
-    &Latest { ref snapshot, current_at }: &Latest,
-    place: &Place,
-    scope: Scope,
-    work: &Work,
-    progress: &mut Progress,
-) -> Result<Made> {
-    let owner = Owner::of(snapshot)?;
-    let snapshot = snapshot.in_background()?;
-    let source = Source::new(snapshot.clone());
-    let (image, numbers) = (source.image(), Numbers::list(place)?);
-    let number = numbers.newest() + 1;
-    let last = newest_readable(place, &numbers)?;
-    let stock = Stock::list(place)?;
-    // A prune may take any backup but the newest, at any time.
-    let parent = match last.as_ref().filter(|last| last.number == numbers.newest()) {
-        Some(record) => unless_damaged(record.contents(place, &stock))?.map(|it| (record, it)),
-        None => None,
-    };
-    let line = match &last {
-        Some(last) => {
-            let image = parent.as_ref().map(|(_, contents)| &contents.image);
-            line::continued(place, (last, image), (&snapshot, &owner), scope.take_over)?
-        }
-        None => None,
-    };
-    // Another line has tables to share, but its history leads elsewhere.
-    let base = parent.as_ref().map(|&(record, _)| record).filter(|_| line.is_some());
-    let is_repeat = |base: &&Record| {
-        let same_owner = base.owner == Some(owner) || !scope.take_over;
-        base.head == image.head() && base.label() == owner.label && same_owner && !scope.full
-    };
-    if let Some(same) = base.filter(is_repeat)
-        && unless_damaged(stock.meets(&same.needs))?.is_some()
-    {
-        place.sync_records()?;
-        return Ok(Made::of(same, &numbers, 0));
-    }
-
-    work.run_in_background(|meter| {
-        let mut held = Held::default();
-        if !scope.full {
-            parent.iter().for_each(|(record, contents)| held.add_backup(&stock, record, contents));
-        }
-        held.add_lists(progress.unfinished.read(place, &stock, number, scope.full)?);
-        let packer = Packer::new(place, &snapshot, number, held.chunks.values().copied());
-        let copier = Copier { source: &source, packer: &packer, meter, held: &held };
-        progress.lacking = copier.lacking();
-        meter.expect(progress.lacking);
-        let base = base.map(|record| (record.number, record.head.seq));
-        let mut copy = || {
-            // History first, since the node drops it as it ages.
-            let earlier = progress.history.as_ref();
-            let history = (!scope.skip_history)
-                .then(|| history::copy(&snapshot, base, earlier, &packer, meter))
-                .transpose()?;
-            if let Some(Ok(history)) = &history {
-                progress.history = Some((history.clone(), image.clone()));
-            }
-            Ok((history, copier.blobs()?))
-        };
-        let (history, (stored, store_bytes)) = match copy() {
-            // What was read is kept for the next pin.
-            Err(lost @ Error::Store(store::Error::Unavailable(_))) => {
-                return packer.finish().and(Err(lost));
-            }
-            copied => copied?,
-        };
-        let mut record = Record {
-            version: store::format::VERSION,
-            number,
-            info: image.info(),
-            head: image.head(),
-            time: snapshot.env().clock.wall_micros(),
-            current_at,
-            line: line.unwrap_or(number),
-            owner: Some(owner),
-            store_bytes,
-            image: record::store_image(&packer, image)?,
-            index: record::store_index(&packer, &stored)?,
-            needs: Needs::default(),
-            history: history.clone().and_then(Result::ok),
-        };
-        let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
-        record.needs = record.description().chain(blob_chunks).collect();
-        let copied = packer.finish()? + publish(place, &record)?;
-        let made = Made::of(&record, &numbers, copied);
-        let after = last.as_ref().filter(|_| line.is_some()).map(|last| last.head.seq);
-        match (after.filter(|&after| after < made.head.seq), history) {
-            (Some(after), Some(Err(why))) => Err(Error::Gap { made: made.into(), after, why }),
-            _ => Ok(made),
-        }
-    })
+pub(crate) fn finished_first(place: &Place) -> Error {
+    Error::Invalid(format!("another backup to {place} finished first: run this one again"))
 }
 
 impl Made {
-    fn of(record: &Record, numbers: &Numbers, bytes_copied: u64) -> Self {
+    pub(crate) fn of(record: &Record, numbers: &Numbers, bytes_copied: u64) -> Self {
         let from_seq = record.first_seq(&numbers.kept);
         Self { number: record.number, head: record.head, bytes_copied, from_seq }
     }
@@ -205,19 +121,4 @@ pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
         return Ok(None);
     }
     result.map(Some)
-}
-
-/// Gives the record's length.
-fn publish(place: &Place, record: &Record) -> Result<u64> {
-    let (bytes, stock) = (record.encode(), Stock::list(place)?);
-    // Asking first covers a number that was taken so long ago that a prune has freed it again.
-    if Numbers::list(place)?.newest() < record.number {
-        // In hours, a volume can be unmounted, or a bucket's own rules can expire packs.
-        stock.meets(&record.needs)?;
-        stock.meets(&record.history.iter().flat_map(History::chunks).collect())?;
-        if place.put_new(&record::name(record.number), bytes.clone())? {
-            return Ok(bytes.len() as u64);
-        }
-    }
-    Err(Error::Invalid(format!("another backup to {place} finished first: run this one again")))
 }

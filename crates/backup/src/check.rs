@@ -1,14 +1,17 @@
 //! Lists a place's backups, and checks every byte of them.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
 
 use rayon::prelude::*;
 use shardroot_store::{Head, Seq};
 
+use crate::backup::newest_readable;
 use crate::pack::{Chunk, PackId, Stock};
-use crate::record::{History, Numbers, Record, between_prunes};
+use crate::record::{self, History, Numbers, Record, between_prunes};
 use crate::work::Meter;
-use crate::{Error, Place, Result, Work};
+use crate::{Covered, Error, Place, Result, Work};
 
 /// One backup.
 #[derive(Clone, Debug)]
@@ -101,12 +104,10 @@ fn list_once(place: &Place, numbers: &Numbers) -> Result<Vec<Listed>> {
             state(number).or_else(|error| Damage::of(error, [number]).map(State::Damaged))?;
         listed.push(Listed { number, state });
     }
-    let mut unfinished: BTreeMap<u64, u64> = BTreeMap::new();
-    for (pack, len) in stock.0.iter().filter(|(pack, _)| pack.backup > numbers.newest()) {
-        *unfinished.entry(pack.backup).or_default() += len;
-    }
-    let incomplete = |(number, bytes)| Listed { number, state: State::Incomplete { bytes } };
-    listed.extend(unfinished.into_iter().map(incomplete));
+    let last_full = newest_readable(place, numbers)?.map_or(0, |newest| newest.last_full());
+    let incomplete =
+        |bytes| Listed { number: numbers.newest() + 1, state: State::Incomplete { bytes } };
+    listed.extend(stock.pending(numbers.newest(), last_full).map(incomplete));
     Ok(listed)
 }
 
@@ -115,14 +116,51 @@ type Uses = BTreeMap<PackId, HashMap<Chunk, Vec<u64>>>;
 
 /// Reads every pack that a backup needs, once, and checks all that is in it.
 pub fn check(place: &Place, work: &Work) -> Result<Checked> {
+    // After a prune it reads again only what looked damaged, and leaves out later backups, which
+    // could come faster than it reads.
+    let (mut sound, mut newest) = (BTreeSet::new(), 0);
     between_prunes(place, |numbers| {
-        let checked = check_once(place, numbers, work)?;
+        if numbers.kept.first().is_some_and(|&oldest| oldest > newest) {
+            newest = numbers.newest();
+        }
+        let kept = numbers.kept.range(..=newest).copied().collect();
+        let checked = check_once(place, &Numbers { kept, ..Numbers::default() }, &mut sound, work)?;
         let damaged = !checked.damage.is_empty();
         Ok((checked, damaged))
     })
 }
 
-fn check_once(place: &Place, numbers: &Numbers, work: &Work) -> Result<Checked> {
+/// Reads a share of the packs that the newest backup needs, and gives their damage. Every pack has
+/// its turn once in each `cycle` of the clock, and these are the ones whose turn came `during` then.
+pub fn read_back(
+    place: &Place,
+    during: Range<SystemTime>,
+    cycle: Duration,
+    work: &Work,
+) -> Result<Vec<Damage>> {
+    let Some(newest) = newest_readable(place, &Numbers::list(place)?)? else {
+        return Ok(Vec::new());
+    };
+    let (from, to) = (record::micros(during.start), record::micros(during.end));
+    let cycle = u64::try_from(cycle.as_micros()).unwrap_or(u64::MAX).max(1);
+    let has_turn = |pack: &&PackId| {
+        let (turn, start) = (pack.random % cycle, from % cycle);
+        turn.checked_sub(start).unwrap_or_else(|| cycle - start + turn) < to.saturating_sub(from)
+    };
+    let (packs, no_uses) = (newest.needs.0.par_iter().map(|(pack, _)| pack), HashMap::new());
+    let found: Vec<Vec<Damage>> = work.run_in_background(|meter| {
+        packs.filter(has_turn).map(|&pack| check_pack(place, pack, &no_uses, meter)).collect()
+    })?;
+    Ok(found.into_iter().filter_map(|damage| damage.into_iter().next()).collect())
+}
+
+/// Checks the packs that are not known to be `sound`, and adds to those.
+fn check_once(
+    place: &Place,
+    numbers: &Numbers,
+    sound: &mut BTreeSet<PackId>,
+    work: &Work,
+) -> Result<Checked> {
     numbers.expect_some(place)?;
     let stock = Stock::list(place)?;
     let (mut uses, mut found) = (Uses::new(), Vec::new());
@@ -131,11 +169,19 @@ fn check_once(place: &Place, numbers: &Numbers, work: &Work) -> Result<Checked> 
             found.push(Damage::of(error, [number])?);
         }
     }
-    let bytes = uses.keys().filter_map(|pack| stock.0.get(pack)).sum();
+    if let Some(newest) = newest_readable(place, numbers)?
+        && let Err(error) = Covered::expect_none_after(place, &newest)
+    {
+        found.push(Damage::of(error, [newest.number + 1])?);
+    }
+    let size = |uses: &Uses| uses.keys().filter_map(|pack| stock.0.get(pack)).sum();
+    let bytes = size(&uses);
+    uses.retain(|pack, _| !sound.contains(pack));
     let in_packs: Vec<Vec<Damage>> = work.run_in_background(|meter| {
-        meter.expect(bytes);
+        meter.expect(size(&uses));
         uses.par_iter().map(|(&pack, uses)| check_pack(place, pack, uses, meter)).collect()
     })?;
+    sound.extend(uses.keys().zip(&in_packs).filter(|(_, it)| it.is_empty()).map(|(pack, _)| pack));
 
     let mut damage: BTreeMap<String, Damage> = BTreeMap::new();
     for one in found.into_iter().chain(in_packs.into_iter().flatten()) {
@@ -174,7 +220,7 @@ fn check_pack(
     };
     meter.count(bytes.len() as u64);
     let len = bytes.len() as u64;
-    let slice = |range: std::ops::Range<u64>| match range.end <= len {
+    let slice = |range: Range<u64>| match range.end <= len {
         true => Ok(bytes.slice(range.start as usize..range.end as usize)),
         false => Err(Error::damaged(pack, format!("it ends at byte {len}"))),
     };

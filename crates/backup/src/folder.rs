@@ -35,6 +35,23 @@ impl Folder {
         named.and_then(|()| self.sync(dir))
     }
 
+    /// Replaces an object by fewer `bytes`, durably. On a full volume only its length changes in one
+    /// step, so that must be all that a reader goes by.
+    pub fn shrink(&self, object: &str, bytes: &[u8]) -> io::Result<()> {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        match self.put(object, bytes, fs::rename) {
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                let mut file =
+                    fs::File::options().write(true).open(self.0.location().join(object))?;
+                file.set_len(bytes.len() as u64)?;
+                // Even a write in place needs room on some file systems.
+                file.write_all(bytes).ok();
+                shardroot_store::disk::sync_all(&file)
+            }
+            put => put,
+        }
+    }
+
     /// Makes the directory that `object` lies in, but never the place's own folder.
     fn make_dir_for<'a>(&self, object: &'a str) -> io::Result<&'a str> {
         let (dir, _) = object.split_once('/').expect("every object lies in a directory");
@@ -47,8 +64,15 @@ impl Folder {
     /// Writes an object whose name no one else uses, taking turns with the reads of `snapshot`.
     /// It appears whole and synced, but its name is durable only after [`sync`](Self::sync).
     pub fn put_pack(&self, object: &str, bytes: &[u8], snapshot: &Snapshot) -> io::Result<()> {
-        let (path, draft) = (Path::new(object), format!("{object}#1"));
+        let draft = format!("{object}#1");
         self.make_dir_for(object)?;
+        let written = self.write_in_turns(&draft, bytes, snapshot);
+        let named = written.and_then(|()| self.0.rename(draft.as_ref(), Path::new(object)));
+        // On a full volume, the draft has taken the last of the room.
+        named.inspect_err(|_| drop(self.remove(&draft)))
+    }
+
+    fn write_in_turns(&self, draft: &str, bytes: &[u8], snapshot: &Snapshot) -> io::Result<()> {
         let file = self.0.open(draft.as_ref(), Mode::Create)?;
         let mut at = 0;
         while at < bytes.len() {
@@ -62,8 +86,7 @@ impl Folder {
             file.uncache();
             at = end;
         }
-        snapshot.take_turn(|| file.sync_checked())?;
-        self.0.rename(draft.as_ref(), path)
+        snapshot.take_turn(|| file.sync_checked())
     }
 
     /// The names and sizes of the files in `dir`. object_store leaves out one that it fails to look

@@ -30,9 +30,15 @@ impl Held {
     /// Adds what is left of a complete backup.
     pub fn add_backup(&mut self, stock: &Stock, record: &Record, contents: &Contents) {
         let chunks = record.description().chain(contents.chunks());
-        self.chunks.extend(chunks.filter(|it| stock.holds(it)).map(|it| (it.hash, *it)));
+        self.chunks.extend(chunks.map(|it| (it.hash, *it)));
         self.blobs = contents.blobs.clone();
-        self.blobs.retain(|_, blob| blob.chunks.iter().all(|chunk| stock.holds(chunk)));
+        self.retain(|chunk| stock.holds(chunk));
+    }
+
+    /// Forgets the chunks that are not `usable`, and the blobs that have any.
+    pub fn retain(&mut self, usable: impl Fn(&Chunk) -> bool) {
+        self.chunks.retain(|_, chunk| usable(chunk));
+        self.blobs.retain(|_, blob| blob.chunks.iter().all(&usable));
     }
 
     pub fn add_lists<'a>(&mut self, lists: impl Iterator<Item = &'a List>) {
@@ -58,15 +64,15 @@ impl Held {
 }
 
 impl Unfinished {
-    /// The lists of the packs of backup `number`. With `check`, a pack's chunks are read too.
+    /// The lists of the packs that are `ours`. With `check`, a pack's chunks are read too.
     pub fn read(
         &mut self,
         place: &Place,
         stock: &Stock,
-        number: u64,
+        ours: impl Fn(PackId) -> bool + Sync,
         check: bool,
     ) -> Result<impl Iterator<Item = &List>> {
-        let is_wanted = |pack: &PackId| pack.backup == number && stock.0.contains_key(pack);
+        let is_wanted = |pack: &PackId| ours(*pack) && stock.0.contains_key(pack);
         self.0.retain(|pack, _| is_wanted(pack));
         let list_of = |pack: PackId, len| {
             let list = pack.read_list(place, len)?;

@@ -22,25 +22,16 @@ use crate::{Error, Place, Result};
 /// Batches are gathered into runs of about this size.
 const RUN_BYTES: usize = 8 << 20;
 
-/// Copies every batch since `base`, a backup's number and `seq`, or else since the store's start.
-/// The inner error says why the store cannot give them all, which must not keep its state from
-/// being backed up. It goes on from `earlier`, a copy that leads to an image, if that still fits.
+/// Adds every later batch to the history that has been `begun`. The inner error says why the store
+/// cannot give them all, which must not keep its state from being backed up.
 pub fn copy(
     snapshot: &Snapshot,
-    base: Option<(u64, Seq)>,
-    earlier: Option<&(History, Image)>,
+    begun: History,
     packer: &Packer,
     meter: &Meter,
 ) -> Result<Result<History, String>> {
-    let (base, base_seq) = base.map_or((None, 0), |(number, seq)| (Some(number), seq));
-    let (copied, after) = match earlier {
-        Some((history, end)) if history.base == base && !leaves(snapshot, end)? => {
-            (&history.runs[..], end.head().seq)
-        }
-        _ => (&[][..], base_seq),
-    };
-    match copy_runs(snapshot, after, packer, meter) {
-        Ok(runs) => Ok(Ok(History { base, base_seq, runs: [copied, &runs].concat() })),
+    match copy_runs(snapshot, begun.end(), packer, meter) {
+        Ok(runs) => Ok(Ok(History { runs: [begun.runs, runs].concat(), ..begun })),
         Err(Error::Store(store::Error::TooOld { oldest })) => Ok(Err(format!(
             "history starts after seq {oldest}; back up more often, or keep more (--history)"
         ))),
@@ -49,18 +40,44 @@ pub fn copy(
     }
 }
 
-/// Whether the store's history shows that it did not pass through `earlier`, an image of no higher
-/// `seq`. One that was copied or rolled back may have taken another course.
+/// The lowest `seq` after which the store still has every commit.
+pub fn start(snapshot: &Snapshot) -> Result<Seq> {
+    match next_batch(snapshot, 0) {
+        Err(store::Error::TooOld { oldest }) => Ok(oldest),
+        Ok(_) | Err(store::Error::Damaged { .. }) => Ok(0),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// The batch with the commit after `seq`, unless history has lost it or there is none.
+pub fn batch_after(snapshot: &Snapshot, seq: Seq) -> Result<Option<Batch>> {
+    match next_batch(snapshot, seq) {
+        Err(store::Error::TooOld { .. } | store::Error::Damaged { .. }) => Ok(None),
+        next => Ok(next?),
+    }
+}
+
+fn next_batch(snapshot: &Snapshot, seq: Seq) -> store::Result<Option<Batch>> {
+    let mut feed = snapshot.feed(Cursor::at(snapshot.info(), seq), &[])?;
+    Ok(feed.next_batch()?.map(|(_, batch)| batch))
+}
+
+/// Whether the store shows that it did not pass through `earlier`, an image of no higher `seq`.
+/// One that was copied or rolled back may have taken another course.
 pub fn leaves(snapshot: &Snapshot, earlier: &Image) -> Result<bool> {
     if snapshot.head().seq == earlier.head().seq {
         return Ok(snapshot.head() != earlier.head());
     }
-    let from = Cursor::at(snapshot.info(), earlier.head().seq);
-    match snapshot.feed(from, &[]).and_then(|mut feed| feed.next_batch()) {
-        Ok(next) => Ok(next.is_some_and(|(_, batch)| !earlier.is_followed_by(&batch))),
-        Err(store::Error::TooOld { .. } | store::Error::Damaged { .. }) => Ok(false),
-        Err(error) => Err(error.into()),
-    }
+    Ok(match batch_after(snapshot, earlier.head().seq)? {
+        Some(batch) => !earlier.is_followed_by(&batch),
+        None => earlier.cannot_lead_to(snapshot.catalog()),
+    })
+}
+
+/// As [`leaves`], where only the root is known.
+pub fn leaves_root(snapshot: &Snapshot, earlier: Head) -> Result<bool> {
+    let Some(before) = earlier.seq.checked_sub(1) else { return Ok(false) };
+    Ok(batch_after(snapshot, before)?.is_some_and(|batch| batch.summary.head != earlier))
 }
 
 fn copy_runs(
@@ -117,10 +134,17 @@ impl History {
     }
 
     /// Takes the closed store in `env` from the base to `head`.
-    pub fn replay(&self, place: &Place, env: &Env, head: Head, meter: &Meter) -> Result<()> {
+    pub fn replay(
+        &self,
+        place: &Place,
+        env: &Env,
+        head: Head,
+        meter: &Meter,
+        options: Options,
+    ) -> Result<()> {
         let (sender, events) = mpsc::channel();
         // Every part is carried, so a batch costs one sync however many shards it changed.
-        let options = Options { history: Some(0), carry_limit: u64::MAX, ..Options::default() };
+        let options = Options { history: Some(0), carry_limit: u64::MAX, ..options };
         let (store, log) =
             Store::open_replica(env.clone(), options, move |it| _ = sender.send(it))?;
         let mut index = log.bounds().last_index;
@@ -163,7 +187,7 @@ fn wait_until_saved(events: &mpsc::Receiver<Event>, saved: &mut u64, wanted: u64
 }
 
 /// Each batch of a run, also as it was encoded.
-fn read_run(place: &Place, chunk: &Chunk, shards: u32) -> Result<Vec<(Batch, Bytes)>> {
+pub fn read_run(place: &Place, chunk: &Chunk, shards: u32) -> Result<Vec<(Batch, Bytes)>> {
     let run = pack::read(place, &[*chunk])?.remove(0);
     let (mut rest, mut batches) = (&run[..], Vec::new());
     while !rest.is_empty() {

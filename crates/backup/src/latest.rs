@@ -2,12 +2,14 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use shardroot_store::Seq;
 use shardroot_store::observer::{Observer, Snapshot};
 
 use crate::{Result, record};
 
 /// How long a backup that has lost its pin waits for a node that is restarting or cut off.
 const STALE_WAIT: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(100);
 /// How far an observer that is not stale may be behind, in microseconds.
 pub(crate) const OBSERVER_LAG: u64 = 1_000_000;
 
@@ -39,14 +41,30 @@ impl Latest {
 
     /// A new root of the same store, unless another has taken its directory.
     pub(crate) fn successor(&self, look: Look) -> Result<Option<Self>> {
-        let (lost, deadline) = (&self.snapshot, Instant::now() + STALE_WAIT);
+        let deadline = Instant::now() + STALE_WAIT;
         while Instant::now() < deadline {
             if let Some(next) = look()? {
-                let (info, seq) = (next.snapshot.info(), next.snapshot.head().seq);
-                return Ok((info == lost.info() && seq >= lost.head().seq).then_some(next));
+                return Ok(self.is_followed_by(&next).then_some(next));
             }
-            std::thread::sleep(Duration::from_millis(100));
+            std::thread::sleep(POLL);
         }
         Ok(None)
+    }
+
+    /// The root after a wait for `seq`, which a store that has saved it soon shows, unless it is stale.
+    pub(crate) fn reaching(&self, seq: Seq, look: Look) -> Result<Option<Self>> {
+        let deadline = Instant::now() + 2 * Duration::from_micros(OBSERVER_LAG);
+        loop {
+            let next = look()?.filter(|next| self.is_followed_by(next));
+            let has_it = next.as_ref().is_some_and(|next| next.snapshot.head().seq >= seq);
+            if has_it || Instant::now() >= deadline {
+                return Ok(next);
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
+    fn is_followed_by(&self, Self { snapshot: next, .. }: &Self) -> bool {
+        next.info() == self.snapshot.info() && next.head().seq >= self.snapshot.head().seq
     }
 }

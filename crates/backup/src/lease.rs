@@ -1,13 +1,15 @@
 //! Says which copy of a store makes the backups in a place, and how recent they are.
 //!
 //! ```text
-//! leases/N.lease = seal("shardroot lease", version, postcard(Lease))
+//! leases/N.lease = seal("shardroot lease", version, postcard(Lease) postcard(the holder's epoch))
+//! leases/current = seal(Covered)
 //! ```
 //!
 //! The highest number counts. To renew the lease or to take it is to write the next number, which
 //! only one can do. No backup relies on it to be correct: it only keeps copies from doing one job
 //! twice. It names no deadline, so whoever waits for it to lapse needs no clock but its own.
 
+use std::cmp::Ordering;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
@@ -16,11 +18,14 @@ use shardroot_store::observer::Snapshot;
 use shardroot_store::{Head, Info};
 
 use crate::backup::newest_readable;
+use crate::latest::OBSERVER_LAG;
 use crate::line::{self, Owner};
-use crate::record::{self, Numbers};
-use crate::{Error, Place, Result};
+use crate::record::{self, Numbers, Record};
+use crate::{Error, Place, Result, history};
 
 const DIR: &str = "leases";
+/// Where a backup that found the store unchanged says so.
+const CURRENT: &str = "leases/current";
 const MAGIC: &str = "shardroot lease";
 
 /// What the copy that makes the backups tells the others, and a restore.
@@ -39,6 +44,9 @@ pub struct Lease {
 pub struct Holder {
     addr: String,
     owner: Owner,
+    /// Releases up to 0.2.0 do not give it.
+    #[serde(skip)]
+    epoch: Option<u64>,
 }
 
 /// A backup has every commit that was saved before some time. While a store is idle, that time
@@ -59,7 +67,23 @@ impl Holder {
         if let Some(last) = newest_readable(place, &Numbers::list(place)?)? {
             line::admit(place, &last, snapshot.info(), &owner)?;
         }
-        Ok(Self { addr: addr.into(), owner })
+        Ok(Self::new(addr, owner, snapshot.info().epoch))
+    }
+
+    fn new(addr: &str, owner: Owner, epoch: u64) -> Self {
+        Self { addr: addr.into(), owner: owner.on(None), epoch: Some(epoch) }
+    }
+
+    /// Whether `other` is this node and directory.
+    pub fn is(&self, other: &Self) -> bool {
+        (&self.addr, self.owner) == (&other.addr, other.owner)
+    }
+
+    /// Greater if `other` is from before its partition was restored, recreated or forced to recover.
+    /// Only nodes of one partition differ, since a restored directory's epoch is random.
+    pub fn recency(&self, other: &Self) -> Ordering {
+        let epoch = self.epoch.zip(other.epoch).map_or(Ordering::Equal, |(a, b)| a.cmp(&b));
+        self.owner.generation_against(&other.owner).map_or(Ordering::Equal, |it| it.then(epoch))
     }
 }
 
@@ -73,24 +97,96 @@ impl Covered {
     pub fn until(&self, info: Info) -> Option<SystemTime> {
         (self.info == info).then(|| UNIX_EPOCH + Duration::from_micros(self.until))
     }
+
+    /// Whether `snapshot` has lost commits that came after that backup, so that a backup of it
+    /// would leave a gap.
+    pub fn is_out_of_reach(&self, snapshot: &Snapshot) -> Result<bool> {
+        let is_later = self.info == snapshot.info() && self.head.seq < snapshot.head().seq;
+        Ok(is_later && history::batch_after(snapshot, self.head.seq)?.is_none())
+    }
+
+    /// Notes in `place` that the root of `record` was still the store's at `current_at`.
+    pub(crate) fn note(place: &Place, record: &Record, current_at: u64) -> Result<()> {
+        place.put(
+            CURRENT,
+            seal(&Self { info: record.info, head: record.head, until: current_at }).into(),
+        )
+    }
+
+    /// The latest time at which the root of `record` is known to have been the store's, or 0. An
+    /// idle store makes no backups, so that may be long after the record's own.
+    pub(crate) fn known_for(place: &Place, record: &Record) -> Result<u64> {
+        let noted = if_whole(place.get(CURRENT))?.and_then(|bytes| unseal::<Self>(&bytes));
+        // Releases up to 0.2.0 took a lease's time from an observer.
+        let leased = (Lease::newest_whole(place)?.and_then(|lease| lease.covered))
+            .map(|it| Self { until: it.until.saturating_sub(OBSERVER_LAG), ..it });
+        // A time that has not come is from a clock that was ahead.
+        let now = record::micros(SystemTime::now());
+        let fits = |it: &Self| (it.info, it.head) == (record.info, record.head) && it.until <= now;
+        Ok(noted.into_iter().chain(leased).filter(fits).map(|it| it.until).max().unwrap_or(0))
+    }
+
+    /// Fails if the lease knows of a later backup than `newest`, the last that `place` has.
+    pub(crate) fn expect_none_after(place: &Place, newest: &Record) -> Result<()> {
+        let covered = Lease::newest_whole(place)?.and_then(|lease| lease.covered);
+        let later = covered.filter(|it| {
+            it.info == newest.info && it.head.seq > newest.head.seq && it.until > newest.current_at
+        });
+        match later {
+            // It may have been made since the records were listed.
+            Some(later) if Numbers::list(place)?.newest() == newest.number => {
+                let detail = format!(
+                    "it is missing, though a backup of seq {} was made. Backup {} ends at seq {}",
+                    later.head.seq, newest.number, newest.head.seq
+                );
+                Err(Error::damaged(record::name(newest.number + 1), detail))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Lease {
     /// The number that counts, or 0 if there is none, and its lease if that can be read.
     pub fn read(place: &Place) -> Result<(u64, Option<Self>)> {
         let Some(number) = numbers(place)?.into_iter().max() else { return Ok((0, None)) };
-        let bytes = match place.get(&name(number)) {
-            Err(Error::Damaged { .. }) => return Ok((number, None)),
-            bytes => bytes?,
+        Ok((number, Self::numbered(place, number)?))
+    }
+
+    /// The latest lease that can be read. Each says much the same as the one before it.
+    pub fn newest_whole(place: &Place) -> Result<Option<Self>> {
+        let mut numbers = numbers(place)?;
+        numbers.sort_unstable();
+        let mut leases = numbers.into_iter().rev().map(|number| Self::numbered(place, number));
+        leases.find_map(Result::transpose).transpose()
+    }
+
+    fn numbered(place: &Place, number: u64) -> Result<Option<Self>> {
+        let decode = |bytes: &[u8]| {
+            let (.., body) = unseal::<(&str, u32, &[u8])>(bytes)
+                .filter(|it| (it.0, it.1) == (MAGIC, VERSION))?;
+            let (mut lease, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
+            lease.holder.epoch = postcard::from_bytes(rest).ok().flatten();
+            Some(lease)
         };
-        let body =
-            unseal::<(&str, u32, &[u8])>(&bytes).filter(|it| (it.0, it.1) == (MAGIC, VERSION));
-        Ok((number, body.and_then(|(.., body)| postcard::from_bytes(body).ok())))
+        Ok(if_whole(place.get(&name(number)))?.and_then(|bytes| decode(&bytes)))
+    }
+
+    /// Puts the lease, if there is one, in the name of an `owner` that takes the place over. Else
+    /// a later generation that once held it would keep that owner's nodes from it for good.
+    pub(crate) fn cede(place: &Place, owner: Owner, epoch: u64) -> Result<()> {
+        loop {
+            let (number, Some(lease)) = Self::read(place)? else { return Ok(()) };
+            let ceded = Self { holder: Holder::new("", owner, epoch), covered: None, ..lease };
+            if ceded.succeed(place, number)? {
+                return Ok(());
+            }
+        }
     }
 
     /// Makes this the lease that follows number `last`. False if another came first.
     pub fn succeed(&self, place: &Place, last: u64) -> Result<bool> {
-        let sealed = seal(&(MAGIC, VERSION, record::serialized(self)));
+        let sealed = seal(&(MAGIC, VERSION, record::serialized(&(self, self.holder.epoch))));
         if !place.put_new(&name(last + 1), sealed.into())? {
             return Ok(false);
         }
@@ -99,6 +195,13 @@ impl Lease {
         // The last one stays for a reader that has just listed it.
         place.remove(numbers.iter().copied().filter(|&it| it < last).map(name).collect())?;
         Ok(numbers.into_iter().max() == Some(last + 1))
+    }
+}
+
+fn if_whole<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Damaged { .. }) => Ok(None),
+        read => read.map(Some),
     }
 }
 

@@ -23,8 +23,10 @@
 //!
 //! No locks are needed, because of two rules. Backup `n + 1` uses only the packs of backup `n`, and
 //! packs named for `n + 1`. A prune keeps the newest backup and any pack named for a later one, and
-//! does not free a number while a backup could still be trying for it.
+//! does not free a number while a backup could still be trying for it. A full backup, which may take
+//! many tries, names its packs for a number far ahead. Those are kept until a full one is complete.
 
+mod attempt;
 mod backup;
 mod check;
 mod copier;
@@ -32,6 +34,7 @@ mod error;
 mod folder;
 mod held;
 mod history;
+mod inherit;
 mod latest;
 mod lease;
 mod line;
@@ -46,12 +49,12 @@ mod v1;
 mod work;
 
 pub use backup::{Made, Scope, backup, backup_latest};
-pub use check::{Checked, Damage, Listed, State, check, list};
+pub use check::{Checked, Damage, Listed, State, check, list, read_back};
 pub use error::{Error, Result};
 pub use latest::{Latest, Look};
 pub use lease::{Covered, Holder, Lease};
 pub use line::origin_of;
-pub use place::Place;
+pub use place::{Place, is_url};
 pub use prune::{Keep, Pruned, prune};
 pub use restore::{Found, Restored, Target, restore};
 pub use work::Work;

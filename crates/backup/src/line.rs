@@ -7,6 +7,8 @@
 //!
 //! A partition inherits the place of the directory that it was founded on: see [`origin_of`].
 
+use std::cmp::Ordering;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
@@ -18,8 +20,12 @@ use shardroot_store::format::Label;
 use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 
-use crate::record::{self, Record};
+use crate::record::{self, Record, Start};
 use crate::{Error, Place, Result, history};
+
+const ANOTHER_COPY: &str = "holds the backups of another copy of this store";
+/// The epoch of a store that was never restored or recovered.
+const FIRST_EPOCH: u64 = 1;
 
 /// Where a backup was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +35,18 @@ pub struct Owner {
     seated: bool,
     replicated: bool,
     directory: Directory,
+    /// It changes while the owner stays the same, so it is kept apart from what names the owner.
+    #[serde(skip)]
+    volume: Option<Volume>,
+}
+
+/// Where a directory is mounted. A reboot may change its device, and a rename its path. A block-level
+/// copy keeps the inode and the time of birth, but beside its original it has another of both.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Volume {
+    device: u64,
+    /// A hash.
+    path: u64,
 }
 
 /// A directory's inode and time of birth. A rename keeps them, and a copy does not.
@@ -51,9 +69,20 @@ impl Directory {
 
     /// The epoch tells the founder's store from one that is restored into its directory later.
     fn origin(self, epoch: u64) -> u64 {
-        let hash = blake3::hash(&record::serialized(&(self, epoch)));
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        short_hash(&record::serialized(&(self, epoch)))
     }
+}
+
+impl Volume {
+    fn of(dir: &Path) -> shardroot_store::Result<Self> {
+        let device = dir.metadata().map_err(failed(dir))?.dev();
+        let path = dir.canonicalize().map_err(failed(dir))?;
+        Ok(Self { device, path: short_hash(path.as_os_str().as_bytes()) })
+    }
+}
+
+fn short_hash(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 fn failed(dir: &Path) -> impl FnOnce(std::io::Error) -> shardroot_store::Error {
@@ -69,7 +98,29 @@ impl Owner {
             seated: dir.join("member").try_exists().map_err(failed(dir))?,
             replicated: snapshot.catalog().overview.replicated,
             directory: Directory::of(dir)?,
+            volume: Some(Volume::of(dir)?),
         })
+    }
+
+    pub fn volume(&self) -> Option<Volume> {
+        self.volume
+    }
+
+    pub fn on(self, volume: Option<Volume>) -> Self {
+        Self { volume, ..self }
+    }
+
+    /// How its generation stands to that of `other`, if both are nodes of one partition.
+    pub fn generation_against(&self, other: &Owner) -> Option<Ordering> {
+        let (ours, theirs) = self.seat().zip(other.seat())?;
+        let is_same = (ours.cluster, ours.partition) == (theirs.cluster, theirs.partition);
+        is_same.then(|| ours.generation.cmp(&theirs.generation))
+    }
+
+    fn has_directory_of(&self, other: &Owner) -> bool {
+        let is_elsewhere = (self.volume.zip(other.volume))
+            .is_some_and(|(ours, theirs)| ours.device != theirs.device && ours.path != theirs.path);
+        self.directory == other.directory && !is_elsewhere
     }
 
     fn seat(&self) -> Option<Label> {
@@ -82,20 +133,26 @@ impl Owner {
         let Some(earlier) = last.owner else {
             return (!same_epoch).then_some("holds the backups of another epoch of this store");
         };
+        let is_same_directory = same_epoch && self.has_directory_of(&earlier);
+        if let Some((generation, ours)) = self.generation_against(&earlier).zip(self.seat()) {
+            // Within a generation, only a forced recovery changes the epoch, and it raises it.
+            return match generation.then(epoch.cmp(&last.info.epoch)) {
+                Ordering::Less => Some("has a backup from after this partition was recovered"),
+                // A lone node's directory can be copied with its seat, and then be written.
+                Ordering::Equal if !self.replicated && !is_same_directory => {
+                    let is_founder = ours.origin == self.directory.origin(epoch);
+                    (!(is_founder && earlier.replicated)).then_some(ANOTHER_COPY)
+                }
+                _ => None,
+            };
+        }
         match (self.seat(), earlier.seat()) {
-            (Some(ours), Some(theirs))
-                if (ours.cluster, ours.partition) == (theirs.cluster, theirs.partition) =>
-            {
-                // Within a generation, only a forced recovery changes the epoch, and it raises it.
-                let left_behind = (ours.generation, epoch) < (theirs.generation, last.info.epoch);
-                left_behind.then_some("has a backup from after this partition was recovered")
-            }
-            _ if self.directory == earlier.directory => None,
+            _ if is_same_directory => None,
             (Some(_), Some(_)) => Some("holds the backups of another partition or cluster"),
             (Some(ours), None) if ours.origin == earlier.directory.origin(last.info.epoch) => None,
             // A replica is never written but by its partition.
             _ if self.replicated && earlier.replicated && same_epoch => None,
-            _ => Some("holds the backups of another copy of this store"),
+            _ => Some(ANOTHER_COPY),
         }
     }
 }
@@ -109,20 +166,18 @@ pub fn continued(
     take_over: bool,
 ) -> Result<Option<u64>> {
     let (info, head) = (snapshot.info(), snapshot.head());
-    check_store(place, last, info)?;
+    check_store(place, last, info, owner)?;
     let same_epoch = last.info == info;
-    let diverged = || -> Result<bool> {
-        Ok(match image {
-            Some(image) if head.seq > last.head.seq => history::leaves(snapshot, image)?,
-            _ => head.seq == last.head.seq && head != last.head,
-        })
+    let diverged = || match image {
+        _ if head.seq == last.head.seq => Ok(head != last.head),
+        Some(image) => history::leaves(snapshot, image),
+        None => history::leaves_root(snapshot, last.head),
     };
     let break_in_history = if !same_epoch {
         None
     } else if head.seq < last.head.seq {
         let (theirs, ours) = (last.head.seq, head.seq);
         if snapshot.status().stale.is_some() && !take_over {
-            // A node's schedule also backs up the saved commits that no observer is shown yet.
             return Err(Error::Invalid(format!(
                 "{place} covers up to seq {theirs} already, and this directory is stale at {ours}"
             )));
@@ -142,12 +197,30 @@ pub fn continued(
 
 /// Refuses an `owner` that could not add a backup after `last`, however far it caught up.
 pub fn admit(place: &Place, last: &Record, info: Info, owner: &Owner) -> Result<()> {
-    check_store(place, last, info)?;
+    check_store(place, last, info, owner)?;
     owner.objection(info.epoch, last).map_or(Ok(()), |why| Err(refusal(place, why)))
 }
 
-fn check_store(place: &Place, last: &Record, info: Info) -> Result<()> {
-    if last.info.id != info.id {
+/// How the line that a backup of `snapshot` begins came about, after the place's `last`.
+pub fn start(snapshot: &Snapshot, owner: &Owner, last: Option<&Record>) -> Result<Start> {
+    let info = snapshot.info();
+    let shares_history = |last: &Record| {
+        let generation = last.owner.and_then(|earlier| owner.generation_against(&earlier));
+        last.info == info || generation == Some(Ordering::Equal)
+    };
+    let seq = match last {
+        None if info.epoch == FIRST_EPOCH => return Ok(Start::default()),
+        Some(last) if shares_history(last) => snapshot.head().seq,
+        // A restore leaves no history, so all that there is came after it.
+        _ => history::start(snapshot)?,
+    };
+    Ok(Start { seq, time: snapshot.env().clock.wall_micros() })
+}
+
+/// A partition that is recreated empty has a new store, and goes on in its place all the same.
+fn check_store(place: &Place, last: &Record, info: Info, owner: &Owner) -> Result<()> {
+    let generation = last.owner.and_then(|earlier| owner.generation_against(&earlier));
+    if last.info.id != info.id && generation.is_none_or(Ordering::is_eq) {
         return Err(Error::Invalid(format!(
             "{place} holds the backups of another store: give each store a place of its own"
         )));

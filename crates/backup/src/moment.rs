@@ -2,15 +2,21 @@
 
 use std::time::SystemTime;
 
-use crate::latest::OBSERVER_LAG;
 use crate::pack::Stock;
 use crate::record::{self, Numbers, Record};
-use crate::{Error, Lease, Place, Result, Target};
+use crate::{Covered, Error, Place, Result, Target};
 
 impl Target {
     /// A root that the store had reached at `time`. It is never too late, and too early by about a
     /// second or 2% of the time to the next backup. Fails if no backup has the commits of that time.
     pub fn at(place: &Place, time: SystemTime) -> Result<Self> {
+        let why =
+            "that time is before the store's first commit: check the date, and its offset from UTC";
+        Self::at_if_begun(place, time)?.ok_or_else(|| Error::Invalid(why.into()))
+    }
+
+    /// As [`at`](Self::at), but `None` if that is before the store's first commit and backup.
+    pub fn at_if_begun(place: &Place, time: SystemTime) -> Result<Option<Self>> {
         let (numbers, time) = (Numbers::list(place)?, record::micros(time));
         numbers.expect_some(place)?;
         let stock = Stock::list(place)?;
@@ -19,9 +25,20 @@ impl Target {
         let mut records = from_before(place, &numbers, time)?;
         let (newest, now) = (records[0].info, record::micros(SystemTime::now()));
         // A backup's root may be hours older than its record, so its image decides.
-        let (mut before, mut after) = (None, None);
+        let (mut before, mut after) = (None::<Record>, None);
         while let Some(record) = records.pop() {
             let seq = seq_at(&record)?;
+            if before.as_ref().is_none_or(|it| !record.continues(it)) {
+                // Until its line began, the earlier one went on, whether or not that is still kept.
+                let start = record.start(before.is_some());
+                if seq <= start.seq && time < start.time {
+                    let idle_until = record.trailer.map_or(0, |it| it.earlier_until);
+                    let idle = before.as_ref().filter(|_| time <= idle_until);
+                    let idle = idle.ok_or_else(|| uncovered(before.as_ref(), Some(&record)))?;
+                    return Ok(Some(Self::of(idle, idle.head.seq, newest)));
+                }
+                before = None;
+            }
             if seq < record.head.seq {
                 after = Some((record, seq));
                 break;
@@ -30,41 +47,25 @@ impl Target {
             let later = records.iter().map(|later| later.time).chain([now]);
             let was_current =
                 later.min().is_some_and(|it| (time..=it).contains(&record.current_at));
-            if was_current && before.as_ref().is_none_or(|it| record.continues(it)) {
-                return Ok(Self::of(&record, seq, newest));
-            }
-            if before.as_ref().is_some_and(|it| !record.continues(it) && time < record.time) {
-                // Its line began at an unknown time, and until then the earlier one went on.
-                return Err(uncovered(before.as_ref(), Some(&record)));
+            if was_current {
+                return Ok(Some(Self::of(&record, seq, newest)));
             }
             before = Some(record);
         }
         let Some((after, seq)) = after else {
-            // An idle store makes no backups, but a node's schedule notes that the last still holds.
-            let covered = Lease::read(place)?.1.and_then(|lease| lease.covered);
-            let held = |last: &&Record| {
-                covered.is_some_and(|it| {
-                    (it.info, it.head) == (last.info, last.head)
-                        && (time + OBSERVER_LAG..=now).contains(&it.until)
-                })
+            let last = before.expect("there is a record, and none is after that time");
+            return match time <= Covered::known_for(place, &last)? {
+                true => Ok(Some(Self::of(&last, last.head.seq, newest))),
+                false => Err(uncovered(Some(&last), None)),
             };
-            let last =
-                before.as_ref().filter(held).ok_or_else(|| uncovered(before.as_ref(), None))?;
-            return Ok(Self::of(last, last.head.seq, newest));
         };
         match before {
-            Some(before) if !after.continues(&before) => {
-                Err(uncovered(Some(&before), Some(&after)))
-            }
             // Its root was reached by then, however coarse the later backup's dates are.
             Some(before) if before.head.seq >= seq => {
-                Ok(Self::of(&before, before.head.seq, newest))
+                Ok(Some(Self::of(&before, before.head.seq, newest)))
             }
-            _ if seq == 0 => Err(Error::Invalid(
-                "that time is before the store's first commit: check the date, which is in UTC"
-                    .into(),
-            )),
-            _ if seq >= after.first_seq(&numbers.kept) => Ok(Self::of(&after, seq, newest)),
+            _ if seq == 0 => Ok(None),
+            _ if seq >= after.first_seq(&numbers.kept) => Ok(Some(Self::of(&after, seq, newest))),
             before => Err(uncovered(before.as_ref(), Some(&after))),
         }
     }

@@ -26,13 +26,16 @@ pub const DIR: &str = "packs";
 const SHARED_BYTES: usize = 8 << 20;
 /// A chunk of this size gets its own pack.
 const ALONE_BYTES: usize = 2 << 20;
+/// A full backup may outlast many others, so it does not know the number that it will get. It names
+/// its packs for this plus the number that it first tries, which keeps them from any prune meanwhile.
+pub const FULL: u64 = 10_000_000_000;
 
 /// A pack's name. It is never used twice, so no backup can write what a prune is removing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PackId {
     /// The backup that it was written for.
     pub backup: u64,
-    random: u64,
+    pub random: u64,
 }
 
 /// Some bytes, and where they lie.
@@ -102,6 +105,12 @@ impl PackId {
         (id.to_string() == object).then_some(id)
     }
 
+    /// Whether a backup that is not complete may own it, given the `newest` one's number and
+    /// [`last_full`](crate::record::Record::last_full).
+    pub fn is_pending(self, newest: u64, last_full: u64) -> bool {
+        self.backup > if self.backup > FULL { last_full } else { newest }
+    }
+
     /// Reads the pack's own list of its chunks, given its length.
     pub fn read_list(self, place: &Place, len: u64) -> Result<List> {
         self.list_in(len, |range| Ok(place.get_ranges(&self.to_string(), &[range])?.remove(0)))
@@ -130,6 +139,11 @@ impl Chunk {
     /// Where it lies in its pack.
     pub fn range(&self) -> Range<u64> {
         self.offset..self.offset + self.stored
+    }
+
+    /// Whether its pack may have other chunks.
+    pub fn may_share(&self) -> bool {
+        self.stored < ALONE_BYTES as u64
     }
 
     /// Turns what is stored in [`range`](Self::range) back into the bytes, and checks them.
@@ -178,6 +192,12 @@ impl Stock {
     pub fn list(place: &Place) -> Result<Self> {
         let objects = place.list(DIR)?.into_iter();
         Ok(Self(objects.filter_map(|(name, len)| Some((PackId::parse(&name)?, len))).collect()))
+    }
+
+    /// The bytes that unfinished backups have copied, if there are any after the `newest`.
+    pub fn pending(&self, newest: u64, last_full: u64) -> Option<u64> {
+        let packs = self.0.iter().filter(|(pack, _)| pack.is_pending(newest, last_full));
+        packs.map(|(_, &len)| len).reduce(|sum, len| sum + len)
     }
 
     pub fn holds(&self, chunk: &Chunk) -> bool {

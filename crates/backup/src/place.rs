@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::HttpError;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{
@@ -23,6 +24,9 @@ use tokio::runtime::Runtime;
 use crate::folder::Folder;
 use crate::{Error, Result, pack, record};
 
+/// What the name of a partition's place begins with.
+const PARTITION: &str = "partition-";
+
 /// Outlasts a server's restart: a minute at least. The default gives up after about three seconds,
 /// and never retries a request that itself took three minutes.
 const PATIENT: RetryConfig = RetryConfig {
@@ -34,6 +38,12 @@ const PATIENT: RetryConfig = RetryConfig {
     max_retries: 120,
     retry_timeout: Duration::from_secs(30 * 60),
 };
+
+/// How long the server has for its first answer.
+const FIRST_ANSWER: Duration = Duration::from_secs(15);
+/// How long a request is sent again whose connection broke. object_store does that only for those
+/// that it knows to be idempotent, and only until their answer begins.
+const BROKEN_RETRIES: Duration = Duration::from_secs(90);
 
 /// A folder or a prefix in a bucket. It holds the backups of one store.
 ///
@@ -130,8 +140,38 @@ impl Place {
         };
         // A wrong endpoint fails in seconds. One that has answered is worth waiting for.
         let place = Self::with(url, with_retries(RetryConfig::default())?)?;
-        place.list(record::DIR)?;
+        let mut records = place.objects.list(Some(&record::DIR.into()));
+        let first = async { tokio::time::timeout(FIRST_ANSWER, records.try_next()).await };
+        let silent = |_| Error::Place(format!("{url}: no answer in {FIRST_ANSWER:?}"));
+        place.runtime.block_on(first).map_err(silent)?.map_err(failure(url))?;
         Ok(Self { objects: with_retries(PATIENT)?, ..place })
+    }
+
+    /// Makes a request that is safe to repeat, again and again while its connection breaks.
+    fn request<T>(
+        &self,
+        request: impl AsyncFn() -> object_store::Result<T>,
+    ) -> object_store::Result<T> {
+        let deadline = Instant::now() + BROKEN_RETRIES;
+        loop {
+            match self.runtime.block_on(request()) {
+                Err(error) if is_broken_connection(&error) && Instant::now() < deadline => {
+                    std::thread::sleep(PATIENT.backoff.init_backoff);
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// The partitions that have a place under `all`, in order.
+    pub fn partitions_under(all: &str) -> Result<Vec<u32>> {
+        let place = Self::open(all)?;
+        let listed = place.request(async || place.objects.list_with_delimiter(None).await);
+        let folders = listed.map_err(failure(all))?.common_prefixes;
+        let number = |name: &str| name.strip_prefix(PARTITION)?.parse().ok();
+        let mut numbers = Vec::from_iter(folders.iter().filter_map(|it| number(it.filename()?)));
+        numbers.sort_unstable();
+        Ok(numbers)
     }
 
     /// The names and sizes of the objects in `dir`.
@@ -139,20 +179,22 @@ impl Place {
         if let Some(folder) = &self.folder {
             return folder.list(dir).map_err(failure(&self.name));
         }
-        let found = self.objects.list(Some(&dir.into()));
-        let found = found.map_ok(|object| (object.location.to_string(), object.size));
-        self.runtime.block_on(found.try_collect()).map_err(failure(&self.name))
+        let listed = self.request(async || {
+            let found = self.objects.list(Some(&dir.into()));
+            found.map_ok(|object| (object.location.to_string(), object.size)).try_collect().await
+        });
+        listed.map_err(failure(&self.name))
     }
 
     /// Reads a whole object.
     pub(crate) fn get(&self, object: &str) -> Result<Bytes> {
-        let reading = async { self.objects.get(&object.into()).await?.bytes().await };
-        self.runtime.block_on(reading).map_err(self.failure(object))
+        let reading = async || self.objects.get(&object.into()).await?.bytes().await;
+        self.request(reading).map_err(self.failure(object))
     }
 
     /// Reads parts of an object. Parts that lie near one another share a request.
     pub(crate) fn get_ranges(&self, object: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        let parts = self.runtime.block_on(self.objects.get_ranges(&object.into(), ranges));
+        let parts = self.request(async || self.objects.get_ranges(&object.into(), ranges).await);
         parts.map_err(self.failure(object))
     }
 
@@ -161,8 +203,15 @@ impl Place {
         if let Some(folder) = &self.folder {
             return folder.put(object, &bytes, fs::rename).map_err(self.write_failure(object));
         }
-        let put = self.runtime.block_on(self.objects.put(&object.into(), bytes.into()));
+        let put =
+            self.request(async || self.objects.put(&object.into(), bytes.clone().into()).await);
         put.map(drop).map_err(self.write_failure(object))
+    }
+
+    /// Replaces an object by fewer `bytes`, even if the place is full. Only its new length is certain.
+    pub(crate) fn shrink(&self, object: &str, bytes: &'static [u8]) -> Result<()> {
+        let Some(folder) = &self.folder else { return self.put(object, bytes.into()) };
+        folder.shrink(object, bytes).map_err(self.write_failure(object))
     }
 
     /// Writes a pack of the backup of `snapshot`, in one step. It is durable after
@@ -195,8 +244,11 @@ impl Place {
                 put => put.map(|()| true).map_err(self.write_failure(object)),
             };
         }
-        let (path, payload) = (object.into(), bytes.clone().into());
-        match self.runtime.block_on(self.objects.put_opts(&path, payload, PutMode::Create.into())) {
+        let create = async || {
+            let payload = bytes.clone().into();
+            self.objects.put_opts(&object.into(), payload, PutMode::Create.into()).await
+        };
+        match self.request(create) {
             Ok(_) => Ok(true),
             // A put whose reply was lost is retried, and then meets itself.
             Err(object_store::Error::AlreadyExists { .. }) => Ok(self.get(object)? == bytes),
@@ -211,12 +263,15 @@ impl Place {
             let removed = objects.iter().try_for_each(|object| folder.remove(object));
             return removed.map_err(failure(&self.name));
         }
-        let paths = stream::iter(objects).map(|object| Ok(object.into())).boxed();
-        let removing = self.objects.delete_stream(paths).map(|removed| match removed {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(error),
+        let removed = self.request(async || {
+            let paths = stream::iter(objects.clone()).map(|object| Ok(object.into())).boxed();
+            let removing = self.objects.delete_stream(paths).map(|removed| match removed {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(error) => Err(error),
+            });
+            removing.try_collect().await
         });
-        self.runtime.block_on(removing.try_collect()).map_err(failure(&self.name))
+        removed.map_err(failure(&self.name))
     }
 
     /// Removes what killed puts left in a folder, for the objects in `dir` that are `abandoned`.
@@ -245,7 +300,7 @@ fn partition_name(all: &str, partition: u32) -> Result<String> {
     if !is_url(all) {
         expect_folder(all)?;
     }
-    Ok(format!("{}/partition-{partition}", all.trim_end_matches('/')))
+    Ok(format!("{}/{PARTITION}{partition}", all.trim_end_matches('/')))
 }
 
 fn expect_folder(path: &str) -> Result<()> {
@@ -253,13 +308,18 @@ fn expect_folder(path: &str) -> Result<()> {
     Path::new(path).is_dir().then_some(()).ok_or_else(|| Error::Invalid(why()))
 }
 
-/// With a slash too few, a bucket's name must not become a folder on the store's own disk.
-fn is_url(text: &str) -> bool {
+/// Whether `text` is meant as a URL, and not as a folder's path. With a slash too few, a bucket's name
+/// must not become a folder on the store's own disk.
+pub fn is_url(text: &str) -> bool {
     text.contains("://") || text.to_ascii_lowercase().starts_with("s3:")
 }
 
 fn root_cause<'a>(error: &'a (dyn StdError + 'static)) -> &'a (dyn StdError + 'static) {
     error.source().map_or(error, root_cause)
+}
+
+fn is_broken_connection(error: &(dyn StdError + 'static)) -> bool {
+    error.is::<HttpError>() || error.source().is_some_and(is_broken_connection)
 }
 
 fn is_bad_sector(error: &object_store::Error) -> bool {

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::pack::{self, PackId, Stock};
-use crate::record::{self, Numbers, PRUNED, Record};
+use crate::record::{self, Numbers, PRUNED, Record, between_prunes};
 use crate::{Error, Place, Result};
 
 /// A pruned backup's number stays taken until this many later backups are complete.
@@ -35,11 +35,18 @@ pub struct Pruned {
 /// Removes every backup older than those to `keep`. It may run beside a backup or another prune,
 /// and may be interrupted. With `dry_run` it changes nothing.
 pub fn prune(place: &Place, keep: Keep, dry_run: bool) -> Result<Pruned> {
-    let numbers = Numbers::list(place)?;
+    between_prunes(place, |numbers| {
+        let pruned = prune_once(place, numbers, keep, dry_run);
+        let saw_damage = matches!(pruned, Err(Error::Damaged { .. }));
+        Ok((pruned, saw_damage))
+    })?
+}
+
+fn prune_once(place: &Place, numbers: &Numbers, keep: Keep, dry_run: bool) -> Result<Pruned> {
     numbers.expect_some(place)?;
     let newest = numbers.newest();
     let stock = Stock::list(place)?;
-    let records = records_to_keep(place, &numbers, &stock, keep)?;
+    let records = records_to_keep(place, numbers, &stock, keep)?;
     let kept: BTreeSet<u64> = records.iter().map(|record| record.number).collect();
     let removed: Vec<u64> = numbers.kept.difference(&kept).copied().collect();
     if !removed.is_empty() {
@@ -52,7 +59,8 @@ pub fn prune(place: &Place, keep: Keep, dry_run: bool) -> Result<Pruned> {
         let history = record.usable_history(&kept).into_iter().flat_map(|history| history.chunks());
         needed.extend(record.needs.0.keys().copied().chain(history.map(|chunk| chunk.pack)));
     }
-    let unneeded = |pack: &PackId| pack.backup <= newest && !needed.contains(pack);
+    let last_full = records[0].last_full();
+    let unneeded = |pack: &PackId| !pack.is_pending(newest, last_full) && !needed.contains(pack);
     let (packs, sizes): (Vec<String>, Vec<u64>) = stock
         .0
         .iter()
@@ -64,7 +72,7 @@ pub fn prune(place: &Place, keep: Keep, dry_run: bool) -> Result<Pruned> {
         // The backups that are kept must be durable before any other is given up.
         place.sync_records()?;
         // Records first, and durably, so that no crash leaves one without its packs.
-        removed.iter().try_for_each(|&number| place.put(&record::name(number), PRUNED.into()))?;
+        removed.iter().try_for_each(|&number| place.shrink(&record::name(number), PRUNED))?;
         place.remove(packs)?;
         let long_gone = numbers.pruned.range(..newest.saturating_sub(NUMBERS_HELD));
         place.remove(long_gone.copied().map(record::name).collect())?;
@@ -92,8 +100,11 @@ fn records_to_keep(
     let is_recent = |record: &Record| {
         let made = UNIX_EPOCH + Duration::from_micros(record.time);
         let age = SystemTime::now().duration_since(made).unwrap_or_default();
+        // A root that its line began with may be far older than the backups before it.
+        let start = newest.start(false);
+        let is_inherited = start.time > 0 && record.head.seq <= start.seq;
         within.is_some_and(|(within, old_seq)| {
-            age < within || record.head.seq > old_seq || !record.continues(&newest)
+            age < within || record.head.seq > old_seq || is_inherited || !record.continues(&newest)
         })
     };
     let mut records = vec![newest.clone()];

@@ -1,7 +1,7 @@
 //! A backup's record, which names everything else, and the run of records in a place.
 //!
 //! ```text
-//! record = seal("shardroot backup", version, postcard(Record))  |  "pruned\n"
+//! record = seal("shardroot backup", version, postcard(Record) postcard(Trailer))  |  "pruned\n"
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use shardroot_store::format::{Label, is_readable, seal, unseal};
 use shardroot_store::image::{Blob, BlobKind, Image};
 use shardroot_store::{Head, Info, Root, Seq, ShardId};
 
-use crate::line::Owner;
+use crate::line::{Owner, Volume};
 use crate::pack::{self, Chunk, Class, Needs, Packer, Stock};
 use crate::{Error, Place, Result, v1};
 
@@ -50,6 +50,30 @@ pub struct Record {
     /// The packs of all the above, and of the blobs.
     pub needs: Needs,
     pub history: Option<History>,
+    /// Releases up to 0.2.0 write none, and pass over one.
+    #[serde(skip)]
+    pub trailer: Option<Trailer>,
+}
+
+/// What follows a [`Record`] in its object.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Trailer {
+    pub start: Start,
+    /// If it begins a line: the root of the backup before it was current until this time, or 0.
+    pub earlier_until: u64,
+    /// See [`Record::last_full`].
+    pub last_full: u64,
+    /// The mark of its directory's last purge.
+    pub purge: Option<u64>,
+    pub volume: Option<Volume>,
+}
+
+/// How a line began. Its commits up to `seq` may come from another line, which had later ones, so
+/// they say nothing of the store's root before `time`.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Start {
+    pub seq: Seq,
+    pub time: u64,
 }
 
 /// Every batch from an earlier backup's root to this one's.
@@ -133,7 +157,10 @@ impl Numbers {
 }
 
 /// Runs `look` again if it saw damage while a prune ran, since what that removes looks like damage.
-pub fn between_prunes<T>(place: &Place, look: impl Fn(&Numbers) -> Result<(T, bool)>) -> Result<T> {
+pub fn between_prunes<T>(
+    place: &Place,
+    mut look: impl FnMut(&Numbers) -> Result<(T, bool)>,
+) -> Result<T> {
     loop {
         let numbers = Numbers::list(place)?;
         let (found, saw_damage) = look(&numbers)?;
@@ -156,13 +183,36 @@ impl Record {
         }
         let record = match version {
             1 => postcard::from_bytes::<v1::Record>(body).ok().map(Self::from),
-            _ => postcard::from_bytes(body).ok().map(|record| Self { version, ..record }),
+            _ => postcard::take_from_bytes::<Self>(body).ok().map(|(record, rest)| {
+                let trailer: Option<Trailer> = postcard::from_bytes(rest).ok();
+                let volume = trailer.and_then(|trailer| trailer.volume);
+                let owner = record.owner.map(|owner| owner.on(volume));
+                Self { version, owner, trailer, ..record }
+            }),
         };
         record.filter(|record: &Self| record.number == number).ok_or_else(damaged)
     }
 
     pub fn encode(&self) -> Bytes {
-        seal(&(MAGIC, self.version, serialized(self))).into()
+        let body = serialized(&(self, self.trailer.unwrap_or_default()));
+        seal(&(MAGIC, self.version, body)).into()
+    }
+
+    /// How its line began. Without a trailer, one that `follows_another` may have begun just then.
+    pub fn start(&self, follows_another: bool) -> Start {
+        match self.trailer {
+            Some(trailer) => trailer.start,
+            None if follows_another || self.line > 1 => {
+                Start { seq: self.head.seq, time: self.time }
+            }
+            None => Start::default(),
+        }
+    }
+
+    /// No full backup that names its packs for this number, or a lower one, can still finish.
+    pub fn last_full(&self) -> u64 {
+        let in_use = self.needs.0.keys().map(|pack| pack.backup).filter(|&it| it > pack::FULL);
+        in_use.chain(self.trailer.map(|trailer| trailer.last_full)).max().unwrap_or(0)
     }
 
     /// Whether it is in the line of `other`, so that a `seq` means the same commit in both.
@@ -214,6 +264,17 @@ impl Record {
 }
 
 impl History {
+    /// The history of nothing, from `base` or else from the store's start.
+    pub fn after(base: Option<&Record>) -> Self {
+        let base_seq = base.map_or(0, |base| base.head.seq);
+        Self { base: base.map(|base| base.number), base_seq, runs: Vec::new() }
+    }
+
+    /// The `seq` that it leads to.
+    pub fn end(&self) -> Seq {
+        self.runs.last().map_or(self.base_seq, |&(seq, _)| seq)
+    }
+
     pub fn chunks(&self) -> impl Iterator<Item = &Chunk> {
         self.runs.iter().map(|(_, chunk)| chunk)
     }

@@ -8,13 +8,15 @@ use rayon::prelude::*;
 use shardroot_store::env::Env;
 use shardroot_store::format::Label;
 use shardroot_store::image::{self, Image, Piece, Staging};
+use shardroot_store::observer::Snapshot;
 use shardroot_store::{Head, Info, Options, Seq, Store};
 
+use crate::backup::newest_readable;
 use crate::pack::{self, Chunk, PackId, Stock};
 use crate::record::{self, Contents, History, Numbers, Record};
 use crate::site::Site;
 use crate::work::Meter;
-use crate::{Error, Place, Result, Work};
+use crate::{Covered, Error, Place, Result, Work};
 
 /// Which root to restore. By default, the newest backup's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,6 +58,13 @@ pub struct Found {
 }
 
 impl Target {
+    /// The root of the newest backup that `place` has, even if a later one has gone missing. `None`
+    /// if it has no backup at all.
+    pub fn last_left(place: &Place) -> Result<Option<Self>> {
+        let newest = Numbers::list(place)?.kept.last().copied();
+        Ok(newest.map(|number| Self { backup: Some(number), seq: None }))
+    }
+
     /// Finds the root, and checks that its packs are there. `None` if `place` has no backup at all.
     pub fn find(self, place: &Place) -> Result<Option<Found>> {
         let numbers = Numbers::list(place)?;
@@ -84,52 +93,80 @@ struct Route {
 /// Rebuilds a store in `dir`, which must be missing or empty, and checks every file and the root.
 /// If it is interrupted, `dir` holds no store, and running it again reuses the files that came.
 pub fn restore(place: &Place, target: Target, dir: &Path, work: &Work) -> Result<Restored> {
-    Site::inspect(dir)?;
+    let is_built = Site::inspect(dir)?;
     let numbers = Numbers::list(place)?;
     numbers.expect_some(place)?;
     let stock = Stock::list(place)?;
-    let Route { head, covering, base, history } = Route::find(place, &numbers, &stock, target)?;
-    let contents = match &base {
-        Some(base) => stock.meets(&base.needs).and_then(|()| base.contents(place, &stock))?,
-        None => Contents { image: Image::empty(covering.info), blobs: BTreeMap::new() },
+    let route = Route::find(place, &numbers, &stock, target)?;
+    let last_full = match route.covering.number == numbers.newest() {
+        true => route.covering.last_full(),
+        false => newest_readable(place, &numbers)?.map_or(0, |newest| newest.last_full()),
     };
-
-    let site = Site::claim(dir)?;
-    let env = site.env();
-    work.run(|meter| {
-        let runs = history.iter().flat_map(|history| history.runs_to(head.seq));
-        meter.expect(runs.map(|(_, chunk)| chunk.len).sum());
-        install(place, &contents, &env, meter)?;
-        history.as_ref().map_or(Ok(()), |history| history.replay(place, &env, head, meter))
-    })?;
-    image::start_epoch(&env)?;
-
-    // This also clears away what the steps above left behind.
-    let store = Store::open_in(env, Options::default())?;
-    let (found, info) = (store.head(), store.info());
-    store.close()?;
-    if found != head {
-        let detail = format!("it leads to root {} and not to {}", found.root, head.root);
-        return Err(Error::damaged(record::name(covering.number), detail));
-    }
-    site.finish(covering.label())?;
-    let incomplete = stock.0.keys().map(|pack| pack.backup).find(|&it| it > numbers.newest());
+    let info = match is_built {
+        true => route.clear_up(dir)?,
+        false => route.build(place, &stock, dir, work)?,
+    };
     Ok(Restored {
-        head,
+        head: route.head,
         info,
-        backup: covering.number,
-        partition: covering.label().map(|it| it.partition),
-        incomplete,
+        backup: route.covering.number,
+        partition: route.covering.label().map(|it| it.partition),
+        incomplete: stock.pending(numbers.newest(), last_full).map(|_| numbers.newest() + 1),
     })
 }
 
 impl Route {
+    /// Builds the store in `dir`, and gives its identity.
+    fn build(&self, place: &Place, stock: &Stock, dir: &Path, work: &Work) -> Result<Info> {
+        let &Self { head, ref covering, ref base, ref history } = self;
+        let contents = match base {
+            Some(base) => stock.meets(&base.needs).and_then(|()| base.contents(place, stock))?,
+            None => Contents { image: Image::empty(covering.info), blobs: BTreeMap::new() },
+        };
+        let site = Site::claim(dir)?;
+        let (env, options) = (site.env(), Options { memory: work.memory, ..Options::default() });
+        work.run(|meter| {
+            let runs = history.iter().flat_map(|history| history.runs_to(head.seq));
+            meter.expect(runs.map(|(_, chunk)| chunk.len).sum());
+            install(place, &contents, &env, meter)?;
+            history.iter().try_for_each(|it| it.replay(place, &env, head, meter, options.clone()))
+        })?;
+        image::start_epoch(&env)?;
+
+        // This also clears away what the steps above left behind.
+        let store = Store::open_in(env, options)?;
+        let (found, info) = (store.head(), store.info());
+        store.close()?;
+        if found != head {
+            let detail = format!("it leads to root {} and not to {}", found.root, head.root);
+            return Err(Error::damaged(record::name(covering.number), detail));
+        }
+        site.finish(covering.label())?;
+        Ok(info)
+    }
+
+    /// Ends a restore that was interrupted once its store was whole, if that has this root.
+    fn clear_up(&self, dir: &Path) -> Result<Info> {
+        let built = Snapshot::durable(Env::os(dir), Default::default())?;
+        if (built.head(), built.info().id) != (self.head, self.covering.info.id) {
+            return Err(Error::Invalid(format!(
+                "{} has a store already, at seq {}: restore into a new or empty directory",
+                dir.display(),
+                built.head().seq
+            )));
+        }
+        Site::lock(dir)?.clear_up().map(|()| built.info())
+    }
+
     /// A record that cannot be read is an error: to pass over it could give another epoch's root.
     fn find(place: &Place, numbers: &Numbers, stock: &Stock, target: Target) -> Result<Route> {
         let candidates = numbers.kept.iter().rev();
         let (mut covered, mut newest) = (Vec::new(), None);
         for &number in candidates.filter(|&&number| target.backup.is_none_or(|it| it == number)) {
             let covering = Record::read(place, number)?;
+            if (target.backup, target.seq) == (None, None) {
+                Covered::expect_none_after(place, &covering)?;
+            }
             let (end, seq) = (covering.head, target.seq.unwrap_or(covering.head.seq));
             let history = covering.usable_history(&numbers.kept).cloned();
             let start = covering.first_seq(&numbers.kept);

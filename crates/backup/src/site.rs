@@ -22,14 +22,18 @@ pub struct Site {
 }
 
 impl Site {
-    /// Checks that `dir` can be used, and changes nothing.
-    pub fn inspect(dir: &Path) -> Result<()> {
+    /// Checks that `dir` can be used, and changes nothing. True if an earlier try has moved a whole
+    /// store up, and left only its workshop to remove.
+    pub fn inspect(dir: &Path) -> Result<bool> {
         let entries = match fs::read_dir(dir) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
             entries => entries.map_err(failed(dir))?,
         };
         // What an interrupted restore leaves: the parts that it moved up, until the last has moved.
         let moving = dir.join(WORKSHOP).join(Dir::Manifests.path()).exists();
+        if !moving && dir.join(WORKSHOP).exists() && dir.join(Dir::Manifests.path()).exists() {
+            return Ok(true);
+        }
         for entry in entries {
             let name = PathBuf::from(entry.map_err(failed(dir))?.file_name());
             let moved = moving && parts().any(|part| part == name);
@@ -43,16 +47,24 @@ impl Site {
                 )));
             }
         }
-        Ok(())
+        Ok(false)
+    }
+
+    /// Takes `dir` as it is.
+    pub fn lock(dir: &Path) -> Result<Self> {
+        let files = Files::new(Env::os(dir).disk, 1);
+        files.disk().create_dir(Path::new("")).map_err(failed(dir))?;
+        let lock = files.lock_writer()?;
+        Ok(Self { dir: dir.into(), workshop: dir.join(WORKSHOP), files, _lock: lock })
     }
 
     /// Takes `dir`, and keeps what an earlier try staged there.
     pub fn claim(dir: &Path) -> Result<Self> {
-        let files = Files::new(Env::os(dir).disk, 1);
-        files.disk().create_dir(Path::new("")).map_err(failed(dir))?;
-        let lock = files.lock_writer()?;
-        Self::inspect(dir)?;
-        let site = Self { dir: dir.into(), workshop: dir.join(WORKSHOP), files, _lock: lock };
+        let site = Self::lock(dir)?;
+        if Self::inspect(dir)? {
+            let why = format!("another restore into {} finished first", dir.display());
+            return Err(Error::Invalid(why));
+        }
         // Past staging, an earlier try has a store that may be beyond the root that is wanted now.
         let inner = Files::new(site.env().disk, 1);
         if !inner.list(Dir::Commits)?.is_empty() || !inner.list(Dir::Manifests)?.is_empty() {
@@ -79,6 +91,11 @@ impl Site {
             }
             self.files.sync_dir(Dir::Top)?;
         }
+        self.clear_up()
+    }
+
+    /// Removes the workshop, once the store has left it.
+    pub fn clear_up(self) -> Result<()> {
         remove(&self.workshop)?;
         Ok(self.files.sync_dir(Dir::Top)?)
     }

@@ -36,6 +36,7 @@ impl From<Record> for record::Record {
             index,
             needs,
             history,
+            trailer: None,
         }
     }
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
+use shardroot_store::Options;
 use shardroot_store::observer::give_way;
 
 use crate::{Error, Result};
@@ -15,13 +16,20 @@ pub struct Work {
     pub rate: Option<NonZeroU64>,
     /// How many packs or files to work on at once. Each can take about 50 MiB of memory.
     pub jobs: usize,
+    /// The budget of the store that a restore opens, as in [`Options`].
+    pub memory: u64,
     /// Called with the bytes done and the bytes in all, which may grow.
     pub progress: Box<dyn Fn(u64, u64) + Send + Sync>,
 }
 
 impl Default for Work {
     fn default() -> Self {
-        Self { rate: None, jobs: 8, progress: Box::new(|_, _| ()) }
+        Self {
+            rate: None,
+            jobs: 8,
+            memory: Options::default().memory,
+            progress: Box::new(|_, _| ()),
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail};
 use clap::{Arg, ArgAction, Command, ValueHint};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use shardroot_backup::is_url;
 use toml::{Spanned, Value};
 
 /// Makes the file's settings the defaults of `serve`, so that flags still win.
@@ -60,7 +61,7 @@ fn spell(flag: &Arg, value: Value, file: &Path) -> Result<String> {
         Value::Boolean(on) if is_switch => return Ok(on.to_string()),
         _ if is_switch => bail!("`{name}` must be true or false, without quotes"),
         Value::String(text) if text.is_empty() => bail!("`{name}` is empty; set it or remove it"),
-        Value::String(path) if flag.get_value_hint() == ValueHint::AnyPath => {
+        Value::String(path) if flag.get_value_hint() == ValueHint::AnyPath && !is_url(&path) => {
             file.with_file_name("").join(path).to_string_lossy().into_owned()
         }
         Value::String(text) => text,

@@ -3,13 +3,17 @@
 //! Every copy looks at the partition's place once a beat, and the one that holds the place's
 //! [`Lease`] makes the backups. The lease does not follow leadership, because copies compact
 //! independently, and so a change of holder copies most tables again. It moves only when its holder
-//! has stopped renewing it: because it is down, is cut off from its partition, or keeps failing.
+//! has stopped renewing it: because it is down, is cut off from its partition, keeps failing, or
+//! lacks the commits since the last backup. A partition that was restored or recovered takes it at
+//! once, and its old nodes never take it back.
 //!
-//! All that is remembered is in the place. Nothing is written to the node's own disk.
+//! All that is remembered is in the place, but for the fact that it exists: see [`opening`].
 
+mod opening;
 mod round;
 mod saved;
 
+use std::cmp::Ordering;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::thread;
@@ -18,13 +22,14 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prost::Message;
-use shardroot_backup::{Covered, Error, Holder, Lease, Place, Result};
+use shardroot_backup::{Covered, Error, Holder, Lease, Result};
+use shardroot_store::observer::Snapshot;
 use shardroot_wire::pb;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::service::Service;
-use round::Round;
+use round::{Done, Plan, Round};
 use saved::{Pinned, Saved};
 
 /// Looks at the place in one period.
@@ -60,7 +65,7 @@ pub(crate) struct Report {
 #[derive(Clone, Copy)]
 pub(crate) struct State {
     pub period: Duration,
-    /// Commits since then may be in no backup. With none known, it is when the node began to look.
+    /// Commits since then may be in no backup. With none known, it is the time of the first.
     pub since: SystemTime,
     pub holds_lease: bool,
 }
@@ -77,6 +82,10 @@ struct Schedule {
     /// What this node's last backup covers, until the lease says so.
     news: Option<Covered>,
     failures_in_a_row: u32,
+    /// Its last backup left a gap, so to wait for another copy has not helped.
+    left_gap: bool,
+    /// `state` has been given a time from the store or the place.
+    is_dated: bool,
     /// It leaves the lease to others until then.
     rests_until: Instant,
     next_prune: Instant,
@@ -98,6 +107,8 @@ impl Backups {
             running: None,
             news: None,
             failures_in_a_row: 0,
+            left_gap: false,
+            is_dated: false,
             rests_until: now,
             next_prune: now,
             cut_off_since: None,
@@ -132,17 +143,48 @@ impl Schedule {
         self.settings.period.max(SHORTEST_LAPSE)
     }
 
+    fn has_peers(&self) -> bool {
+        self.service.replica.standing().members.len() > 1
+    }
+
+    /// Until the place says otherwise, no commit is in a backup. It may be slow to say so.
+    fn date_from(&mut self, snapshot: &Snapshot) -> Result<()> {
+        if !self.is_dated {
+            let oldest = SystemTime::now().checked_sub(snapshot.ages()?.of(1));
+            self.state.since = self.state.since.min(oldest.unwrap_or(SystemTime::UNIX_EPOCH));
+            *self.service.metrics.backups.state.lock() = Some(self.state);
+            self.is_dated = true;
+        }
+        Ok(())
+    }
+
+    /// Whether to leave the lease to the others for now. A copy that was rebuilt lacks the commits
+    /// since the last backup, and waits until any that has them has had time to take over.
+    fn stands_back(&self, covered: Option<Covered>, snapshot: &Snapshot) -> Result<bool> {
+        let beat = self.settings.period / BEATS;
+        let may_wait = self.has_peers()
+            && self.running.is_none()
+            && !self.left_gap
+            && self.seen.1.elapsed() < self.lapse() + 3 * beat.max(POLL);
+        Ok(match covered {
+            _ if Instant::now() < self.rests_until => true,
+            Some(covered) if may_wait => covered.is_out_of_reach(snapshot)?,
+            _ => false,
+        })
+    }
+
     /// Takes the result of a backup that has ended. True if it was made.
     fn collect(&mut self) -> bool {
         let Some(round) = self.running.take_if(|round| round.has_ended()) else { return false };
         match round.result() {
-            Ok(covered) => (self.news, self.failures_in_a_row) = (Some(covered), 0),
+            Ok(Done { covered, has_gap }) => {
+                (self.news, self.left_gap, self.failures_in_a_row) = (Some(covered), has_gap, 0);
+            }
             Err(error) => {
                 tracing::warn!("a backup failed: {error}");
                 self.service.metrics.backups.failures.inc();
                 self.failures_in_a_row += 1;
-                let has_peers = self.service.replica.standing().members.len() > 1;
-                if has_peers && self.failures_in_a_row.is_multiple_of(TRIES) {
+                if self.has_peers() && self.failures_in_a_row.is_multiple_of(TRIES) {
                     self.rests_until = Instant::now() + 2 * self.lapse();
                 }
             }
@@ -155,17 +197,26 @@ impl Schedule {
         let cut_off_since = *self.cut_off_since.get_or_insert_with(Instant::now);
         let Some(Pinned { snapshot, complete_at }) = self.saved.pin()? else { return Ok(()) };
         self.cut_off_since.take_if(|_| complete_at.is_ok());
+        self.date_from(&snapshot)?;
+        self.state.holds_lease = false;
         let standing = self.service.replica.standing();
-        let place = Place::create_for_partition(&self.settings.to, standing.partition)?;
+        let place = opening::open(&self.settings.to, standing.partition, &*snapshot.env().disk)?;
         let holder = Holder::admitted(&place, &standing.addr, &snapshot)?;
         let (number, lease) = Lease::read(&place)?;
         if number != self.seen.0 {
             self.seen = (number, Instant::now());
         }
-        let was_mine = lease.as_ref().is_some_and(|lease| lease.holder == holder);
-        let is_free = number == 0 || self.seen.1.elapsed() >= self.lapse();
-        if !was_mine {
+        let was_mine = lease.as_ref().is_some_and(|lease| lease.holder.is(&holder));
+        let recency = lease.as_ref().map_or(Ordering::Equal, |lease| holder.recency(&lease.holder));
+        let is_free = number == 0 || recency.is_gt() || self.seen.1.elapsed() >= self.lapse();
+        if !was_mine || recency.is_ne() {
             (self.running, self.news) = (None, None);
+        }
+        if recency.is_lt() {
+            return Err(Error::Invalid(format!(
+                "{place} has gone to the nodes that this partition was restored or recovered on: \
+                 stop this one. If it is the one to keep, run `backup` with --take-over once"
+            )));
         }
         let covered = self.news.or(lease.and_then(|lease| lease.covered));
         let since = covered.and_then(|covered| covered.until(snapshot.info()));
@@ -174,16 +225,18 @@ impl Schedule {
         let began = match complete_at {
             Ok(began) => began,
             Err(why) => {
-                self.state.holds_lease = false;
                 let is_stuck = is_free && cut_off_since.elapsed() >= self.lapse();
                 let why = format!("this node cannot tell what its partition has saved: {why}");
                 return if is_stuck { Err(Error::Invalid(why)) } else { Ok(()) };
             }
         };
+        if !(was_mine || is_free) || self.stands_back(covered, &snapshot)? {
+            return Ok(());
+        }
         let map = self.service.replica.cluster_map().encode_to_vec();
-        self.state.holds_lease = self.rests_until <= Instant::now()
-            && (was_mine || is_free)
-            && Lease { holder, covered, map }.succeed(&place, number)?;
+        let renewed = Lease { holder, covered, map }.succeed(&place, number);
+        // The place may be too full even for that.
+        self.state.holds_lease = renewed.inspect_err(|_| self.settings.prune(&place))?;
         if !self.state.holds_lease {
             return Ok(());
         }
@@ -200,9 +253,9 @@ impl Schedule {
             if prunes {
                 self.next_prune = Instant::now() + keep / 8;
             }
-            let saved = self.saved.clone();
-            self.running =
-                Some(Round::start(&self.settings, saved, place, snapshot, began, prunes));
+            let (settings, saved) = (self.settings.clone(), self.saved.clone());
+            let plan = Plan { settings, saved, snapshot, began, last_began: since, prunes };
+            self.running = Some(Round::start(plan, place));
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use shardroot_backup::{Keep, Place, Scope, Target, Work, backup, prune};
+use shardroot_backup::{Keep, Place, Scope, Target, Work, backup, prune, restore};
 use shardroot_store::env::{Clock, Env};
 use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Options, Store};
@@ -91,4 +91,31 @@ fn a_backup_that_is_dated_ahead_does_not_answer_for_later_times() {
     std::thread::sleep(Duration::from_millis(1100));
     back_up_off_by(&mut subject, &place, 0);
     assert_eq!(Target::at(&place, time).unwrap().seq, Some(6));
+}
+
+#[test]
+fn a_restore_to_an_old_root_does_not_make_the_backups_before_it_old() {
+    let (temp, passed) = (tempfile::tempdir().unwrap(), Arc::default());
+    let place = Place::create(temp.path().join("place").to_str().unwrap()).unwrap();
+    // Every date is a year early, which is what a prune sees when its clock is ahead.
+    let [first, second] =
+        ["first", "second"].map(|name| shifted(Env::os(temp.path().join(name)), -365, &passed));
+    let commit = |env: &Env| {
+        let store = Store::open_in(env.clone(), Options::creating()).unwrap();
+        store.commit(Commit::new().put(0, "k", "v")).unwrap();
+        store.close().unwrap();
+    };
+    for _ in 0..2 {
+        commit(&first);
+        back_up(first.clone(), &place);
+    }
+    let old = Target { backup: Some(1), seq: None };
+    restore(&place, old, &temp.path().join("second"), &Work::default()).unwrap();
+    passed.fetch_add(30 * DAY, Ordering::SeqCst);
+    let snapshot = Observer::open_in(second.clone(), Default::default()).unwrap().snapshot();
+    let take_over = Scope { take_over: true, ..Scope::default() };
+    backup(snapshot.unwrap(), &place, take_over, &Work::default()).unwrap();
+    commit(&second);
+    back_up(second, &place);
+    assert_eq!(prune(&place, within(7), false).unwrap().kept, [1, 2, 3, 4]);
 }

@@ -95,8 +95,8 @@ fn a_backup_and_a_restore_resume_without_copying_again() {
     assert!((6 << 20..7 << 20).contains(&copied), "two of six tables, not {copied} bytes");
 
     let dir = subject.path("copy");
-    restore(&hooked(&objects, |it| it < 8), Target::default(), &dir, &one_job).unwrap_err();
-    restore(&hooked(&objects, |it| it < 6), Target::default(), &dir, &one_job).unwrap();
+    restore(&hooked(&objects, |it| it < 9), Target::default(), &dir, &one_job).unwrap_err();
+    restore(&hooked(&objects, |it| it < 7), Target::default(), &dir, &one_job).unwrap();
     assert_holds(&dir, &subject.model);
 }
 

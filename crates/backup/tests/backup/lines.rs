@@ -15,23 +15,38 @@ use shardroot_store::{Commit, Options, Store};
 
 use crate::support::{Subject, assert_invalid};
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
 }
 
-fn put(dir: &Path, key: &'static str) {
+pub fn put(dir: &Path, key: &'static str) {
     let store = Store::open(dir, Options::default()).unwrap();
     store.commit(Commit::new().put(0, key, "v")).unwrap();
     store.close().unwrap();
 }
 
-fn back_up(dir: &Path, place: &Place, take_over: bool) -> Result<Made> {
+pub fn back_up(dir: &Path, place: &Place, take_over: bool) -> Result<Made> {
     let scope = Scope { take_over, ..Scope::default() };
     backup(Observer::open(dir).unwrap().snapshot().unwrap(), place, scope, &Work::default())
 }
 
+/// Puts an `old` copy back, in the same directory.
+fn roll_back(dir: &Path, old: &Path) {
+    for part in ["commits", "manifests", "logs", "tables"] {
+        std::fs::remove_dir_all(dir.join(part)).unwrap();
+    }
+    copy(old, dir);
+}
+
+fn end_history(dir: &Path) {
+    let store = Store::open(dir, Options::default()).unwrap();
+    store.commit(Commit::new()).unwrap();
+    assert!(store.purge(None).unwrap().held_by.is_empty());
+    store.close().unwrap();
+}
+
 /// A closed store with one backup, at seq 3.
-fn scene() -> (Subject, Place) {
+pub fn scene() -> (Subject, Place) {
     let mut subject = Subject::new(1, 2);
     let place = subject.folder();
     subject.work(3);
@@ -40,7 +55,7 @@ fn scene() -> (Subject, Place) {
     (subject, place)
 }
 
-fn seat(dir: &Path, partition: u32, generation: u64) {
+pub fn seat(dir: &Path, partition: u32, generation: u64) {
     seat_with(dir, Label { cluster: 7, partition, generation, origin: 0 });
 }
 
@@ -85,10 +100,7 @@ fn a_directory_that_was_rolled_back_and_went_on_is_refused() {
     copy(&real, &old);
     put(&real, "lost");
     back_up(&real, &place, false).unwrap();
-    for part in ["commits", "manifests", "logs", "tables"] {
-        std::fs::remove_dir_all(real.join(part)).unwrap();
-    }
-    copy(&old, &real);
+    roll_back(&real, &old);
     // At the last backup's seq, and then past it.
     for key in ["one", "two"] {
         put(&real, key);
@@ -100,10 +112,12 @@ fn a_directory_that_was_rolled_back_and_went_on_is_refused() {
 fn a_partition_owns_its_place_through_any_node_and_into_later_generations() {
     let (subject, place) = scene();
     let [first, peer, next] = ["store", "peer", "next"].map(|name| subject.path(name));
+    put(&first, "k");
     seat(&first, 5, 0);
     back_up(&first, &place, false).unwrap();
     copy(&first, &peer);
-    put(&peer, "k");
+    let (replica, _log) = Store::open_replica(Env::os(&peer), Options::default(), drop).unwrap();
+    replica.close().unwrap();
     back_up(&peer, &place, false).unwrap();
 
     let restored = restore(&place, Target::default(), &next, &Work::default()).unwrap();
@@ -166,4 +180,66 @@ fn a_folder_that_goes_away_is_not_made_again() {
     Lease { holder, covered: None, map: Vec::new() }.succeed(&place, 0).unwrap_err();
     subject.try_backup(&place, Scope::default()).unwrap_err();
     assert!(!subject.path("place").exists());
+}
+
+#[test]
+fn a_directory_that_was_rolled_back_is_refused_once_its_history_is_gone_too() {
+    // By a shard that has not changed since, and by its dates when every shard has.
+    for lost_shard in [1, 0] {
+        let (subject, place) = scene();
+        let [real, old] = ["store", "old"].map(|name| subject.path(name));
+        copy(&real, &old);
+        let store = Store::open(&real, Options::default()).unwrap();
+        for _ in 0..2 {
+            store.commit(Commit::new().put(lost_shard, "lost", "v")).unwrap();
+        }
+        store.close().unwrap();
+        back_up(&real, &place, false).unwrap();
+        roll_back(&real, &old);
+        std::thread::sleep(Duration::from_millis(1100 * u64::from(lost_shard == 0)));
+        put(&real, "one");
+        std::thread::sleep(Duration::from_millis(1100 * u64::from(lost_shard == 0)));
+        ["two", "three"].into_iter().for_each(|key| put(&real, key));
+        end_history(&real);
+        assert_invalid(back_up(&real, &place, false), "other commits up to seq 5");
+    }
+}
+
+#[test]
+fn a_copy_of_a_partition_s_only_node_does_not_take_the_place() {
+    let (subject, place) = scene();
+    let [real, copied] = ["store", "copied"].map(|name| subject.path(name));
+    seat_from(&real, 7, &real);
+    back_up(&real, &place, false).unwrap();
+    copy(&real, &copied);
+    put(&copied, "only a test");
+    assert_invalid(back_up(&copied, &place, false), "another copy of this store");
+    put(&real, "real");
+    back_up(&real, &place, false).unwrap();
+}
+
+#[test]
+fn a_restore_into_the_owner_s_own_directory_must_take_the_place_over() {
+    let (subject, place) = scene();
+    let real = subject.path("store");
+    let empty = Command::new("find").arg(&real).args(["-mindepth", "1", "-delete"]).status();
+    assert!(empty.unwrap().success());
+    restore(&place, Target::default(), &real, &Work::default()).unwrap();
+    assert_invalid(back_up(&real, &place, false), "another copy of this store");
+}
+
+#[test]
+fn a_partition_that_was_recreated_empty_goes_on_in_its_place() {
+    let (subject, place) = scene();
+    let [old, new] = ["store", "new"].map(|name| subject.path(name));
+    seat(&old, 5, 0);
+    back_up(&old, &place, false).unwrap();
+    Store::open(&new, Options::creating()).unwrap().close().unwrap();
+    put(&new, "k");
+    seat(&new, 5, 0);
+    assert_invalid(back_up(&new, &place, false), "another store");
+    seat(&new, 5, 1);
+    let made = back_up(&new, &place, false).unwrap();
+    assert_eq!(Target::default().find(&place).unwrap().unwrap().head, made.head);
+    assert_invalid(back_up(&old, &place, false), "from after this partition was recovered");
 }

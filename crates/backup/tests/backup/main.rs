@@ -5,6 +5,8 @@ mod damage;
 mod faulty;
 mod interruptions;
 mod lines;
+mod moments;
 mod restoring;
 mod slow;
 mod support;
+mod upkeep;

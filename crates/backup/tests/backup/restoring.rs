@@ -163,10 +163,10 @@ fn a_restored_store_is_a_new_epoch_that_remembers_retries_and_can_be_backed_up()
         restore(&place, Target { seq: Some(5), backup }, dir.path(), &work).unwrap();
         assert_holds(dir.path(), model);
     }
-    // The new epoch gave these up or may have, so they must be asked for by their backup.
+    // The new epoch gave this up, so it must be asked for by its backup. It passed through the other.
     assert_invalid(subject.try_restore(&place, Some(6)), "add --backup 1");
-    assert_invalid(subject.try_restore(&place, Some(3)), "add --backup 1");
-    assert_invalid(subject.try_restore(&place, Some(7)), "choose from 5 to 5");
+    assert_eq!(subject.try_restore(&place, Some(3)).unwrap(), 3);
+    assert_invalid(subject.try_restore(&place, Some(7)), "choose from 0 to 5");
 }
 
 #[test]

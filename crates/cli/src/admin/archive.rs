@@ -18,56 +18,66 @@ pub struct Archive {
 
 impl Archive {
     /// Each partition saves its own copy of the map, which is the latest on its own nodes, and may
-    /// be the only one to know of a later partition.
+    /// be the only one to know of a later partition. So every place is asked.
     pub fn open(from: &str) -> Result<Self> {
-        let Some(mut map) = saved_map(from, 0)? else {
+        let numbers = Place::partitions_under(from)?;
+        let copies =
+            numbers.par_iter().map(|&number| Ok(saved_map(from, number)?.zip(Some(number))));
+        let mut copies = copies.collect::<Result<Vec<_>>>()?.into_iter().flatten();
+        let Some((mut map, first)) = copies.next() else {
             bail!(
                 "{from} has no cluster's map: give what the nodes had as --backup-to. For a node \
                  that was in no cluster, use `shardroot restore --from {from}/partition-0`"
             );
         };
-        let mut read = 1;
-        while read < count(&map) {
-            let numbers = (read..count(&map)).into_par_iter();
-            read = count(&map);
-            let copies = numbers.map(|number| Ok((number, saved_map(from, number)?)));
-            for (number, copy) in copies.collect::<Result<Vec<_>>>()? {
-                let Some(copy) = copy else { continue };
-                ensure!(
-                    copy.cluster == map.cluster,
-                    "partitions 0 and {number} in {from} are of two clusters"
-                );
-                map::merge(&mut map, copy.placements);
-            }
+        let (own, foreign): (Vec<_>, Vec<_>) =
+            copies.partition(|(it, _)| it.cluster == map.cluster);
+        map::merge(&mut map, own.into_iter().flat_map(|(copy, _)| copy.placements));
+        let count = map.placements.last().map_or(0, |last| last.partition + 1);
+        // Past the end, a larger cluster that used this prefix before may have left its places.
+        if let Some((_, number)) = foreign.iter().find(|(_, number)| *number < count) {
+            bail!("partitions {first} and {number} in {from} are of two clusters");
         }
         ensure!(
-            map.placements.len() == read as usize,
-            "the map in {from} lacks some of its {read} partitions"
+            map.placements.len() == count as usize,
+            "the map in {from} lacks some of its {count} partitions"
         );
         Ok(Self { from: from.into(), map })
     }
 
     /// The root to restore for each of `partitions`: its newest, or that of a time. One with no
-    /// backup is left out.
+    /// backup, or with no commit by that time, is left out.
     pub fn roots(
         &self,
         partitions: &[u32],
         at: Option<SystemTime>,
+        accept_data_loss: bool,
     ) -> Result<BTreeMap<u32, Found>> {
         let root = |&number: &u32| {
-            let found = self.root(number, at).with_context(|| format!("partition {number}"))?;
+            let found = self
+                .root(number, at, accept_data_loss)
+                .with_context(|| format!("partition {number}"))?;
             Ok(found.map(|found| (number, found)))
         };
         partitions.par_iter().map(root).filter_map(Result::transpose).collect()
     }
 
-    fn root(&self, number: u32, at: Option<SystemTime>) -> Result<Option<Found>> {
+    fn root(
+        &self,
+        number: u32,
+        at: Option<SystemTime>,
+        accept_data_loss: bool,
+    ) -> Result<Option<Found>> {
         let Some(place) = Place::of_partition(&self.from, number)? else { return Ok(None) };
-        let found = match (Target::default().find(&place)?, at) {
-            (Some(_), Some(time)) => Target::at(&place, time)?.find(&place)?,
-            (newest, _) => newest,
+        let target = match (Target::last_left(&place)?, at) {
+            (None, _) => None,
+            (_, Some(time)) => Target::at_if_begun(&place, time)?,
+            (last, None) if accept_data_loss => last,
+            (_, None) => Some(Target::default()),
         };
-        let Some(found) = found else { return Ok(None) };
+        let Some(found) = target.map_or(Ok(None), |it| it.find(&place))? else { return Ok(None) };
+        let served = map::placement(&self.map, number).filter(|it| it.version > 0);
+        let is_outdated = |generation| served.is_some_and(|it| it.generation > generation);
         let nonce = self.map.cluster.as_ref().map(|cluster| cluster.nonce);
         match found.label {
             Some(label) if Some(label.cluster) != nonce => {
@@ -77,6 +87,13 @@ impl Archive {
                 "{place} holds the backups of partition {}: put this one's back",
                 label.partition
             ),
+            Some(label) if at.is_none() && !accept_data_loss && is_outdated(label.generation) => {
+                bail!(
+                    "it was recreated or restored after its newest backup, number {}, and nothing of it \
+                 since is in {place}: to go back to that backup, add --accept-data-loss",
+                    found.backup
+                )
+            }
             Some(_) => Ok(Some(found)),
             None => bail!(
                 "backup {} in {place} names no partition: use `restore` and `cluster init`",
@@ -86,13 +103,9 @@ impl Archive {
     }
 }
 
-fn count(map: &ClusterMap) -> u32 {
-    map.placements.last().map_or(0, |last| last.partition + 1)
-}
-
 fn saved_map(from: &str, number: u32) -> Result<Option<ClusterMap>> {
     let Some(place) = Place::of_partition(from, number)? else { return Ok(None) };
-    let Some(lease) = Lease::read(&place)?.1 else { return Ok(None) };
+    let Some(lease) = Lease::newest_whole(&place)? else { return Ok(None) };
     let map = ClusterMap::decode(&lease.map[..]).with_context(|| format!("the map in {place}"))?;
     Ok(Some(map).filter(|map| map.cluster.is_some()))
 }

@@ -42,14 +42,19 @@ impl Restore<'_> {
             saved == given,
             "the backups are of {saved} partitions, and this topology has {given}: give it as many"
         );
-        let roots = self.archive.roots(partitions, self.at)?;
+        let roots = self.archive.roots(partitions, self.at, self.accept_data_loss)?;
+        ensure!(
+            self.at.is_none() || !roots.is_empty() || partitions.len() < saved,
+            "that time is before the cluster's first commit: check the date, and its offset from UTC"
+        );
         for number in partitions {
             let Some(found) = roots.get(number) else {
                 ensure!(
                     self.accept_data_loss,
-                    "partition {number} has no backup in {}: to start it empty, add \
+                    "partition {number} has no backup in {}{}: to start it empty, add \
                      --accept-data-loss",
-                    self.archive.from
+                    self.archive.from,
+                    self.at.map_or("", |_| " with a commit by that time")
                 );
                 continue;
             };
@@ -118,7 +123,7 @@ impl Restore<'_> {
 
     /// Refuses to finish a cluster whose `created` partitions came from other backups than these.
     fn check_stores(&self, created: &[u32], groups: &[&[Description]]) -> Result<()> {
-        for (number, found) in self.archive.roots(created, None)? {
+        for (number, found) in self.archive.roots(created, None, true)? {
             let mut seats = groups[number as usize].iter().flat_map(|node| &node.seat);
             if let Some(seat) = seats.find(|seat| !is_store_of(seat.store, &found)) {
                 bail!(other_data(&seat.addr, number));

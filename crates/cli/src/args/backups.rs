@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use clap::ValueHint;
 use shardroot_backup::Place;
 use shardroot_server::Backups;
 
@@ -14,7 +15,7 @@ use super::{Size, Span};
 #[command(next_help_heading = "Backups")]
 pub struct BackupArgs {
     /// Back up under this folder or s3://BUCKET/PREFIX. Give all of a cluster's nodes the same
-    #[arg(long, value_name = "PLACE")]
+    #[arg(long, value_name = "PLACE", value_hint = ValueHint::AnyPath)]
     backup_to: Option<String>,
     /// The time from the start of one backup to the next [default: 15m]
     #[arg(long, value_name = "DURATION")]

@@ -86,7 +86,7 @@ struct Where {
 #[derive(clap::Args)]
 pub struct Pace {
     /// The most bytes to read each second, such as 100MiB [default: no limit]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     rate: Option<Size>,
     /// How many packs or files to work on at once
     #[arg(long, default_value_t = Work::default().jobs)]
@@ -101,7 +101,8 @@ impl Pace {
             bar.set_length(total);
             bar.set_position(done);
         });
-        Work { rate: self.rate.and_then(|rate| NonZeroU64::new(rate.0)), jobs: self.jobs, progress }
+        let rate = self.rate.and_then(|rate| NonZeroU64::new(rate.0));
+        Work { rate, jobs: self.jobs, progress, ..Work::default() }
     }
 }
 

@@ -1,4 +1,4 @@
-//! One scheduled backup, and the prune after it.
+//! One scheduled backup: the look at earlier packs before it, and the prune after it.
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -6,7 +6,8 @@ use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
 use shardroot_backup::{
-    Covered, Error, Keep, Latest, Place, Result, Scope, Work, backup_latest, prune,
+    Covered, Damage, Error, Keep, Latest, Place, Result, Scope, Work, backup_latest, prune,
+    read_back,
 };
 use shardroot_store::observer::{Snapshot, give_way};
 
@@ -15,50 +16,49 @@ use super::saved::{Pinned, Saved};
 
 /// Packs in flight. They take memory beyond the store's budget.
 const JOBS: usize = 2;
+/// A round reads back the share of at most this many periods, so that a late one is not slow too.
+const READ_BACK_PERIODS: u32 = 3;
+
+/// What a round is to do.
+pub(super) struct Plan {
+    pub settings: Backups,
+    pub saved: Saved,
+    pub snapshot: Snapshot,
+    /// `snapshot` has all that was saved before this time.
+    pub began: SystemTime,
+    /// When the last round that was finished began, on any copy.
+    pub last_began: Option<SystemTime>,
+    pub prunes: bool,
+}
+
+/// A backup that was made.
+pub(super) struct Done {
+    pub covered: Covered,
+    /// Some roots before it cannot be restored.
+    pub has_gap: bool,
+}
 
 /// It runs on a thread of its own, so that the lease is renewed meanwhile. Dropping it ends it.
 pub(super) struct Round {
-    thread: JoinHandle<Result<Covered>>,
+    thread: JoinHandle<Result<Done>>,
     _halt: Halt,
 }
 
 struct Halt(Arc<Place>);
 
 impl Round {
-    /// Backs up `snapshot`, which has all that was saved before `began`.
-    pub fn start(
-        settings: &Backups,
-        saved: Saved,
-        place: Place,
-        snapshot: Snapshot,
-        began: SystemTime,
-        prunes: bool,
-    ) -> Self {
+    pub fn start(plan: Plan, place: Place) -> Self {
         let place = Arc::new(place);
         let halt = Halt(place.clone());
-        let work = Work { rate: settings.rate, jobs: JOBS, ..Work::default() };
-        let keep = Keep { last: NonZeroU64::MIN, within: Some(settings.keep) };
         let thread = thread::spawn(move || {
             give_way();
-            let info = snapshot.info();
-            let look = || Ok(saved.pin()?.and_then(Pinned::latest));
-            let latest = Latest::saved_by(snapshot, began);
-            let made = match backup_latest(latest, &look, &place, Scope::default(), &work) {
-                Err(Error::Gap { made, after, why }) => {
-                    let seq = made.head.seq;
-                    tracing::warn!("no root between seq {after} and {seq} can be restored: {why}");
-                    *made
-                }
-                made => made?,
-            };
-            if made.bytes_copied > 0 {
-                let took = began.elapsed().unwrap_or_default();
-                tracing::info!(made.number, made.head.seq, made.bytes_copied, ?took, "backed up");
+            let (settings, prunes) = (plan.settings.clone(), plan.prunes);
+            let done = plan.back_up(&place);
+            // The place may have been full.
+            if prunes || matches!(done, Err(Error::Place(_))) {
+                settings.prune(&place);
             }
-            if prunes && let Err(error) = prune(&place, keep, false) {
-                tracing::warn!("cannot prune old backups: {error}");
-            }
-            Ok(Covered::new(info, made.head, began))
+            done
         });
         Self { thread, _halt: halt }
     }
@@ -67,8 +67,54 @@ impl Round {
         self.thread.is_finished()
     }
 
-    pub fn result(self) -> Result<Covered> {
+    pub fn result(self) -> Result<Done> {
         self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+impl Plan {
+    fn back_up(self, place: &Place) -> Result<Done> {
+        let Self { settings, saved, snapshot, began, last_began, .. } = self;
+        let work = Work { rate: settings.rate, jobs: JOBS, ..Work::default() };
+        let failures = &saved.service.metrics.backups.failures;
+
+        let earliest = began.checked_sub(READ_BACK_PERIODS * settings.period).unwrap_or(began);
+        let since = last_began.unwrap_or(earliest).max(earliest);
+        let damaged = read_back(place, since..began, settings.keep, &work)?;
+        for Damage { object, detail, .. } in &damaged {
+            failures.inc();
+            tracing::warn!(
+                "{place}/{object} is damaged ({detail}): earlier backups may not restore"
+            );
+        }
+
+        let (info, look) = (snapshot.info(), || Ok(saved.pin()?.and_then(Pinned::latest)));
+        let latest = Latest::saved_by(snapshot, began);
+        let result = backup_latest(latest, &look, place, &damaged, Scope::default(), &work);
+        let (made, has_gap) = match result {
+            Err(Error::Gap { made, after, why }) => {
+                let seq = made.head.seq;
+                failures.inc();
+                tracing::warn!("no root between seq {after} and {seq} can be restored: {why}");
+                (*made, true)
+            }
+            made => (made?, false),
+        };
+        if made.bytes_copied > 0 {
+            let took = began.elapsed().unwrap_or_default();
+            tracing::info!(made.number, made.head.seq, made.bytes_copied, ?took, "backed up");
+        }
+        Ok(Done { covered: Covered::new(info, made.head, began), has_gap })
+    }
+}
+
+impl Backups {
+    /// Removes the backups that are too old. A failure only costs space.
+    pub(super) fn prune(&self, place: &Place) {
+        let keep = Keep { last: NonZeroU64::MIN, within: Some(self.keep) };
+        if let Err(error) = prune(place, keep, false) {
+            tracing::warn!("cannot prune old backups: {error}");
+        }
     }
 }
 

@@ -17,6 +17,9 @@ use super::Shared;
 /// How long an answer waits for the end.
 const WAIT: Duration = Duration::from_secs(1);
 
+/// The most memory that one job takes.
+const JOB_BYTES: u64 = 50 << 20;
+
 type Progress = Result<RestoreProgress, String>;
 
 /// The restore that runs, or whose end nobody has been told.
@@ -59,7 +62,9 @@ fn start(shared: Arc<Shared>, request: RestoreRequest) -> watch::Receiver<Progre
     let progress = Box::new(move |bytes_done, bytes| {
         meter.send_modify(|it| *it = Ok(RestoreProgress { bytes_done, bytes, finished: false }));
     });
-    let work = Work { rate: NonZeroU64::new(request.rate), progress, ..Work::default() };
+    let (rate, memory) = (NonZeroU64::new(request.rate), shared.options.memory);
+    let jobs = Work::default().jobs.min((memory / JOB_BYTES) as usize + 1);
+    let work = Work { rate, jobs, memory, progress };
     // The runtime would wait for one of its own threads at exit.
     thread::spawn(move || {
         let ended = restore(&shared, &request, &work).map_err(|error| error.to_string());

@@ -26,11 +26,11 @@ pub struct Args {
     /// What the nodes had as --backup-to
     #[arg(long, value_name = "PLACE")]
     from: String,
-    /// Restore each partition to a root saved by this time in UTC [default: its newest backup]
+    /// Restore each partition to a root saved by this time, in UTC unless it has an offset [default: its newest backup]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     at: Option<SystemTime>,
     /// The most for each node to read each second [default: no limit]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     rate: Option<Size>,
     /// Print what would be restored where, without calling any node
     #[arg(long)]
@@ -38,7 +38,8 @@ pub struct Args {
     /// Replace the old cluster, under its name. Its places then refuse its old nodes
     #[arg(long)]
     take_over: bool,
-    /// Let a partition that has no backup start empty
+    /// Let a partition that has no backup start empty, and one whose newest is missing start from
+    /// the last that is left
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]

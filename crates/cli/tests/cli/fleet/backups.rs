@@ -1,5 +1,6 @@
 //! Backups on a schedule, and the restore of a whole cluster from them.
 
+mod restoring;
 mod schedule;
 
 use std::fs;

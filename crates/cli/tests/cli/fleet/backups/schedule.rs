@@ -1,12 +1,14 @@
 //! A schedule never stops in silence.
 
+use std::fs;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use tempfile::TempDir;
 
-use super::backups;
+use super::{backups, holder, metric, metrics_addr, put_and_back_up, restore, scheduled};
 use crate::fleet::rig::Rig;
-use crate::support::eventually;
+use crate::support::{Signal, eventually, shardroot};
 
 fn schedule(rig: &mut Rig, to: &Path) {
     rig.flags.extend(["--backup-to", to.to_str().unwrap(), "--backup-every", "1s"].map(Into::into));
@@ -35,4 +37,114 @@ fn a_quiet_partition_is_backed_up_after_a_crash_of_all_its_nodes() {
     eventually("a backup has the commit", || {
         backups(all.path(), 0).into_iter().find(|it| it["root"] == saved["root"])
     });
+}
+
+/// Starts a machine with its metrics.
+fn start_watched(rig: &mut Rig, machine: usize, start: fn(&mut Rig, usize)) {
+    rig.flags.extend(["--metrics".into(), metrics_addr(rig, machine)]);
+    start(rig, machine);
+    rig.flags.truncate(rig.flags.len() - 2);
+}
+
+fn fails(rig: &Rig, machine: usize) {
+    eventually("a failure is counted", || {
+        (metric(rig, machine, "failures_total")? > 0.0).then_some(())
+    });
+}
+
+#[test]
+fn a_restored_cluster_takes_the_lease_from_an_old_node_that_comes_back() {
+    let all = TempDir::new().unwrap();
+    let mut old = scheduled(1, all.path());
+    old.init(1, 1).run().success();
+    put_and_back_up(&old, 0, 0, "before", all.path());
+    old.take(0).stop(Signal::TERM);
+
+    // The old node is back, and renews its lease, before the new one first looks.
+    let mut new = Rig::blank(1, &[]);
+    restore(&new, 1, 1, all.path()).run().success();
+    start_watched(&mut old, 0, Rig::start);
+    holder(&old, &[0]);
+    new.take(0).stop(Signal::TERM);
+    schedule(&mut new, all.path());
+    new.start(0);
+    put_and_back_up(&new, 0, 0, "after", all.path());
+    fails(&old, 0);
+}
+
+#[test]
+fn a_damaged_pack_is_found_counted_and_copied_again() {
+    let (all, mut rig) = (TempDir::new().unwrap(), Rig::blank(0, &["--backup-keep", "2s"]));
+    schedule(&mut rig, all.path());
+    start_watched(&mut rig, 0, Rig::start_alone);
+    let noise = Vec::from_iter((0..5_000).map(|_| rand::random::<u64>().to_string())).concat();
+    put_and_back_up(&rig, 0, 0, &noise, all.path());
+    // The log and its history are by far the largest chunks.
+    let place = all.path().join("partition-0");
+    for pack in place.join("packs").read_dir().unwrap().map(|it| it.unwrap().path()) {
+        if let Some(mut bytes) = fs::read(&pack).ok().filter(|bytes| bytes.len() > 20_000) {
+            bytes[10_000] ^= 1;
+            fs::write(&pack, bytes).unwrap();
+        }
+    }
+    fails(&rig, 0);
+    eventually("the newest backup restores", || {
+        let restore = shardroot(["restore", "--from"]).args([&place]);
+        restore.dir(rig.path("restored")).run().lines().pop()
+    });
+}
+
+#[test]
+fn a_gap_in_the_history_is_counted() {
+    let (all, mut rig) = (TempDir::new().unwrap(), Rig::blank(0, &["--shards", "8"]));
+    schedule(&mut rig, all.path());
+    rig.start_alone(0);
+    put_and_back_up(&rig, 0, 0, "first", all.path());
+    rig.take(0).stop(Signal::TERM);
+    shardroot(["put", "--shard", "1", "k", "in the gap"]).dir(rig.path(0)).run().success();
+    shardroot(["compact", "--purge"]).dir(rig.path(0)).run().success();
+    start_watched(&mut rig, 0, Rig::start_alone);
+    fails(&rig, 0);
+}
+
+#[test]
+fn the_age_outlasts_a_restart_while_the_place_is_out_of_reach() {
+    let mut rig = Rig::blank(0, &["--shards", "8"]);
+    rig.start_alone(0);
+    rig.put(0, 0, "in no backup").run().success();
+    std::thread::sleep(Duration::from_secs(4));
+    rig.take(0).stop(Signal::TERM);
+    let (unmounted, restarted) = (rig.path("unmounted"), SystemTime::now());
+    schedule(&mut rig, &unmounted);
+    start_watched(&mut rig, 0, Rig::start_alone);
+    fails(&rig, 0);
+    let age = metric(&rig, 0, "age_seconds").unwrap();
+    assert!(age > restarted.elapsed().unwrap().as_secs_f64(), "{age}");
+}
+
+#[test]
+fn a_relative_place_in_a_config_file_starts_from_that_file() {
+    let rig = Rig::blank(0, &[]);
+    fs::create_dir(rig.path("places")).unwrap();
+    fs::write(rig.path("node.toml"), "dir = 'store'\ncreate = true\nbackup_to = 'places'").unwrap();
+    let _node = rig.serve(0).args(["--config"]).args([rig.path("node.toml")]).spawn();
+    eventually("there is a backup", || backups(&rig.path("places"), 0).pop());
+    let slow = shardroot(["backup", "check", "--rate", "50", "--from"]);
+    slow.args([rig.path("places/partition-0")]).run().fails_with("only 50 bytes");
+}
+
+#[test]
+fn backups_do_not_go_under_a_volume_that_is_not_mounted() {
+    let mut rig = Rig::blank(0, &["--shards", "8"]);
+    let (mount_point, volume) = (rig.path("backups"), rig.path("volume"));
+    fs::create_dir(&mount_point).unwrap();
+    schedule(&mut rig, &mount_point);
+    rig.start_alone(0);
+    put_and_back_up(&rig, 0, 0, "first", &mount_point);
+    rig.take(0).stop(Signal::TERM);
+    fs::rename(&mount_point, &volume).and_then(|()| fs::create_dir(&mount_point)).unwrap();
+    start_watched(&mut rig, 0, Rig::start_alone);
+    fails(&rig, 0);
+    fs::rename(&volume, &mount_point).expect("nothing was made beneath");
+    put_and_back_up(&rig, 0, 0, "second", &mount_point);
 }

@@ -1,0 +1,307 @@
+//! A backup's work under one pin: copies what the place lacks, then writes the record.
+
+use std::collections::BTreeSet;
+
+use shardroot_store::disk::Files;
+use shardroot_store::format::{VERSION, purge_mark};
+use shardroot_store::image::{Image, Source};
+use shardroot_store::observer::Snapshot;
+use shardroot_store::{self as store, Seq};
+
+use crate::backup::{finished_first, newest_readable, unless_damaged};
+use crate::copier::Copier;
+use crate::held::{Held, Unfinished};
+use crate::latest::Latest;
+use crate::line::{self, Owner};
+use crate::pack::{self, Needs, PackId, Packer, Stock};
+use crate::record::{self, Contents, History, Numbers, Record, Trailer};
+use crate::work::Meter;
+use crate::{Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, history, inherit};
+
+/// One try at a backup.
+pub struct Attempt<'a> {
+    pub latest: &'a Latest,
+    pub place: &'a Place,
+    pub scope: Scope,
+    pub work: &'a Work,
+}
+
+/// How a try ended, if it did not fail.
+pub enum Ended {
+    Made(Made),
+    /// The place has a backup at this later `seq`.
+    Behind(Seq),
+    /// Another backup took its number.
+    Overtaken,
+}
+
+/// What one try hands on to the next.
+#[derive(Default)]
+pub struct Progress {
+    /// Bytes of the store that the last try began without.
+    pub lacking: u64,
+    unfinished: Unfinished,
+    /// The commits copied so far, and the image that they lead to. The node may have dropped them.
+    history: Option<(History, Image)>,
+    damaged: BTreeSet<PackId>,
+    /// A purge's mark, and the packs that were there when it was first seen.
+    before_purge: Option<(Option<u64>, BTreeSet<PackId>)>,
+    /// The number that a full backup names its packs for, and the place's last full one by then.
+    full: Option<(u64, u64)>,
+    /// The highest `seq` that the store has been given time to reach.
+    awaited: Seq,
+}
+
+/// What a try found in the place and the directory.
+struct Scene {
+    snapshot: Snapshot,
+    owner: Owner,
+    numbers: Numbers,
+    stock: Stock,
+    /// The newest record that can be read.
+    last: Option<Record>,
+    /// Its contents, if it is the newest of all and they are whole. A prune may take any other.
+    contents: Option<Contents>,
+    /// The line that this backup continues.
+    line: Option<u64>,
+    purge: Option<u64>,
+}
+
+impl Progress {
+    pub fn avoiding(damage: &[Damage]) -> Self {
+        let damaged = damage.iter().filter_map(|it| PackId::parse(&it.object)).collect();
+        Self { damaged, ..Self::default() }
+    }
+}
+
+impl Scene {
+    fn number(&self) -> u64 {
+        self.numbers.newest() + 1
+    }
+
+    /// The backup whose packs may be used.
+    fn parent(&self) -> Option<(&Record, &Contents)> {
+        self.last.as_ref().zip(self.contents.as_ref())
+    }
+
+    /// The backup that its history starts from. Another line's history leads elsewhere.
+    fn base(&self) -> Option<&Record> {
+        self.parent().map(|(record, _)| record).filter(|_| self.line.is_some())
+    }
+
+    fn last_full(&self) -> u64 {
+        self.last.as_ref().map_or(0, Record::last_full)
+    }
+
+    /// Whether the place may have values that the directory has been purged of since.
+    fn was_purged(&self) -> bool {
+        self.purge != self.last.as_ref().and_then(|last| last.trailer?.purge)
+    }
+}
+
+impl Attempt<'_> {
+    pub fn run(&self, progress: &mut Progress) -> Result<Ended> {
+        let (place, snapshot) = (self.place, self.latest.snapshot.in_background()?);
+        let numbers = Numbers::list(place)?;
+        let last = newest_readable(place, &numbers)?;
+        let known = progress.awaited.max(snapshot.head().seq);
+        let is_ahead = |last: &&Record| last.info == snapshot.info() && last.head.seq > known;
+        if let Some(ahead) = last.as_ref().filter(is_ahead).filter(|_| !self.scope.take_over) {
+            progress.awaited = ahead.head.seq;
+            return Ok(Ended::Behind(ahead.head.seq));
+        }
+        let mut scene = self.survey(snapshot, numbers, last)?;
+        scene.stock.0.retain(|pack, _| !progress.damaged.contains(pack));
+        if self.scope.take_over {
+            Lease::cede(place, scene.owner, scene.snapshot.info().epoch)?;
+        }
+        match self.repeated(&scene)? {
+            Some(made) => Ok(Ended::Made(made)),
+            None => self.work.run_in_background(|meter| self.make(&scene, progress, meter)),
+        }
+    }
+
+    fn survey(&self, snapshot: Snapshot, numbers: Numbers, last: Option<Record>) -> Result<Scene> {
+        let (place, owner) = (self.place, Owner::of(&snapshot)?);
+        let stock = Stock::list(place)?;
+        let contents = match last.as_ref().filter(|last| last.number == numbers.newest()) {
+            Some(record) => unless_damaged(record.contents(place, &stock))?,
+            None => None,
+        };
+        let image = contents.as_ref().map(|contents| &contents.image);
+        let continued =
+            |last| line::continued(place, (last, image), (&snapshot, &owner), self.scope.take_over);
+        let line = last.as_ref().map(continued).transpose()?.flatten();
+        // A purge ends only once no pin is older, so the snapshot is from after the one that it marks.
+        let purge = purge_mark::read(&Files::new(snapshot.env().disk.clone(), 0))?;
+        Ok(Scene { snapshot, owner, numbers, stock, last, contents, line, purge })
+    }
+
+    /// The newest backup, if it is all that a new one would be.
+    fn repeated(&self, scene: &Scene) -> Result<Option<Made>> {
+        let Scene { snapshot, owner, stock, .. } = scene;
+        let is_repeat = |base: &&Record| {
+            let same_owner = base.owner == Some(*owner) || !self.scope.take_over;
+            let is_wanted_anew = self.scope.full || scene.was_purged();
+            (base.head, base.label()) == (snapshot.head(), owner.label)
+                && same_owner
+                && !is_wanted_anew
+        };
+        let Some(same) = scene.base().filter(is_repeat) else { return Ok(None) };
+        if unless_damaged(stock.meets(&same.needs))?.is_none() {
+            return Ok(None);
+        }
+        self.place.sync_records()?;
+        if self.latest.current_at > same.current_at {
+            Covered::note(self.place, same, self.latest.current_at)?;
+        }
+        Ok(Some(Made::of(same, &scene.numbers, 0)))
+    }
+
+    fn make(&self, scene: &Scene, progress: &mut Progress, meter: &Meter) -> Result<Ended> {
+        let (place, Scene { snapshot, last, line, .. }) = (self.place, scene);
+        let source = Source::new(snapshot.clone());
+        let (image, number) = (source.image(), scene.number());
+        let named_for = self.name_packs(scene, progress)?;
+        let trailer = self.trailer(scene, named_for)?;
+        let held = self.held(scene, progress)?;
+        let packer = Packer::new(place, snapshot, named_for, held.chunks.values().copied());
+        let copier = Copier { source: &source, packer: &packer, meter, held: &held };
+        progress.lacking = copier.lacking();
+        meter.expect(progress.lacking);
+        let mut copy = || {
+            // History first, since the node drops it as it ages.
+            let earlier = progress.history.as_ref();
+            let history = (!self.scope.skip_history)
+                .then(|| self.history(scene, earlier, &packer, meter))
+                .transpose()?;
+            if let Some(Ok(history)) = &history {
+                progress.history = Some((history.clone(), image.clone()));
+            }
+            Ok((history, copier.blobs()?))
+        };
+        let (history, (stored, store_bytes)) = match copy() {
+            // What was read is kept for the next pin.
+            Err(lost @ Error::Store(store::Error::Unavailable(_))) => {
+                return packer.finish().and(Err(lost));
+            }
+            copied => copied?,
+        };
+        let mut record = Record {
+            version: VERSION,
+            number,
+            info: image.info(),
+            head: image.head(),
+            time: snapshot.env().clock.wall_micros(),
+            current_at: self.latest.current_at,
+            line: line.unwrap_or(number),
+            owner: Some(scene.owner),
+            store_bytes,
+            image: record::store_image(&packer, image)?,
+            index: record::store_index(&packer, &stored)?,
+            needs: Needs::default(),
+            history: history.clone().and_then(Result::ok),
+            trailer: Some(trailer),
+        };
+        let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
+        record.needs = record.description().chain(blob_chunks).collect();
+        let packed = packer.finish()?;
+        let Some(written) = publish(place, &record)? else { return Ok(Ended::Overtaken) };
+        let made = Made::of(&record, &scene.numbers, packed + written);
+        let after = last.as_ref().filter(|_| line.is_some()).map(|last| last.head.seq);
+        match (after.filter(|&after| after < made.head.seq), history) {
+            (Some(after), Some(Err(why))) => Err(Error::Gap { made: made.into(), after, why }),
+            _ => Ok(Ended::Made(made)),
+        }
+    }
+
+    /// The number that its packs are named for.
+    fn name_packs(&self, scene: &Scene, progress: &mut Progress) -> Result<u64> {
+        if !self.scope.full {
+            return Ok(scene.number());
+        }
+        let first = (pack::FULL + scene.number(), scene.last_full());
+        let (named_for, last_full) = *progress.full.get_or_insert(first);
+        // Once another full backup is complete, a prune may be removing this one's packs.
+        (last_full == scene.last_full())
+            .then_some(named_for)
+            .ok_or_else(|| finished_first(self.place))
+    }
+
+    fn trailer(&self, scene: &Scene, named_for: u64) -> Result<Trailer> {
+        let Scene { snapshot, owner, last, line, purge, .. } = scene;
+        let (start, earlier_until) = match last {
+            Some(last) if line.is_some() => (last.start(false), 0),
+            Some(last) => {
+                (line::start(snapshot, owner, Some(last))?, Covered::known_for(self.place, last)?)
+            }
+            None => (line::start(snapshot, owner, None)?, 0),
+        };
+        let last_full = match (self.scope.full, scene.was_purged()) {
+            (true, _) => named_for,
+            // What an interrupted full backup left may have the purged values too.
+            (false, true) => pack::FULL + scene.number(),
+            (false, false) => scene.last_full(),
+        };
+        Ok(Trailer { start, earlier_until, last_full, purge: *purge, volume: owner.volume() })
+    }
+
+    /// What need not be copied.
+    fn held(&self, scene: &Scene, progress: &mut Progress) -> Result<Held> {
+        let (mut held, full, stock) = (Held::default(), self.scope.full, &scene.stock);
+        if let Some((record, contents)) = scene.parent().filter(|_| !full) {
+            held.add_backup(stock, record, contents);
+        }
+        let (newest, last_full) = (scene.numbers.newest(), scene.last_full());
+        let ours = |pack: PackId| match full {
+            true => pack.is_pending(newest, last_full),
+            false => pack.backup == newest + 1,
+        };
+        held.add_lists(progress.unfinished.read(self.place, stock, ours, full)?);
+        if scene.was_purged() {
+            progress.before_purge.take_if(|(mark, _)| *mark != scene.purge);
+            let all = || (scene.purge, stock.0.keys().copied().collect());
+            let (_, old) = progress.before_purge.get_or_insert_with(all);
+            // To use one chunk of a pack is to keep all that shares it.
+            held.retain(|chunk| !(chunk.may_share() && old.contains(&chunk.pack)));
+        }
+        Ok(held)
+    }
+
+    /// The inner error says why the store cannot give the commits since the last backup.
+    fn history(
+        &self,
+        scene: &Scene,
+        earlier: Option<&(History, Image)>,
+        packer: &Packer,
+        meter: &Meter,
+    ) -> Result<Result<History, String>> {
+        let Scene { snapshot, numbers, stock, .. } = scene;
+        let mut begun = History::after(scene.base());
+        if scene.line.is_none() {
+            begun =
+                inherit::history(self.place, numbers, stock, snapshot, packer)?.unwrap_or(begun);
+        }
+        if let Some((copied, end)) = earlier
+            && copied.base == begun.base
+            && !history::leaves(snapshot, end)?
+        {
+            begun = copied.clone();
+        }
+        history::copy(snapshot, begun, packer, meter)
+    }
+}
+
+/// Gives the record's length, unless its number is taken.
+fn publish(place: &Place, record: &Record) -> Result<Option<u64>> {
+    let (bytes, stock) = (record.encode(), Stock::list(place)?);
+    // Asking first covers a number that was taken so long ago that a prune has freed it again.
+    if Numbers::list(place)?.newest() >= record.number {
+        return Ok(None);
+    }
+    // In hours, a volume can be unmounted, or a bucket's own rules can expire packs.
+    stock.meets(&record.needs)?;
+    stock.meets(&record.history.iter().flat_map(History::chunks).collect())?;
+    let len = bytes.len() as u64;
+    Ok(place.put_new(&record::name(record.number), bytes)?.then_some(len))
+}

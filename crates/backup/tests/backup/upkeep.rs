@@ -1,0 +1,140 @@
+//! Full backups, checks and prunes beside one another, and what a purge leaves in a place.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
+use shardroot_backup::{
+    Covered, Error, Holder, Lease, Place, Scope, State, Target, Work, backup, check, list, prune,
+    restore,
+};
+use shardroot_store::Commit;
+
+use crate::support::{Subject, keep, noise};
+
+const NO_HISTORY: Scope = Scope { skip_history: true, full: false, take_over: false };
+
+/// Whether any file under `dir` has `bytes`.
+fn holds(dir: &std::path::Path, bytes: &[u8]) -> bool {
+    dir.read_dir().unwrap().map(|entry| entry.unwrap().path()).any(|path| match path.is_dir() {
+        true => holds(&path, bytes),
+        false => std::fs::read(path).unwrap().windows(bytes.len()).any(|it| it == bytes),
+    })
+}
+
+/// Work that calls `hook` with the number of each report of progress, from 0.
+fn hooked(hook: impl Fn(u64) + Send + Sync + 'static) -> Work {
+    let calls = AtomicU64::new(0);
+    let progress = Box::new(move |_, _| hook(calls.fetch_add(1, Ordering::SeqCst)));
+    Work { jobs: 1, progress, ..Work::default() }
+}
+
+#[test]
+fn the_first_backup_after_a_purge_needs_nothing_that_has_the_value() {
+    for is_backed_up_after_the_delete in [false, true] {
+        let (mut subject, secret) = (Subject::new(1, 2), noise(7, 600));
+        let place = subject.folder();
+        subject.commit(Commit::new().put(0, "secret", secret.clone()).put(1, "other", "v"));
+        subject.backup(&place);
+        assert!(holds(&subject.path("place"), &secret));
+        subject.commit(Commit::new().delete(0, "secret"));
+        if is_backed_up_after_the_delete {
+            subject.backup(&place);
+        }
+        assert!(subject.store.purge(Some(0)).unwrap().held_by.is_empty());
+        subject.try_backup(&place, NO_HISTORY).unwrap();
+        prune(&place, keep(1), false).unwrap();
+        assert!(!holds(&subject.path("place"), &secret));
+        subject.try_restore(&place, None).unwrap();
+        assert_eq!(subject.backup(&place).bytes_copied, 0);
+    }
+}
+
+#[test]
+fn a_full_backup_that_others_overtake_keeps_its_packs_through_their_prunes() {
+    let mut subject = Subject::new(1, 2);
+    let (place, other) = (subject.folder(), subject.folder());
+    let large = |seed| Commit::new().put(seed as u32, "large", noise(seed, 3 << 20));
+    (0..2).for_each(|seed| subject.commit(large(seed)));
+    subject.store.compact(None).unwrap();
+    subject.backup(&place);
+    let (snapshot, subject) = (subject.snapshot(), Arc::new(Mutex::new(subject)));
+    let (schedule, reads) = (subject.clone(), Arc::new(AtomicU64::new(0)));
+    let counted = reads.clone();
+    // A table is read a MiB at a time, so by then the first is in its pack.
+    let work = hooked(move |call| {
+        counted.store(call + 1, Ordering::SeqCst);
+        if call == 5 {
+            let mut subject = schedule.lock();
+            subject.commit(Commit::new().put(0, "k", "v"));
+            std::thread::scope(|scope| scope.spawn(|| subject.backup(&other)).join().unwrap());
+            prune(&other, keep(1), false).unwrap();
+        }
+    });
+    let made = backup(snapshot, &place, Scope { full: true, ..NO_HISTORY }, &work).unwrap();
+    assert_eq!((made.number, made.head.seq), (3, 3));
+    assert_eq!(reads.load(Ordering::SeqCst), 8 + 1, "each table once, and the new log");
+
+    let mut subject = subject.lock();
+    prune(&place, keep(1), false).unwrap();
+    subject.try_restore(&place, None).unwrap();
+    assert!(list(&place).unwrap().iter().all(|it| matches!(it.state, State::Complete { .. })));
+    // Its packs go like any others.
+    (0..2).for_each(|shard| subject.commit(Commit::new().delete(shard, "large")));
+    subject.store.compact(None).unwrap();
+    subject.try_backup(&place, NO_HISTORY).unwrap();
+    assert!(prune(&place, keep(1), false).unwrap().bytes_freed > 6 << 20);
+}
+
+#[test]
+fn a_check_that_a_prune_overtakes_reads_no_pack_twice() {
+    let mut subject = Subject::new(1, 2);
+    let (place, other) = (subject.folder(), subject.folder());
+    for _ in 0..4 {
+        subject.work(5);
+        subject.store.compact(None).unwrap();
+        subject.backup(&place);
+    }
+    let read = Arc::new(AtomicU64::new(0));
+    let counted = read.clone();
+    // The newest backup's packs come last, and a pass that started over would read them again.
+    let work = hooked(move |call| {
+        counted.store(call + 1, Ordering::SeqCst);
+        if call == 0 {
+            prune(&other, keep(2), false).unwrap();
+        }
+    });
+    let checked = check(&place, &work).unwrap();
+    assert_eq!((checked.whole, checked.damage), (vec![3, 4], vec![]));
+    let packs = subject.path("place/packs").read_dir().unwrap().count() as u64;
+    assert!(read.load(Ordering::SeqCst) <= packs + 1);
+}
+
+fn lease(subject: &Subject, place: &Place) {
+    let snapshot = subject.snapshot();
+    let holder = Holder::admitted(place, "node", &snapshot).unwrap();
+    let covered = Some(Covered::new(snapshot.info(), snapshot.head(), SystemTime::now()));
+    assert!(Lease { holder, covered, map: Vec::new() }.succeed(place, 0).unwrap());
+}
+
+#[test]
+fn a_newest_record_that_has_gone_missing_is_damage() {
+    let mut subject = Subject::new(1, 2);
+    let place = subject.folder();
+    for _ in 0..2 {
+        subject.work(3);
+        subject.backup(&place);
+    }
+    lease(&subject, &place);
+    let record = "backups/0000000002.backup";
+    std::fs::remove_file(subject.path("place").join(record)).unwrap();
+    let refused = subject.try_restore(&place, None);
+    assert!(matches!(&refused, Err(Error::Damaged { object, .. }) if object == record));
+    assert_eq!(check(&place, &Work::default()).unwrap().damage[0].object, record);
+
+    let by_number = Target { backup: Some(1), seq: None };
+    restore(&place, by_number, &subject.path("restored"), &Work::default()).unwrap();
+    subject.backup(&place);
+    assert_eq!(subject.try_restore(&place, None).unwrap(), 6);
+}

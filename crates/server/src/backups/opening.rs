@@ -1,0 +1,31 @@
+//! Opens a partition's place, and never makes it a second time.
+//!
+//! A volume that is not mounted leaves its mount point behind, which looks like a folder that has
+//! had no backup yet. So the node's directory keeps an empty file for a place that it has seen.
+
+use std::path::PathBuf;
+
+use shardroot_backup::{Error, Place, Result, is_url};
+use shardroot_store::disk::{Disk, Mode};
+
+/// The place of `partition` under `all`, for the node whose directory is `own`.
+pub(super) fn open(all: &str, partition: u32, own: &dyn Disk) -> Result<Place> {
+    let name = blake3::hash(format!("{all}/{partition}").as_bytes()).to_hex();
+    let mark = PathBuf::from(format!("place-{}", &name[..16]));
+    let was_seen = own.size(&mark).is_ok();
+    let place = match Place::of_partition(all, partition)? {
+        Some(place) => place,
+        None if was_seen => {
+            return Err(Error::Invalid(format!(
+                "{all} no longer has the folder partition-{partition}: check that its volume is \
+                 mounted. To start the backups afresh, make that folder"
+            )));
+        }
+        None => Place::create_for_partition(all, partition)?,
+    };
+    if !was_seen && !is_url(all) {
+        // A full disk must not stop backups. The next beat tries again.
+        own.open(&mark, Mode::Create).and_then(|_| own.sync_dir("".as_ref())).ok();
+    }
+    Ok(place)
+}

@@ -1,0 +1,19 @@
+# 21. Scheduled backups built on a damaged pack for good
+
+Status: fixed
+Found by: the review of 5e87bd0
+
+**How it showed.** After one flipped bit in a pack, every later backup needed it, the older ones were pruned, and the metrics
+showed health.
+
+**Cause.** A backup looked only at the packs' names and lengths.
+
+**Fix.** Each round reads back the packs whose turn has come. A pack's random number gives its turn in a cycle of `--backup-keep`,
+so no state is kept, and a restart or another holder goes on where the last finished round ended. A damaged pack is a counted
+failure, and that round's backup copies its contents again.
+
+**Test.** `a_damaged_pack_is_found_counted_and_copied_again`. With the binary of 5e87bd0 no failure is ever counted.
+`lose/schedule-builds-on-damage` exits 0.
+
+**Cost.** The newest backup is read once in each `--backup-keep`: by arithmetic 3.3 MB/s for 2 TB at the default, which a bucket
+may charge for. Damage can stay unseen for that long. Packs that hold only history are read by `backup check` alone.
