@@ -97,19 +97,22 @@ impl Gaps {
 
     /// Adds gaps that a scan found as of `at`.
     pub fn learn(&mut self, found: Vec<Gap>, at: Seq) {
-        self.checked = Some(self.checked.map_or(at, |checked| checked.min(at)));
+        let checked = self.checked.unwrap_or(at);
+        self.checked = Some(checked.min(at));
         self.next = None;
         let list = Arc::make_mut(&mut self.list);
         // Joining makes a gap as young as its youngest part. New ones wait for the next round, so
-        // that a read which started a moment earlier can still use the rest.
+        // that a read which started a moment earlier can still use the rest. The older part
+        // must be checked that far: a put that has yet to split it would be too early to do so.
         list.dedup_by(|next, gap| {
-            let touches = gap.span.end == next.span.start;
-            if touches {
+            let joins = gap.span.end == next.span.start
+                && (gap.since == next.since || gap.since.max(next.since) <= checked);
+            if joins {
                 gap.span.end = next.span.end.clone();
                 gap.since = gap.since.max(next.since);
                 gap.weight += next.weight;
             }
-            touches
+            joins
         });
         for gap in found {
             let first = list.partition_point(|old| old.span.end <= gap.span.start);

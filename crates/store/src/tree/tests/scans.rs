@@ -22,6 +22,24 @@ fn a_second_scan_jumps_over_a_queues_deleted_entries() {
     rig.check(Scan::all(SHARD), rig.last());
 }
 
+/// Each scan learns after the next has begun, as happens when they overlap.
+#[test]
+fn gaps_that_were_found_at_different_roots_hide_no_put_between_those() {
+    let mut rig = Rig::new(0, 1 << 20);
+    rig.commit(&put(1..300));
+    rig.commit(&[Change::Delete { keys: 1..300 }]);
+    rig.commit(&put(50..51));
+    let gap = |keys: std::ops::Range<u16>, since| {
+        let [start, end] = [keys.start, keys.end].map(|it| crate::table::Edge::Before(key(it)));
+        gaps::Gap { span: crate::table::Span { start, end }, since, weight: 100 }
+    };
+    let view = rig.tree.bulk_view(&rig.forest).unwrap();
+    for (keys, at) in [(1..100, 2), (100..200, 3), (250..300, 3)] {
+        view.memtable.write().learn(vec![gap(keys, at)], at);
+    }
+    rig.check(Scan::all(SHARD), 3);
+}
+
 /// Five runs, each with the next hundred keys, and a key below and above them all.
 fn history() -> Rig {
     history_of(10)
