@@ -94,7 +94,9 @@ struct Failure {
 
 impl Claim {
     fn new(runs: &[Run], whole: Option<Seq>) -> Self {
-        Self { merge: Merge::of(runs), whole, is_running: false, _booking: None }
+        let mut merge = Merge::of(runs);
+        merge.is_whole = whole.is_some();
+        Self { merge, whole, is_running: false, _booking: None }
     }
 }
 

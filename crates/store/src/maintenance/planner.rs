@@ -185,7 +185,11 @@ impl Planner {
         self.weigh(shard, weight);
         let upper = &tables.runs()[..tables.depth().saturating_sub(1)];
         self.reviews.flushed(shard, upper.iter().flat_map(|run| run.tables.iter()));
-        if weight > 0 || !upper.is_empty() {
+        // An expiry that was flushed is in no table.
+        if tables.has_floors() {
+            self.reviews.give_back(shard, Unreviewed::ANYTHING);
+        }
+        if weight > 0 || !upper.is_empty() || tables.has_floors() {
             match review_at {
                 Some(due) => self.reviews.defer(shard, due),
                 None => self.reviews.changed(shard, now),

@@ -13,7 +13,7 @@ use super::merged::Merged;
 use super::output::{Input, discard};
 use super::run::Run;
 use super::{Forest, Output, TableSet, Tree};
-use crate::table::{Access, Backdrop, Direction, Edge, Span, TableMeta};
+use crate::table::{Access, Backdrop, Direction, Edge, Span, TableMeta, overlapping};
 use crate::{Result, Seq, ShardId};
 
 /// A merge in progress. Others may run beside it, on other runs.
@@ -25,6 +25,9 @@ pub(crate) struct Merge {
     pub seals: bool,
     /// Whether it is a [sweep](super::sweep), which also leaves out what newer runs have deleted.
     pub is_sweep: bool,
+    /// Whether it was begun with all the runs, to be rid of what is deleted. Newer runs and floors
+    /// may come while it runs, and then take over from deletes that it has yet to reach.
+    pub is_whole: bool,
     /// The keys below this are done.
     from: Edge,
     /// The floors that will have nothing left to hide once it is done.
@@ -60,6 +63,7 @@ impl Merge {
             runs: runs[runs.len() - 1].seq..=runs[0].seq,
             seals: false,
             is_sweep: false,
+            is_whole: false,
             from: Edge::START,
             clears: Expiry::default(),
         }
@@ -121,6 +125,14 @@ impl Tree {
         // Runs that are flushed after the first step have no version under its floors.
         let begins_whole = merge.from == Edge::START && runs.len() == set.depth();
         let clears = if begins_whole { &set.expiry } else { &merge.clears }.clone();
+        let (others, older) =
+            set.runs().split_at(set.runs().partition_point(|run| run.seq >= *merge.runs.start()));
+        let newer = &others[..others.len() - runs.len()];
+        // Once a newer range delete covers a tombstone's table, that table is dropped unmerged.
+        let may_be_hidden = |span: &Span| {
+            let mut newer = newer.iter().flat_map(|run| overlapping(&run.tables, span));
+            set.expiry.touches(span) || newer.any(|table| table.has_ranges)
+        };
 
         // A table that overlaps no other has nothing to gain from being written again.
         let mut reached = &Edge::START;
@@ -130,7 +142,9 @@ impl Tree {
             reached = reached.max(&table.span.end);
             let is_large =
                 table.size >= output.table_bytes / 2 || runs.len() == 1 || remaining.len() == 1;
-            let has_garbage = table.has_deletes() || clears.touches(&table.span);
+            let has_garbage = table.has_deletes()
+                || clears.touches(&table.span)
+                || (merge.is_whole && may_be_hidden(&table.span));
             alone && is_large && !merge.is_sweep && !table.clipped && !(is_oldest && has_garbage)
         });
         let stays: Vec<bool> = stays.collect();
@@ -147,10 +161,9 @@ impl Tree {
         let reader = forest.reader(self.shard, Access::Once);
         let keys = Merged::new(Vec::new(), reader, runs, &span, Direction::Forward, usize::MAX)?;
         let cover = |runs| Cover::new(reader, Vec::new(), runs).with(set.expiry.clone());
-        let (others, older) =
-            set.runs().split_at(set.runs().partition_point(|run| run.seq >= *merge.runs.start()));
         let backdrop = &Backdrop::new(set.forms(), older.iter().flat_map(|run| run.tables.iter()));
-        let with_newer = merge.is_sweep.then(|| cover(others));
+        let with_newer =
+            (merge.is_sweep || (merge.is_whole && !newer.is_empty())).then(|| cover(others));
         let mut input =
             Input { keys, cover: cover(runs), with_newer, is_oldest, is_flush: false, backdrop };
         let (table, end) = output.write_table(forest, self.shard, &mut input, &span)?;

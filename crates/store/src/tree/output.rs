@@ -52,7 +52,8 @@ impl<'a> Ticker<'a> {
 pub(super) struct Input<'a> {
     pub keys: Merged<'a>,
     pub cover: Cover<'a>,
-    /// In a sweep, `cover` and the newer runs' deletes too. Those hide keys, and are not written.
+    /// In a sweep or a whole merge, `cover` and the newer runs' deletes too.
+    /// Those hide keys, and are not written.
     pub with_newer: Option<Cover<'a>>,
     /// Whether nothing older exists, so that deletes have nothing left to hide.
     pub is_oldest: bool,

@@ -66,6 +66,11 @@ impl TableSet {
         &self.runs
     }
 
+    /// Whether an expiry may still hide keys in these tables.
+    pub(crate) fn has_floors(&self) -> bool {
+        self.expiry.touches(&Span::ALL)
+    }
+
     pub(crate) fn totals(&self) -> Totals {
         Totals::of(&self.runs)
     }

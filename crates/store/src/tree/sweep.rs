@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use super::cover::Cover;
 use super::run::Run;
 use super::{Forest, TableSet, Tree};
-use crate::table::{Access, Moment, Reader, Span, Step, key_hash};
+use crate::table::{Access, Moment, Reader, Step, key_hash};
 use crate::{Result, Seq};
 
 const SAMPLES: u64 = 24;
@@ -58,7 +58,7 @@ impl Tree {
 /// Whether run number `at` is worth a sweep now. One that is still expiring will cost less later.
 fn is_due(reader: Reader<'_>, set: &TableSet, at: usize, pause: &dyn Fn()) -> Step<bool> {
     let (newer, run) = (&set.runs()[..at], &set.runs()[at]);
-    if !set.expiry.touches(&Span::ALL) && !newer.iter().any(Run::has_ranges) {
+    if !set.has_floors() && !newer.iter().any(Run::has_ranges) {
         return Ok(false);
     }
     let mut cover = Cover::new(reader, Vec::new(), newer).with(set.expiry.clone());

@@ -1,5 +1,6 @@
 //! A tree against a plain map, through every mix of appends, flushes, merges and reopens.
 
+mod erasure;
 mod indexing;
 mod scans;
 
@@ -232,7 +233,8 @@ impl Rig {
                 let (tables, _) = self.tree.tables();
                 let runs = &tables.runs()[newest.min(tables.depth())..];
                 if let Some(runs) = runs.chunks(count).next() {
-                    let new = Merge::of(runs);
+                    let mut new = Merge::of(runs);
+                    new.is_whole = runs.len() == tables.depth();
                     let is_apart = |(old, _): &(Merge, _)| {
                         old.runs.end() < new.runs.start() || new.runs.end() < old.runs.start()
                     };
