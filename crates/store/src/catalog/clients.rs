@@ -100,7 +100,10 @@ impl Clients {
     /// Whether the lack of a receipt proves that `id` was not saved.
     pub fn would_remember(&self, id: &Identity, forgotten: &Forgotten) -> bool {
         match self.get(&id.client) {
-            Some(client) if id.number >= client.first => id.number >= client.floor,
+            // The floor cannot rise past the last number, so there it proves nothing.
+            Some(client) if id.number >= client.first => {
+                id.number >= client.floor && client.floor < u64::MAX
+            }
             _ => !forgotten.covers(id) && !self.traces.covers(&id.client, id.number),
         }
     }
@@ -139,46 +142,61 @@ impl Clients {
             client.drop_receipts(dropped);
             self.receipts = self.receipts + saved.commits.len() - dropped;
         }
-        if self.receipts > ALL_RECEIPTS
-            || self.counts.iter().zip(CLIENTS).any(|(&count, most)| count > most)
-        {
-            self.shed(forgotten);
+        for (kind, most) in CLIENTS.into_iter().enumerate() {
+            if self.counts[kind] > most {
+                self.shed_clients(kind, forgotten);
+            }
+        }
+        if self.receipts > ALL_RECEIPTS {
+            self.shed_receipts();
         }
     }
 
-    /// Drops receipts and clients, the longest silent first. It frees an eighth of each limit, so
-    /// it runs rarely.
-    fn shed(&mut self, forgotten: &mut Forgotten) {
-        let clients = self.pages.iter().flatten().flat_map(|page| page.iter());
-        let mut by_age: Vec<_> = clients
-            .map(|(name, client)| (client.last_seq, name.clone(), client.transient))
-            .collect();
+    /// Drops the clients of a crowded kind, the longest silent first. It frees an eighth of the
+    /// limit, so it runs rarely.
+    fn shed_clients(&mut self, kind: usize, forgotten: &mut Forgotten) {
+        let of_kind = self.all().filter(|(_, client)| usize::from(client.transient) == kind);
+        let mut by_age = Vec::from_iter(of_kind.map(|(name, it)| (it.last_seq, name.clone())));
         by_age.sort_unstable();
-        let crowded = [0, 1].map(|kind| self.counts[kind] > CLIENTS[kind]);
+        by_age.truncate(self.counts[kind] - CLIENTS[kind] / 8 * 7);
         let mut traces = Vec::new();
-        for (last_seq, name, transient) in by_age {
-            let kind = usize::from(transient);
-            let forget = crowded[kind] && self.counts[kind] > CLIENTS[kind] / 8 * 7;
-            let excess = self.receipts.saturating_sub(ALL_RECEIPTS / 8 * 7);
-            if !forget && excess == 0 {
-                continue;
-            }
-            let page = Arc::make_mut(self.pages[page_of(&name)].get_or_insert_default());
-            if forget && let Some(client) = page.remove(&name) {
-                self.receipts -= client.receipts.len();
-                self.counts[kind] -= 1;
-                if transient {
-                    forgotten.last_seq = forgotten.last_seq.max(last_seq);
-                } else {
-                    traces.push(Trace::new(&name, client.highest));
-                }
-            } else if let Some(client) = page.get_mut(&name) {
-                let dropped = excess.min(client.receipts.len());
-                Arc::make_mut(client).drop_receipts(dropped);
-                self.receipts -= dropped;
+        for (last_seq, name) in by_age {
+            let client = self.page_mut(&name).remove(&name).expect("it was just listed");
+            self.receipts -= client.receipts.len();
+            self.counts[kind] -= 1;
+            if client.transient {
+                forgotten.last_seq = forgotten.last_seq.max(last_seq);
+            } else {
+                traces.push(Trace::new(&name, client.highest));
             }
         }
         self.traces.add(traces);
+    }
+
+    /// Frees an eighth of the receipts' limit. Those who hold the most lose their oldest, so that
+    /// busy clients cannot push out a quiet one's.
+    fn shed_receipts(&mut self) {
+        let mut holders =
+            Vec::from_iter(self.all().map(|(name, it)| (it.receipts.len(), name.clone())));
+        holders.sort_unstable();
+        let (mut room, count) = (ALL_RECEIPTS / 8 * 7, holders.len());
+        for (at, (held, name)) in holders.into_iter().enumerate() {
+            let kept = held.min(room / (count - at));
+            room -= kept;
+            if kept < held {
+                let client = self.page_mut(&name).get_mut(&name).expect("it was just listed");
+                Arc::make_mut(client).drop_receipts(held - kept);
+                self.receipts -= held - kept;
+            }
+        }
+    }
+
+    fn all(&self) -> impl Iterator<Item = (&Bytes, &Arc<Client>)> {
+        self.pages.iter().flatten().flat_map(|page| page.iter())
+    }
+
+    fn page_mut(&mut self, name: &[u8]) -> &mut BTreeMap<Bytes, Arc<Client>> {
+        Arc::make_mut(self.pages[page_of(name)].get_or_insert_default())
     }
 
     fn get(&self, name: &[u8]) -> Option<&Client> {
@@ -261,6 +279,26 @@ mod tests {
         assert!(clients.would_remember(&id(1, 6), &forgotten));
         save(&mut clients, &mut forgotten, 200_000, &id(1, 6));
         assert!(!clients.would_remember(&id(1, 5), &forgotten));
+    }
+
+    #[test]
+    fn a_dropped_receipt_of_the_last_number_there_is_proves_nothing() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let id = Identity::new("last", u64::MAX);
+        save(&mut clients, &mut forgotten, 1, &id);
+        Arc::make_mut(clients.page_mut(b"last").get_mut(&id.client).unwrap()).drop_receipts(1);
+        assert!(clients.receipt(&id).is_none() && !clients.would_remember(&id, &forgotten));
+    }
+
+    #[test]
+    fn busy_clients_do_not_push_out_a_quiet_ones_receipt() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let quiet = Identity::new("quiet", 1);
+        save(&mut clients, &mut forgotten, 1, &quiet);
+        for seq in 2..600_000 {
+            save(&mut clients, &mut forgotten, seq, &Identity::new(format!("c{}", seq % 2), seq));
+        }
+        assert_eq!(clients.receipt(&quiet).map(|(receipt, _)| receipt.seq), Some(1));
     }
 
     #[test]

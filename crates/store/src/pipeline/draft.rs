@@ -83,8 +83,10 @@ impl Draft {
             self.clients.push(client);
             self.clients.len() - 1
         });
+        // A `since` from a history that was given up may lie past this commit, and proves nothing.
+        let is_dated = id.since.is_some_and(|since| since < self.seq());
         let client = &mut self.clients[slot];
-        client.transient &= id.since.is_some();
+        client.transient &= is_dated;
         client.settled_below = client.settled_below.max(id.settled_below.min(id.number));
         let place = self.commits.len() as u32 - 1;
         client.commits.push(Identified { number: id.number, place, digest });
