@@ -39,9 +39,12 @@ impl Timeline {
         if overtaken.is_some_and(|first| now - since <= self.points.last().0 - first.0) {
             self.behind_since = Some(since);
         } else {
-            // The commits whose dates were in doubt count as made now.
-            self.points.truncate(self.points.count_by(now));
-            self.points.push(now, last.head.seq);
+            // The commits whose dates were in doubt count as made now, but after the latest date
+            // by no more than they were behind it. A pause before this batch is not their time.
+            let latest = self.points.last().0.max(last.time);
+            let made = now.min(latest.saturating_add(latest - last.time));
+            self.points.truncate(self.points.count_by(made));
+            self.points.push(made, last.head.seq);
             self.behind_since = None;
         }
     }
@@ -102,6 +105,13 @@ mod tests {
                 assert!(found <= exact || error.abs() < YEAR, "{found} for {exact}");
             }
         }
+    }
+
+    #[test]
+    fn a_small_step_back_does_not_date_commits_after_the_pause_that_follows() {
+        let (step, hour) = (-6 * SECOND as i64, 3600 * SECOND as i64);
+        let (timeline, last) = timeline(12, |seq| [0, step, hour][seq.clamp(9, 11) as usize - 9]);
+        assert_eq!(timeline.seq_at(START + 20 * STEP, &last), 10);
     }
 
     #[test]
