@@ -26,6 +26,10 @@ pub mod limits {
     pub const READ_BYTES: usize = 64 << 20;
     /// Bytes in a client's name.
     pub const CLIENT_BYTES: usize = 128;
+    /// Retention rules in a store.
+    pub const RULES: usize = 4096;
+    /// Bytes in the patterns of all those rules.
+    pub const RULE_BYTES: usize = 1 << 20;
     /// Shards in a store.
     pub const SHARDS: u32 = 65_536;
 }

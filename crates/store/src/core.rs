@@ -53,6 +53,7 @@ impl Core {
         if !self.is_replica() {
             self.pipeline.releaser.publish_time(self.now());
         }
+        self.space.tick(self.now());
         self.pipeline.tick();
         self.checkpointer.tick();
         self.maintenance.tick();

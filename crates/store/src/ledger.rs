@@ -1,10 +1,12 @@
 //! What the open store has saved, and how much of that it has returned.
 
 use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::catalog::Catalog;
+use crate::catalog::{Ages, Catalog};
+use crate::env::Clock;
 use crate::format::record::{Place, Position, Record};
 use crate::format::{Digest, Name};
 use crate::reclaim::Garbage;
@@ -14,12 +16,17 @@ use crate::{Cause, CommitError, Identity, Outcome, Receipt, Root, Seq, ShardId};
 const VERDICTS_KEPT: usize = 1 << 15;
 const RELEASES_KEPT: usize = 64;
 
+/// A saved root that is not returned within this probably has no caller left.
+pub(crate) const RETURN_TIME: Duration = Duration::from_millis(100);
+
 pub(crate) struct Ledger {
     /// The state at the last returned record. Checkpoints and flushes cover no more than this, so
     /// the last returned root stays readable to observers.
     pub catalog: Catalog,
     /// The saved records after that one.
     unreturned: VecDeque<Record>,
+    /// For each of those: when it was saved, and a running total of their bytes.
+    arrivals: VecDeque<(Duration, u64)>,
     /// The last returned root's `seq`.
     returned: Seq,
     /// Roots up to here were made by an earlier run or another leader, which may have returned them.
@@ -45,6 +52,7 @@ impl Ledger {
             returned: catalog.position().head.seq,
             catalog,
             unreturned: VecDeque::new(),
+            arrivals: VecDeque::new(),
             inherited,
             releases: VecDeque::new(),
             retired: Vec::new(),
@@ -79,9 +87,54 @@ impl Ledger {
         self.unreturned.is_empty()
     }
 
-    pub fn save(&mut self, record: Record) {
+    /// Takes in a record that was saved at the time `at`.
+    pub fn save(&mut self, record: Record, at: Duration) {
         self.returned = self.returned.max(record.summary.returned_seq);
+        let uncarried = record.parts.iter().filter(|part| !part.carried);
+        let bytes = record.extent.len + uncarried.map(|part| u64::from(part.len)).sum::<u64>();
+        self.arrivals.push_back((at, self.arrivals.back().map_or(0, |last| last.1) + bytes));
         self.unreturned.push_back(record);
+    }
+
+    /// When the oldest root was saved that has yet to be returned, if there is one.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        self.arrivals.get(self.count_through(self.returned)).map(|&(at, _)| at)
+    }
+
+    /// Bytes of the batches that have waited for [`RETURN_TIME`], which nothing can flush or
+    /// checkpoint. What one crash or one lost caller leaves does not count.
+    pub fn stranded_bytes(&self, now: Duration) -> u64 {
+        let first = self.count_through(self.returned.max(self.inherited));
+        let late = self.arrivals.partition_point(|&(at, _)| at + RETURN_TIME <= now);
+        if late > first { self.arrivals[late - 1].1 - self.arrivals[first].1 } else { 0 }
+    }
+
+    /// Each change of a shard that the catalog lacks, with its batch's last `seq`, oldest first.
+    pub fn unreturned_changes(&self) -> impl Iterator<Item = (ShardId, Seq)> {
+        let records = self.unreturned.iter();
+        records.flat_map(|record| record.parts.iter().map(|part| (part.shard, record.header.seq)))
+    }
+
+    /// Brings the ages up to now. That alone is no reason for a checkpoint.
+    ///
+    /// They run past the catalog, to the last saved commit.
+    pub fn age(&mut self, clock: &dyn Clock) -> &Ages {
+        let saved = self.saved().head.seq;
+        self.catalog.overview.ages.advance(clock, saved);
+        &self.catalog.overview.ages
+    }
+
+    /// The catalog as a manifest may have it.
+    pub fn snapshot(&mut self, clock: &dyn Clock) -> Catalog {
+        self.age(clock);
+        let mut catalog = self.catalog.clone();
+        // A store that is restored from it gives the later `seq`s to new commits.
+        catalog.overview.ages.cut(self.catalog.position().head.seq);
+        catalog
+    }
+
+    fn count_through(&self, seq: Seq) -> usize {
+        self.unreturned.partition_point(|record| record.header.seq <= seq)
     }
 
     /// Notes that the root at `seq` was returned, here or by a leader, and gives the last returned
@@ -98,11 +151,17 @@ impl Ledger {
         self.returned
     }
 
+    /// Forgets the releases that wait. A new epoch gives their `seq`s to other commits.
+    pub fn forget_releases(&mut self) {
+        self.releases.clear();
+    }
+
     /// Moves the returned records into the catalog.
     pub fn absorb(&mut self) {
         while let Some(record) =
             self.unreturned.pop_front_if(|record| record.header.seq <= self.returned)
         {
+            self.arrivals.pop_front();
             self.catalog.apply(&record);
             self.log_bytes += record.extent.len;
             self.version += 1;
@@ -177,10 +236,13 @@ impl Ledger {
     /// The answer to a commit with `digest` under `id`. Its client has had that number or a higher
     /// one decided, and all that was ordered before this question is saved.
     pub fn outcome_of(&self, id: &Identity, digest: Digest) -> Outcome {
-        let saved = self.receipt(id).map(|(receipt, digest)| (Ok(receipt), digest));
+        let saved = match self.receipt(id) {
+            Some((receipt, Digest::UNKNOWN)) => return Err(undigested(id, receipt.seq)),
+            saved => saved.map(|(receipt, digest)| (Ok(receipt), digest)),
+        };
         let decided = saved.or_else(|| self.verdicts.get(&(id.client.clone(), id.number)).cloned());
         if let Some((outcome, first)) = decided {
-            return if first.admits(digest) { outcome } else { Err(reused(id)) };
+            return if first == digest { outcome } else { Err(reused(id)) };
         }
         if !self.catalog.clients.would_remember(id, &self.catalog.overview.forgotten) {
             return Err(forgotten(id));
@@ -208,6 +270,16 @@ fn reused(id: &Identity) -> CommitError {
         "client \"{client}\" has used number {number} for a different commit, so this one was not \
          applied; send it under a higher number"
     ))
+}
+
+fn undigested(id: &Identity, seq: Seq) -> CommitError {
+    let (client, number) = (id.client.escape_ascii(), id.number);
+    let message = format!(
+        "client \"{client}\" saved number {number} as seq {seq} under release 0.1.0, which kept \
+         nothing to compare this commit with. If this is a retry, it is saved; if not, send it \
+         under a higher number"
+    );
+    CommitError::Unknown(Cause::Forgotten, message)
 }
 
 pub(crate) fn forgotten(id: &Identity) -> CommitError {

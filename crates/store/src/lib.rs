@@ -76,6 +76,7 @@ pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned};
 pub use replica::{Bounds, Event, LogEntry, ReplicaLog};
 pub use retention::{KeyAges, Retention};
 pub use roots::{Head, Root};
+pub use space::Headroom;
 pub use stats::Stats;
 pub use store::Store;
 pub use stream::Stream;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Seq;
+use crate::ledger::RETURN_TIME;
 use crate::shared::Shared;
 use crate::watermark::Watermark;
 
@@ -59,9 +60,11 @@ impl Releaser {
         self.watermark.lock().take();
     }
 
-    /// Moves to `epoch`, if that is later. Observers hear first: the node serves feeds through one.
-    pub fn enter_epoch(&self, epoch: u64) {
-        if epoch > self.shared.epoch.load(Ordering::SeqCst) {
+    /// Moves to `epoch`, and says whether that is later. Observers hear first: the node serves
+    /// feeds through one.
+    pub fn enter_epoch(&self, epoch: u64) -> bool {
+        let is_later = epoch > self.shared.epoch.load(Ordering::SeqCst);
+        if is_later {
             // Observers that cannot be told must not take this node's word any more.
             let mut watermark = self.watermark.lock();
             if watermark.as_mut().is_some_and(|watermark| watermark.raise_epoch(epoch).is_err()) {
@@ -69,6 +72,7 @@ impl Releaser {
             }
             self.shared.epoch.store(epoch, Ordering::SeqCst);
         }
+        is_later
     }
 
     /// Notes the start of a write that may deliver roots, and gives its time.
@@ -90,11 +94,13 @@ impl Releaser {
     }
 
     /// Tells observers that all that was returned before `as_of` is released, unless a root that
-    /// this run inherited may have been returned without its knowing.
+    /// this run inherited may have been returned without its knowing. They lag the node for as long
+    /// as a saved root is not returned, so they get no time after that wait began.
     pub fn publish_time(&self, as_of: Duration) {
         let releasing = self.hold();
         let Some(watermark) = &*releasing.watermark else { return };
         let as_of = self.release_delivered(&releasing).map_or(as_of, |began| began.min(as_of));
+        let as_of = self.waiting_since().map_or(as_of, |since| since.min(as_of));
         if self.knows_returned()
             && let Err(error) = watermark.publish_time(as_of)
         {
@@ -102,12 +108,14 @@ impl Releaser {
         }
     }
 
-    /// The last root that any caller has, if this store can tell.
+    /// The last root that any caller has, if this store can tell and no later one has waited long.
     pub fn last_returned(&self) -> Option<Seq> {
         // Held while callers are answered, so no root is returned and not yet counted.
         let releasing = self.hold();
         let oldest = self.release_delivered(&releasing);
-        let is_overdue = oldest.is_some_and(|began| began + OVERDUE < self.shared.now());
+        let now = self.shared.now();
+        let is_overdue = oldest.is_some_and(|began| began + OVERDUE < now)
+            || self.waiting_since().is_some_and(|since| since + RETURN_TIME < now);
         (!is_overdue && self.knows_returned()).then(|| self.shared.returned.load(Ordering::SeqCst))
     }
 
@@ -121,6 +129,10 @@ impl Releaser {
             releasing.release(highest);
         }
         oldest
+    }
+
+    fn waiting_since(&self) -> Option<Duration> {
+        self.shared.ledger.lock().waiting_since()
     }
 
     /// Whether the watermark is at the last root that anyone has returned.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 
-use crate::catalog::{Catalog, Info};
+use crate::catalog::{Ages, Catalog, Info};
 use crate::disk::Files;
 use crate::env::{Env, Pool};
 use crate::format::manifest::Manifest;
@@ -170,7 +170,12 @@ impl Shared {
     }
 
     pub fn seq_older_than(&self, age: Duration) -> Seq {
-        self.ledger.lock().catalog.age(&*self.env.clock).seq_older_than(age)
+        self.ages().seq_older_than(age)
+    }
+
+    /// How old the saved commits are now.
+    pub fn ages(&self) -> Ages {
+        self.ledger.lock().age(&*self.env.clock).clone()
     }
 
     pub fn published(&self) -> Arc<Published> {

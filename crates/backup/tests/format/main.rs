@@ -9,7 +9,7 @@ use commits::{BACKUPS, FIXTURE, LAST, SHARDS, commit, copy_dir};
 use shardroot_backup::{Place, Target, Work, check, restore};
 use shardroot_sim::Model;
 use shardroot_store::observer::{Cursor, Observer};
-use shardroot_store::{Options, Scan, Seq, Store, audit};
+use shardroot_store::{Cause, CommitError, Options, Scan, Seq, Store, audit};
 
 const ROOT: &str = "5310a34084d9b9a6ea3c6c7f3e1ab210c5ad76f5bfa6fb927b146ccf15a61c66";
 
@@ -25,7 +25,14 @@ fn assert_opens_at(dir: &Path, seq: Seq, options: Options) {
     for all in (0..SHARDS).map(Scan::all) {
         assert_eq!(store.scan(all.clone()).unwrap(), model.scan(&all));
     }
-    assert_eq!(store.commit(commit(3)).unwrap().root, model_at(3).head().root, "a retry");
+    // Format 1 kept nothing that tells a retry from another commit under its identity.
+    for again in [commit(3), commit(3).put(0, "other", "commit")] {
+        let outcome = store.commit(again);
+        let Err(CommitError::Unknown(Cause::Forgotten, why)) = outcome else {
+            panic!("{outcome:?}")
+        };
+        assert!(why.contains("as seq 3 ") && store.head() == model.head(), "{why}");
+    }
     assert_eq!(store.commit(commit(seq + 1)).unwrap().root, model_at(seq + 1).head().root);
     store.close().unwrap();
 

@@ -18,9 +18,9 @@ fn followers_hide_a_saved_root_whose_reply_is_only_queued() {
     let cluster = Cluster::start(&dir, 1, 3, &["--shards=8"]);
     let put = || cluster.call(["put", "--shard=1", "k", "v"]).run().success();
     let nodes = || cluster.call(["status"]).run().success().last()["nodes"].take();
+    let observe = |node: &Value| shardroot(["observe"]).dir(node["dir"].as_str().unwrap()).run();
     let shown = |node: &Value| {
-        let observe = || shardroot(["observe"]).dir(node["dir"].as_str().unwrap()).run();
-        let fresh = || observe().lines().pop().filter(|line| line["stale"] == false);
+        let fresh = || observe(node).lines().pop().filter(|line| line["stale"] == false);
         eventually("the observer is fresh", fresh)["seq"].as_u64().unwrap()
     };
     let all_show = |seq| cluster.nodes.iter().all(|node| shown(node) == seq).then_some(());
@@ -41,9 +41,11 @@ fn followers_hide_a_saved_root_whose_reply_is_only_queued() {
     eventually("every copy has it", || {
         nodes().as_array().unwrap().iter().all(|node| node["seq"] == 2).then_some(())
     });
-    // An observer that is fresh after this long covers all that was returned until now.
+    // By now each has heard of all that was returned, and must say that the node is ahead of that.
     sleep(Duration::from_millis(1100));
-    assert_eq!(cluster.nodes.iter().map(shown).collect::<Vec<_>>(), [1, 1, 1]);
+    for line in cluster.nodes.iter().map(|node| observe(node).last()) {
+        assert!(line["seq"] == 1 && line["stale"] == true, "{line}");
+    }
 
     put();
     eventually("the next root is shown", || all_show(3));

@@ -19,7 +19,8 @@ const ADDRS: [&str; 3] = ["127.0.1.77:7411", "127.0.1.77:7412", "127.0.1.77:7413
 const LAST: usize = 120;
 const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
 
-struct Released(TempDir);
+/// Its files, and whether its receipts have digests.
+struct Released(TempDir, bool);
 
 impl Released {
     fn unpack(release: &str) -> Self {
@@ -29,7 +30,7 @@ impl Released {
         let mut tar = Command::new("tar");
         tar.args(["--no-same-owner", "-xzf", &archive]).current_dir(&home);
         assert!(tar.status().unwrap().success());
-        Self(home)
+        Self(home, release != "0.1.0")
     }
 
     fn path(&self, name: impl ToString) -> std::path::PathBuf {
@@ -49,12 +50,22 @@ impl Released {
     }
 
     /// Sends the first `count` requests again, and expects the receipts that they first got.
+    /// With no digest to tell a retry by, it expects *unknown* and the `seq` that each one had.
     fn assert_retries(&self, apply: Call, count: usize) {
         let requests = self.lines("requests.jsonl");
         let input: String = requests[..count].iter().map(|line| format!("{line}\n")).collect();
-        let again = apply.input(input).run().success().lines();
+        let (again, first) = (apply.input(input).run(), self.lines("results.jsonl"));
+        if !self.1 {
+            assert_eq!(again.lines().len(), count);
+            for (again, first) in again.lines().iter().zip(first) {
+                let seq = format!("as seq {} under release 0.1.0", first["seq"]);
+                assert!(again["message"].as_str().is_some_and(|it| it.contains(&seq)), "{again}");
+                assert_eq!(again["error"], "unknown");
+            }
+            return;
+        }
+        let again = again.success().lines();
         let receipt = |line: &Value| ["seq", "root", "root_seq"].map(|name| line[name].clone());
-        let first = self.lines("results.jsonl");
         assert!(again.iter().map(receipt).eq(first[..count].iter().map(receipt)), "{again:?}");
     }
 

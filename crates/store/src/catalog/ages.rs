@@ -57,6 +57,15 @@ impl Ages {
         }
     }
 
+    /// Forgets the commits after `seq`.
+    pub(crate) fn cut(&mut self, seq: Seq) {
+        let kept = self.points.all().partition_point(|point| point.1 < seq);
+        if let Some(&(time, _)) = self.points.all().get(kept) {
+            self.points.truncate(kept);
+            self.points.push(time, seq);
+        }
+    }
+
     /// The least age that commit `seq` had at the last [`advance`](Self::advance).
     pub(crate) fn of(&self, seq: Seq) -> Duration {
         let points = self.points.all();

@@ -28,7 +28,6 @@ pub use timeline::Timeline;
 pub(crate) use traces::Trace;
 
 use self::page::PAGE_SHARDS;
-use crate::env::Clock;
 use crate::format::record::{Position, Record};
 use crate::prefetch::prefetch;
 use crate::roots::HashTree;
@@ -138,12 +137,6 @@ impl Catalog {
     /// A `seq` whose commits were all made by `wall_micros`. See [`Timeline`] for how close it is.
     pub fn seq_at(&self, wall_micros: u64) -> Seq {
         self.overview.timeline.seq_at(wall_micros, self.position())
-    }
-
-    /// Brings [`Overview::ages`] up to now. That alone is no reason for a checkpoint.
-    pub(crate) fn age(&mut self, clock: &dyn Clock) -> &Ages {
-        self.overview.ages.advance(clock, self.overview.position.head.seq);
-        &self.overview.ages
     }
 
     /// Takes in the record that follows [`position`](Self::position).

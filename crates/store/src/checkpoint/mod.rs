@@ -117,7 +117,7 @@ impl Checkpointer {
 
     /// Ages the commits, and starts a checkpoint, a reclaim or the care of dirty logs if one is due.
     pub fn tick(self: &Arc<Self>) {
-        self.shared.ledger.lock().catalog.age(&*self.shared.env.clock);
+        self.shared.ledger.lock().age(&*self.shared.env.clock);
         let mut schedule = self.schedule.lock();
         if self.shared.is_closing() {
             return;

@@ -14,6 +14,7 @@ use crate::format::{Dir, Name};
 use crate::governor::{Backlog, Slice, lag_to_finish, requests_at_once};
 use crate::reclaim::Garbage;
 use crate::shared::Published;
+use crate::space::Room;
 
 pub(super) struct Run {
     checkpointer: Arc<Checkpointer>,
@@ -49,8 +50,7 @@ impl Run {
         let shared = checkpointer.shared.clone();
         let base = shared.published();
         let mut ledger = shared.ledger.lock();
-        ledger.catalog.age(&*shared.env.clock);
-        let catalog = ledger.catalog.clone();
+        let catalog = ledger.snapshot(&*shared.env.clock);
         let (vouched, version, log_bytes) =
             (ledger.saved().index, ledger.version, ledger.log_bytes);
         let retired = std::mem::take(&mut ledger.retired);
@@ -119,6 +119,7 @@ impl Run {
         if unchanged && (base.manifest.closed || !self.closed) {
             return Ok(None);
         }
+        shared.space.make_way(Room::NONE);
         shared.logs.sync_cuts()?;
         // A crash may have lost the name of a log that was left unsynced.
         let (mut new_logs, mut new_tables) = (!base.manifest.unsynced.is_empty(), false);
@@ -145,7 +146,12 @@ impl Run {
         manifest.vouched = self.vouched.max(base.manifest.vouched);
         manifest.next_table = shared.next_table.load(Ordering::SeqCst);
         self.checkpointer.reclaimer.add_manifest(&manifest);
-        manifest.publish(&shared.files, &pages)?;
+        manifest.publish(&shared.files, &pages).inspect_err(|_| {
+            // The next try needs their room. A manifest that has its name may be in force, though.
+            if let Ok(None) = shared.files.size(Name::Manifest(generation)) {
+                shared.files.remove(Name::Pages(generation)).ok();
+            }
+        })?;
         Ok(Some(manifest))
     }
 

@@ -51,11 +51,6 @@ impl Digest {
         }
         Digest(chain.0.max(1).to_le_bytes())
     }
-
-    /// Whether a commit with the digest `other` may be the one that this was kept for.
-    pub fn admits(self, other: Digest) -> bool {
-        self == other || self == Self::UNKNOWN
-    }
 }
 
 /// Hashes each string where it lies, with the hash so far as the seed.
@@ -116,8 +111,8 @@ mod tests {
     fn every_part_of_a_commit_but_its_identity_counts() {
         for (at, commit) in variety().into_iter().enumerate() {
             let digest = Digest::of(&commit.id("client", 1));
-            let admitted = variety().into_iter().map(|other| digest.admits(Digest::of(&other)));
-            assert!(admitted.enumerate().all(|(other, admitted)| admitted == (other == at)));
+            let is_same = variety().into_iter().map(|other| digest == Digest::of(&other));
+            assert!(is_same.enumerate().all(|(other, is_same)| is_same == (other == at)));
         }
     }
 

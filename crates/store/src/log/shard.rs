@@ -272,6 +272,11 @@ impl ShardLogs {
         synced.inspect_err(|_| self.cuts.lock().append(&mut cuts))
     }
 
+    /// The length of the file that takes the shard's appends, if there is one.
+    pub fn tail_len(&self, shard: ShardId) -> Option<u64> {
+        self.slot(shard).log.lock().tail.map(|tail| tail.len)
+    }
+
     /// Makes the shard's next append start a new file.
     pub fn close_tail(&self, shard: ShardId) {
         let mut log = self.slot(shard).log.lock();

@@ -21,6 +21,8 @@ const GARBAGE_WHEN_IDLE: f64 = 0.2;
 const GARBAGE_UNDER_LOAD: f64 = 0.42;
 /// On a tight disk the share falls, but no further than this. Less would cost too many writes.
 const LEAST_GARBAGE: f64 = 1.0 / 32.0;
+/// Or else to this, about the least that a survey can see, before deletes take the last room.
+const LEAST_WHEN_DESPERATE: f64 = 1.0 / 512.0;
 
 /// A log that has grown by this share of itself since its last turn is on its way to a flush.
 const FILLING: f64 = 1.0 / 8.0;
@@ -42,8 +44,8 @@ pub(super) struct Tolerance {
 
 impl Tolerance {
     pub fn of(level: Level) -> Self {
-        let [bytes, files] =
-            level.affordable_garbage().map(|share| share.clamp(LEAST_GARBAGE, 1.0));
+        let least = if level.is_desperate() { LEAST_WHEN_DESPERATE } else { LEAST_GARBAGE };
+        let [bytes, files] = level.affordable_garbage().map(|share| share.clamp(least, 1.0));
         Self { bytes, files }
     }
 
@@ -160,7 +162,8 @@ impl Reviews {
         while let Some(&(_, shard)) = self.spared.first().filter(|(was, _)| *was < strictness) {
             self.spared.pop_first();
             let state = self.shards.entry(shard).or_default();
-            if state.has_garbage {
+            // A coarser survey may have missed what now counts.
+            if state.has_garbage || tolerance.bytes < LEAST_GARBAGE {
                 state.flushed.join(Unreviewed::ANYTHING);
             }
             self.changed(shard, now);

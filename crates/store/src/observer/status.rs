@@ -14,7 +14,7 @@ pub(super) const FRESH_FOR: Duration = Duration::from_millis(800);
 pub struct Status {
     /// The root.
     pub head: Head,
-    /// `None` if the root covers everything that was returned until a second ago.
+    /// `None` if the root covers everything that the node had saved until a second ago.
     pub stale: Option<Stale>,
 }
 
@@ -25,7 +25,8 @@ pub enum Stale {
     NoNode,
     /// The node has not vouched for any root since it started.
     Unreturned,
-    /// The node is paused, overloaded, or cut off from its partition.
+    /// The node is paused, overloaded or cut off from its partition, or it has saved a root that
+    /// no caller has had.
     Silent,
     /// The observer itself was too slow.
     Behind,
@@ -74,7 +75,10 @@ impl fmt::Display for Stale {
                 "the node has returned no root since it started; any commit, even an empty one, \
                  does that"
             }
-            Stale::Silent => "the node is paused, overloaded or cut off from its partition",
+            Stale::Silent => {
+                "the node is paused, overloaded or cut off from its partition, or no caller has had \
+                 its last root, as after an expiry; any commit, even an empty one, returns that"
+            }
             Stale::Behind => "this reader took too long; try again",
             Stale::Unreadable => "the directory is damaged or half removed; `verify` says how",
             Stale::Replaced => {

@@ -21,7 +21,7 @@ use crate::env::Env;
 use crate::format::Dir;
 use crate::layout::Layout;
 use crate::shared::Events;
-use crate::space::SpaceGuard;
+use crate::space::{Room, SpaceGuard};
 use crate::{Error, Options, Result, image};
 
 /// A full batch must fit. If it does not, its syncs take so long that the next one is full too.
@@ -71,7 +71,7 @@ pub(crate) fn open(env: Env, options: Options, events: Option<Events>) -> Result
     let options = options.fitted(files.space()?.total);
     let space = SpaceGuard::new(files.clone())?.back_commits();
     // If the disk is full, this gives up the reserve, so that the repairs have room.
-    space.is_full();
+    space.make_way(Room::NONE);
     let repaired = repair::repair(&env, &files, descriptors.syncs, &mut layout, replicated)?;
     upgrade::upgrade(&files, &mut layout)?;
     if replicated && !layout.catalog.overview.replicated {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -56,11 +57,12 @@ impl Tail {
         returned: Catalog,
         records: impl IntoIterator<Item = (Record, Bytes)>,
         replayed_bytes: u64,
+        now: Duration,
     ) -> Ledger {
         let mut ledger = Ledger::new(returned, self.durable.position().head.seq, replayed_bytes);
         let records = records.into_iter().map(|(record, _)| record);
         let saved = records.take_while(|record| record.header.index <= self.saved.position().index);
-        saved.for_each(|record| ledger.save(record));
+        saved.for_each(|record| ledger.save(record, now));
         ledger.absorb();
         ledger
     }

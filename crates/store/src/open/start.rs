@@ -40,7 +40,7 @@ impl Opening {
         let Self { env, options, events, descriptors, files, writer_lock, space, started } = self;
         let Layout { manifest, checkpointed, catalog, unreturned, .. } = layout;
         let info = tail.saved.overview.info;
-        let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes);
+        let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes, started);
         let governor = Governor::new(options.memory, env.scheduler.cores(), started);
         let logs = ShardLogs::new(
             files.clone(),

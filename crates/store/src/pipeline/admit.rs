@@ -11,7 +11,7 @@ use super::encoded::Encoded;
 use super::finish::as_callback;
 use super::resolve::Request;
 use crate::format::Digest;
-use crate::retention::{Hold, LoadNotice};
+use crate::retention::{Basis, LoadNotice};
 use crate::{Cause, Commit, CommitError, Identity, Outcome, limits};
 
 /// The most commits that wait to be ordered.
@@ -63,7 +63,8 @@ pub(crate) struct Reply {
     pub digest: Digest,
     pub lane: Option<Arc<Lane>>,
     pub callback: Callback,
-    _rule_change: Option<Hold>,
+    /// Only retention's own commits have one.
+    pub expiry: Option<Box<Basis>>,
     _load: Option<LoadNotice>,
 }
 
@@ -144,6 +145,14 @@ impl Reply {
     }
 }
 
+impl Pending {
+    /// Marks it as retention's own commit.
+    pub fn resting_on(mut self, basis: Basis) -> Self {
+        self.reply.expiry = Some(Box::new(basis));
+        self
+    }
+}
+
 impl Load {
     pub fn add(&mut self, pending: &Pending) {
         self.commits += 1;
@@ -200,9 +209,8 @@ impl Pipeline {
     ) -> Option<Pending> {
         let valid = commit.validate(self.shared.info.shards);
         let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(commit));
-        let _rule_change = self.background.retention.note_rule_change(commit);
         let _load = self.background.retention.note_load(commit);
-        let reply = Reply { id: commit.id.take(), digest, lane, callback, _rule_change, _load };
+        let reply = Reply { id: commit.id.take(), digest, lane, callback, expiry: None, _load };
         if let Err(error) = valid {
             reply.send(Err(error));
             return None;

@@ -30,6 +30,8 @@ pub(super) struct Encoded {
     /// It has an `add` or an `append`, so it cannot be logged as it is.
     pub has_holes: bool,
     pub has_puts: bool,
+    /// It makes, replaces or removes a retention rule.
+    pub has_rules: bool,
     /// The highest number that any key of its puts ends in, or 0.
     pub highest_number: Seq,
 }
@@ -81,6 +83,7 @@ impl Encoded {
                     self.has_puts = true;
                     self.highest_number = self.highest_number.max(number_ahead(key, 0));
                 }
+                self.has_rules |= matches!(op, LoggedOp::SetRetention { .. });
                 return op.encode(&mut self.bytes);
             }
         };
@@ -134,8 +137,7 @@ impl Encoded {
 
     /// Each shard that it has an entry for, and the operations there.
     pub fn entries(&self) -> impl Iterator<Item = (ShardId, impl Iterator<Item = Asked<'_>>)> {
-        let first = self.label(self.entries_at as usize);
-        std::iter::successors(first, |(_, entry)| self.label(entry.end)).map(|(shard, entry)| {
+        self.labels().map(|(shard, entry)| {
             let mut ops = &self.bytes[entry][entry::HEADER..];
             (shard, std::iter::from_fn(move || Asked::decode(&mut ops)))
         })
@@ -148,6 +150,16 @@ impl Encoded {
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.entries().map(|(shard, _)| shard)
+    }
+
+    /// Each shard that it has an entry for, and that entry's size.
+    pub fn sizes(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.labels().map(|(shard, entry)| (shard, entry.len() as u64))
+    }
+
+    fn labels(&self) -> impl Iterator<Item = (ShardId, Range<usize>)> {
+        let first = self.label(self.entries_at as usize);
+        std::iter::successors(first, |(_, entry)| self.label(entry.end))
     }
 
     /// The shard that the label at `at` names, and where its entry lies.

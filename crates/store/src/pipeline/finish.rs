@@ -7,7 +7,8 @@ use std::sync::Arc;
 use super::Pipeline;
 use super::admit::{Reply, Unflushed};
 use super::state::{Stage, State, Task};
-use crate::ledger::Ledger;
+use crate::format::record::Record;
+use crate::ledger::{Ledger, RETURN_TIME};
 use crate::release::Releasing;
 use crate::replica::Event;
 use crate::{Cause, CommitError, Head, Outcome, Receipt, Seq};
@@ -86,19 +87,22 @@ impl Pipeline {
         let due: Vec<_> =
             std::iter::from_fn(|| state.replies.pop_front_if(|next| next.is_due(index, confirmed)))
                 .collect();
-        let released = state.released.take();
+        let mut released = state.released.take();
         state.is_release_due = false;
         let inherits = state.is_catching_up();
         drop(state);
 
-        flights
-            .iter()
-            .flat_map(|it| &it.record)
-            .for_each(|it| self.releaser.enter_epoch(it.epoch()));
-        let mut ledger = self.shared.ledger.lock();
-        let was_silent = !ledger.knows_returned();
+        let epoch = flights.iter().flat_map(|it| &it.record).map(Record::epoch).max();
+        let is_new_epoch = epoch.is_some_and(|epoch| self.releaser.enter_epoch(epoch));
+        let (mut ledger, now) = (self.shared.ledger.lock(), self.shared.now());
+        if is_new_epoch {
+            released = None;
+            ledger.forget_releases();
+        }
+        let was_silent = !ledger.knows_returned()
+            || ledger.waiting_since().is_some_and(|since| since + RETURN_TIME < now);
         for flight in flights {
-            ledger.save(flight.record.expect("a durable batch has its record"));
+            ledger.save(flight.record.expect("a durable batch has its record"), now);
         }
         self.shared.visible.store(ledger.saved().head);
         if inherits {
@@ -114,7 +118,7 @@ impl Pipeline {
         drop(releasing);
         drop(unflushed);
         if was_silent && !self.shared.is_replica() {
-            // The first commit after a crash makes observers fresh now, and not at the next tick.
+            // The first root after a crash or a long wait makes observers fresh now, and not at the next tick.
             self.releaser.publish_time(self.shared.now());
         }
 

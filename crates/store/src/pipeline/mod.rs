@@ -43,6 +43,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 pub use admit::Recipient;
 pub(crate) use admit::{Callback, Lane};
 pub(crate) use finish::in_callback;
+pub(crate) use order::Peers;
 pub(crate) use state::{Role, State};
 
 use self::order::Sequencer;

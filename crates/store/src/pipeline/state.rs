@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::Flight;
 use super::admit::{Load, Pending, Queue};
 use super::batching::{Batching, UnderWay};
 use super::finish::Replies;
 use super::syncs::{Syncs, Turn};
+use super::{Flight, Peers};
 use crate::replica::{LogEntry, Recent};
 use crate::{Cause, Error};
 
@@ -102,6 +102,8 @@ pub(crate) struct State {
     /// The release has waited for a batch for long enough.
     pub(super) is_release_due: bool,
     pub recent: Recent,
+    /// While leading: the room that the followers have.
+    pub peers: Peers,
 }
 
 impl State {
@@ -144,6 +146,7 @@ impl State {
             released: None,
             is_release_due: false,
             recent,
+            peers: Peers::default(),
         }
     }
 

@@ -16,8 +16,8 @@ use bytes::Bytes;
 pub(crate) use recent::Recent;
 
 use crate::format::batch::Batch;
-use crate::pipeline::{Pipeline, Role, State};
-use crate::{Cause, Seq, ShardId};
+use crate::pipeline::{Peers, Pipeline, Role, State};
+use crate::{Cause, Headroom, Seq, ShardId};
 
 /// One entry of the replicated log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -170,8 +170,22 @@ impl ReplicaLog {
             if !self.0.shared.is_closing() {
                 (state.role, state.fence) =
                     (Role::Leading { term, inherited: state.recent.last_index }, fence);
+                state.peers = Peers::default();
             }
         });
+    }
+
+    /// The room that this disk has left for commits. It asks the file system, and does not wait
+    /// for the disk.
+    pub fn headroom(&self) -> Headroom {
+        let written = self.0.state.lock().durable_index;
+        self.0.shared.space.headroom(written)
+    }
+
+    /// While leading: refuses each commit that fewer than `needed` of the followers' `reports`
+    /// have room for, after all that was ordered since they were made.
+    pub fn heed_room(&self, reports: Vec<Headroom>, needed: usize) {
+        self.0.state.lock().peers = Peers { reports, needed };
     }
 
     /// Orders nothing more until [`follow`](Self::follow). Says whether every commit that was

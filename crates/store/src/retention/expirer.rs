@@ -1,34 +1,39 @@
 //! Carries out the rules, a slice of work at each tick, on the copy that takes commits.
 //!
-//! Once a change of the rules is saved, no commit made under the old ones may follow it. The queue
-//! keeps its order, so it is enough that none is admitted behind such a change. A change under
-//! another leader moves the fence, which these commits carry.
+//! Once a change of a rule is saved, no commit made under the old rule may follow it. So each
+//! commit names its [`Basis`], and the order stage refuses it behind such a change. A change under
+//! another leader moves the fence, which these commits carry too.
 //!
 //! These commits have no caller, so they return no root. Observers see them with the next commit
-//! that does, and only then can their space come back. So even a full disk takes that commit.
+//! that does, and only then can their space come back.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::RULES_SHARD;
-use super::loads::LoadPasses;
-use super::notices::{Hold, Notices};
-use super::pass::Passes;
+use super::loads::{LoadPasses, Loads};
+use super::notices::{Basis, Hold, Notices};
+use super::pass::{Passes, Saved};
+use super::{RULES_SHARD, Retention};
 use crate::env::Pool;
 use crate::pipeline::{Callback, Pipeline, Role};
 use crate::shared::{Part, Shared};
-use crate::{Commit, Identity, Outcome, Result};
+use crate::{Cause, Commit, CommitError, Identity, Outcome, Result, Seq};
 
-/// A slice ends after this long, or after so many pages.
+/// A slice ends after this long, or after so many pages. It is longer while no caller commits.
 const SLICE: Duration = Duration::from_millis(10);
-const SLICE_PAGES: usize = 256;
+const QUIET_SLICE: Duration = Duration::from_millis(80);
+const SLICE_PAGES: usize = 1 << 16;
 /// It also ends at this many operations, which keeps its commit within the limits.
-const SLICE_OPS: usize = 2048;
+const SLICE_OPS: usize = 1024;
 /// The wait after an open, so that a brief one changes nothing, and after a failure.
 const PAUSE: Duration = Duration::from_secs(1);
+/// All rules together remember about this many versions.
+const VERSIONS_KEPT: usize = 1 << 20;
 
 pub(crate) struct Expirer {
     shared: Arc<Shared>,
@@ -37,24 +42,40 @@ pub(crate) struct Expirer {
     work: Mutex<Work>,
     /// A slice is running, or its commit has no answer yet.
     is_busy: AtomicBool,
-    has_failed: AtomicBool,
-}
-
-/// What the rules were read under. They hold for as long as this does.
-#[derive(Clone, Copy, PartialEq)]
-struct Basis {
-    fence: u64,
-    changes: u64,
+    /// How the last slice's commit ended, until the next tick.
+    outcome: Mutex<Option<Outcome>>,
 }
 
 #[derive(Default)]
 struct Work {
-    basis: Option<Basis>,
-    rules: Vec<Passes>,
-    loaded: Vec<LoadPasses>,
-    /// How many commits it has made.
-    commits: u64,
+    /// The fence and the `seq` that the rules were read at.
+    read_at: Option<(u64, Seq)>,
+    rules: Vec<Rule>,
+    loads: Arc<Loads>,
+    /// The rule whose turn is next.
+    turn: usize,
+    /// The rules that the last commit carries out, by their places.
+    in_commit: BTreeSet<usize>,
+    /// How many commits it has sent, and how many of those were saved.
+    sent: u64,
+    saved: u64,
+    /// How many commits callers had made at the last slice.
+    by_callers: u64,
+    /// A commit has `SLICE_OPS` operations, halved this often since the disk had no room for them.
+    halvings: u32,
     not_before: Duration,
+}
+
+/// One rule, and how far it has been carried out.
+struct Rule {
+    by_floor: Passes,
+    loaded: LoadPasses,
+}
+
+impl Rule {
+    fn is_running(&self) -> bool {
+        self.by_floor.is_running() || self.loaded.is_running()
+    }
 }
 
 impl Part for Expirer {
@@ -71,7 +92,7 @@ impl Expirer {
             notices,
             work: Mutex::new(Work { not_before: now + PAUSE, ..Work::default() }),
             is_busy: false.into(),
-            has_failed: false.into(),
+            outcome: Mutex::default(),
         })
     }
 
@@ -80,7 +101,7 @@ impl Expirer {
         !self.is_busy.load(SeqCst)
     }
 
-    /// Holds retention back. Afterward it reads the rules again.
+    /// Holds retention back, once it is at rest.
     pub fn hold(&self) -> Hold {
         self.notices.hold()
     }
@@ -91,113 +112,149 @@ impl Expirer {
             return;
         }
         let Some(mut work) = self.work.try_lock() else { return };
-        if self.has_failed.swap(false, SeqCst) {
-            (work.basis, work.not_before) = (None, self.shared.now() + PAUSE);
+        let now = self.shared.now();
+        self.outcome.lock().take().into_iter().for_each(|outcome| work.settle(&outcome, now));
+        let Some(fence) = self.fence().filter(|_| now >= work.not_before) else { return };
+        if !work.rules.is_empty() {
+            let ages = self.shared.ages();
+            for rule in &mut work.rules {
+                rule.by_floor.start_if_due(&ages, now);
+                rule.loaded.start_if_due(&ages, now);
+            }
         }
-        let Some(basis) = self.basis().filter(|_| self.shared.now() >= work.not_before) else {
-            return;
-        };
-        work.rules.iter_mut().for_each(|rule| rule.start_if_due(&self.shared));
-        work.loaded.iter_mut().for_each(|rule| rule.start_if_due(&self.shared));
-        if work.basis != Some(basis)
-            || work.rules.iter().any(Passes::is_running)
-            || work.loaded.iter().any(LoadPasses::is_running)
-            || (!work.rules.is_empty() && self.notices.has_new_loads.load(SeqCst))
-        {
+        if self.must_read(&work, fence) || work.rules.iter().any(Rule::is_running) {
             self.is_busy.store(true, SeqCst);
-            self.spawn(Pool::Background, move |this| this.run_slice(basis));
+            self.spawn(Pool::Background, move |this| this.run_slice(fence));
         }
     }
 
     /// `None` unless this copy takes commits, and nothing holds retention back.
-    fn basis(&self) -> Option<Basis> {
-        let settled = self.notices.settled_changes();
+    fn fence(&self) -> Option<u64> {
         let state = self.pipeline.state.lock();
         let leads = state.role != Role::Following && !state.is_catching_up();
-        settled.filter(|_| leads).map(|changes| Basis { fence: state.fence, changes })
+        (leads && !self.notices.is_held()).then_some(state.fence)
     }
 
-    fn run_slice(self: &Arc<Self>, basis: Basis) {
-        let found = self.find_due(&mut self.work.lock(), basis);
-        let changes = self.notices.changes.lock();
-        match found {
-            Ok(Some(mut commit)) if *changes == basis.changes => {
-                let this = Arc::downgrade(self);
-                let done = move |outcome: Outcome| {
-                    if let Some(this) = this.upgrade() {
-                        let root_seq = outcome.as_ref().map_or(0, |receipt| receipt.root_seq);
-                        this.notices.last_root.fetch_max(root_seq, SeqCst);
-                        this.end_slice(outcome.is_err());
-                    }
-                    false
-                };
-                self.pipeline.admit(self.pipeline.prepare(
-                    &mut commit,
-                    None,
-                    Callback::Call(Box::new(done)),
-                ));
+    fn must_read(&self, work: &Work, fence: u64) -> bool {
+        let changed = self.notices.rules_seq.load(SeqCst).min(self.shared.visible.load().seq);
+        work.read_at.is_none_or(|(read_under, seq)| read_under != fence || seq < changed)
+            || (!work.rules.is_empty() && self.notices.has_new_loads.load(SeqCst))
+    }
+
+    fn run_slice(self: &Arc<Self>, fence: u64) {
+        let mut work = self.work.lock();
+        // Asked again now that it is busy, so that whoever holds it either stops it or waits for it.
+        let found = if self.notices.is_held() { Ok(None) } else { self.find_due(&mut work, fence) };
+        let found = found.unwrap_or_else(|error| {
+            self.shared.report(&error);
+            (work.read_at, work.not_before) = (None, self.shared.now() + PAUSE);
+            None
+        });
+        drop(work);
+        let Some((mut commit, basis)) = found else { return self.is_busy.store(false, SeqCst) };
+        let this = Arc::downgrade(self);
+        let done = move |outcome: Outcome| {
+            if let Some(this) = this.upgrade() {
+                *this.outcome.lock() = Some(outcome);
+                this.is_busy.store(false, SeqCst);
             }
-            Ok(_) => self.end_slice(false),
-            Err(error) => {
-                self.shared.report(&error);
-                self.end_slice(true);
-            }
-        }
-    }
-
-    fn end_slice(&self, has_failed: bool) {
-        self.has_failed.store(has_failed, SeqCst);
-        self.is_busy.store(false, SeqCst);
-    }
-
-    fn find_due(&self, work: &mut Work, basis: Basis) -> Result<Option<Commit>> {
-        let has_new_loads = self.notices.has_new_loads.swap(false, SeqCst);
-        let (catalog, head) = {
-            let ledger = self.shared.ledger.lock();
-            (ledger.catalog.clone(), ledger.saved().head.seq)
+            false
         };
-        let by_callers = head.saturating_sub(work.commits);
-        let expiry = || self.shared.tree(RULES_SHARD).expiry(&self.shared.forest, head);
-        if work.basis != Some(basis) {
-            let expiry = expiry()?;
-            let rules = expiry.rules();
-            if !rules.is_empty() {
-                self.notices.last_root.fetch_max(head, SeqCst);
+        let pending = self.pipeline.prepare(&mut commit, None, Callback::Call(Box::new(done)));
+        self.pipeline.admit(pending.map(|pending| pending.resting_on(basis)));
+    }
+
+    fn find_due(&self, work: &mut Work, fence: u64) -> Result<Option<(Commit, Basis)>> {
+        let must_read = self.must_read(work, fence);
+        if must_read {
+            // Before the head is taken, so that a load after it is heard of again.
+            self.notices.has_new_loads.store(false, SeqCst);
+        }
+        let saved = Saved::of(&self.shared.ledger.lock());
+        let by_callers = saved.head.saturating_sub(work.saved);
+        if must_read {
+            let expiry = self.shared.tree(RULES_SHARD).expiry(&self.shared.forest, saved.head)?;
+            if work.read_at.is_none_or(|(read_under, _)| read_under != fence) {
+                work.rules.clear();
             }
-            work.loaded =
-                rules.iter().map(|rule| LoadPasses::new(rule.clone(), expiry.loads())).collect();
-            let passes = |rule| Passes::new(rule, self.shared.info.shards, by_callers);
-            (work.basis, work.rules) = (Some(basis), rules.into_iter().map(passes).collect());
-        } else if has_new_loads {
-            let loads = expiry()?.loads();
-            work.loaded.iter_mut().for_each(|rule| rule.set_loads(loads.clone()));
+            work.take_in(expiry.rules(), expiry.loads(), self.shared.info.shards, by_callers);
+            work.read_at = Some((fence, saved.head));
         }
 
+        let is_quiet = std::mem::replace(&mut work.by_callers, by_callers) == by_callers;
+        let until = self.shared.now() + if is_quiet { QUIET_SLICE } else { SLICE };
+        let (mut commit, mut pages, mut idle) = (Commit::new(), 0, 0);
         // Rules take turns, so that a long search for one does not hold up another.
-        let (until, mut commit) = (self.shared.now() + SLICE, Commit::new());
-        for _ in 0..SLICE_PAGES {
-            if let Some(next) = work.rules.iter().position(Passes::is_running) {
-                commit.ops.extend(work.rules[next].step(&self.shared, &catalog, by_callers));
-                work.rules.rotate_left(next + 1);
+        while idle < work.rules.len() && commit.ops.len() < SLICE_OPS >> work.halvings {
+            work.turn = (work.turn + 1) % work.rules.len();
+            let (rule, ops) = (&mut work.rules[work.turn], commit.ops.len());
+            if !rule.is_running() {
+                idle += 1;
+                continue;
             }
-            if let Some(next) = work.loaded.iter().position(LoadPasses::is_running) {
-                work.loaded[next].step(&self.shared, &mut commit);
-                work.loaded.rotate_left(next + 1);
-            }
-            if self.shared.now() >= until || commit.ops.len() >= SLICE_OPS {
+            commit.ops.extend(rule.by_floor.step(&self.shared, &saved, by_callers));
+            rule.loaded.step(&self.shared, &mut commit);
+            work.in_commit.extend((commit.ops.len() > ops).then_some(work.turn));
+            (pages, idle) = (pages + 1, 0);
+            if pages == SLICE_PAGES || self.shared.now() >= until {
                 break;
             }
         }
         if commit.ops.is_empty() {
             return Ok(None);
         }
-        work.commits += 1;
+        work.sent += 1;
         let id = Identity {
-            settled_below: work.commits,
-            since: Some(head),
-            fence: Some(basis.fence),
-            ..Identity::new(format!("retention-{:016x}", basis.fence), work.commits)
+            settled_below: work.sent,
+            since: Some(saved.head),
+            fence: Some(fence),
+            ..Identity::new(format!("retention-{fence:016x}"), work.sent)
         };
-        Ok(Some(Commit { id: Some(id), ..commit }))
+        let pattern = |&at: &usize| work.rules[at].by_floor.rule().pattern.clone();
+        let patterns = work.in_commit.iter().map(pattern).collect();
+        let (_, seq) = work.read_at.expect("the rules have been read");
+        Ok(Some((Commit { id: Some(id), ..commit }, Basis { seq, patterns })))
+    }
+}
+
+impl Work {
+    /// Goes on with `rules`. Those that have not changed keep their progress.
+    fn take_in(&mut self, rules: Vec<Retention>, loads: Arc<Loads>, shards: u32, commits: u64) {
+        let slots = VERSIONS_KEPT / rules.len().next_power_of_two();
+        let has_new_loads = std::mem::replace(&mut self.loads, loads.clone()) != loads;
+        let by_pattern = |rule: Rule| (rule.by_floor.rule().pattern.clone(), rule);
+        let mut old: BTreeMap<Bytes, Rule> = self.rules.drain(..).map(by_pattern).collect();
+        for rule in rules {
+            let kept = old.remove(&rule.pattern).filter(|old| old.by_floor.serves(&rule, slots));
+            let mut rule = kept.unwrap_or_else(|| Rule {
+                loaded: LoadPasses::new(rule.clone(), loads.clone()),
+                by_floor: Passes::new(rule, shards, slots, commits),
+            });
+            if has_new_loads {
+                rule.loaded.set_loads(loads.clone());
+            }
+            self.rules.push(rule);
+        }
+    }
+
+    /// Hears how the last commit ended. What was not saved must be found again.
+    fn settle(&mut self, outcome: &Outcome, now: Duration) {
+        let in_commit = std::mem::take(&mut self.in_commit);
+        let Err(error) = outcome else {
+            self.saved += 1;
+            self.halvings = self.halvings.saturating_sub(1);
+            return;
+        };
+        for at in in_commit {
+            self.rules[at].by_floor.start_over();
+            self.rules[at].loaded.start_over();
+        }
+        match error {
+            CommitError::Refused(Cause::Superseded, _) => {}
+            CommitError::Refused(Cause::DiskFull, _) if SLICE_OPS >> self.halvings > 1 => {
+                self.halvings += 1;
+            }
+            _ => self.not_before = now + PAUSE,
+        }
     }
 }

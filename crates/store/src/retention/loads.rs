@@ -15,37 +15,72 @@ use super::{Retention, pattern};
 use crate::catalog::Ages;
 use crate::shared::Shared;
 use crate::tree::{Lookup, Reach};
-use crate::{Commit, Expect, Result, Scan, Seq, ShardId};
+use crate::{Commit, Expect, Item, Result, Scan, Seq, ShardId};
 
 /// The lists lie in the manifest, so the earliest loads are forgotten beyond these. Their keys
 /// then count their age from the load, which only delays them.
 const MOST_COMMITS: usize = 1 << 16;
-const MOST_RANGES: usize = 1 << 14;
+const MOST_RANGES: usize = 1 << 16;
+const MOST_RANGE_BYTES: usize = 4 << 20;
+
+/// A shard with its first and last key, and the first commit of a stretch that named them.
+type Range = (ShardId, [Bytes; 2], Seq);
 
 /// What [`Op::Backdate`](crate::Op::Backdate)s have said.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Loads {
     /// The age in microseconds that each commit's keys came with.
     ages: BTreeMap<Seq, u64>,
-    /// A shard with its first and last key, and the first and last commit that named them.
-    ranges: BTreeMap<(ShardId, [Bytes; 2]), (Seq, Seq)>,
+    /// The last commit of each range's stretch. Every commit of `ages` in the stretch named it.
+    ranges: BTreeMap<Range, Seq>,
 }
 
 impl Loads {
     pub fn add(&mut self, seq: Seq, shard: ShardId, keys: [&[u8]; 2], age_micros: u64) {
+        let previous = self.ages.range(..seq).next_back().map_or(seq, |(&seq, _)| seq);
         let age = self.ages.entry(seq).or_insert(age_micros);
         *age = age_micros.min(*age);
-        self.ranges.entry((shard, keys.map(Bytes::copy_from_slice))).or_insert((seq, seq)).1 = seq;
         if self.ages.len() > MOST_COMMITS {
             self.ages.pop_first();
         }
-        if self.ranges.len() > MOST_RANGES {
-            // An eighth goes at once, so that this search is rare.
-            let mut by_age =
-                Vec::from_iter(self.ranges.iter().map(|(range, seqs)| (seqs.1, range.clone())));
-            by_age.sort_unstable();
-            by_age[..MOST_RANGES / 8].iter().for_each(|(_, range)| _ = self.ranges.remove(range));
+        let range = (shard, keys.map(Bytes::copy_from_slice), seq);
+        match self.ranges.range_mut((shard, range.1.clone(), 0)..=range.clone()).next_back() {
+            Some((_, through)) if *through >= previous => *through = seq,
+            _ => {
+                self.ranges.insert(range, seq);
+                // Only now and then, since it visits them all.
+                if self.ranges.len().is_multiple_of(256) {
+                    self.trim();
+                }
+            }
         }
+    }
+
+    /// Drops the earliest ranges if they are over a limit, and an eighth more.
+    fn trim(&mut self) {
+        let size = |(_, [first, last], _): &Range| first.len() + last.len();
+        let mut bytes: usize = self.ranges.keys().map(size).sum();
+        if self.ranges.len() <= MOST_RANGES && bytes <= MOST_RANGE_BYTES {
+            return;
+        }
+        let mut by_age =
+            Vec::from_iter(self.ranges.iter().map(|(range, &seq)| (seq, range.clone())));
+        by_age.sort_unstable();
+        for (_, range) in by_age {
+            if self.ranges.len() > MOST_RANGES / 8 * 7 || bytes > MOST_RANGE_BYTES / 8 * 7 {
+                self.ranges.remove(&range);
+                bytes -= size(&range);
+            }
+        }
+    }
+
+    /// Whether the commit `version` named a range that has `key`.
+    fn has(&self, shard: ShardId, key: &[u8], version: Seq) -> bool {
+        let start = |first: Bytes| (shard, [first, Bytes::new()], 0);
+        let begun = self.ranges.range(start(Bytes::new())..start([key, b"\0"].concat().into()));
+        begun.rev().any(|((_, [_, last], from), through)| {
+            (from..=through).contains(&&version) && key <= last
+        })
     }
 }
 
@@ -57,10 +92,11 @@ pub struct KeyAges {
 }
 
 impl KeyAges {
-    /// The least age of a key that has this version, with any that it had before it was moved here.
-    pub fn of(&self, version: Seq) -> Duration {
-        let earlier = self.loads.ages.get(&version).copied().unwrap_or(0);
-        self.commits.of(version) + Duration::from_micros(earlier)
+    /// The least age of an entry of `shard`, with any that it had before it was moved here.
+    pub fn of(&self, shard: ShardId, item: &Item) -> Duration {
+        let earlier = self.loads.ages.get(&item.version);
+        let earlier = earlier.filter(|_| self.loads.has(shard, &item.key, item.version));
+        self.commits.of(item.version) + Duration::from_micros(earlier.copied().unwrap_or(0))
     }
 }
 
@@ -90,24 +126,38 @@ impl LoadPasses {
         !self.scans.is_empty()
     }
 
+    /// Forgets what it has found, since some deletes were not saved.
+    pub fn start_over(&mut self) {
+        *self = Self::new(self.rule.clone(), self.loads.clone());
+    }
+
     /// Starts a pass over the ranges of the commits that have come of age since the last.
-    pub fn start_if_due(&mut self, shared: &Shared) {
-        if self.is_running() || shared.now() < self.next_pass || self.loads.ages.is_empty() {
+    pub fn start_if_due(&mut self, commits: &Ages, now: Duration) {
+        if self.is_running() || now < self.next_pass || self.loads.ages.is_empty() {
             return;
         }
-        self.next_pass = shared.now() + gap(&self.rule);
-        let commits = shared.ledger.lock().catalog.age(&*shared.env.clock).clone();
+        self.next_pass = now + gap(&self.rule);
         // The keys of earlier commits are due by their versions alone.
-        let later = self.loads.ages.range(commits.seq_older_than(self.rule.after) + 1..);
-        let ages = KeyAges { commits, loads: self.loads.clone() };
-        let is_new = |&seq: &Seq| ages.of(seq) >= self.rule.after && self.due.insert(seq);
-        let new: BTreeSet<Seq> = later.map(|(&seq, _)| seq).filter(is_new).collect();
-        for ((shard, [first, last]), &(from, through)) in &self.loads.ranges {
-            if new.range(from..=through).next().is_some() {
-                let range = Scan::range(*shard, first.clone(), [last, &b"\0"[..]].concat());
-                self.scans.push(Scan { limit: PAGE_KEYS, max_bytes: PAGE_BYTES, ..range });
+        let later = commits.seq_older_than(self.rule.after) + 1;
+        let prefix = pattern::prefix(&self.rule.pattern);
+        let (mut new, mut ranges) = (BTreeSet::new(), BTreeSet::new());
+        for ((shard, keys @ [first, last], from), &through) in &self.loads.ranges {
+            if through < later || last < prefix || (first > prefix && !first.starts_with(prefix)) {
+                continue;
+            }
+            for (&seq, &earlier) in self.loads.ages.range(later.max(*from)..=through) {
+                let age = commits.of(seq) + Duration::from_micros(earlier);
+                if age >= self.rule.after && !self.due.contains(&seq) {
+                    new.insert(seq);
+                    ranges.insert((*shard, keys));
+                }
             }
         }
+        self.due.append(&mut new);
+        self.scans.extend(ranges.into_iter().map(|(shard, [first, last])| {
+            let range = Scan::range(shard, first.clone(), [last, &b"\0"[..]].concat());
+            Scan { limit: PAGE_KEYS, max_bytes: PAGE_BYTES, ..range }
+        }));
     }
 
     /// Reads one page, and adds the deletes that it calls for. The caller must save them, or else
@@ -134,6 +184,7 @@ impl LoadPasses {
         for item in page.entries {
             if self.due.contains(&item.version)
                 && pattern::matched(&self.rule.pattern, &item.key).is_some()
+                && self.loads.has(shard, &item.key, item.version)
             {
                 let unchanged = std::mem::take(commit).when(
                     shard,

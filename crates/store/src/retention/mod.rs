@@ -17,7 +17,7 @@ use bytes::Bytes;
 pub(crate) use expirer::Expirer;
 pub use loads::KeyAges;
 pub(crate) use loads::Loads;
-pub(crate) use notices::{Hold, LoadNotice, Notices};
+pub(crate) use notices::{Basis, LoadNotice, Notices};
 
 use crate::shared::Part;
 use crate::{Commit, Op, Result, ShardId, Store};

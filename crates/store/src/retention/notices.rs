@@ -3,21 +3,26 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use parking_lot::Mutex;
+use bytes::Bytes;
 
-use crate::shared::Shared;
 use crate::{Commit, Op, Seq};
 
 #[derive(Default)]
 pub(crate) struct Notices {
-    /// How many holds have been taken. The rules may have changed under any of them.
-    pub(super) changes: Mutex<u64>,
+    /// The last commit that was ordered with a change of the rules. It may never be saved.
+    pub(super) rules_seq: AtomicU64,
     /// Each [`Hold`] has a clone.
     holds: Arc<()>,
     /// A load has had its answer since the loads were last read.
     pub(super) has_new_loads: Arc<AtomicBool>,
-    /// The last root that retention made, or may have made in an earlier run or on another leader.
-    pub(super) last_root: AtomicU64,
+}
+
+/// What one of retention's commits rests on. It must not be ordered after a change of these rules.
+pub(crate) struct Basis {
+    /// The rules were read as of this commit.
+    pub seq: Seq,
+    /// Those that it carries out.
+    pub patterns: Vec<Bytes>,
 }
 
 /// Tells retention of a load, once that has its answer and this is dropped.
@@ -29,38 +34,28 @@ impl Drop for LoadNotice {
     }
 }
 
-/// While one exists, retention admits no commit.
+/// While one exists, retention begins no slice.
 pub(crate) struct Hold {
     _counted: Arc<()>,
 }
 
 impl Notices {
-    /// Call this before `commit` is queued, and keep what it gives until the commit is answered.
-    pub fn note_rule_change(&self, commit: &Commit) -> Option<Hold> {
-        commit.ops.iter().any(|op| matches!(op, Op::SetRetention { .. })).then(|| self.hold())
+    /// Says that commit `seq`, which has just been ordered, changes the rules.
+    pub fn note_rule_change(&self, seq: Seq) {
+        self.rules_seq.store(seq, SeqCst);
     }
 
-    /// As [`note_rule_change`](Self::note_rule_change), for a commit that loads old keys.
+    /// Call this before `commit` is queued, and keep what it gives until the commit is answered.
     pub fn note_load(&self, commit: &Commit) -> Option<LoadNotice> {
         let is_load = commit.ops.iter().any(|op| matches!(op, Op::Backdate { .. }));
         is_load.then(|| LoadNotice(self.has_new_loads.clone()))
     }
 
-    /// Holds retention back. Afterward it reads the rules again.
     pub(super) fn hold(&self) -> Hold {
-        let mut changes = self.changes.lock();
-        *changes += 1;
         Hold { _counted: self.holds.clone() }
     }
 
-    /// How many holds have been taken, if none is left.
-    pub(super) fn settled_changes(&self) -> Option<u64> {
-        let changes = self.changes.lock();
-        (Arc::strong_count(&self.holds) == 1).then_some(*changes)
-    }
-
-    /// Whether the space of expired keys waits for a caller's commit to follow the root at `seq`.
-    pub fn awaits_return(&self, seq: Seq, shared: &Shared) -> bool {
-        self.last_root.load(SeqCst) == seq && shared.returned.load(SeqCst) < seq
+    pub(super) fn is_held(&self) -> bool {
+        Arc::strong_count(&self.holds) > 1
     }
 }

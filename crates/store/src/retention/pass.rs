@@ -4,10 +4,12 @@
 //! it meets one at once. A search that meets none has seen the oldest key of the kind, so that
 //! shard is left alone until that key is due.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Retention, pattern};
-use crate::catalog::Catalog;
+use crate::catalog::{Ages, Catalog};
+use crate::ledger::Ledger;
 use crate::shared::Shared;
 use crate::tree::{Lookup, Reach};
 use crate::{Op, Result, Scan, Seq, ShardId};
@@ -27,11 +29,35 @@ pub(super) fn gap(rule: &Retention) -> Duration {
     (rule.after / PASSES_PER_AGE).max(SHORTEST_GAP)
 }
 
+/// When each shard last changed, as of the last saved commit.
+pub(super) struct Saved {
+    pub head: Seq,
+    returned: Catalog,
+    unreturned: BTreeMap<ShardId, Seq>,
+}
+
+impl Saved {
+    pub fn of(ledger: &Ledger) -> Self {
+        let unreturned = ledger.unreturned_changes().collect();
+        Self { head: ledger.saved().head.seq, returned: ledger.catalog.clone(), unreturned }
+    }
+
+    fn last_seq(&self, shard: ShardId) -> Seq {
+        self.unreturned
+            .get(&shard)
+            .map_or_else(|| self.returned.shard(shard).last_seq(), |&seq| seq)
+    }
+}
+
 /// One rule, and how far it has been carried out.
 pub(super) struct Passes {
     rule: Retention,
-    /// For each shard: no key of the kind has a version below this.
+    shards: u32,
+    /// For each group of neighbouring shards: no key of the kind has a version below this. A group
+    /// is one shard, unless the rules are too many for that.
     oldest: Vec<Seq>,
+    /// The same for those shards of its present group that the pass has left.
+    oldest_so_far: Seq,
     /// The latest pass deletes versions below this.
     before_seq: Seq,
     /// The shard that it has come to, or the shard count once it has ended.
@@ -51,10 +77,13 @@ struct Search {
 }
 
 impl Passes {
-    pub fn new(rule: Retention, shards: u32, commits: u64) -> Self {
+    /// It remembers at most about so many `slots` of versions.
+    pub fn new(rule: Retention, shards: u32, slots: usize, commits: u64) -> Self {
         Self {
             rule,
-            oldest: vec![1; shards as usize],
+            shards,
+            oldest: vec![1; slots.clamp(1, shards as usize)],
+            oldest_so_far: Seq::MAX,
             before_seq: 1,
             shard: shards,
             search: None,
@@ -64,62 +93,85 @@ impl Passes {
         }
     }
 
+    pub fn rule(&self) -> &Retention {
+        &self.rule
+    }
+
+    /// Whether it may go on, for `rule` and within `slots`.
+    pub fn serves(&self, rule: &Retention, slots: usize) -> bool {
+        self.rule == *rule && self.oldest.len() <= slots.max(1)
+    }
+
     pub fn is_running(&self) -> bool {
-        (self.shard as usize) < self.oldest.len()
+        self.shard < self.shards
+    }
+
+    /// Forgets what it has found, since some operations were not saved.
+    pub fn start_over(&mut self) {
+        *self = Self::new(self.rule.clone(), self.shards, self.oldest.len(), self.commits_at_end);
     }
 
     /// Starts a pass if it is time for one, and more commits have come of age since the last.
-    pub fn start_if_due(&mut self, shared: &Shared) {
-        if self.is_running() || shared.now() < self.next_pass {
+    pub fn start_if_due(&mut self, ages: &Ages, now: Duration) {
+        if self.is_running() || now < self.next_pass {
             return;
         }
-        let before_seq = shared.seq_older_than(self.rule.after) + 1;
+        let before_seq = ages.seq_older_than(self.rule.after) + 1;
         if std::mem::take(&mut self.is_incomplete) || before_seq > self.before_seq {
             (self.before_seq, self.shard) = (before_seq, 0);
-            self.next_pass = shared.now() + gap(&self.rule);
+            self.next_pass = now + gap(&self.rule);
         }
     }
 
     /// Reads at most one page, and gives a shard's operation if it needs one. The caller must save
     /// that, or else start over. `commits` counts those that callers have made.
-    pub fn step(&mut self, shared: &Shared, catalog: &Catalog, commits: u64) -> Option<Op> {
-        while self.is_running() && !self.may_be_due(catalog) {
-            self.leave_shard(commits);
-        }
-        if !self.is_running() {
-            return None;
-        }
+    pub fn step(&mut self, shared: &Shared, saved: &Saved, commits: u64) -> Option<Op> {
+        let known = loop {
+            let known = *self.oldest.get(self.group(self.shard))?;
+            if known > saved.last_seq(self.shard) {
+                self.leave_shard(known.max(saved.head + 1), commits);
+            } else if known >= self.before_seq {
+                self.leave_shard(known, commits);
+            } else {
+                break known;
+            }
+        };
         let shard = self.shard;
-        let is_due = match self.search_page(shared, commits > self.commits_at_end) {
-            Ok(verdict) => verdict?,
+        let oldest = match self.search_page(shared, commits > self.commits_at_end) {
+            Ok(oldest) => oldest?,
             Err(error) => {
                 tracing::warn!(shard, %error, "retention passed over a shard, and will try again");
                 shared.report(&error);
                 self.is_incomplete = true;
-                false
+                self.leave_shard(known, commits);
+                return None;
             }
         };
-        self.leave_shard(commits);
-        is_due.then(|| {
-            self.oldest[shard as usize] = self.before_seq;
-            self.operation(shard)
-        })
+        self.leave_shard(oldest.max(self.before_seq), commits);
+        (oldest < self.before_seq).then(|| self.operation(shard))
     }
 
-    fn may_be_due(&self, catalog: &Catalog) -> bool {
-        let oldest = self.oldest[self.shard as usize];
-        oldest < self.before_seq && oldest <= catalog.shard(self.shard).last_seq()
+    /// The shard count itself is past the last group.
+    fn group(&self, shard: ShardId) -> usize {
+        shard as usize * self.oldest.len() / self.shards as usize
     }
 
-    fn leave_shard(&mut self, commits: u64) {
+    /// Moves on from a shard that will have no key of the kind below `oldest`.
+    fn leave_shard(&mut self, oldest: Seq, commits: u64) {
+        let group = self.group(self.shard);
+        self.oldest_so_far = self.oldest_so_far.min(oldest);
         (self.shard, self.search) = (self.shard + 1, None);
+        if self.group(self.shard) != group {
+            self.oldest[group] = std::mem::replace(&mut self.oldest_so_far, Seq::MAX);
+        }
         if !self.is_running() {
             self.commits_at_end = commits;
         }
     }
 
-    /// Whether the shard needs its operation, or `None` if the search must go on.
-    fn search_page(&mut self, shared: &Shared, is_under_load: bool) -> Result<Option<bool>> {
+    /// A version that no key of the kind in the shard is below, or else one that shows the shard to
+    /// need its operation. `None` if the search must go on.
+    fn search_page(&mut self, shared: &Shared, is_under_load: bool) -> Result<Option<Seq>> {
         let (pattern, head) = (&self.rule.pattern, shared.visible.load().seq);
         let search = self.search.get_or_insert_with(|| {
             let range = Scan::prefix(self.shard, pattern.slice_ref(pattern::prefix(pattern)));
@@ -134,15 +186,11 @@ impl Passes {
         search.oldest = of_the_kind.map(|item| item.version).fold(search.oldest, Seq::min);
         search.pages += 1;
         Ok(match page.cursor {
-            _ if search.oldest < self.before_seq => Some(true),
-            None => {
-                self.oldest[self.shard as usize] = search.oldest;
-                Some(false)
-            }
-            Some(cursor) => {
+            Some(cursor) if search.oldest >= self.before_seq => {
                 search.scan.start = cursor;
-                (is_under_load && search.pages >= PAGES_UNDER_LOAD).then_some(true)
+                (is_under_load && search.pages >= PAGES_UNDER_LOAD).then_some(0)
             }
+            _ => Some(search.oldest),
         })
     }
 

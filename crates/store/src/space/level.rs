@@ -8,7 +8,16 @@
 //! | under 1 floor | The disk is *short*. It is *full* once reclaiming has nothing more to give |
 //! | 1/4 floor | Bookings stop here, except for one that may dig a full disk out |
 //! | 1/8 floor | Puts stop here, whatever reclaiming may yet give |
-//! | a checkpoint's room | Deletes, a leader's entries and all bookings stop here |
+//!
+//! The last marks count the reserve as free, and lie so many quarters above a checkpoint's room:
+//!
+//! | Quarters | What stops here |
+//! |---|---|
+//! | 3 | Retention. While its roots are not returned, it stops a quarter of the floor sooner still |
+//! | 2 | Deletes. They count the room that is on its way back |
+//! | 1.5 | A small commit that is taken only so that a root is returned |
+//! | 1 | Flushes and merges |
+//! | 0 | A leader's entries |
 
 use super::Room;
 use crate::disk::Space;
@@ -17,9 +26,12 @@ use crate::disk::Space;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Level {
     pub(super) space: Space,
-    pub(super) has_reserve: bool,
+    /// What the reserve's file holds.
+    pub(super) reserved: Room,
     /// Promised to work that has yet to write it.
     pub(super) booked: Room,
+    /// Written by work that is under way, which will give it back or make as much dead.
+    pub(super) unfinished: Room,
     /// In files that the next checkpoint and its removals will free.
     pub(super) dead: Room,
     /// What the next checkpoint may write.
@@ -58,13 +70,22 @@ impl Level {
         Room { bytes, files: (total.files / 8).min(1 << 16) } + self.checkpoint
     }
 
+    /// What the reserve should hold. A checkpoint must leave most of it.
     pub(super) fn reserve(&self) -> Room {
-        Room { bytes: (self.space.total / 16).min(16 << 20), files: 1 }
+        let wanted = (4 * self.checkpoint.bytes).next_power_of_two().max(16 << 20);
+        Room { bytes: wanted.min(self.space.total / 16), files: 1 }
+    }
+
+    /// The step between the last marks: a quarter of what a checkpoint leaves of the reserve.
+    fn quarter(&self) -> Room {
+        let whole = self.reserve().bytes;
+        let bytes = (whole.saturating_sub(self.checkpoint.bytes) / 4).max(whole / 16);
+        Room { bytes, files: self.floor().files / 32 }
     }
 
     /// Free space, less what it would take to make the reserve again.
     fn own(&self) -> Room {
-        self.free() - if self.has_reserve { Room::NONE } else { self.reserve() }
+        self.free() - (self.reserve() - self.reserved)
     }
 
     fn unbooked(&self) -> Room {
@@ -99,10 +120,24 @@ impl Level {
         !(self.settled() + self.booked).covers(self.floor() * 3 / 4)
     }
 
-    /// Whether a full disk can take a put of `bytes`, in its log and its record, for the sake of
-    /// the space that this sets free.
-    pub fn can_lend(&self, bytes: u64) -> bool {
-        self.own().covers(self.put_limit() + Room::file(2 * bytes))
+    /// Whether it is so far under the floor that any garbage is worth a merge.
+    pub fn is_desperate(&self) -> bool {
+        !self.settled().covers(self.floor() / 2)
+    }
+
+    /// The room for each [`Purpose`](super::Purpose), if puts are not refused for another reason.
+    pub(super) fn rooms(&self) -> [Room; 5] {
+        let (quarter, above) = (self.quarter(), self.free() + self.reserved - self.checkpoint);
+        let loans = above.min(above + self.dead + self.unfinished - quarter * 3 / 2);
+        let expiries = loans - quarter * 3 / 2;
+        let puts = self.own() - self.put_limit();
+        let further = expiries - quarter - self.floor() / 4;
+        [puts, further, expiries, loans - quarter / 2, loans]
+    }
+
+    /// The most bytes of a commit that may take the room of a [`Loan`](super::Purpose::Loan).
+    pub fn small_loan(&self) -> u64 {
+        self.quarter().bytes / 2
     }
 
     /// From 0 to 1, as the disk goes from low to short.
@@ -150,9 +185,10 @@ impl Level {
         self.floor() / 8 + self.checkpoint
     }
 
-    /// Whether so little is free that the reserve must go. Puts stop before that.
-    pub(super) fn needs_reserve(&self) -> bool {
-        !self.free().covers((self.reserve() / 2).min(self.floor() / 8) + self.checkpoint)
+    /// Whether the reserve must go before `need` is written. Puts stop before that.
+    pub fn needs_reserve(&self, need: Room) -> bool {
+        let slack = (self.reserve() / 2).min(self.floor() / 8) + self.checkpoint;
+        self.reserved != Room::NONE && !self.free().covers(need + slack)
     }
 
     /// The size that tables are held to, so that a merge of many runs fits under the floor.
@@ -165,7 +201,7 @@ impl Level {
         self.floor().bytes / 4
     }
 
-    /// The most that any work may write. It leaves room for a checkpoint and for some deletes.
+    /// The most that any work may write. It leaves room for a checkpoint and for some commits.
     pub fn for_tables(&self) -> Room {
         self.free() - self.kept_from_tables()
     }
@@ -176,8 +212,7 @@ impl Level {
     }
 
     fn kept_from_tables(&self) -> Room {
-        let bytes = if self.has_reserve { 0 } else { self.reserve().bytes / 4 };
-        self.checkpoint + Room { bytes, files: self.floor().files / 8 }
+        self.checkpoint + (self.quarter() - self.reserved)
     }
 
     pub(super) fn answer(&self, need: Room) -> Answer {
@@ -204,7 +239,8 @@ mod tests {
         let space = Space { total: 1000 << 30, free: 12 << 30, ..Space::default() };
         let affordable = |bytes| {
             let data = Room { bytes, files: 1 };
-            Level { space, has_reserve: true, data, ..Level::default() }.affordable_garbage()[0]
+            let reserved = Room::file(16 << 20);
+            Level { space, reserved, data, ..Level::default() }.affordable_garbage()[0]
         };
         assert_eq!([affordable(10 << 30), affordable(800 << 30)], [2.0, 0.025]);
     }

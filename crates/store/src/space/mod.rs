@@ -1,10 +1,11 @@
 //! The one account of the disk's bytes and inodes, which keeps the store's own work from filling it.
 //!
-//! Work that writes tables holds a [`Booking`] from before it starts. Commits book nothing: they
-//! stop at the marks that [`Level`] describes, the last of which leaves a checkpoint its room. In
-//! case something else takes that too, a reserve file holds some more, and is given up. It is made
-//! again before any commit may add data.
+//! Work that writes tables holds a [`Booking`] from before it starts. Commits book nothing: each is
+//! priced against the [`Headroom`], and stops at a mark that [`Level`] describes. In case something
+//! else fills the disk, a reserve file holds some room, and is given up when a write needs it. It
+//! is made again before any commit may add data.
 
+mod headroom;
 mod level;
 mod reserve;
 mod room;
@@ -12,16 +13,22 @@ mod room;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
+pub use headroom::Headroom;
+pub(crate) use headroom::Purpose;
 pub(crate) use level::Level;
 pub(crate) use room::Room;
 
 use self::level::Answer;
 use self::reserve::Reserve;
-use crate::disk::Files;
+use crate::disk::{Files, Space};
 use crate::{Error, Result};
+
+/// A try at the reserve may take all the room for a moment, so after a failure they are this far apart.
+const TRY_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct SpaceGuard {
     files: Arc<Files>,
@@ -30,12 +37,17 @@ pub(crate) struct SpaceGuard {
     level: Arc<Mutex<Level>>,
     /// Reclaiming has not made a short disk good, so puts need not wait for it.
     is_exhausted: AtomicBool,
+    /// The disk shows room and denied it to the reserve, as under a quota. It then counts as full.
+    is_capped: AtomicBool,
+    /// When the reserve was last allowed a try, and whether that is still to be made.
+    next_try: Mutex<(Duration, bool)>,
 }
 
 /// Room that is promised to one piece of work. What is left of it comes back when it is dropped.
 pub(crate) struct Booking {
     level: Arc<Mutex<Level>>,
     room: Room,
+    spent: Room,
 }
 
 /// Why there is no [`Booking`].
@@ -60,12 +72,15 @@ impl Booking {
     pub fn spend(&mut self, room: Room) {
         let (spent, mut level) = (room.min(self.room), self.level.lock());
         (self.room, level.booked) = (self.room - spent, level.booked - spent);
+        (self.spent, level.unfinished) = (self.spent + room, level.unfinished + room);
     }
 }
 
 impl Drop for Booking {
     fn drop(&mut self) {
-        self.spend(self.room);
+        let mut level = self.level.lock();
+        level.booked = level.booked - self.room;
+        level.unfinished = level.unfinished - self.spent;
     }
 }
 
@@ -73,7 +88,8 @@ impl SpaceGuard {
     pub fn new(files: Arc<Files>) -> Result<Self> {
         let reserve = Reserve::open(files.clone())?;
         let level = Arc::new(Mutex::new(Level { space: Level::UNKNOWN, ..Level::default() }));
-        Ok(Self { files, reserve, level, is_exhausted: true.into() })
+        let (is_capped, next_try) = Default::default();
+        Ok(Self { files, reserve, level, is_exhausted: true.into(), is_capped, next_try })
     }
 
     /// Makes a write to a log use the reserve rather than fail. The disk may fill between a delete's
@@ -85,26 +101,36 @@ impl SpaceGuard {
         this
     }
 
-    /// Looks at the disk. It gives up the reserve if that is needed.
+    /// Looks at the disk.
     pub fn look(&self) -> Level {
-        let mut level = self.measure();
-        if level.has_reserve && level.needs_reserve() {
-            self.give_up_reserve();
-            level = self.measure();
+        let mut space = self.space();
+        let mut level = self.level.lock();
+        level.space = space;
+        level.reserved = Room { bytes: self.reserve.size(), files: self.reserve.size().min(1) };
+        if self.is_capped.load(Ordering::Relaxed) {
+            space.free = space.free.min(level.floor().bytes - 1);
+            level.space = space;
         }
         if !level.is_short() {
             self.is_exhausted.store(false, Ordering::Relaxed);
         }
-        level
+        *level
     }
 
-    fn measure(&self) -> Level {
-        let has_reserve = self.reserve.exists();
+    fn space(&self) -> Space {
         // Some file systems, such as ramfs, report no size.
-        let space = self.files.space().ok().filter(|it| it.total > 0).unwrap_or(Level::UNKNOWN);
-        let mut level = self.level.lock();
-        (level.space, level.has_reserve) = (space, has_reserve);
-        *level
+        self.files.space().ok().filter(|it| it.total > 0).unwrap_or(Level::UNKNOWN)
+    }
+
+    /// Gives up the reserve if `need`, and a checkpoint after it, may not fit otherwise. Call it
+    /// only just before a write: another program may take whatever is free.
+    pub fn make_way(&self, need: Room) -> Level {
+        let level = self.look();
+        if !level.needs_reserve(need) {
+            return level;
+        }
+        self.give_up_reserve();
+        self.look()
     }
 
     /// As [`look`](Self::look), with the disk as it was last seen. It does no I/O.
@@ -131,7 +157,7 @@ impl SpaceGuard {
             answer => return answer,
         }
         self.note_exhausted();
-        if self.reserve.exists() {
+        if self.reserve.size() > 0 {
             self.give_up_reserve();
         }
         let room = self.look().for_tables();
@@ -141,7 +167,7 @@ impl SpaceGuard {
 
     fn grant(&self, level: &mut Level, room: Room) -> Booking {
         level.booked = level.booked + room;
-        Booking { level: self.level.clone(), room }
+        Booking { level: self.level.clone(), room, spent: Room::NONE }
     }
 
     /// Counts files that the next checkpoint, or the removals behind it, will free.
@@ -176,22 +202,33 @@ impl SpaceGuard {
         self.is_exhausted.load(Ordering::Relaxed)
     }
 
-    /// Whether a commit may add data. If so, the reserve is in place, unless the disk cannot make one.
-    pub fn has_room(&self) -> bool {
-        self.mend_reserve();
-        !self.is_full()
+    /// What commits may take, now that the entries up to `index` are written.
+    pub fn headroom(&self, index: u64) -> Headroom {
+        let level = self.look();
+        let mut rooms = level.rooms();
+        if self.refuses_puts(level) {
+            rooms[Purpose::Put as usize] = Room::NONE;
+        }
+        Headroom { index, rooms }
     }
 
-    /// Whether puts are refused. It gives up the reserve if that is needed.
+    /// Whether puts are refused.
     pub fn is_full(&self) -> bool {
-        let level = self.look();
+        self.refuses_puts(self.look())
+    }
+
+    fn refuses_puts(&self, level: Level) -> bool {
+        self.is_capped.load(Ordering::Relaxed) || self.shows_full(level)
+    }
+
+    fn shows_full(&self, level: Level) -> bool {
         let is_spent = self.is_exhausted() || level.is_overdrawn();
         (level.is_short() && is_spent) || level.is_at_put_limit()
     }
 
-    /// Fails if not even a delete or a leader's entry may be written: the rest is a checkpoint's.
-    pub fn check_last_room(&self) -> Result<()> {
-        let level = self.look();
+    /// Makes way for a leader's entry of `bytes`. It fails if the rest is a checkpoint's.
+    pub fn take_last_room(&self, bytes: u64) -> Result<()> {
+        let level = self.make_way(Room::file(2 * bytes));
         if level.free().covers(level.checkpoint) { Ok(()) } else { Err(NoRoom::AtAll.into()) }
     }
 
@@ -199,18 +236,48 @@ impl SpaceGuard {
         self.reserve.give_up();
     }
 
-    /// Like [`restore_reserve`](Self::restore_reserve), for callers that go on without one.
-    pub fn mend_reserve(&self) {
-        self.restore_reserve()
-            .unwrap_or_else(|error| tracing::warn!(%error, "the store has no reserve"));
+    /// Lets time pass for [`mend_reserve`](Self::mend_reserve).
+    pub fn tick(&self, now: Duration) {
+        let mut next_try = self.next_try.lock();
+        if now >= next_try.0 + TRY_GAP {
+            *next_try = (now, true);
+        }
     }
 
-    /// Makes the reserve, if it is missing and puts would be let in.
+    /// Makes the reserve, if it is missing or too small and the disk shows room for puts. The disk
+    /// must also give a margin, or it counts as full from now on.
+    pub fn mend_reserve(&self) {
+        let is_due = match self.is_capped.load(Ordering::Relaxed) {
+            true => std::mem::take(&mut self.next_try.lock().1),
+            false => self.reserve.size() < self.level().reserve().bytes,
+        };
+        if !is_due {
+            return;
+        }
+        match self.make_reserve(|level| level.reserve().bytes.min(level.floor().bytes / 8)) {
+            Ok(()) => self.is_capped.store(false, Ordering::Relaxed),
+            Err(error) => {
+                if !self.is_capped.swap(error.is_disk_full(), Ordering::Relaxed) {
+                    tracing::warn!(%error, "the store has no reserve");
+                }
+            }
+        }
+    }
+
+    /// Gives a new directory its reserve, if puts would be let in.
     pub fn restore_reserve(&self) -> Result<()> {
-        if self.reserve.exists() || self.is_full() {
+        self.make_reserve(|_| 0)
+    }
+
+    fn make_reserve(&self, margin: impl Fn(&Level) -> u64) -> Result<()> {
+        let mut level = self.look();
+        if self.is_capped.load(Ordering::Relaxed) {
+            level.space = self.space();
+        }
+        let size = level.reserve().bytes;
+        if self.reserve.size() >= size || self.shows_full(level) {
             return Ok(());
         }
-        let size = Level { space: self.files.space()?, ..Level::default() }.reserve().bytes;
-        self.reserve.make(size)
+        self.reserve.make(size, margin(&level))
     }
 }

@@ -3,6 +3,8 @@
 use std::iter::Sum;
 use std::ops::{Add, Div, Mul, Sub};
 
+use serde::{Deserialize, Serialize};
+
 use crate::disk::Space;
 
 /// What a file's length is rounded up to.
@@ -12,7 +14,7 @@ const BLOCK: u64 = 4 << 10;
 const UNLIMITED: u64 = 1 << 48;
 
 /// Bytes and inodes. Subtraction stops at zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Room {
     pub bytes: u64,
     pub files: u64,
@@ -24,6 +26,11 @@ impl Room {
     /// What one file of `size` bytes takes.
     pub fn file(size: u64) -> Self {
         Self { bytes: size.next_multiple_of(BLOCK), files: 1 }
+    }
+
+    /// What a file of `len` bytes takes more once it has grown by `more`.
+    pub fn growth(len: u64, more: u64) -> Self {
+        Self::file(len + more) - Self::file(len)
     }
 
     pub fn total(space: Space) -> Self {

@@ -1,5 +1,6 @@
 //! On a full disk, commits are refused as `disk_full`, and all else goes on.
 
+mod last_room;
 mod tight;
 
 use std::time::Duration;
@@ -105,8 +106,8 @@ fn the_reserve_is_back_before_the_first_put_is() {
         for _ in 0..4 {
             disk.write("filler", &vec![1; (capacity - disk.used()) as usize]);
             assert_eq!(fill(&mut rig), 0);
-            assert_eq!(rig.disk().size(Name::Reserve.path()), None);
             delete(&rig);
+            assert_eq!(rig.disk().size(Name::Reserve.path()), None);
             disk.remove("filler");
             rig.commit(Commit::new().put(1, "k", "v")).unwrap().unwrap();
             assert!(rig.disk().size(Name::Reserve.path()).is_some());

@@ -121,7 +121,7 @@ fn observers_see_an_expiry_only_once_a_commit_returns_it() {
     node.world.run_for(MINUTE);
     assert!(node.store.head().seq > returned.seq);
     let shown = || node.observer().snapshot().unwrap().status();
-    assert_eq!((shown().head, shown().stale), (returned, None));
+    assert_eq!((shown().head, shown().stale.is_some()), (returned, true));
     assert_eq!(node.store.commit(Commit::new()).unwrap().root, shown().head.root);
 }
 

@@ -3,9 +3,11 @@
 //! Nothing is answered here. Even a conflict waits until the commits that it was judged against
 //! are saved, so that no answer reveals state that may yet be rolled back.
 
+mod gate;
 mod key_cache;
 mod reads;
 mod round;
+mod rules;
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -13,8 +15,12 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 
+pub(crate) use self::gate::Peers;
+
+use self::gate::Gate;
 use self::key_cache::KeyCache;
 use self::round::Round;
+use self::rules::Rules;
 use super::Flight;
 use super::admit::{Load, Reply};
 use super::draft::Draft;
@@ -52,6 +58,8 @@ pub(super) struct Sequencer {
     /// then take their commit's `seq`, without a look at its tree.
     level: Vec<bool>,
     parked: Parked,
+    gate: Gate,
+    rules: Rules,
 }
 
 /// The highest number that a client has had judged. No number up to it runs again.
@@ -88,6 +96,8 @@ impl Sequencer {
             keys: KeyCache::new(memory),
             level: vec![false; shards as usize],
             parked: Parked::default(),
+            gate: Gate::new(shards),
+            rules: Rules::default(),
         }
     }
 
@@ -95,6 +105,8 @@ impl Sequencer {
     pub fn rewind(&mut self, last: Position) {
         (self.index, self.seq, self.time) = (last.index, last.head.seq, last.time);
         self.unsealed.clear();
+        self.gate.rewind(last.index);
+        self.rules.rewind(last.head.seq);
         self.level.fill(false);
         self.keys.clear();
         for client in self.clients.values_mut() {
@@ -209,15 +221,17 @@ impl Pipeline {
         } else {
             if sequencer.role.replace(role) != Some(role) {
                 sequencer.clients.clear();
+                sequencer.rules = Rules::default();
                 sequencer.level.fill(false);
                 sequencer.keys.clear();
             } else if sequencer.prune(state.saved_index) {
                 state.fence = state.fence.wrapping_add(1);
             }
             let (queued, fence) = (state.queue.take(BATCH), state.fence);
+            let disks = (state.durable_index, state.peers.clone());
             state.warmed = false;
             drop(state);
-            ordered.verdicts = Round::new(self, sequencer, fence).run(queued);
+            ordered.verdicts = Round::new(self, sequencer, fence, disks).run(queued);
             if !sequencer.draft.is_empty() {
                 let batch = sequencer.draft.finish(self.shared.env.clock.wall_micros());
                 ordered.flight = Some(sequencer.flight(term, None, batch, true));
@@ -247,7 +261,7 @@ impl Pipeline {
         }
         self.shared.space.mend_reserve();
         if !entry.batch.is_empty() {
-            self.shared.space.check_last_room()?;
+            self.shared.space.take_last_room(entry.batch.len() as u64)?;
         }
         Ok(sequencer.flight(entry.term, entry.note, batch, false))
     }

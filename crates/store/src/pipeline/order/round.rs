@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 
+use super::gate::{Limits, Peers};
 use super::reads::{CommitReads, TreeReader};
 use super::{BATCH, Decided, Sequencer};
 use crate::catalog::Catalog;
@@ -18,6 +19,7 @@ use crate::pipeline::finish::Verdict;
 use crate::pipeline::resolve::{Request, Stop};
 use crate::pipeline::show::PREFETCHED;
 use crate::replica::Event;
+use crate::retention::RULES_SHARD;
 use crate::tree::{Reach, prefetch_reads};
 use crate::{Cause, CommitError, Identity, Result, ShardId, ledger};
 
@@ -28,15 +30,23 @@ pub(super) struct Round<'a> {
     pipeline: &'a Arc<Pipeline>,
     sequencer: &'a mut Sequencer,
     fence: u64,
-    disk_full: Option<bool>,
+    /// The last durable batch, and the followers' room.
+    disks: (u64, Peers),
+    /// Made for the first commit that changes anything.
+    limits: Option<Limits>,
     overfull: BTreeSet<ShardId>,
     verdicts: Vec<(Reply, Verdict)>,
 }
 
 impl<'a> Round<'a> {
-    pub fn new(pipeline: &'a Arc<Pipeline>, sequencer: &'a mut Sequencer, fence: u64) -> Self {
+    pub fn new(
+        pipeline: &'a Arc<Pipeline>,
+        sequencer: &'a mut Sequencer,
+        fence: u64,
+        disks: (u64, Peers),
+    ) -> Self {
         let overfull = pipeline.background.maintenance.overfull();
-        Self { pipeline, sequencer, fence, disk_full: None, overfull, verdicts: Vec::new() }
+        Self { pipeline, sequencer, fence, disks, limits: None, overfull, verdicts: Vec::new() }
     }
 
     /// Judges the parked commits that are ready, and then `queued`.
@@ -59,6 +69,9 @@ impl<'a> Round<'a> {
                 let is_warm = self.warm(pending.request.as_ref());
                 self.sequencer.parked.park(pending, is_warm);
             }
+        }
+        if let Some(limits) = self.limits.filter(|_| !self.sequencer.draft.is_empty()) {
+            self.sequencer.gate.close(&limits);
         }
         self.verdicts
     }
@@ -191,23 +204,16 @@ impl<'a> Round<'a> {
         let (pipeline, sequencer) = (self.pipeline, &mut *self.sequencer);
         let seq = sequencer.draft.seq() + 1;
         let Some(request) = request else { return refuse(Cause::Overloaded, OVERLOADED) };
+        if reply.expiry.as_ref().is_some_and(|basis| sequencer.rules.have_changed(basis)) {
+            return refuse(Cause::Superseded, "a retention rule has changed");
+        }
+        if request.ops.has_rules && !sequencer.rules.are_known() {
+            sequencer.show(pipeline, RULES_SHARD);
+            sequencer.rules.learn(&pipeline.shared, reach)?;
+        }
         let encoded = request.resolve(seq, &mut CommitReads::new(pipeline, sequencer, reach))?;
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
-        }
-        let is_full = || {
-            (!pipeline.shared.space.has_room()).then(|| pipeline.shared.emit(Event::Full)).is_some()
-        };
-        // A refusal returns no root, so refusing every put would keep expired keys' space for ever.
-        let frees_space = || {
-            pipeline.background.retention.awaits_return(seq - 1, &pipeline.shared)
-                && pipeline.shared.space.level().can_lend(encoded.size())
-        };
-        if *self.disk_full.get_or_insert_with(is_full) && encoded.has_puts && !frees_space() {
-            return refuse(
-                Cause::DiskFull,
-                "the disk is full; delete data or free space, and commits resume",
-            );
         }
         if encoded.has_puts && pipeline.shared.governor.refuses() {
             pipeline.shared.emit(Event::Full);
@@ -225,6 +231,20 @@ impl<'a> Round<'a> {
         }
         if reply.follows_refusal() {
             return Err(Stop::Early);
+        }
+        sequencer.rules.check(&encoded).map_err(Stop::Failed)?;
+        let limits = self.limits.get_or_insert_with(|| {
+            let (durable, peers) = std::mem::take(&mut self.disks);
+            sequencer.gate.limits(&pipeline.shared, sequencer.index + 1, durable, peers)
+        });
+        let is_expiry = reply.expiry.is_some();
+        sequencer
+            .gate
+            .admit(&pipeline.shared, limits, &encoded, is_expiry)
+            .map_err(Stop::Failed)?;
+        if encoded.has_rules {
+            sequencer.rules.apply(&encoded, seq);
+            pipeline.background.retention.note_rule_change(seq);
         }
         if encoded.highest_number > seq {
             encoded.shards().for_each(|shard| sequencer.level[shard as usize] = false);
@@ -246,7 +266,8 @@ impl<'a> Round<'a> {
         let keys: Vec<_> = missed.map(|(shard, key, _)| (shard, key.to_vec())).collect();
         let unsure = request.appends().filter(|&(shard, _)| !level[shard as usize]);
         let prefixes: Vec<_> = unsure.map(|(shard, prefix)| (shard, prefix.to_vec())).collect();
-        if keys.is_empty() && prefixes.is_empty() {
+        let has_rules = request.ops.has_rules;
+        if keys.is_empty() && prefixes.is_empty() && !has_rules {
             return Arc::new(true.into());
         }
         let is_warm = Arc::new(AtomicBool::new(false));
@@ -259,6 +280,9 @@ impl<'a> Round<'a> {
             let _ = prefixes
                 .iter()
                 .try_for_each(|(shard, prefix)| trees.last_number(*shard, prefix, seq).map(drop));
+            if has_rules {
+                let _ = trees.get(RULES_SHARD, &[]);
+            }
             done.store(true, Ordering::SeqCst);
             let mut state = pipeline.state.lock();
             state.warmed = true;

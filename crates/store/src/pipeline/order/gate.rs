@@ -1,0 +1,217 @@
+//! Admits a commit only if the disks have room for all that it writes, and if earlier ones are
+//! being returned, since until then nothing can flush them.
+//!
+//! A refusal returns no root, and a root that is not returned frees nothing. So while that is
+//! awaited, the gate now and then takes one commit that it would refuse. That is a *loan*.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::pipeline::encoded::Encoded;
+use crate::replica::Event;
+use crate::shared::Shared;
+use crate::space::{Headroom, Purpose, Room};
+use crate::{Cause, CommitError, Seq};
+
+/// The first loan comes once a root has waited this long. The gaps between loans double from it.
+const LOAN_WAIT: Duration = Duration::from_secs(1);
+/// What a record needs at most for a commit's identity, and for each of its parts.
+const COMMIT_BYTES: u64 = 192;
+const PART_BYTES: u64 = 64;
+/// While a disk has room for this many new logs in every shard, those are not counted.
+const SPARE_LOGS: u64 = 8;
+/// A report that is further behind than this many batches is not charged for the earlier ones.
+const BATCHES_KEPT: usize = 4096;
+
+/// The other copies' reports, and how many of those must have room for a commit.
+#[derive(Clone, Default)]
+pub(crate) struct Peers {
+    pub reports: Vec<Headroom>,
+    pub needed: usize,
+}
+
+/// What the gate keeps from one draft to the next.
+pub(super) struct Gate {
+    /// Recent batches' indexes, each with the total of all prices before it.
+    batches: VecDeque<(u64, Room)>,
+    total: Room,
+    /// For each shard, the last batch that has paid for a block of its log.
+    paid_by: Vec<u64>,
+    loan: Option<Loan>,
+}
+
+#[derive(Clone, Copy)]
+struct Loan {
+    at: Duration,
+    gap: Duration,
+    /// The last returned root and the disk's room, just before it.
+    returned: Seq,
+    room: u64,
+}
+
+/// What one draft is judged by.
+pub(super) struct Limits {
+    /// The draft's index.
+    index: u64,
+    now: Duration,
+    /// These leave out what earlier batches have yet to write.
+    own: Headroom,
+    peers: Peers,
+    /// The price of the draft so far, and with those batches.
+    spent: Room,
+    owed: Room,
+    is_tight: bool,
+    returned: Seq,
+    waiting_since: Option<Duration>,
+    stranded_bytes: u64,
+}
+
+impl Limits {
+    fn fits(&self, purpose: Purpose, price: Room) -> bool {
+        let fits = |disk: &Headroom| disk.room(purpose).covers(self.spent + price);
+        let peers = self.peers.reports.iter().filter(|peer| fits(peer));
+        fits(&self.own) && peers.count() >= self.peers.needed
+    }
+}
+
+impl Gate {
+    pub fn new(shards: u32) -> Self {
+        let paid_by = vec![0; shards as usize];
+        Self { batches: VecDeque::new(), total: Room::NONE, paid_by, loan: None }
+    }
+
+    /// Forgets the batches after `index`.
+    pub fn rewind(&mut self, index: u64) {
+        while let Some((_, before)) = self.batches.pop_back_if(|batch| batch.0 > index) {
+            self.total = before;
+        }
+        self.paid_by.fill(0);
+    }
+
+    /// Looks at the disk for the draft at `index`. The batches up to `durable` have been written.
+    pub fn limits(&self, shared: &Shared, index: u64, durable: u64, mut peers: Peers) -> Limits {
+        shared.space.mend_reserve();
+        let left = |disk: Headroom| disk.less(self.price_after(disk.index));
+        let own = shared.space.headroom(durable);
+        if !own.takes_puts() {
+            shared.emit(Event::Full);
+        }
+        let own = left(own);
+        peers.reports.iter_mut().for_each(|report| *report = left(*report));
+        let logs = Room::file(1) * (SPARE_LOGS * u64::from(shared.info.shards));
+        let is_tight =
+            peers.reports.iter().chain([&own]).any(|disk| !disk.room(Purpose::Put).covers(logs));
+        let (ledger, now) = (shared.ledger.lock(), shared.now());
+        Limits {
+            index,
+            now,
+            own,
+            peers,
+            // A record is padded to whole blocks.
+            spent: Room::growth(0, 1),
+            owed: self.price_after(durable),
+            is_tight,
+            returned: ledger.returned(),
+            waiting_since: ledger.waiting_since(),
+            stranded_bytes: ledger.stranded_bytes(now),
+        }
+    }
+
+    fn price_after(&self, index: u64) -> Room {
+        let later = self.batches.get(self.batches.partition_point(|batch| batch.0 <= index));
+        later.map_or(Room::NONE, |&(_, before)| self.total - before)
+    }
+
+    /// Charges the draft for a commit, or refuses it. Nothing else may refuse it afterward.
+    pub fn admit(
+        &mut self,
+        shared: &Shared,
+        limits: &mut Limits,
+        commit: &Encoded,
+        is_expiry: bool,
+    ) -> Result<(), CommitError> {
+        let purpose = match (is_expiry, limits.waiting_since) {
+            (true, None) => Purpose::Expiry,
+            (true, Some(_)) => Purpose::FurtherExpiry,
+            _ if commit.has_puts => Purpose::Put,
+            _ => Purpose::Delete,
+        };
+        let price = self.price(shared, limits, commit);
+        // Retention stops halfway, so that no caller is refused on its account.
+        let most_stranded = (shared.options.memory / 8).max(1 << 20) >> u8::from(is_expiry);
+        let refusal = if !limits.fits(purpose, price) {
+            Some(no_room(limits, purpose))
+        } else {
+            (limits.stranded_bytes > most_stranded).then(stranded)
+        };
+        match refusal {
+            Some(refusal) if is_expiry || !self.lend(shared, limits, price) => return Err(refusal),
+            None if purpose == Purpose::Put => self.loan = None,
+            _ => {}
+        }
+        limits.spent = limits.spent + price;
+        if limits.is_tight {
+            commit.shards().for_each(|shard| self.paid_by[shard as usize] = limits.index);
+            if shared.space.level().needs_reserve(limits.owed + limits.spent) {
+                shared.space.make_way(limits.owed + limits.spent);
+            }
+        }
+        Ok(())
+    }
+
+    /// The most that a commit adds to the disk: to its record, and to its shards' logs.
+    fn price(&self, shared: &Shared, limits: &Limits, commit: &Encoded) -> Room {
+        let mut price = Room { bytes: COMMIT_BYTES + 2 * commit.size(), files: 0 };
+        for (shard, size) in commit.sizes() {
+            price.bytes += PART_BYTES;
+            if limits.is_tight && self.paid_by[shard as usize] <= limits.own.index {
+                // The other copies end their logs at their own times.
+                let tail = shared.logs.tail_len(shard).filter(|_| limits.peers.needed == 0);
+                let block = tail.map_or(Room::file(1), |len| Room::growth(len, size));
+                price = price + block.min(Room::file(1));
+            }
+        }
+        price
+    }
+
+    /// Whether to take a commit that would be refused, so that its caller is returned a root.
+    fn lend(&mut self, shared: &Shared, limits: &Limits, price: Room) -> bool {
+        let Limits { now, returned, .. } = *limits;
+        let room = limits.own.room(Purpose::Loan).bytes;
+        // Loans that free nothing must not use up the room that deletes need.
+        let last = self.loan.filter(|last| returned == last.returned || room <= last.room);
+        let is_small = price.bytes <= shared.space.level().small_loan();
+        let lends = limits.waiting_since.is_some_and(|since| now >= since + LOAN_WAIT)
+            && last.is_none_or(|last| now >= last.at + last.gap)
+            && limits.fits(if is_small { Purpose::Loan } else { Purpose::Expiry }, price);
+        if lends {
+            let gap = last.map_or(LOAN_WAIT, |last| 2 * last.gap);
+            self.loan = Some(Loan { at: now, gap, returned, room });
+        }
+        lends
+    }
+
+    /// Notes that the draft has become a batch.
+    pub fn close(&mut self, limits: &Limits) {
+        self.batches.drain(..self.batches.len().saturating_sub(BATCHES_KEPT - 1));
+        self.batches.push_back((limits.index, self.total));
+        self.total = self.total + limits.spent;
+    }
+}
+
+fn no_room(limits: &Limits, purpose: Purpose) -> CommitError {
+    let message = if limits.fits(purpose, Room::file(1)) {
+        "the disk is too full for a commit this large, or of this many shards; split it"
+    } else if limits.own.room(purpose).covers(limits.spent + Room::file(1)) {
+        "the other copies' disks are full; delete data or free space, and commits resume"
+    } else {
+        "the disk is full; delete data or free space, and commits resume"
+    };
+    CommitError::Refused(Cause::DiskFull, message.into())
+}
+
+fn stranded() -> CommitError {
+    let message = "too many saved commits have had no caller waiting for their answer; allow a \
+                   longer timeout, and commits resume once any is answered, even an empty one";
+    CommitError::Refused(Cause::Overloaded, message.into())
+}

@@ -1,0 +1,137 @@
+//! Retention under rules that change or are many, and for keys that were moved here.
+
+use std::time::Duration;
+
+use shardroot_store::env::Pool;
+use shardroot_store::{Commit, CommitError, Op, Options, Scan, ShardId, limits};
+
+use crate::node::{MINUTE, Node};
+use crate::roomy_options;
+
+const SECOND: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn keys(node: &Node, shard: ShardId) -> Vec<String> {
+    let entries = node.store.scan(Scan::all(shard)).unwrap().entries;
+    entries.iter().map(|item| item.key.escape_ascii().to_string()).collect()
+}
+
+/// Puts `first` and `last` into shard 1, as keys that are 40 days old.
+fn moved(first: &'static str, last: &'static str) -> Commit {
+    let old = Op::Backdate { of_shard: 1, first: first.into(), last: last.into(), age: 40 * DAY };
+    Commit::new().put(1, first, "old").put(1, last, "old").op(old)
+}
+
+#[test]
+fn a_backdate_ages_only_the_keys_in_its_own_commits_ranges() {
+    let node = Node::new(roomy_options(2, 1 << 20));
+    // The new key lies in a range that the commits before and after its own name.
+    for commit in [moved("a", "m"), moved("x", "y").put(1, "c", "new"), moved("a", "m")] {
+        node.store.commit(commit).unwrap();
+    }
+    node.store.commit(Commit::new().set_retention("*", 30 * DAY)).unwrap();
+    node.world.run_for(MINUTE);
+    assert_eq!(keys(&node, 1), ["c"]);
+}
+
+#[test]
+fn a_delete_that_waits_for_the_disk_does_not_follow_the_removal_of_its_rule() {
+    let mut node = Node::new(roomy_options(2, 1 << 20));
+    // Each value has a block to itself, and the blocks are too many for the cache.
+    let mut rng = node.world.rng();
+    let mut value = || Vec::from_iter(std::iter::repeat_with(|| rng.u8(..)).take(200_000));
+    let load = (0..40).fold(moved("a", "m"), |load, at| load.put(1, format!("b{at}"), value()));
+    node.store.commit(load).unwrap();
+    node.store.compact(None).unwrap();
+    node.store.close().unwrap();
+    node = Node::on(node.machine.disk(), Options { memory: 1 << 20, ..roomy_options(2, 0) }, None);
+
+    node.process.set_job_delay(Pool::Wait, Duration::ZERO);
+    node.store.commit(Commit::new().set_retention("*", 30 * DAY)).unwrap();
+    let is_parked = || node.store.stats().queued > 0;
+    assert!(node.world.run_until(MINUTE, is_parked), "retention made no commit");
+    let removal = node.store.commit(Commit::new().remove_retention("*")).unwrap();
+    node.world.run_for(MINUTE);
+    assert_eq!((node.store.head().seq, keys(&node, 1).len()), (removal.seq, 42));
+}
+
+#[test]
+fn changes_of_other_rules_do_not_hold_a_rule_up() {
+    const SHARDS: u32 = 3000;
+    let node = Node::new(roomy_options(SHARDS, 1 << 20));
+    let all = (0..SHARDS).fold(Commit::new(), |all, shard| all.put(shard, "c/9/m/1", ""));
+    node.store.commit(all.set_retention("c/*/m/", SECOND)).unwrap();
+    for _ in 0..100 {
+        node.store.commit(Commit::new().set_retention("outbox/", DAY)).unwrap();
+        node.world.run_for(SECOND / 20);
+    }
+    assert!((0..SHARDS).all(|shard| keys(&node, shard).is_empty()));
+}
+
+#[test]
+fn the_most_rules_there_can_be_are_all_carried_out_on_time() {
+    const SHARDS: u32 = 300;
+    let node = Node::new(roomy_options(SHARDS, 1 << 20));
+    let kind = |at: usize| format!("kind{at}/");
+    let rules =
+        (0..limits::RULES).fold(Commit::new(), |all, at| all.set_retention(kind(at), MINUTE));
+    node.store.commit(rules).unwrap();
+    let put = |at: u32| {
+        let all = (0..SHARDS).map(|shard| (shard, format!("{}{at}", kind(shard as usize % 7))));
+        node.store.commit(all.fold(Commit::new(), |all, (shard, key)| all.put(shard, key, "")))
+    };
+    put(1).unwrap();
+    node.world.run_for(MINUTE / 2);
+    put(2).unwrap();
+    node.world.run_for(MINUTE / 2 + 10 * SECOND);
+    assert!((0..SHARDS).all(|shard| keys(&node, shard) == [format!("kind{}/2", shard % 7)]));
+    node.world.run_for(MINUTE / 2);
+    assert!((0..SHARDS).all(|shard| keys(&node, shard).is_empty()));
+}
+
+#[test]
+fn a_rule_past_the_limit_is_invalid_and_the_others_can_still_be_changed() {
+    let mut node = Node::new(roomy_options(2, 1 << 20));
+    let set = |all: Commit, at: usize| all.set_retention(format!("c/{at}/"), DAY);
+    let full = (0..4096).fold(Commit::new(), set).id("operator", 1);
+    let receipt = node.store.commit(full.clone()).unwrap();
+    for _ in 0..2 {
+        let outcome = node.store.commit(set(Commit::new(), 5000));
+        assert!(matches!(outcome, Err(CommitError::Invalid(_))), "{outcome:?}");
+        node.store.close().unwrap();
+        node.reopen();
+    }
+    assert_eq!(node.store.commit(full), Ok(receipt));
+    node.store.commit(set(Commit::new(), 7)).unwrap();
+    node.store.commit(set(Commit::new(), 5000).remove_retention("c/7/")).unwrap();
+    assert_eq!(node.store.retention().unwrap().len(), 4096);
+
+    let node = Node::new(roomy_options(2, 1 << 20));
+    let long = |all: Commit, at| all.set_retention(format!("{at:04096}"), DAY);
+    let outcome = node.store.commit((0..257).fold(Commit::new(), long));
+    assert!(matches!(outcome, Err(CommitError::Invalid(_))), "{outcome:?}");
+}
+
+#[test]
+fn expired_space_comes_back_after_a_restart_between_the_flush_and_the_merge() {
+    let mut node = Node::new(Options { memory: 1 << 20, ..roomy_options(2, 1 << 20) });
+    let mut rng = node.world.rng();
+    for at in 0..200 {
+        let value = Vec::from_iter(std::iter::repeat_with(|| rng.u8(..)).take(10_000));
+        node.store.commit(Commit::new().put(1, format!("c/{at}/m/1"), value)).unwrap();
+    }
+    node.store.compact(None).unwrap();
+    let (flushes, before_seq) = (node.store.storage_stats().flushes, node.store.head().seq + 1);
+    let expire = Op::Expire { shard: 1, pattern: "c/*/m/".into(), before_seq };
+    node.store.commit(Commit::new().op(expire)).unwrap();
+    assert!(node.world.run_until(MINUTE, || node.store.storage_stats().flushes > flushes));
+    node.store.close().unwrap();
+    node.reopen();
+    let bytes = || {
+        let snapshot = node.observer().snapshot().unwrap();
+        snapshot.catalog().shard(1).tables.bytes()
+    };
+    assert!(bytes() > 1_000_000, "the merge came before the restart");
+    node.world.run_for(2 * MINUTE);
+    assert_eq!(bytes(), 0);
+}

@@ -1,0 +1,88 @@
+//! Roots that are saved and that no caller has had: after a crash, an expiry or a caller's timeout.
+
+use std::time::Duration;
+
+use shardroot_sim::{Rig, Survival};
+use shardroot_store::{Cause, Commit, CommitError, Options, Store};
+
+use crate::node::{MINUTE, Node};
+use crate::roomy_options;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn commits_that_nobody_waits_for_stay_within_the_budget_and_a_caller_who_waits_gets_through() {
+    const MEMORY: u64 = 16 << 20;
+    let node = Node::new(Options { memory: MEMORY, ..roomy_options(8, 1 << 20) });
+    let put = |at: u32| Commit::new().put(at % 8, "key", vec![7; 20_000]);
+    for at in 0..3000 {
+        drop(node.store.commit_async(put(at)));
+        node.world.run_for(SECOND / 100);
+    }
+    assert!(node.store.storage_stats().log_memory < MEMORY / 2);
+
+    let refused = |_: &u32| {
+        node.world.run_for(SECOND);
+        matches!(node.store.commit(put(0)), Err(CommitError::Refused(Cause::Overloaded, _)))
+    };
+    assert!(
+        (0..100).take_while(refused).count() <= 30,
+        "it waits no longer than the trouble lasted"
+    );
+    (0..100).for_each(|at| _ = node.store.commit(put(at)).unwrap());
+}
+
+#[test]
+fn the_last_commit_before_a_crash_expires_with_no_commit_after_it() {
+    let node = Node::new(roomy_options(3, 1 << 20));
+    node.store.commit(Commit::new().set_retention("m/", MINUTE)).unwrap();
+    node.store.commit(Commit::new().put(2, "m/last", "")).unwrap();
+    let options = roomy_options(3, 1 << 20);
+    let node = Node::on(node.machine.disk().copy(), options, Some(Survival::Nothing));
+    node.world.run_for(MINUTE - SECOND);
+    assert!(node.store.get(2, "m/last").unwrap().is_some());
+    node.world.run_for(5 * SECOND);
+    assert_eq!(node.store.get(2, "m/last").unwrap(), None);
+}
+
+#[test]
+fn a_manifest_gives_no_age_to_a_seq_past_its_root() {
+    let node = Node::new(roomy_options(3, 1 << 20));
+    let returned = node.store.commit(Commit::new().put(0, "returned", "")).unwrap().seq;
+    drop(node.store.commit_async(Commit::new().put(0, "only saved", "")));
+    node.world.run_for(MINUTE);
+    assert_eq!(node.store.seq_older_than(SECOND), returned + 1);
+    let snapshot = node.observer().snapshot().unwrap();
+    assert_eq!(snapshot.catalog().overview.ages.seq_older_than(SECOND), returned);
+}
+
+#[test]
+fn an_observer_is_stale_within_a_second_of_a_commit_whose_caller_has_gone() {
+    let node = Node::new(roomy_options(3, 1 << 20));
+    let first = node.store.commit(Commit::new().put(0, "key", "first")).unwrap();
+    node.world.run_for(MINUTE);
+    let status = || node.observer().snapshot().unwrap().status();
+    assert_eq!(status().stale, None);
+    drop(node.store.commit_async(Commit::new().put(0, "key", "second")));
+    assert!(node.world.run_until(SECOND, || node.store.head().seq > first.seq));
+    node.world.run_for(SECOND + SECOND / 1000);
+    assert_eq!((status().head.seq, status().stale.is_some()), (first.seq, true));
+
+    node.store.commit(Commit::new()).unwrap();
+    assert_eq!((status().head, status().stale), (node.store.head(), None));
+}
+
+#[test]
+fn a_leader_tells_followers_of_no_last_root_while_a_later_one_waits() {
+    let rig = Rig::new(2, roomy_options(4, 0));
+    let (store, log) = Store::open_replica(rig.process.env(), rig.options.clone(), drop).unwrap();
+    log.lead(1);
+    store.forward(Commit::new().put(0, "key", ""), drop);
+    rig.world.run_for(SECOND);
+    assert_eq!(log.last_returned(), Some(0));
+    log.commit(1);
+    rig.world.run_for(SECOND / 5);
+    assert_eq!(log.last_returned(), None);
+    store.delivery().returned(1);
+    assert_eq!(log.last_returned(), Some(1));
+}
