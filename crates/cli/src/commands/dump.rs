@@ -97,7 +97,11 @@ fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
         let shard = scan.shard;
         snapshot.items(scan).try_for_each(|item| {
             let item = item?;
-            lines.push(&Entry::new(shard, &item, ages.as_ref().map(|ages| ages.of(shard, &item))))
+            lines.push(&Entry::new(
+                shard,
+                &item,
+                ages.as_ref().map(|ages| ages.of_entry(shard, &item)),
+            ))
         })
     })
 }

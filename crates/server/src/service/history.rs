@@ -247,7 +247,7 @@ impl Service {
             let read = move || {
                 let page = snapshot.scan(scan)?;
                 let seconds = |ages: KeyAges| {
-                    page.entries.iter().map(move |item| ages.of(shard, item).as_secs())
+                    page.entries.iter().map(move |item| ages.of_entry(shard, item).as_secs())
                 };
                 let ages = ages.into_iter().flat_map(seconds).collect();
                 let entries = repeated(page.entries);

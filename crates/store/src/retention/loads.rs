@@ -92,11 +92,16 @@ pub struct KeyAges {
 }
 
 impl KeyAges {
+    /// The least age of the commit `version`. A key that it moved here may be older.
+    pub fn of(&self, version: Seq) -> Duration {
+        self.commits.of(version)
+    }
+
     /// The least age of an entry of `shard`, with any that it had before it was moved here.
-    pub fn of(&self, shard: ShardId, item: &Item) -> Duration {
+    pub fn of_entry(&self, shard: ShardId, item: &Item) -> Duration {
         let earlier = self.loads.ages.get(&item.version);
         let earlier = earlier.filter(|_| self.loads.has(shard, &item.key, item.version));
-        self.commits.of(item.version) + Duration::from_micros(earlier.copied().unwrap_or(0))
+        self.of(item.version) + Duration::from_micros(earlier.copied().unwrap_or(0))
     }
 }
 
