@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::prelude::*;
+use shardroot_store::CommitError;
 
 use crate::arrivals::{Arrivals, Rhythm};
 use crate::chat::{Chat, Script, Ticket};
@@ -78,6 +79,8 @@ struct Paced<'a> {
     window: usize,
     end: Duration,
     left: u64,
+    /// Requests in a row that got no answer.
+    unanswered: usize,
 }
 
 impl Plan {
@@ -119,7 +122,7 @@ impl Generator {
                 Length::Time(time) => (control.warmup + time, u64::MAX),
                 Length::Requests(total) => (Duration::MAX, share(total)),
             };
-            Paced { chat, mix, arrivals, window, end, left }
+            Paced { chat, mix, arrivals, window, end, left, unanswered: 0 }
         });
         run(target, paced.collect(), self.connections, control)
     }
@@ -141,12 +144,18 @@ impl Traffic for Paced<'_> {
         if self.left == 0 || (due >= self.end && now >= self.end) {
             return Next::Done { unsent: 0 };
         }
+        // With no end in time, each window that is left would wait out a dead target's timeout.
+        // So those that got no answer keep their places in the window, until one gets an answer.
+        let unanswered = if self.end == Duration::MAX { self.unanswered } else { 0 };
+        if unanswered >= self.window {
+            return Next::Done { unsent: self.left };
+        }
         if let Some(arrivals) = &self.arrivals
             && now > self.end.saturating_add(GRACE)
         {
             return Next::Done { unsent: arrivals.left_before(self.end) };
         }
-        if due > now || in_flight >= self.window {
+        if due > now || in_flight + unanswered >= self.window {
             return Next::Wait(due.min(self.end));
         }
         let Some((request, ticket)) = self.chat.request(&self.mix) else { return Next::Wait(now) };
@@ -156,6 +165,11 @@ impl Traffic for Paced<'_> {
     }
 
     fn judge(&mut self, ticket: Ticket, response: &Response, numbered: bool) -> Option<String> {
+        let is_unanswered = matches!(
+            response,
+            Response::Failed(_) | Response::Commit(Err(CommitError::Unknown(..)))
+        );
+        self.unanswered = if is_unanswered { self.unanswered + 1 } else { 0 };
         self.chat.judge(ticket, response, numbered)
     }
 }

@@ -3,6 +3,8 @@
 mod model;
 
 use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -164,4 +166,37 @@ fn a_trace_that_is_longer_than_the_read_ahead_is_sent_whole_and_in_order() {
     assert!(model.commits().iter().map(|commit| commit.ops[0].shard()).eq(0..700));
     let ended = replay(&Model::new(None), trace(Some(Err("a mistake"))), Control::default());
     assert_eq!(ended.err(), Some("a mistake"));
+}
+
+#[test]
+fn a_read_back_ends_once_its_target_has_stopped_answering() {
+    #[derive(Clone, Default)]
+    struct Dead(Arc<AtomicU64>);
+
+    impl Target for Dead {
+        fn session(&self) -> Box<dyn Session> {
+            Box::new(self.clone())
+        }
+    }
+
+    impl Session for Dead {
+        fn commit(&mut self, _: Commit, _: Reply) {
+            unreachable!("a read-back only reads");
+        }
+
+        fn read(&mut self, _: Vec<Read>, reply: Reply) {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            reply.reads(Err("no answer"));
+        }
+    }
+
+    let mix = Workload::Standard.mix();
+    let mut generator = Generator::new(&Plan::new(Workload::Standard, SHARDS, 7));
+    let phase = Phase { pace: Pace::InFlight(16), length: Length::Requests(100), mix };
+    generator.run(&Model::new(None), phase, Control::default());
+    let dead = Dead::default();
+    let report = generator.read_back(&dead, 2000, mix);
+    // Each of these would have waited out a timeout.
+    assert_eq!(dead.0.load(Ordering::Relaxed), 16);
+    assert_eq!(report.errors, 2000);
 }

@@ -12,11 +12,16 @@ use crate::runtime;
 
 pub struct Remote(pub Client, pub Arc<Roots>);
 
+/// For what a run can do without, so that a dead node does not cost a whole timeout for each.
+fn briefly<T>(call: impl Future<Output = T>) -> Option<T> {
+    runtime::block_on(async { tokio::time::timeout(Duration::from_secs(5), call).await.ok() })
+}
+
 impl Target for Remote {
     fn session(&self) -> Box<dyn Session> {
         let client = self.0.fork();
         // Connecting is not part of the first commit's wait. If this fails, the run will say why.
-        self.1.note(&runtime::block_on(client.commit(Commit::new())));
+        briefly(client.commit(Commit::new())).inspect(|outcome| self.1.note(outcome));
         Box::new(Remote(client, self.1.clone()))
     }
 
@@ -25,7 +30,7 @@ impl Target for Remote {
     }
 
     fn server_usage(&self) -> Option<Usage> {
-        let status = runtime::block_on(self.0.status()).ok()?;
+        let status = briefly(self.0.status())?.ok()?;
         let usages = status.nodes.into_iter().map(|node| {
             node.stats.map(|stats| Usage {
                 cpu: Duration::from_micros(stats.cpu_micros),
