@@ -37,8 +37,9 @@ pub enum Asked {
 #[serde(deny_unknown_fields, expecting = "a request")]
 struct RawLine {
     ops: Option<Vec<RawOp>>,
-    #[serde(rename = "if")]
+    #[serde(rename = "if", default, deserialize_with = "not_null")]
     conditions: Option<Vec<RawCondition>>,
+    #[serde(default, deserialize_with = "not_null")]
     id: Option<RawId>,
     skip_unchanged: Option<bool>,
     get: Option<RawGet>,
@@ -76,6 +77,7 @@ struct RawOp {
     end_base64: Option<String>,
     prefix: Option<String>,
     prefix_base64: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
     before_seq: Option<Seq>,
     by: Option<i64>,
     keys: Option<String>,
@@ -134,7 +136,9 @@ struct RawScan {
     start_base64: Option<String>,
     end: Option<String>,
     end_base64: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
     prefix: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
     prefix_base64: Option<String>,
     cursor: Option<String>,
     cursor_base64: Option<String>,
@@ -235,6 +239,14 @@ pub(super) fn in_plain_words(error: &serde_json::Error) -> String {
 /// Tells a field that is `null` from one that is missing.
 fn given<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Option<String>>, D::Error> {
     Deserialize::deserialize(field).map(Some)
+}
+
+/// For a field that narrows or guards a request. Tools print `null` for a value that they lack, and
+/// taking that as no field would make the request wider than was meant.
+fn not_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    field: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(field).map(Some)
 }
 
 fn each<R, T>(list: &str, raw: Vec<R>, build: impl Fn(R) -> Result<T>) -> Result<Vec<T>> {

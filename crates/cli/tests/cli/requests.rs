@@ -99,3 +99,26 @@ fn a_stopped_node_is_named() {
     node.process.stop(Signal::TERM);
     node.call(["status"]).run().fails_with(&node.addr);
 }
+
+#[test]
+fn a_guard_that_is_null_is_a_mistake_and_no_wider_request() {
+    let dir = tempdir().unwrap();
+    let apply = |line: Value| shardroot(["apply", "--create"]).dir(&dir).input(line.to_string());
+    let put = json!({"op": "put", "shard": 0, "key": "k", "value": "v"});
+    apply(json!({"ops": [put]})).run().success();
+    let range =
+        json!({"op": "delete_range", "shard": 0, "start": "", "end": null, "before_seq": null});
+    for (field, line) in [
+        ("before_seq", json!({"ops": [range]})),
+        ("if", json!({"if": null, "ops": [put]})),
+        ("id", json!({"id": null, "ops": [put]})),
+        ("prefix", json!({"scan": {"shard": 0, "prefix": null}})),
+        ("prefix_base64", json!({"scan": {"shard": 0, "prefix_base64": null}})),
+    ] {
+        let said = apply(line).run().last();
+        assert_eq!(said["error"], "invalid", "{field}: {said}");
+        assert!(said["message"].as_str().unwrap().contains(&format!("{field}: ")), "{said}");
+    }
+    let first_page = apply(json!({"scan": {"shard": 0, "cursor": null}})).run().success().last();
+    assert_eq!(first_page["entries"][0]["version"], 1);
+}
