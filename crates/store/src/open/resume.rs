@@ -78,8 +78,8 @@ impl Tail {
         for (shard, state) in self.saved.written() {
             let cold_in = |copies: Arc<Copies>| {
                 let logs = state.logs.clone();
-                let bytes = logs.iter().map(|log| log.len).sum();
-                ColdLog::new(bytes, move || copies.extents(shard, &logs))
+                let ends = logs.iter().map(|log| (log.extent(shard), log.root)).collect();
+                ColdLog::new(state.flushed_root, ends, move || copies.extents(shard, &logs))
             };
             let cold_log = cold_in(self.copies.clone());
             let tree = Tree::new(shard, state.tables.clone(), state.flushed_seq, cold_log);

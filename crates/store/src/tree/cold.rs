@@ -5,35 +5,52 @@ use std::sync::Arc;
 use super::log::Log;
 use crate::disk::Files;
 use crate::format::{Extent, entry};
-use crate::{Error, Result, Seq, ShardId};
+use crate::{Error, Result, Root, Seq, ShardId};
 
 /// After a crash it may lie in thousands of copies, so not even those are listed until it is read.
 #[derive(Clone)]
 pub struct ColdLog {
     pub(super) bytes: u64,
+    /// The shard's root before the first entry.
+    start: Root,
+    /// Each log file, whole, and the shard's root at its end.
+    logs: Arc<[(Extent, Root)]>,
     locate: Arc<dyn Fn() -> Vec<Extent> + Send + Sync>,
 }
 
 impl ColdLog {
-    /// A log of so many `bytes`, if there are any. `locate` says where they are, in whole entries.
+    /// The bytes of `logs`, if there are any. `locate` says where they are, in whole entries.
     pub fn new(
-        bytes: u64,
+        start: Root,
+        logs: Arc<[(Extent, Root)]>,
         locate: impl Fn() -> Vec<Extent> + Send + Sync + 'static,
     ) -> Option<Self> {
-        (bytes > 0).then(|| Self { bytes, locate: Arc::new(locate) })
+        let bytes = logs.iter().map(|(whole, _)| whole.len).sum();
+        (bytes > 0).then(|| Self { bytes, start, logs, locate: Arc::new(locate) })
     }
 
-    /// Reads and checks its entries, which are all above `after`.
+    /// Reads and checks its entries, which are all above `after`. Another store's file passes
+    /// their checksums, and a flush would make it ours, so they must also lead to each log's root.
     pub(super) fn read(&self, files: &Files, shard: ShardId, mut after: Seq) -> Result<Log> {
-        let mut log = Log::default();
-        for extent in (self.locate)() {
-            let bytes = files.read(extent)?;
-            after = entry::check(&bytes, shard, after).map_err(|offset| Error::Damaged {
-                file: extent.file.path(),
-                shard: Some(shard),
-                detail: format!("bad log entry at byte {}", extent.offset + offset as u64),
-            })?;
-            log.append(&bytes);
+        let (mut log, mut root) = (Log::default(), self.start);
+        let mut extents = (self.locate)().into_iter();
+        for (whole, saved_root) in self.logs.iter() {
+            let mut left = whole.len;
+            while left > 0 {
+                let extent = extents.next().expect("the extents cover each log");
+                let bytes = files.read(extent)?;
+                after = entry::check(&bytes, shard, after).map_err(|offset| Error::Damaged {
+                    file: extent.file.path(),
+                    shard: Some(shard),
+                    detail: format!("bad log entry at byte {}", extent.offset + offset as u64),
+                })?;
+                root = entry::advance(root, &bytes);
+                log.append(&bytes);
+                left -= extent.len;
+            }
+            if root != *saved_root {
+                return Err(whole.file.damaged("its entries do not lead to the shard's root"));
+            }
         }
         Ok(log)
     }

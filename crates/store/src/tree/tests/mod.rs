@@ -17,7 +17,7 @@ use super::*;
 use crate::disk::{Files, OsDisk};
 use crate::format::entry::LoggedOp;
 use crate::format::{Dir, Extent, Name, entry};
-use crate::{Error, Item};
+use crate::{Error, Item, Root};
 
 const SHARD: ShardId = 3;
 const KEYS: u16 = 300;
@@ -209,8 +209,9 @@ impl Rig {
             self.history[flushed as usize + 1..].iter().flat_map(|it| it.1.clone()).collect();
         let file = Name::Log { shard: SHARD, first_seq: flushed + 1 };
         self.forest.files().write_whole(file, &log).unwrap();
-        let len = log.len() as u64;
-        let cold = ColdLog::new(len, move || vec![Extent { file, offset: 0, len }]);
+        let (whole, start) = (Extent { file, offset: 0, len: log.len() as u64 }, Root::default());
+        let ends = [(whole, entry::advance(start, &log))].into();
+        let cold = ColdLog::new(start, ends, move || vec![whole]);
         let rollbacks = std::mem::take(&mut self.tree.rollbacks);
         self.tree = Tree { rollbacks, ..Tree::new(SHARD, tables, flushed, cold) };
         self.merges.clear();
