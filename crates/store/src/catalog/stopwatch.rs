@@ -13,8 +13,8 @@ const TOLERANCE_MICROS: u64 = 1_000_000;
 /// time, and never ahead of it, so it is what decides whether something is old enough to delete.
 ///
 /// Within a process it follows the monotonic clock. The pause between a saved reading and the next
-/// counts only if the monotonic and the wall clock agree on its length, as they do while one
-/// machine stays up. After a reboot, a long pause cannot be told from a clock that is ahead.
+/// counts only if both are from one boot of one machine, and its monotonic and wall clocks agree on
+/// the length. After a reboot, a long pause cannot be told from a clock that is ahead.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Stopwatch {
     /// Microseconds counted, from an arbitrary start.
@@ -36,7 +36,10 @@ impl Stopwatch {
     /// The reading now.
     #[must_use]
     pub fn resume(self, clock: &dyn Clock) -> Self {
-        let (monotonic, wall) = (clock.monotonic().as_micros() as u64, clock.wall_micros());
+        // Two machines' clocks can agree on a pause that never was, if both booted with one date.
+        // So each boot counts from a point of its own, which is almost surely centuries from another's.
+        let monotonic = (clock.boot() >> 1) + clock.monotonic().as_micros() as u64;
+        let wall = clock.wall_micros();
         let ticked = monotonic.saturating_sub(self.monotonic);
         let passed = match wall.checked_sub(self.wall) {
             _ if self.is_running => ticked,
@@ -53,5 +56,42 @@ impl Stopwatch {
 
     pub(super) fn micros(self) -> u64 {
         self.elapsed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Machines with no time service, which all boot with one date.
+    struct Machine {
+        boot: u64,
+        uptime: Duration,
+    }
+
+    impl Clock for Machine {
+        fn monotonic(&self) -> Duration {
+            self.uptime
+        }
+
+        fn boot(&self) -> u64 {
+            self.boot
+        }
+
+        fn wall_micros(&self) -> u64 {
+            (Duration::from_hours(500_000) + self.uptime).as_micros() as u64
+        }
+    }
+
+    #[test]
+    fn a_pause_counts_only_within_one_boot_of_one_machine() {
+        let [first, other] = [0x9e37_79b9_7f4a_7c15, u64::MAX];
+        let (start, pause) = (Duration::from_secs(60), Duration::from_hours(1000));
+        for (from, to) in [(first, first), (other, other), (first, other), (other, first)] {
+            let running = Stopwatch::default().resume(&Machine { boot: from, uptime: start });
+            let saved = Stopwatch { is_running: false, ..running };
+            let later = saved.resume(&Machine { boot: to, uptime: start + pause });
+            assert_eq!(later.since(saved), if from == to { pause } else { Duration::ZERO });
+        }
     }
 }

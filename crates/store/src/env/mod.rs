@@ -36,6 +36,10 @@ pub struct Env {
 pub trait Clock: Send + Sync {
     /// Time since the machine started, the same for all its processes. It never goes back.
     fn monotonic(&self) -> Duration;
+    /// Names this start of this machine. Two monotonic times compare only if it is the same.
+    fn boot(&self) -> u64 {
+        0
+    }
     /// Microseconds since 1970. It may jump either way.
     fn wall_micros(&self) -> u64;
     /// The processor time that the calling thread has used. Where work takes no time, it is zero.

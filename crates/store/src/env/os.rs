@@ -1,5 +1,6 @@
 //! A running system's clocks, randomness and limits.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -20,6 +21,19 @@ impl Clock for OsClock {
     fn monotonic(&self) -> Duration {
         // Unlike CLOCK_MONOTONIC this runs during a suspend, so a replica wakes up stale.
         read(ClockId::Boottime)
+    }
+
+    fn boot(&self) -> u64 {
+        static BOOT: LazyLock<u64> = LazyLock::new(|| {
+            // Where the kernel does not say, no other process is taken for one of this boot.
+            let Ok(mut name) = std::fs::read("/proc/sys/kernel/random/boot_id") else {
+                return random();
+            };
+            // A time namespace counts from a start of its own.
+            name.extend(std::fs::read("/proc/self/timens_offsets").unwrap_or_default());
+            u64::from_le_bytes(*blake3::hash(&name).as_bytes().first_chunk().expect("32 bytes"))
+        });
+        *BOOT
     }
 
     fn wall_micros(&self) -> u64 {
