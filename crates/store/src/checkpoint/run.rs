@@ -134,13 +134,15 @@ impl Run {
             }
         }
 
+        let spent = base.manifest.spent_files(&shared.files)?;
+
         // A publish that fails may still take effect, so its number is never used again.
         let mut schedule = self.checkpointer.schedule.lock();
         let generation = schedule.next_generation;
         schedule.next_generation += 1;
         drop(schedule);
         let (mut manifest, pages) =
-            Manifest::of(&self.catalog, generation, Some((&base.manifest, &base.catalog)));
+            Manifest::of(&self.catalog, generation, Some((&base.manifest, &base.catalog)), spent);
         manifest.closed = self.closed;
         manifest.unsynced = self.unsynced.clone();
         manifest.vouched = self.vouched.max(base.manifest.vouched);

@@ -8,6 +8,7 @@
 //! its manifest points to the others where they already are.
 
 mod lists;
+mod spent;
 mod unsynced;
 
 use std::borrow::Cow;
@@ -70,6 +71,8 @@ fn hash(bytes: &[u8]) -> Root {
 struct PageFile {
     generation: u64,
     bytes: Vec<u8>,
+    /// Earlier files with which nothing is shared.
+    spent: BTreeSet<u64>,
 }
 
 impl PageFile {
@@ -92,6 +95,7 @@ impl PageFile {
             if let Some((places, old)) = base
                 && let Some(Some(old)) = old.get(number)
                 && Arc::ptr_eq(old, page)
+                && places[number].is_some_and(|at| !self.spent.contains(&at.generation))
             {
                 return places[number];
             }
@@ -118,15 +122,21 @@ impl PageRef {
 }
 
 impl Manifest {
+    /// Describes `catalog` with no earlier pages, and gives the contents of its `.pages` file.
+    pub fn first(catalog: &Catalog, generation: u64) -> (Manifest, Vec<u8>) {
+        Self::of(catalog, generation, None, BTreeSet::new())
+    }
+
     /// Describes `catalog`, and gives the contents of the new generation's `.pages` file. Pages
-    /// that are unchanged since `base` are shared with it.
+    /// that are unchanged since `base` are shared with it, unless their files are `spent`.
     pub fn of(
         catalog: &Catalog,
         generation: u64,
         base: Option<(&Manifest, &Catalog)>,
+        spent: BTreeSet<u64>,
     ) -> (Manifest, Vec<u8>) {
         assert!(base.is_none_or(|(base, _)| base.version == VERSION), "pages have one format");
-        let mut file = PageFile { generation, bytes: Vec::new() };
+        let mut file = PageFile { generation, bytes: Vec::new(), spent };
         let old_shards =
             base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
         let old_clients =

@@ -105,7 +105,7 @@ pub(crate) fn finish_install(files: &Files) -> Result<()> {
         }
         files.sync_dir(Dir::Logs)?;
         files.sync_dir(Dir::Tables)?;
-        let (mut manifest, pages) = Manifest::of(&catalog, decision.generation, None);
+        let (mut manifest, pages) = Manifest::first(&catalog, decision.generation);
         (manifest.next_table, manifest.closed) = (decision.next_table, decision.closed);
         manifest.publish(files, &pages)?;
     }

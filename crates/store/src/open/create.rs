@@ -57,7 +57,7 @@ pub(super) fn create(
     let position = Position { head, end: Place { segment: 1, offset: 0 }, ..Position::default() };
     let overview =
         Overview { info, replicated, salt: (env.random)(), position, ..Overview::default() };
-    let (manifest, pages) = Manifest::of(&Catalog::new(overview), 1, None);
+    let (manifest, pages) = Manifest::first(&Catalog::new(overview), 1);
     manifest.publish(files, &pages)
 }
 

@@ -37,6 +37,17 @@ pub(in crate::format) struct Directory {
     places: OnceLock<Arc<Places>>,
 }
 
+impl Directory {
+    /// Where each list lies, if this was written or its catalog was read.
+    pub(super) fn lists(&self) -> impl Iterator<Item = &PageRef> {
+        self.places.get().into_iter().flat_map(|places| places.values())
+    }
+
+    fn avoids(&self, files: &BTreeSet<u64>) -> bool {
+        self.files.is_disjoint(files) && !files.contains(&self.place.generation)
+    }
+}
+
 fn is_long(state: &ShardState) -> bool {
     state.tables.count() > SHORT
 }
@@ -77,6 +88,7 @@ pub(super) fn write(
         let page = page.as_ref()?;
         if let Some((manifest, old)) = base
             && old.shards[number].as_ref().is_some_and(|old| Arc::ptr_eq(old, page))
+            && manifest.directory(number).is_none_or(|it| it.avoids(&file.spent))
         {
             return manifest.directory(number).cloned();
         }
@@ -84,8 +96,9 @@ pub(super) fn write(
         let oldest = generation.saturating_sub((generation + number as u64) % sharing);
         let place = |(shard, state): (ShardId, &ShardState)| {
             let old = stored(base, number, shard);
-            let same =
-                old.filter(|(at, tables)| at.generation >= oldest && **tables == state.tables);
+            let is_shared =
+                |at: &PageRef| at.generation >= oldest && !file.spent.contains(&at.generation);
+            let same = old.filter(|(at, tables)| is_shared(at) && **tables == state.tables);
             (shard, same.map_or_else(|| file.add(&state.tables), |it| it.0))
         };
         let places: Places = page.iter().filter(|(_, state)| is_long(state)).map(place).collect();

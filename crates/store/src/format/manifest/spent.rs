@@ -1,0 +1,35 @@
+//! Files of pages that are mostly dead.
+//!
+//! A file stays for as long as one page in it is current. A small page that never changes could so
+//! keep a large one that has been replaced, and each checkpoint could add another such file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Manifest;
+use crate::Result;
+use crate::disk::Files;
+use crate::format::Name;
+
+/// Dead bytes that are not worth a write.
+const SLACK: u64 = 1 << 20;
+
+impl Manifest {
+    /// The files whose current pages the next checkpoint should write again, so that they can go.
+    /// There are none until the dead pages are twice the live ones, and each frees more than it costs.
+    pub(crate) fn spent_files(&self, files: &Files) -> Result<BTreeSet<u64>> {
+        let lists = self.directories.iter().flatten().flat_map(|it| it.lists());
+        let mut live = BTreeMap::<u64, u64>::new();
+        for page in self.pages().chain(lists) {
+            *live.entry(page.generation).or_default() += page.len;
+        }
+        let (mut spent, mut stored) = (BTreeSet::new(), 0);
+        for (&generation, &live) in &live {
+            let size = files.size(Name::Pages(generation))?.unwrap_or(0);
+            stored += size;
+            if size > 2 * live {
+                spent.insert(generation);
+            }
+        }
+        Ok(if stored > 3 * self.page_bytes() + SLACK { spent } else { BTreeSet::new() })
+    }
+}
