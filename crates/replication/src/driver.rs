@@ -17,10 +17,15 @@ pub struct Config {
     pub partition: u32,
     /// This node.
     pub me: Member,
+    /// A random name for the process, which may open its replica many times.
+    pub process: u64,
     /// Its timers.
     pub timing: Timing,
     /// The most bytes of entries a second by which a follower that is fed from history catches up.
     pub replay_rate: u64,
+    /// The most bytes of entries in one message, unless a single entry is larger. It is at most
+    /// [`MESSAGE_BYTES`](crate::MESSAGE_BYTES).
+    pub message_bytes: u64,
 }
 
 /// A replica's timers. They decide how soon a partition recovers, never whether it is right.
@@ -90,6 +95,9 @@ pub enum Request {
     Create(Vec<Member>),
     /// Has the leader pass its place to this node, or to any. Done when another node leads.
     HandOver(Option<NodeId>),
+    /// Has a leader that is about to stop with no heir order no more commits. Done when those that it
+    /// has ordered have their answers.
+    WindDown,
     /// Asks the leader whether a node can be stopped, and moves leadership off it.
     Drain(NodeId),
     /// Asks the leader whether a node can be stopped, and has it refuse every other reservation
@@ -166,6 +174,8 @@ pub enum Output {
         reason: String,
         /// Shards to fetch whole.
         damaged: Vec<ShardId>,
+        /// If the store is only behind: the entry that an image must pass, to be of any use.
+        past: Option<u64>,
     },
     /// The replica has stopped. Close it, wait, and open it again.
     Restart {

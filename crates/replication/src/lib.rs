@@ -22,5 +22,6 @@ mod status;
 pub use driver::{Config, Input, Internal, Output, Refusal, Reply, Request, Timing};
 pub use membership::{Member, NodeId};
 pub use message::{Message, Traffic};
-pub use replica::{FIRST_GEAR, Replica, TOP_GEAR};
+pub use promise::CLUSTER_NAME_BYTES;
+pub use replica::{FIRST_GEAR, MESSAGE_BYTES, Replica, TOP_GEAR};
 pub use status::{MemberStatus, Role, Status};

@@ -18,6 +18,9 @@ use crate::{Config, NodeId};
 
 const SLOT: usize = 4096;
 
+/// The longest name that a cluster can have.
+pub const CLUSTER_NAME_BYTES: usize = SLOT / 4;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Owner {
     cluster: String,
@@ -30,8 +33,8 @@ struct Owner {
 pub(crate) struct Pledge {
     /// The highest term that the node has promised.
     pub term: u64,
-    /// What a leader had committed when it last sent the node for an image. A fetch may drop
-    /// entries that the node has acknowledged, and this covers all of those that counted.
+    /// What a leader had committed when the node last began to catch up. A fetch or a lost disk may
+    /// drop entries that the node has acknowledged, and this covers all of those that counted.
     pub witnessed: Position,
 }
 
@@ -75,7 +78,7 @@ impl Claim {
     /// Refuses another node's directory. A damaged file counts as missing: forgetting a term is no
     /// worse than an old disk.
     pub fn check(env: &Env, config: &Config) -> Result<Self> {
-        if config.me.id == 0 || config.cluster.len() > SLOT / 4 {
+        if config.me.id == 0 || config.cluster.len() > CLUSTER_NAME_BYTES {
             let limits = "a node's id cannot be 0, and a cluster's name is at most 1024 bytes";
             return Err(Error::Invalid(limits.into()));
         }
@@ -124,6 +127,11 @@ impl Promise {
     /// What is on the disk.
     pub fn durable(&self) -> Pledge {
         self.durable
+    }
+
+    /// What has been witnessed, on the disk yet or not.
+    pub fn witnessed(&self) -> Position {
+        self.wanted.witnessed
     }
 
     /// Has the next [`raise`](Self::raise) record that `committed` is committed.

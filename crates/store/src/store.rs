@@ -40,7 +40,7 @@ impl Store {
 
     /// As [`open`](Self::open), on any disk, clock and scheduler.
     pub fn open_in(env: Env, options: Options) -> Result<Store> {
-        open::open(env, options, None).map(Self::owning)
+        open::open(env, options, None, &|_| false).map(Self::owning)
     }
 
     /// Opens one copy of a partition. It takes commits only while the log is told to lead.
@@ -49,7 +49,18 @@ impl Store {
         options: Options,
         events: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Store, ReplicaLog)> {
-        let core = open::open(env, options, Some(Box::new(events)))?;
+        Self::open_voter(env, options, events, &|_| false)
+    }
+
+    /// As [`open_replica`](Self::open_replica). `votes_alone` says whether a note makes this copy
+    /// the only voter. No peer need have what it wrote under such a note, so it drops none of that.
+    pub fn open_voter(
+        env: Env,
+        options: Options,
+        events: impl Fn(Event) + Send + Sync + 'static,
+        votes_alone: &dyn Fn(&[u8]) -> bool,
+    ) -> Result<(Store, ReplicaLog)> {
+        let core = open::open(env, options, Some(Box::new(events)), votes_alone)?;
         let log = ReplicaLog(core.pipeline.clone());
         Ok((Self::owning(core), log))
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_replication::life::Fetching;
-use shardroot_replication::{Input, Member, Refusal, Request, Role, Status, Timing};
+use shardroot_replication::{Input, MESSAGE_BYTES, Member, Refusal, Request, Role, Status, Timing};
 use shardroot_sim::{Process, Rng, Timeline, World};
 use shardroot_store::{Info, Options, Read, Scan};
 
@@ -72,6 +72,8 @@ pub struct Cluster {
     pub timing: Timing,
     /// See [`Config::replay_rate`](shardroot_replication::Config::replay_rate).
     pub replay_rate: u64,
+    /// See [`Config::message_bytes`](shardroot_replication::Config::message_bytes).
+    pub message_bytes: u64,
     /// How nodes fetch images.
     pub fetching: Fetching,
     /// How often each thing of note has happened.
@@ -102,6 +104,7 @@ impl Cluster {
             },
             timing: Timing::default(),
             replay_rate: 128 << 20,
+            message_bytes: MESSAGE_BYTES,
             fetching: Fetching { rate: 128 << 20, request_bytes: 2 << 10 },
             counts: BTreeMap::new(),
             clients: Vec::new(),
@@ -231,6 +234,33 @@ impl Cluster {
         };
         members.len() == 3
             && members.iter().all(|it| it.voter && it.healthy == Some(true) && serves(&it.member))
+    }
+
+    /// Has a new machine take the place of `old`, and gives it once the partition is whole again.
+    pub fn replace(&mut self, old: usize) -> usize {
+        let new = self.add_node();
+        self.start(new);
+        let [id, member] = [old, new].map(|node| self.nodes[node].config.me.clone());
+        let is_recorded = (0..20).any(|_| {
+            self.wait_for("a leader", |cluster| cluster.leader().is_some());
+            let request = Request::Replace { old: id.id, new: member.clone() };
+            self.request(self.leader().expect("there is one"), request).is_ok()
+        });
+        assert!(is_recorded, "node {old} cannot be replaced");
+        self.wait_for("the swap", |it| {
+            let is_saved = |it: Status| !it.changing && it.membership_index <= it.saved_index;
+            it.is_healthy()
+                && !it.member_nodes().contains(&old)
+                && it.status().is_some_and(is_saved)
+        });
+        new
+    }
+
+    /// Empties a machine that was replaced, as the manual says. That loses nothing. When it runs
+    /// again, it takes its old seat from anyone who calls it by that.
+    pub fn make_spare(&mut self, node: usize) {
+        self.empty_disk(node);
+        (self.nodes[node].lost, self.nodes[node].watcher) = (false, None);
     }
 
     /// Lets the clients finish, then checks the history, and that every member holds all of it.

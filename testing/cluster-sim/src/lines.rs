@@ -36,6 +36,9 @@ impl Line {
             Ok((opened, node.process.clone()))
         };
         let ((reader, offer), process) = exchange(&host, peer, None, open).await?;
+        if offer.len() > host.after(Duration::ZERO, |cluster| cluster.network.line_bytes).await {
+            return Err("its message is too large".into());
+        }
         Ok((Self { host, peer, process, reader: Arc::new(reader) }, offer.into()))
     }
 }

@@ -1,8 +1,9 @@
-//! Runs a partition through seeded faults, and then a lone node that grows into one.
+//! Runs seeded faults on a partition, on a lone node that grows into one, and on one whose first
+//! machines have been replaced.
 
 use std::process::ExitCode;
 
-use shardroot_cluster_sim::{growth_storm, storm};
+use shardroot_cluster_sim::{growth_storm, storm, succession_storm};
 use shardroot_sim::{Tally, storm_command};
 
 fn main() -> ExitCode {
@@ -16,7 +17,7 @@ fn main() -> ExitCode {
                 .init();
         }
         let mut counts = storm(seed);
-        for (what, count) in growth_storm(seed) {
+        for (what, count) in growth_storm(seed).into_iter().chain(succession_storm(seed)) {
             *counts.entry(what).or_default() += count;
         }
         Tally { counts, ..Tally::default() }

@@ -27,6 +27,8 @@ pub struct Network {
     pub batch_bytes: BTreeMap<usize, u64>,
     /// Bytes of images sent to each node.
     pub image_bytes: BTreeMap<usize, u64>,
+    /// The most bytes that one message may have on a connection that fetches an image.
+    pub line_bytes: usize,
     /// When the last message on each connection arrives.
     arrivals: BTreeMap<(usize, usize, Traffic), Duration>,
 }
@@ -44,6 +46,7 @@ impl Network {
             tape: Vec::new(),
             batch_bytes: BTreeMap::new(),
             image_bytes: BTreeMap::new(),
+            line_bytes: usize::MAX,
             arrivals: BTreeMap::new(),
         }
     }

@@ -1,8 +1,9 @@
 //! A model of the rules that replication adds to Raft, checked over every order of events.
 //!
 //! It has votes, delayed and repeated messages, restarts with the same, an old or an empty disk,
-//! repairs, and changes of voters, from one voter on. `docs/replication.md` states the rules. Each [`Weakening`] drops one, to
-//! show that the rule is needed and that the checks can fail.
+//! repairs, changes of voters from one voter on, and machines that were replaced.
+//! `docs/replication.md` states the rules. Each [`Weakening`] drops one, to show
+//! that the rule is needed and that the checks can fail.
 
 mod rules;
 mod state;
@@ -61,10 +62,14 @@ pub enum Weakening {
     RepairAtOnce,
     /// An election ignores what a repaired voter knew to be committed.
     IgnoreWitnesses,
+    /// A node takes entries without first recording how far its leader had committed.
+    ReplayUnwitnessed,
     /// Not a rule but the assumption: a second disk is lost before the first has caught up.
     TwoDisksLost,
     /// Nor this: a disk is lost, or comes back, from when its node was the only voter.
     SoleVotersDiskLost,
+    /// Nor this: a disk comes back from when machines voted that have been replaced since.
+    OldDiskAmongFormerMembers,
 }
 
 /// One partition, to be explored from `start`.
@@ -74,6 +79,8 @@ pub struct Partition {
     pub start: State,
     /// Nodes that take no step.
     pub down: Set,
+    /// Nodes that were replaced. Only a log that still names them as voters calls on them.
+    pub former: Set,
     /// How much may happen.
     pub bounds: Bounds,
     /// The rule to drop, if any.
@@ -96,7 +103,13 @@ const SAVES: &str = "a new entry is saved";
 impl Partition {
     /// A healthy partition of `nodes`, of which the first `voters` vote.
     pub fn new(nodes: usize, voters: usize, bounds: Bounds) -> Self {
-        Self { start: State::healthy(nodes, only(voters) - 1), down: 0, bounds, weakening: None }
+        let start = State::healthy(nodes, only(voters) - 1);
+        Self { start, down: 0, former: 0, bounds, weakening: None }
+    }
+
+    /// A partition whose first machines have been [replaced](State::succeeded), and still run.
+    pub fn succeeded(bounds: Bounds) -> Self {
+        Self { start: State::succeeded(), former: only(1) | only(2), ..Self::new(4, 3, bounds) }
     }
 
     /// Visits every state within the bounds, or stops at the first failure.
@@ -121,13 +134,20 @@ impl Partition {
         })
     }
 
+    /// Nor does it lack anything that a node has witnessed.
+    fn witnesses_are_right(&self, state: &State) -> bool {
+        state.nodes.iter().all(|node| node.witnessed <= (state.saved.rank().0, state.saved.end()))
+    }
+
     /// With every node running, some node would get the vote of all its voters.
     fn someone_can_win(&self, state: &State) -> bool {
         state.nodes.iter().enumerate().any(|(id, node)| {
-            let mut voters = state::each(self.voters(&node.log).all());
+            let agrees = |at: usize| {
+                let voter = &state.nodes[at];
+                self.bar(at, &voter.log) <= node.log.rank() && self.satisfies(voter, &node.log)
+            };
             self.may_campaign(id, &node.log)
-                && self.satisfies_witnesses(state, &node.log)
-                && voters.all(|voter| self.bar(voter, &state.nodes[voter].log) <= node.log.rank())
+                && state::each(self.voters(&node.log).all()).all(agrees)
         })
     }
 }
@@ -156,6 +176,7 @@ impl Model for Partition {
                 "a confirmed leader is complete",
                 Self::confirmed_leaders_are_complete,
             ),
+            Property::always("what is witnessed is saved", Self::witnesses_are_right),
             Property::always("someone can win", Self::someone_can_win),
             Property::sometimes(SAVES, |model: &Self, state: &State| {
                 state.saved != model.start.saved

@@ -14,6 +14,9 @@ struct Arguments {
     /// Nodes that vote at first.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     voters: u8,
+    /// Start with two voters, a replaced machine that has its old log, and an emptied one.
+    #[arg(long, conflicts_with_all = ["nodes", "voters"])]
+    succeeded: bool,
     #[command(flatten)]
     bounds: Bounds,
     /// A rule to drop.
@@ -26,7 +29,10 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let healthy = Partition::new(arguments.nodes.into(), arguments.voters.into(), arguments.bounds);
+    let healthy = match arguments.succeeded {
+        true => Partition::succeeded(arguments.bounds),
+        false => Partition::new(arguments.nodes.into(), arguments.voters.into(), arguments.bounds),
+    };
     let report = Partition { weakening: arguments.weaken, ..healthy }.explore(arguments.threads);
     let Some((property, steps)) = report.failure else {
         println!("{} states, no failure", report.states);

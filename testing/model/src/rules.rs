@@ -95,7 +95,8 @@ impl Partition {
             }
         }
         for (at, reign) in state.reigns.iter().enumerate() {
-            let others = || each(self.up() & !only(reign.node as usize));
+            let strangers = self.former & !reign.log.voters().all();
+            let others = || each(self.up() & !only(reign.node as usize) & !strangers);
             if reign.won {
                 for len in 1..=reign.log.end() {
                     steps.extend(others().map(|node| Step::Append { reign: at, node, len }));
@@ -124,9 +125,13 @@ impl Partition {
 
     /// Whether `node` may come back with only `log`. A sole voter has nobody to ask, so it must keep
     /// its disk until a second voter is saved, and never go back to a log in which it is alone.
+    /// Nor may any node go back to a log in which a former member votes. Only listening for the
+    /// present members guards those cases, and the model has no time.
     fn may_lose(&self, state: &State, node: usize, log: &Log) -> bool {
         let alone = |log: &Log| log.voters().all() == only(node);
-        !(alone(log) || alone(&state.saved)) || self.weakened(Weakening::SoleVotersDiskLost)
+        let names_former = log.voters().all() & self.former != 0;
+        (!(alone(log) || alone(&state.saved)) || self.weakened(Weakening::SoleVotersDiskLost))
+            && (!names_former || self.weakened(Weakening::OldDiskAmongFormerMembers))
     }
 
     /// Whether a quorum without `node` has acknowledged the whole of a leader's log. A repair is not a
@@ -142,12 +147,9 @@ impl Partition {
             && (is_spare || self.weakened(Weakening::RepairAtOnce))
     }
 
-    /// Whether `log` reaches all that its voters have witnessed. Only a restart changes that, so it
-    /// is what they knew when they voted.
-    pub(crate) fn satisfies_witnesses(&self, state: &State, log: &Log) -> bool {
-        let end = (log.rank().0, log.end());
-        each(self.voters(log).all()).all(|voter| state.nodes[voter].witnessed <= end)
-            || self.weakened(Weakening::IgnoreWitnesses)
+    /// Whether `log` reaches all that `node` has witnessed.
+    pub(crate) fn satisfies(&self, node: &Node, log: &Log) -> bool {
+        node.witnessed <= (log.rank().0, log.end()) || self.weakened(Weakening::IgnoreWitnesses)
     }
 
     /// The voters that a leader's next entry may name. They change by one node at a time, to
@@ -166,6 +168,7 @@ impl Partition {
         } else if state.changes < self.bounds.changes {
             let next = (0..state.nodes.len()).map(|node| now.incoming ^ only(node));
             let next = next.filter(|set| (2..=3).contains(&set.count_ones()));
+            let next = next.filter(|set| set & self.former & !now.incoming == 0);
             proposals.extend(next.map(|incoming| Voters { incoming, ..now }));
         }
         proposals
@@ -230,21 +233,27 @@ impl Partition {
         let again = self.weakened(Weakening::VoteAgainInATerm)
             && state.reigns.iter().any(|old| old.won && (old.term, old.node) == (term, candidate));
         let (voter, reign) = (&mut state.nodes[node], &mut state.reigns[at]);
-        if (!voter.voted || again) && reign.log.rank() >= self.bar(node, &voter.log) {
+        let is_complete =
+            reign.log.rank() >= self.bar(node, &voter.log) && self.satisfies(voter, &reign.log);
+        if (!voter.voted || again) && is_complete {
             voter.voted = true;
             if reign.live {
                 record_vote(reign, node, voter.trusted);
+                let is_blank = voter.log.end() == 0 && voter.witnessed == (0, 0);
+                reign.blank_votes |= if is_blank { only(node) } else { 0 };
             }
         }
         Some(())
     }
 
-    /// A candidate needs a quorum of trusted votes, or the vote of every voter.
+    /// A candidate needs a quorum of trusted votes, or the vote of every voter, at most one of
+    /// them blank.
     fn win(&self, state: &mut State, at: usize) -> Option<()> {
-        let is_complete = self.satisfies_witnesses(state, &state.reigns[at].log);
+        let Reign { node, log, .. } = &state.reigns[at];
+        let is_complete = self.satisfies(&state.nodes[*node as usize], log);
         let reign = &mut state.reigns[at];
         let voters = self.voters(&reign.log);
-        let unanimous = voters.all() & !reign.votes == 0;
+        let unanimous = voters.all() & !reign.votes == 0 && reign.blank_votes.count_ones() <= 1;
         let counted = if self.weakened(Weakening::CountUntrustedVotes) {
             reign.votes
         } else {
@@ -253,9 +262,10 @@ impl Partition {
         ((unanimous && is_complete) || voters.is_quorum(counted)).then_some(())?;
         let vouched = if unanimous { reign.asked & !reign.trusted_votes } else { 0 };
         for node in each(vouched) {
-            reign.vouched[node] = reign.log.end() + 1;
+            reign.vouch(node, reign.log.end() + 1);
         }
-        (reign.won, reign.votes, reign.trusted_votes, reign.asked) = (true, 0, 0, 0);
+        (reign.votes, reign.trusted_votes, reign.blank_votes) = (0, 0, 0);
+        (reign.won, reign.asked) = (true, 0);
         let (node, voters) = (reign.node as usize, reign.log.voters());
         state.trust(node);
         propose(state, at, voters);
@@ -266,7 +276,12 @@ impl Partition {
         let reign = &state.reigns[at];
         let (term, sent, target) = (reign.term, reign.log.prefix(len), reign.vouched[node]);
         (term >= state.nodes[node].term && self.counts(state, reign, node)).then_some(())?;
+        let committed = reign.log.prefix(reign.vouched_at[node]);
         state.hear(node, term);
+        let follower = &mut state.nodes[node];
+        if follower.log.rank() < committed.rank() && !self.weakened(Weakening::ReplayUnwitnessed) {
+            follower.witnessed = follower.witnessed.max((committed.rank().0, committed.end()));
+        }
         if !state.nodes[node].log.holds(&sent) {
             state.nodes[node].log = sent;
         }
@@ -318,8 +333,8 @@ impl Partition {
             voters.all() & !only(node) & !confirmers == 0
         };
         confirmed.then_some(())?;
-        let term = reign.term;
-        state.reigns[at].vouched[node] = reign.log.end();
+        let (term, len) = (reign.term, reign.log.end());
+        state.reigns[at].vouch(node, len);
         state.reigns[at].level &= !only(node);
         each(voters.all() & confirmers & !only(node)).for_each(|voter| state.hear(voter, term));
         Some(())

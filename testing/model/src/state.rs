@@ -79,6 +79,12 @@ impl Log {
         self.0.starts_with(&other.0)
     }
 
+    /// How many of its entries it shows to be committed: a change of voters waits for all before it.
+    pub fn before_last_change(&self) -> u8 {
+        let change = self.0.windows(2).rposition(|pair| pair[0].voters != pair[1].voters);
+        change.map_or(0, |at| at as u8 + 1)
+    }
+
     /// How many entries it has.
     pub fn end(&self) -> u8 {
         self.0.len() as u8
@@ -96,7 +102,7 @@ pub struct Node {
     pub trusted: bool,
     /// Its log.
     pub log: Log,
-    /// The [rank](Log::rank) of what was committed when it last went for a repair.
+    /// The [rank](Log::rank) of what was committed when it last began to catch up.
     pub witnessed: (u8, u8),
 }
 
@@ -121,6 +127,8 @@ pub struct Reign {
     pub votes: Set,
     /// Those of them that were trusted when they did.
     pub trusted_votes: Set,
+    /// Those of them that held nothing.
+    pub blank_votes: Set,
     /// The nodes that have not restarted since the bid began. It asks only those starts.
     pub asked: Set,
     /// How many entries each node has acknowledged.
@@ -131,6 +139,20 @@ pub struct Reign {
     pub committed: u8,
     /// For each node's present start, how many entries it must hold to be trusted; 0 if not told.
     pub vouched: [u8; NODES],
+    /// How many entries it knew to be committed when it told each that.
+    pub vouched_at: [u8; NODES],
+}
+
+impl Reign {
+    /// Tells `node` to hold `len` entries.
+    pub fn vouch(&mut self, node: usize, len: u8) {
+        self.vouched[node] = len;
+        self.vouched_at[node] = self.committed.max(self.log.before_last_change());
+    }
+
+    fn forget_vouch(&mut self, node: usize) {
+        (self.vouched[node], self.vouched_at[node]) = (0, 0);
+    }
 }
 
 /// The whole system.
@@ -170,12 +192,29 @@ impl State {
         Self { nodes, reigns: vec![leader], saved: log, ..Self::default() }
     }
 
+    /// Node 3 leads node 0. Node 1 was replaced while it was dead, and still has its log. Node 2 was
+    /// replaced later, and has been emptied.
+    pub fn succeeded() -> Self {
+        let mut state = Self::healthy(4, 0b0111);
+        state.nodes[1].trusted = false;
+        state.nodes[2] = Node::default();
+        let log = &mut state.saved;
+        for incoming in [0b0101, 0b1101, 0b1001] {
+            let steps = [Voters { incoming, ..log.voters() }, Voters::settled(incoming)];
+            log.0.extend(steps.map(|voters| Entry { term: 1, voters }));
+        }
+        (state.nodes[0].log, state.nodes[3].log) = (log.clone(), log.clone());
+        let leader = &mut state.reigns[0];
+        (leader.node, leader.log, leader.committed) = (3, log.clone(), log.end());
+        state
+    }
+
     /// Ends what `node` was bidding for or leading. Its messages stay in the network.
     pub fn depose(&mut self, node: usize) {
         for reign in self.reigns.iter_mut().filter(|reign| reign.node as usize == node) {
-            let Reign { term, node, won, asked, vouched, .. } = *reign;
+            let Reign { term, node, won, asked, vouched, vouched_at, .. } = *reign;
             let log = reign.log.clone();
-            *reign = Reign { term, node, log, won, asked, vouched, ..Reign::default() };
+            *reign = Reign { term, node, log, won, asked, vouched, vouched_at, ..Reign::default() };
         }
     }
 
@@ -193,7 +232,7 @@ impl State {
         self.nodes[node].trusted = true;
         self.nodes[node].voted = true;
         self.lost &= !only(node);
-        self.reigns.iter_mut().for_each(|reign| reign.vouched[node] = 0);
+        self.reigns.iter_mut().for_each(|reign| reign.forget_vouch(node));
     }
 
     /// Starts `node` again, untrusted. Messages for its earlier start no longer reach it.
@@ -202,7 +241,7 @@ impl State {
         self.nodes[node].trusted = false;
         self.nodes[node].voted = true;
         for reign in &mut self.reigns {
-            reign.vouched[node] = 0;
+            reign.forget_vouch(node);
             reign.asked &= !only(node);
         }
     }

@@ -40,6 +40,18 @@ fn the_rules_hold_while_one_voter_becomes_three() {
 }
 
 #[test]
+fn the_rules_hold_among_former_members_and_a_replay_needs_its_witness() {
+    let partition = Partition::succeeded(bounds(1, 2, 0));
+    let report = partition.clone().explore(THREADS);
+    assert_eq!(report.failure, None);
+    assert!(report.saves && report.states > 1_000, "{report:?}");
+    for weakening in [Weakening::ReplayUnwitnessed, Weakening::OldDiskAmongFormerMembers] {
+        let weakened = Partition { weakening: Some(weakening), ..partition.clone() };
+        assert!(weakened.explore(THREADS).failure.is_some(), "{weakening:?} did no harm");
+    }
+}
+
+#[test]
 fn each_rule_is_needed() {
     for (weakening, voters, bounds) in [
         (Weakening::TrustTheDisk, 3, bounds(1, 1, 0)),

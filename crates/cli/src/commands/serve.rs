@@ -128,11 +128,11 @@ async fn serve(
         ready(member.ready().await);
         std::future::pending().await
     };
-    // A replica needs its connections to hand over. A lone node's callers have nobody else to ask,
+    // A replica needs its connections to hand over. A sole voter's callers have nobody else to ask,
     // so they get their answers before the store closes.
     let stop = async {
         stop.await;
-        OptionFuture::from(node.take_if(|_| member.is_alone()).map(Node::shutdown)).await;
+        OptionFuture::from(node.take_if(|_| member.commits_alone()).map(Node::shutdown)).await;
     };
     let ended = tokio::select! {
         biased;

@@ -16,7 +16,7 @@ use shardroot_store::image::{Image, Piece, Request, Staging, Steps};
 use shardroot_store::{Bytes, Error, ShardId};
 
 use super::pace::Pace;
-use super::source::{Offer, Opening};
+use super::source::{NEXT_PAGE, Offer, Opening};
 use super::{Fetching, Host, Line, unless};
 use crate::Member;
 
@@ -85,7 +85,9 @@ impl Fetcher {
         host: &impl Host,
         leader: &Member,
         damaged: &[ShardId],
+        past: Option<u64>,
     ) -> Result<(), String> {
+        self.pace.lock().resume(past.is_some(), self.now());
         let mut sources = host.peers().await;
         sources.retain(|peer| peer.id != leader.id);
         sources.insert(0, leader.clone());
@@ -94,9 +96,9 @@ impl Fetcher {
         let mut failures = Vec::new();
         for source in &sources {
             let only_if_serving = source.id != leader.id;
-            let mut opening = Opening { only_if_serving, pin: 0, mended: false };
+            let mut opening = Opening { only_if_serving, pin: 0, mended: false, paged: true };
             loop {
-                match self.round(host, source, opening, damaged).await {
+                match self.round(host, source, opening, damaged, past).await {
                     Ok(()) => return Ok(()),
                     Err(Failure::Interrupted(why)) => {
                         tracing::info!("the fetch goes on with a later image: {why}");
@@ -123,12 +125,17 @@ impl Fetcher {
         source: &Member,
         opening: Opening,
         damaged: &[ShardId],
+        past: Option<u64>,
     ) -> Result<(), Failure> {
         let (started, address) = (self.now(), &source.address);
         let connect = |opening| patiently(host, host.connect(source, opening));
-        let (first, answer) = connect(opening).await.map_err(Failure::Stuck)?;
-        let Offer { pin, is_replicated, image } = Offer::decode(&answer)?;
-        let image = Image::decode(image)?;
+        let (mut first, answer) = connect(opening).await.map_err(Failure::Stuck)?;
+        let Offer { pin, is_replicated, image, image_bytes } = Offer::decode(&answer)?;
+        let image = read_image(host, &mut first, image.to_vec(), image_bytes).await?;
+        if past.is_some_and(|index| image.index() <= index) {
+            let why = "it has returned no later root than this node's: any commit will return one";
+            return Err(Failure::Stuck(why.into()));
+        }
         self.pace.lock().begin(source.id, &image, started);
 
         let (env, seq, damaged) = (self.env.clone(), image.head().seq, damaged.to_vec());
@@ -146,6 +153,7 @@ impl Fetcher {
         let round = Round { host, fetcher: self, source, total, errands: Mutex::default() };
         let steps = round.run(steps, more.chain([first]).collect()).await?;
         host.blocking(move || steps.install()).await?;
+        self.pace.lock().installed = Some(self.now());
         tracing::info!("installed seq {seq} from {address} in {:.1?}", self.now() - started);
         Ok(())
     }
@@ -217,6 +225,20 @@ impl Errands {
     fn fail(&mut self, failure: Failure) {
         self.failure.get_or_insert(failure);
     }
+}
+
+/// Asks for the pages of an image that follow `bytes`, until there are `len`.
+async fn read_image<H: Host>(
+    host: &H,
+    line: &mut H::Line,
+    mut bytes: Vec<u8>,
+    len: u64,
+) -> Result<Image, Failure> {
+    while (bytes.len() as u64) < len {
+        let (page, _) = patiently(host, line.ask(NEXT_PAGE)).await.map_err(Failure::Stuck)?;
+        bytes.extend(page);
+    }
+    Ok(host.blocking(move || Image::decode(&bytes)).await?)
 }
 
 fn lacking(steps: &Steps) -> u64 {

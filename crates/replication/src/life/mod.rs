@@ -102,6 +102,8 @@ pub enum Exit {
         from: Member,
         /// Shards to fetch whole.
         damaged: Vec<ShardId>,
+        /// The entry that an image must pass, to be of any use.
+        past: Option<u64>,
     },
 }
 
@@ -109,8 +111,8 @@ impl Exit {
     /// The exit that `output` asks for, if it asks for one.
     pub fn of(output: Output) -> Option<Self> {
         match output {
-            Output::FetchImage { from, reason, damaged } => {
-                Some(Self::Fetch { why: reason, from, damaged })
+            Output::FetchImage { from, reason, damaged, past } => {
+                Some(Self::Fetch { why: reason, from, damaged, past })
             }
             Output::Restart { reason, after } => Some(Self::Restart { why: reason, after }),
             Output::Send { .. } | Output::Changed(_) => None,
@@ -170,15 +172,17 @@ async fn recover(host: &impl Host, fetcher: &Fetcher, exit: Exit) {
     match exit {
         Exit::Stopped => {}
         Exit::Restart { after, .. } => host.sleep(after).await,
-        Exit::Fetch { why, from, damaged } => match fetcher.fetch(host, &from, &damaged).await {
-            Ok(()) => host.installed(&damaged),
-            // The store is opened again, since its peers may be waiting for this node's vote.
-            Err(failure) => {
-                tracing::warn!("{failure}");
-                host.show(format!("{why}; {failure}"));
-                host.sleep(RETRY).await;
+        Exit::Fetch { why, from, damaged, past } => {
+            match fetcher.fetch(host, &from, &damaged, past).await {
+                Ok(()) => host.installed(&damaged),
+                // The store is opened again, since its peers may be waiting for this node's vote.
+                Err(failure) => {
+                    tracing::warn!("{failure}");
+                    host.show(format!("{why}; {failure}"));
+                    host.sleep(RETRY).await;
+                }
             }
-        },
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shardroot_store::env::Env;
 use shardroot_store::image::{Request, Source};
 use shardroot_store::observer::Observer;
-use shardroot_store::{Error, Result};
+use shardroot_store::{Bytes, Error, Result};
 
 use crate::{MemberStatus, Role, Status};
 
@@ -22,7 +22,15 @@ pub struct Opening {
     /// A file has failed the caller's check, so a new pin must not
     /// [trust its logs](Source::trusting_logs).
     pub mended: bool,
+    /// It can take the image in pages. An image can be larger than any message.
+    pub paged: bool,
 }
+
+/// The size of a page of an image.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// The request for the next page.
+pub(super) const NEXT_PAGE: Bytes = Bytes::new();
 
 /// The answer to an [`Opening`].
 #[derive(Serialize, Deserialize)]
@@ -30,8 +38,11 @@ pub(super) struct Offer<'a> {
     pub pin: u64,
     /// Two nodes besides the caller are known to be healthy.
     pub is_replicated: bool,
-    /// Encoded. Only a new pin comes with it.
+    /// Encoded, or the first page of that. Only a new pin comes with it.
     pub image: &'a [u8],
+    /// The size of all its pages. It is encoded after the rest, and release 0.2.0 leaves it out.
+    #[serde(skip)]
+    pub image_bytes: u64,
 }
 
 /// The roots that peers are fetching. Each pin lasts as long as a [`Reader`] uses it.
@@ -39,11 +50,17 @@ pub(super) struct Offer<'a> {
 pub struct Pins(Mutex<BTreeMap<u64, Weak<Source>>>);
 
 /// Reads pieces for one connection.
-pub struct Reader(Arc<Source>);
+pub struct Reader {
+    source: Arc<Source>,
+    /// The pages of the image that have yet to be sent.
+    pages: Mutex<Bytes>,
+}
 
 impl<'a> Offer<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self> {
-        postcard::from_bytes(bytes).map_err(|_| Error::Invalid("its answer cannot be read".into()))
+        let (offer, rest) = postcard::take_from_bytes(bytes)
+            .map_err(|_| Error::Invalid("its answer cannot be read".into()))?;
+        Ok(Self { image_bytes: postcard::from_bytes(rest).unwrap_or(0), ..offer })
     }
 }
 
@@ -84,8 +101,11 @@ impl Pins {
         };
         let is_copy = |it: &&MemberStatus| it.healthy == Some(true) && it.member.address != caller;
         let is_replicated = !status.damaged && status.members.iter().filter(is_copy).count() >= 2;
-        let offer = postcard::to_stdvec(&Offer { pin: name, is_replicated, image: &image });
-        Ok((Reader(pin), offer.expect("an offer always serializes")))
+        let (image_bytes, mut pages) = (image.len() as u64, Bytes::from(image));
+        let image = &if opening.paged { next_page(&mut pages) } else { std::mem::take(&mut pages) };
+        let offer = Offer { pin: name, is_replicated, image, image_bytes };
+        let offer = postcard::to_stdvec(&(offer, image_bytes)).expect("an offer always serializes");
+        Ok((Reader { source: pin, pages: pages.into() }, offer))
     }
 }
 
@@ -93,8 +113,18 @@ impl Reader {
     /// The bytes that the peer's `request` asks for. It reads the disk. The replica must have
     /// agreed to an [`Input::Fetching`](crate::Input::Fetching) first.
     pub fn read(&self, request: &[u8]) -> Result<Vec<u8>> {
-        self.0.read(&Request::decode(request)?)
+        let mut pages = self.pages.lock();
+        if request == NEXT_PAGE && !pages.is_empty() {
+            return Ok(next_page(&mut pages).into());
+        }
+        drop(pages);
+        self.source.read(&Request::decode(request)?)
     }
+}
+
+/// Takes a page off `pages`. The last one takes their memory with it.
+fn next_page(pages: &mut Bytes) -> Bytes {
+    if pages.len() > PAGE_BYTES { pages.split_to(PAGE_BYTES) } else { std::mem::take(pages) }
 }
 
 fn pin(env: Env, mended: bool) -> Result<Source> {

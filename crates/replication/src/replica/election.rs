@@ -12,11 +12,11 @@ use raft::StateRole;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::Replica;
+use super::epoch::is_forced;
 use super::leader::Leader;
 use crate::log::Position;
 use crate::membership::Membership;
-use crate::message::{Envelope, Report, Round};
-use crate::peers::Peer;
+use crate::message::{Envelope, Round};
 use crate::{Member, NodeId};
 
 #[derive(Default)]
@@ -79,7 +79,13 @@ impl Replica {
         self.election.grants.clear();
         self.campaign_after(self.heartbeat());
         let is_barred = self.removed || self.is_left_behind() || self.is_sole_no_more();
-        if self.electorate().votes(self.me()) && !is_barred {
+        // A sole voter wins by bidding, so it is judged now.
+        let is_premature = self.objection(false).is_some()
+            || (self.votes_alone() && self.witness_against(self.last()).is_some());
+        if self.electorate().votes(self.me()) && !is_barred && !is_premature {
+            if self.is_doubtful(false) {
+                self.stand_down(self.draw_term());
+            }
             self.raft.campaign(if asked {
                 raft::CAMPAIGN_TRANSFER
             } else {
@@ -102,7 +108,7 @@ impl Replica {
         !(self.leader.as_ref().is_some_and(is_unwritten) && self.votes_alone())
     }
 
-    fn votes_alone(&self) -> bool {
+    pub(super) fn votes_alone(&self) -> bool {
         self.membership.voters().eq([self.me()])
     }
 
@@ -137,6 +143,11 @@ impl Replica {
         let (from, term) = (envelope.from, envelope.term);
         if round != Round::Poll && term == self.raft.term && self.raft.vote == from {
             // Raft would vote again. But the candidate may have led this term, and forgotten.
+            return;
+        }
+        if !is_forced(term, last)
+            && (last < self.known_commit() || self.doubt.disproved_by.is_some())
+        {
             return;
         }
         // A learner is asked only by those that have not heard of its demotion. It cannot lead, so
@@ -216,11 +227,25 @@ impl Replica {
         (self.election.charter.is_none() && self.membership.is_quorum(trusted))
             || (self.is_unanimous()
                 && self.holder_of_lost_commits().is_none()
-                && self.witness_against(self.last()).is_none())
+                && self.witness_against(self.last()).is_none()
+                && self.objection(self.has_a_blank_vote()).is_none())
     }
 
-    /// A voter, perhaps this one, that knew of commits past `end` when it went for an image. Its own
-    /// log may have lost them, and with them the knowledge of who votes.
+    pub(super) fn has_a_blank_vote(&self) -> bool {
+        self.election.grants.values().any(|grant| grant.blank)
+    }
+
+    /// The last entry that this node knows to be committed, whether or not its own log has it.
+    /// A trusted node's log is a better guide than a peer, which may have led from an old disk,
+    /// unless it has won on its own disk's word itself.
+    fn known_commit(&self) -> Position {
+        let peers = self.peers_in_epoch().filter(|_| !self.trusted || self.doubt.has_won);
+        let reported = peers.map(|peer| peer.report.committed);
+        reported.fold(self.promise.witnessed(), Ord::max)
+    }
+
+    /// A voter, perhaps this one, that knew of commits past `end` when it began to catch up. Its own
+    /// log may lack them, and with them the knowledge of who votes.
     ///
     /// A forced recovery's bid does not heed it, and that recovery's entries outrank the old ones.
     pub(super) fn witness_against(&self, end: Position) -> Option<&Member> {
@@ -237,13 +262,8 @@ impl Replica {
     /// nobody. With two, this log may be too old to know who votes. A forced recovery is meant to
     /// drop commits, so neither its bid nor a later epoch heeds them.
     pub(super) fn holder_of_lost_commits(&self) -> Option<&Member> {
-        let ours = (self.store.info().id, self.log_epoch());
-        let is_ahead = |peer: &&Peer| {
-            let Report { store, committed, .. } = peer.report;
-            (store.id, store.epoch) == ours && committed > self.last()
-        };
-        let holder = self.peers.iter().find(is_ahead).filter(|_| self.election.charter.is_none());
-        holder.map(|peer| &peer.member)
+        let holder = self.peers_in_epoch().find(|peer| peer.report.committed > self.last());
+        holder.map(|peer| &peer.member).filter(|_| self.election.charter.is_none())
     }
 
     /// Whether every voter has granted this round, and not too many of their disks are empty.

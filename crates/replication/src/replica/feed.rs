@@ -24,7 +24,7 @@ use crate::log::{self, Position};
 use crate::message::{Body, Echo, Verdict};
 
 /// The most bytes of entries in one message, unless a single entry is larger.
-pub(super) const MESSAGE_BYTES: u64 = 1 << 20;
+pub const MESSAGE_BYTES: u64 = 1 << 20;
 
 /// The most messages that a follower has not acknowledged.
 pub(super) const MESSAGES_IN_FLIGHT: usize = 64;
@@ -232,7 +232,7 @@ impl Replica {
                     self.read_history(id, next);
                     break;
                 }
-                self.send_entries(id, self.raft.store().recent(next, MESSAGE_BYTES));
+                self.send_entries(id, self.raft.store().recent(next, self.config.message_bytes));
             }
         }
     }
@@ -257,8 +257,9 @@ impl Replica {
         feed.reading = true;
         let (log, inbox, term) = (self.log().clone(), self.inbox.clone(), self.raft.term);
         let range = next..self.raft.raft_log.last_index() + 1;
+        let max_bytes = self.config.message_bytes as usize;
         self.env.spawn(Pool::Wait, move || {
-            let entries = log.entries(range.clone(), MESSAGE_BYTES as _);
+            let entries = log.entries(range.clone(), max_bytes);
             inbox.post(News::History { follower, term, range, entries });
         });
     }

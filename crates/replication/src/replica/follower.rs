@@ -31,6 +31,18 @@ pub(super) struct Follower {
     /// What the leader had committed when it first sent this node for an image.
     dismissed_at: Option<Position>,
     image_asked: Option<Duration>,
+    /// What the leader had committed when it first vouched for this node.
+    vouched_at: Option<Position>,
+    /// The latest entries that came before the node [could take any](Replica::may_take_entries).
+    early: Option<Append>,
+}
+
+/// Entries that follow `previous`, from a leader that has committed up to `commit`.
+pub(super) struct Append {
+    pub previous: Position,
+    pub commit: u64,
+    pub heads: Vec<EntryHead>,
+    pub batches: Vec<Bytes>,
 }
 
 impl Follower {
@@ -62,6 +74,12 @@ impl Replica {
         if self.follower.beat.is_none_or(|last| last.round <= beat.round) {
             self.follower.beat = Some(*beat);
         }
+        if !self.trusted && beat.vouch.is_some() && self.follower.vouched_at.is_none() {
+            self.follower.vouched_at = Some(beat.commit);
+            if self.last() < beat.commit {
+                self.promise.witness(beat.commit);
+            }
+        }
         self.learn_commit(beat.commit.index);
         beat.answer.into_iter().for_each(|answer| self.reads.answered(answer));
         self.send_echo(from, beat.round);
@@ -89,18 +107,27 @@ impl Replica {
         );
     }
 
-    pub(super) fn receive_append(
-        &mut self,
-        from: NodeId,
-        mut previous: Position,
-        commit: u64,
-        heads: Vec<EntryHead>,
-        batches: Vec<Bytes>,
-    ) {
-        if heads.len() != batches.len() {
+    /// A log that is being filled passes through old memberships, and obeys each. So the disk must
+    /// first know how far the leader had committed: no election then rests on a shorter log.
+    fn may_take_entries(&self) -> bool {
+        let known = self.last().max(self.promise.durable().witnessed);
+        self.trusted || self.follower.vouched_at.is_some_and(|committed| committed <= known)
+    }
+
+    pub(super) fn receive_append(&mut self, from: NodeId, append: Append) {
+        if append.heads.len() != append.batches.len() {
             return tracing::warn!(from, "dropped entries that came without their batches");
         }
         self.hear_leader(from);
+        if self.may_take_entries() {
+            self.take_entries(from, append);
+        } else {
+            self.follower.early = Some(append);
+        }
+    }
+
+    fn take_entries(&mut self, from: NodeId, append: Append) {
+        let Append { mut previous, commit, heads, batches } = append;
         let entries = heads.into_iter().zip(batches).zip(previous.index + 1..);
         let entries = entries.map(|((EntryHead { term, note }, data), index)| Entry {
             index,
@@ -133,6 +160,11 @@ impl Replica {
 
     pub(super) fn follow(&mut self) {
         let Some(leader) = self.known_leader() else { return };
+        if self.may_take_entries()
+            && let Some(append) = self.follower.early.take()
+        {
+            self.take_entries(leader, append);
+        }
         let durable = self.follower.matched.min(self.raft.raft_log.persisted);
         if let Some(beat) = self.follower.beat {
             if !self.trusted && beat.vouch.is_some_and(|target| durable >= target) {
@@ -168,7 +200,10 @@ impl Replica {
         if let Some(peer) = self.peers.get(leader).filter(|_| due) {
             self.follower.image_asked = Some(self.now);
             let damaged = self.damage.shards();
-            self.outbox.push(Output::FetchImage { from: peer.member.clone(), reason, damaged });
+            let is_only_behind = !self.is_stand_in() && !self.damage.needs_repair();
+            let (from, past) =
+                (peer.member.clone(), is_only_behind.then(|| self.committed().index));
+            self.outbox.push(Output::FetchImage { from, reason, damaged, past });
         }
     }
 }

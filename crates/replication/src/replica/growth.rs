@@ -49,7 +49,10 @@ impl Replica {
                 Ok(((store.clone(), Log::open(log)?, None), promise))
             })
         });
-        adopted.inspect_err(|_| drop(store.close()))
+        let mut replica = adopted.inspect_err(|_| drop(store.close()))?;
+        // This store has been serving all along, and commits must not wait.
+        replica.doubt.listening_since = None;
+        Ok(replica)
     }
 
     pub(super) fn grow(&mut self, new: &[Member]) -> Progress {

@@ -21,6 +21,8 @@ pub(super) struct Leader {
     pub serving: bool,
     /// A membership was proposed, and has not yet come back as an entry.
     pub proposing: bool,
+    /// The store has been told that the partition has no other member.
+    pub has_no_peers: bool,
     pub followers: BTreeMap<NodeId, Tracked>,
     pub rounds: Rounds,
     /// The commit index at the last two regular rounds. A follower that has the older is caught up.
@@ -56,6 +58,7 @@ impl Replica {
     pub(super) fn take_office(&mut self) {
         tracing::info!(term = self.raft.term, "elected");
         let (unanimous, first_index) = (self.is_unanimous(), self.raft.raft_log.last_index());
+        self.doubt.has_won |= self.is_doubtful(self.has_a_blank_vote());
         if let Some(charter) = self.election.charter.take() {
             self.raft.raft_log.unstable.entries[0].context = charter.encode();
             (self.membership_index, self.membership) = (first_index, charter);
@@ -69,6 +72,7 @@ impl Replica {
             first_index,
             serving: false,
             proposing: false,
+            has_no_peers: false,
             followers: BTreeMap::new(),
             rounds: Rounds::new(self.now, self.config.timing.election),
             marks: [first_index; 2],
@@ -161,6 +165,7 @@ impl Replica {
         self.advance_repairs();
         self.feed_followers();
         self.change_members();
+        self.note_peers();
         self.consider_handover();
         if self.leader.as_ref().is_some_and(|leader| leader.rounds.is_overdue(self.now)) {
             tracing::warn!(term = self.raft.term, "no quorum answers; standing down");
@@ -199,6 +204,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             (leader.serving, leader.proposing) = (false, false);
         }
+        self.note_peers();
     }
 
     /// Whether the membership is committed, and the next can be proposed.
@@ -209,9 +215,19 @@ impl Replica {
 
     pub(super) fn propose_members(&mut self, membership: &Membership) {
         tracing::info!(?membership, "changing members");
-        self.log().propose_note(membership.encode());
         if let Some(leader) = &mut self.leader {
             leader.proposing = true;
+        }
+        self.note_peers();
+        self.log().propose_note(membership.encode());
+    }
+
+    /// Tells the store whether an entry can reach anyone else.
+    pub(super) fn note_peers(&mut self) {
+        let has_no_peers = self.membership.seats.len() == 1 && self.can_change_members();
+        if let Some(leader) = self.leader.as_mut().filter(|it| it.has_no_peers != has_no_peers) {
+            leader.has_no_peers = has_no_peers;
+            self.log().set_has_no_peers(has_no_peers);
         }
     }
 

@@ -4,6 +4,7 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 use shardroot_store::Bytes;
 
 use super::Replica;
+use super::follower::Append;
 use super::reads::Ask;
 use crate::driver::News;
 use crate::log::Position;
@@ -50,9 +51,10 @@ impl Replica {
             (Body::Ask { ticket }, true) => {
                 self.receive_ask(Ask { node: from, ticket, urgent: true })
             }
+            (Body::Beat(_), true) => self.yield_to(from),
             (Body::Beat(beat), false) => self.receive_beat(from, &beat),
             (Body::Append { previous, commit, entries }, false) => {
-                self.receive_append(from, previous, commit, entries, batches);
+                self.receive_append(from, Append { previous, commit, heads: entries, batches });
             }
             (Body::Answer(answer), false) => {
                 self.learn_commit(answer.commit);
@@ -81,7 +83,9 @@ impl Replica {
         if met == Met::New {
             self.forget_progress(from);
             self.peer_restarted(from);
+            self.listen_for(from);
         }
+        self.heed_rivals();
         if hello.wants_reply || met == Met::Unproven {
             self.send_hello(from, Some(hello.challenge), met == Met::Unproven);
         }
@@ -95,6 +99,8 @@ impl Replica {
             Some(leader) if leader == self.me() => {
                 self.peers.heard_within(*id, 2 * self.heartbeat(), self.now).is_none()
             }
+            // A log that is being filled names former members, and a spare would take its old seat.
+            Some(_) if !self.trusted => false,
             Some(_) => self.peers.get(*id).is_none_or(|peer| peer.incarnation.is_none()),
         };
         let members = self.electorate().seats.iter().map(|seat| seat.id());

@@ -5,6 +5,7 @@
 
 mod allowance;
 mod damage;
+mod doubt;
 mod election;
 mod epoch;
 mod feed;
@@ -32,9 +33,11 @@ use raft::Raft;
 use shardroot_store::env::Env;
 use shardroot_store::{Event, Options, ReplicaLog, Result, Store};
 
+pub use self::feed::MESSAGE_BYTES;
 pub use self::gear::{FIRST_GEAR, TOP_GEAR};
 
 use self::damage::Damage;
+use self::doubt::Doubt;
 use self::election::Election;
 use self::follower::Follower;
 use self::handover::DiskWatch;
@@ -48,7 +51,7 @@ use self::steps::{new_raft, read_membership};
 use crate::driver::News;
 use crate::log::{self, Log, Position};
 use crate::membership::Membership;
-use crate::peers::Peers;
+use crate::peers::{self, Peers};
 use crate::promise::{Claim, Promise};
 use crate::{Config, Input, Internal, NodeId, Output, Refusal, Status};
 
@@ -92,6 +95,7 @@ pub struct Replica {
     leader: Option<Leader>,
     follower: Follower,
     election: Election,
+    doubt: Doubt,
     reads: Reads,
     requests: Vec<Pending>,
     disk_watch: DiskWatch,
@@ -117,9 +121,9 @@ impl Replica {
         config: Config,
         post: impl Fn(Input) + Send + Sync + 'static,
     ) -> Result<Self> {
-        let claim = Claim::check(&env, &config)?;
+        let (claim, me) = (Claim::check(&env, &config)?, config.me.id);
         Self::start(env.clone(), config, post, |inbox| {
-            Ok((open_store(&env, options, inbox)?, claim.take()?))
+            Ok((open_store(&env, options, me, inbox)?, claim.take()?))
         })
     }
 
@@ -130,7 +134,7 @@ impl Replica {
         post: impl Fn(Input) + Send + Sync + 'static,
         open: impl FnOnce(&Inbox) -> Result<(Opened, Promise)>,
     ) -> Result<Self> {
-        let incarnation = (env.random)();
+        let incarnation = peers::incarnation(config.process, (env.random)());
         let inbox = Inbox::new(incarnation, post);
         let ((store, log, stand_in), promise) = open(&inbox)?;
         let saved_index = log.store.bounds().saved_index;
@@ -163,6 +167,7 @@ impl Replica {
             leader: None,
             follower: Follower::default(),
             election: Election::default(),
+            doubt: Doubt { listening_since: Some(now), ..Doubt::default() },
             reads: Reads::default(),
             requests: Vec::new(),
             disk_watch: DiskWatch::default(),

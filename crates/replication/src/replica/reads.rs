@@ -75,6 +75,14 @@ impl Reads {
         }
     }
 
+    /// The reads that wait then need a new answer.
+    pub fn forget_answers(&mut self) {
+        self.answers.clear();
+        self.fresh.clear();
+        self.asks.clear();
+        (self.answered, self.urgent) = (0, None);
+    }
+
     pub fn refuse_all(&mut self, refusal: &Refusal) {
         self.waiting.drain(..).for_each(|read| (read.reply)(Err(refusal.clone())));
     }

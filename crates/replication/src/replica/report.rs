@@ -1,10 +1,13 @@
 //! A replica's status, and its reason to wait.
 
 use super::Replica;
+use super::doubt::Objection;
 use crate::membership::{Health, Seat};
 use crate::message::{Beat, Verdict};
 use crate::peers::Peer;
 use crate::{Member, MemberStatus, NodeId, Output, Refusal, Role, Status};
+
+const LISTENING: &str = "listening for peers that may know more, before it leads";
 
 impl Replica {
     /// How it stands, as of the last input or poll.
@@ -110,7 +113,7 @@ impl Replica {
                 "this node has been replaced: stop it and delete its directory".into()
             }
             (_, Some(failure), _) => format!("restarting after a failure: {failure}"),
-            (_, _, Some(leader)) if leader.id == self.me() => "leadership is changing hands".into(),
+            (_, _, Some(leader)) if leader.id == self.me() => self.waiting_to_serve(),
             (_, _, Some(leader)) => self.waiting_on(&leader),
             (_, _, None) => self.waiting_for_a_leader(),
         };
@@ -118,6 +121,17 @@ impl Replica {
             Some(stranger) => format!("{reason}. It refuses {stranger}"),
             None => reason,
         })
+    }
+
+    fn waiting_to_serve(&self) -> String {
+        let first_index = self.leader.as_ref().map_or(0, |leader| leader.first_index);
+        let seats = self.membership.seats.iter().filter(|it| it.votes() && it.id() != self.me());
+        let behind = seats.filter(|seat| self.matched(seat.id()) < first_index);
+        let behind: Vec<_> = behind.map(|seat| seat.member.to_string()).collect();
+        if self.raft.raft_log.committed >= first_index || behind.is_empty() {
+            return "leadership is changing hands".into();
+        }
+        format!("it has been elected, and waits for {} to catch up", behind.join(" or "))
     }
 
     fn waiting_on(&self, leader: &Member) -> String {
@@ -170,6 +184,13 @@ impl Replica {
             format!(
                 "this node has only the start of its partition's log. Start its peers; if they are gone for good, {force}"
             )
+        } else if let Some(Objection::Rival(rival)) = self.objection(false) {
+            format!(
+                "{rival} holds saved commits that this node lacks, so this node's disk may be an old \
+                 one. Start its peers; if they are gone for good, {force}"
+            )
+        } else if self.objection(false).is_some() {
+            LISTENING.into()
         } else if self.membership.is_empty() && !missing.is_empty() {
             format!("creating the partition needs every member: start {missing}")
         } else if self.membership.is_empty() || self.has_trusted_quorum() {
@@ -202,7 +223,16 @@ impl Replica {
                  hold them, or put its directory back; if they are gone for good, {force}"
             )
         } else {
-            "electing a leader".into()
+            match self.objection(!blank.is_empty()) {
+                Some(Objection::Listening) => LISTENING.into(),
+                Some(Objection::Unconfirmed) => format!(
+                    "the disk of {} is empty or damaged, and no other node can confirm that this \
+                     one's is not old. Start the partition's third node; if it is gone for good, \
+                     {force}",
+                    blank.join(" and ")
+                ),
+                _ => "electing a leader".into(),
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Replica;
 use super::handover::LAST_ANSWERS;
-use crate::membership::{self, Health, Membership, VOTERS};
+use crate::membership::{self, Health, Membership, Seat, VOTERS};
 use crate::{Member, NodeId, Refusal, Reply, Request};
 
 /// How long a request may take.
@@ -43,6 +43,7 @@ impl Replica {
             let progress = match &pending.request {
                 Request::Create(members) => self.create(members, begun),
                 Request::HandOver(to) => self.pass_on(*to, pending.asked, begun),
+                Request::WindDown => done_if(self.leader.is_none() || self.log().wind_down()),
                 Request::Drain(id) => self.drain(*id, pending.asked, pending.round, begun),
                 &Request::Reserve { node, token } => {
                     self.reserve(node, token, pending.asked, pending.round)
@@ -219,6 +220,17 @@ impl Replica {
                 "a partition of one copy is replaced by a restore".into(),
             ));
         }
+        let others = || membership.seats.iter().filter(|seat| seat.id() != old);
+        if let Some(twin) = others().find(|seat| seat.member.address == new.address) {
+            return Err(Refusal::Invalid(format!("{} is already a member", twin.member)));
+        }
+        let shares_zone = |seat: &&Seat| !seat.leaving && seat.member.zone == new.zone;
+        if let Some(neighbour) = others().find(shares_zone).filter(|_| !new.zone.is_empty()) {
+            return Err(Refusal::Invalid(format!(
+                "{} and {} would both be in zone \"{}\": a partition needs three zones",
+                neighbour.member.address, new.address, new.zone
+            )));
+        }
         if self.can_change_members() && !membership.is_joint() {
             self.propose_members(&membership.replacing(old, new.clone()));
         }
@@ -242,15 +254,18 @@ impl Replica {
             // Its peers have not had the time to answer.
             return done_if(false);
         }
-        let peers = || self.membership.seats.iter().filter_map(|seat| self.reachable(seat.id()));
-        let best = peers().max_by_key(|peer| peer.report.last);
+        // This log may be too old to name the node that has the most.
+        let answering = self.peers.iter().filter_map(|peer| self.reachable(peer.member.id));
+        let best = answering.max_by_key(|peer| peer.report.last);
         if let Some(peer) = best.filter(|peer| peer.report.last > self.last()) {
             let member = &peer.member;
             return Err(Refusal::Invalid(format!(
                 "{member} holds more of the log: run this there"
             )));
         }
-        let others = peers().map(|peer| peer.member.id);
+        // A node with commits that this log lacks would vote, and never take an entry.
+        let members = self.membership.seats.iter().filter_map(|seat| self.reachable(seat.id()));
+        let others = members.filter(|it| !self.lacks(it.report.committed)).map(|it| it.member.id);
         let survivors: BTreeSet<NodeId> =
             [self.me()].into_iter().chain(others).take(VOTERS).collect();
         tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");

@@ -10,6 +10,7 @@ use super::Replica;
 use super::requests::{Progress, done_if};
 use crate::NodeId;
 use crate::membership::{Health, Membership, Reservation};
+use crate::peers::process_of;
 
 /// How long a leader honours a reservation whose node has not restarted.
 const LIFETIME: Duration = Duration::from_secs(600);
@@ -56,8 +57,9 @@ impl Replica {
         leader.reserved.take_if(|(seen, _)| Some(*seen) != self.membership.reservation);
         let Some(held) = self.membership.reservation else { return };
         let (_, since) = *leader.reserved.get_or_insert((held, self.now));
+        // A repair or a disk error makes a new start too, and the operator has yet to stop the node.
         let is_back = self.health(held.node) == Health::Good
-            && self.incarnation_of(held.node) != held.incarnation;
+            && self.incarnation_of(held.node).map(process_of) != held.incarnation.map(process_of);
         if is_back || self.membership.seat(held.node).is_none() || self.now >= since + LIFETIME {
             self.propose_reservation(None);
         }

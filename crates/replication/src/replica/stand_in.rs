@@ -15,7 +15,9 @@ use shardroot_store::{Error, Options, Result, ShardId, Store, image};
 
 use super::inbox::Inbox;
 use super::memory_disk::MemoryDisk;
+use crate::NodeId;
 use crate::log::Log;
+use crate::membership::Membership;
 
 /// A store, its log, and why it only stands in for the directory's, if it does.
 pub(super) type Opened = (Store, Log, Option<StandIn>);
@@ -33,9 +35,9 @@ pub(super) struct StandIn {
 }
 
 /// Opens the store in `env`, or a stand-in if only a peer's image can mend that store.
-pub(super) fn open_store(env: &Env, options: Options, inbox: &Inbox) -> Result<Opened> {
+pub(super) fn open_store(env: &Env, options: Options, me: NodeId, inbox: &Inbox) -> Result<Opened> {
     let options = Options { create: true, ..options };
-    let (why, shard, is_dismantled) = match open_with_log(env.clone(), options, inbox) {
+    let (why, shard, is_dismantled) = match open_with_log(env.clone(), options, me, inbox) {
         Ok((store, log)) => return Ok((store, log, None)),
         Err(Error::Damaged { file, shard, detail }) => {
             (format!("{} is damaged: {detail}", file.display()), shard, false)
@@ -49,14 +51,15 @@ pub(super) fn open_store(env: &Env, options: Options, inbox: &Inbox) -> Result<O
     let lock = Files::new(env.disk.clone(), 1).lock_writer()?;
     let memory = Env { disk: Arc::new(MemoryDisk::default()), ..env.clone() };
     let blank = Options { shards: Some(1), descriptors: Some(64), ..Options::creating() };
-    let (store, log) = open_with_log(memory, blank, inbox)?;
+    let (store, log) = open_with_log(memory, blank, me, inbox)?;
     Ok((store, log, Some(StandIn { why, shard, is_dismantled, _lock: lock })))
 }
 
 /// Finding the unsaved entries by index passes over records that recovery did not read. Damage
 /// there fails the open like any other, and the files stay as they are.
-fn open_with_log(env: Env, options: Options, inbox: &Inbox) -> Result<(Store, Log)> {
-    let (store, log) = Store::open_replica(env, options, inbox.listener())?;
+fn open_with_log(env: Env, options: Options, me: NodeId, inbox: &Inbox) -> Result<(Store, Log)> {
+    let votes_alone = |note: &[u8]| Membership::decode(note).is_some_and(|it| it.voters().eq([me]));
+    let (store, log) = Store::open_voter(env, options, inbox.listener(), &votes_alone)?;
     let log = Log::open(log).inspect_err(|_| store.abandon())?;
     Ok((store, log))
 }
@@ -68,8 +71,8 @@ impl super::Replica {
         self.damage.stand_in.is_some()
     }
 
-    /// Whether this node counts as an empty disk, of which a partition may have one. One that went for
-    /// an image does not, even if that names no members: what it witnessed stands for its log.
+    /// Whether this node counts as an empty disk, of which a partition may have one. One that has begun
+    /// to catch up does not, even if its log names no members yet: what it witnessed stands for its log.
     pub(super) fn is_blank(&self) -> bool {
         let is_witness = !self.is_stand_in() && self.promise.durable().witnessed.term > 0;
         self.membership.is_empty() && !is_witness && !self.damage.is_dismantled()

@@ -106,6 +106,7 @@ impl Replica {
             self.campaign_after(self.config.timing.election);
         }
         if term > self.raft.term {
+            self.enter_era_of(term);
             self.follower = Follower::default();
         }
         self.raft.become_follower(term, raft::INVALID_ID);

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use shardroot_replication::life::Exit;
 use shardroot_replication::{
-    Config, Input, Member, Message, Output, Refusal, Replica, Reply, Request, Role, Status,
+    Config, Input, MESSAGE_BYTES, Member, Message, Output, Refusal, Replica, Reply, Request, Role,
+    Status,
 };
 use shardroot_store::{Options, Result, Store};
 use shardroot_wire::pb::{self, Seat};
@@ -92,7 +93,8 @@ impl Driver {
         let cluster = seat.cluster.clone().unwrap_or_default().name;
         let me = Member { id: seat.id, address: seat.addr.clone(), zone: seat.zone.clone() };
         let (timing, replay_rate) = (Default::default(), shared.settings.fetch_rate / REPLAY_COST);
-        let config = Config { cluster, partition: seat.partition, me, timing, replay_rate };
+        let (partition, process, message_bytes) = (seat.partition, shared.process, MESSAGE_BYTES);
+        let config = Config { cluster, partition, me, process, timing, replay_rate, message_bytes };
         let (sender, events) = mpsc::unbounded_channel();
         let inbox = Inbox(sender);
         let options = Options { identity: seat.store.map(seat::info), ..shared.options.clone() };
@@ -169,6 +171,7 @@ impl Driver {
         let Status { role, term, leader, waiting, stall, members, .. } = status;
         let leader = leader.map(|leader| leader.address);
         tracing::info!(%role, term, leader, members = members.len(), waiting, stall);
+        let is_sole_voter = members.iter().filter(|member| member.voter).count() == 1;
         let hosts: Vec<_> = members.into_iter().map(|it| host(it.member)).collect();
         let mut standing = Standing {
             role: match role {
@@ -190,19 +193,22 @@ impl Driver {
         self.shared.view.send_replace(View {
             leads: (standing.role == pb::Role::Leader).then_some(hosts),
             standing,
+            is_sole_voter,
             store: (!self.replica.is_stand_in()).then(|| self.replica.store().clone()),
             inbox: Some(self.inbox.clone()),
         });
     }
 }
 
-/// A leader hands over first, so that its clients wait for no election.
+/// A leader hands over first, so that its clients wait for no election. Failing that, it still
+/// answers the commits that it has ordered.
 async fn stop_when_told(shared: Arc<Shared>, inbox: Inbox) {
     shared.stopping.wait().await;
     if shared.view.borrow().leads.is_some() {
         let handed = timeout(HANDOVER, inbox.request(Request::HandOver(None))).await;
         if !matches!(handed, Ok(Ok(()))) {
             tracing::warn!("stopping with no node to hand over to");
+            let _ = timeout(HANDOVER, inbox.request(Request::WindDown)).await;
         }
     }
     let _ = inbox.0.send(Event::Stop);

@@ -63,6 +63,10 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> ! {
     loop {
         sleep_until(next).await;
         next = Instant::now() + PERIOD / 2 + shared.draw(PERIOD);
+        let writer = shared.clone();
+        if let Err(error) = blocking(move || writer.map.catch_up()).await {
+            tracing::warn!("cannot write the map: {error}");
+        }
         if let Some(addr) = pick(shared, seat).await {
             exchange_or_log(shared, seat, &addr).await;
         }
@@ -121,7 +125,7 @@ async fn announce(shared: &Arc<Shared>, seat: &Seat, placement: Placement) {
     let others: Vec<_> = placement.hosts.iter().filter(|it| it.id != seat.id).cloned().collect();
     let news = ClusterMap { cluster: seat.cluster.clone(), placements: vec![placement] };
     if let Err(status) = shared.absorb_map(news).await {
-        return tracing::warn!("cannot record the partition's nodes: {}", status.message());
+        tracing::warn!("cannot record the partition's nodes: {}", status.message());
     }
     let calls = others.iter().map(|host| exchange_or_log(shared, seat, &host.addr));
     futures_util::future::join_all(calls).await;

@@ -23,8 +23,16 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
     if let Some(seat) = shared.seat.get() {
         gossip::check_in(shared, seat).await.map_err(Error::Invalid)?;
     }
-    let Some(seat) = shared.until_stopped(shared.seat.wait()).await else {
-        return lone::close(shared).await;
+    let seat = tokio::select! {
+        biased;
+        _ = shared.stopping.wait() => return lone::close(shared, lone::STOPPING).await,
+        why = shared.outgrown.wait() => {
+            tracing::error!("{why}");
+            lone::close(shared, why).await?;
+            shared.stopping.wait().await;
+            return Ok(());
+        }
+        seat = shared.seat.wait() => seat,
     };
     let mut store = std::pin::pin!(run(shared, seat));
     tokio::select! {

@@ -16,6 +16,8 @@ use super::driver::member;
 use super::{Shared, View, blocking, map, seat};
 use crate::Standing;
 
+pub const STOPPING: &str = "it is stopping";
+
 /// Serves the store until the node stops, or gives it, still open, once it is enrolled.
 pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
     check_map(seat, map::placement(&shared.map.load(), seat.partition)).map_err(Error::Invalid)?;
@@ -31,17 +33,18 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
         store: Some(store.clone()),
         inbox: None,
         leads: Some(vec![host_of(seat)]),
+        is_sole_voter: false,
     });
     match shared.until_stopped(shared.enrolled.wait()).await {
         Some(()) => Ok(Some(store)),
-        None => close(shared).await.map(|()| None),
+        None => close(shared, STOPPING).await.map(|()| None),
     }
 }
 
 /// Closes the store, if the node serves one alone.
-pub async fn close(shared: &Shared) -> Result<()> {
+pub async fn close(shared: &Shared, why: &str) -> Result<()> {
     let Some(store) = shared.lone_store() else { return Ok(()) };
-    shared.show_closed("it is stopping".into());
+    shared.show_closed(why.into());
     blocking(move || store.close()).await
 }
 
@@ -84,9 +87,7 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
 
 /// Makes a node that is in no cluster partition 0 of a new one. That is what its clients call it.
 async fn found_cluster(shared: &Arc<Shared>, seat: Seat) -> Result<(), Status> {
-    if seat.id == 0 || seat.cluster.as_ref().is_none_or(|cluster| cluster.name.is_empty()) {
-        return Err(Malformed("a node needs an id, and a cluster a name").into());
-    }
+    seat::check_sound(&seat)?;
     let placement = Placement { version: 1, hosts: vec![host_of(&seat)], ..Placement::default() };
     let map = ClusterMap { cluster: seat.cluster.clone(), placements: vec![placement] };
     shared.absorb_map(map).await?;

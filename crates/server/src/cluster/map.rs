@@ -67,8 +67,9 @@ pub(super) fn for_clients(map: ClusterMap) -> pb::PartitionMap {
 /// A node's copy of the map.
 pub(super) struct MapFile {
     disk: Arc<dyn Disk>,
-    writing: Mutex<()>,
-    /// What the file holds. It is never locked while the disk works.
+    /// Held while the file is written. It says whether that lacks any of `held`.
+    is_behind: Mutex<bool>,
+    /// All that this node has heard. It is never locked while the disk works.
     held: Mutex<ClusterMap>,
     /// The digest of that.
     pub digest: watch::Sender<u64>,
@@ -80,7 +81,7 @@ impl MapFile {
     pub fn open(disk: Arc<dyn Disk>) -> shardroot_store::Result<Self> {
         let file = disk.location().join(FILE);
         let map = match files::read(&*disk, Path::new(FILE)) {
-            Ok(map) => map.unwrap_or_default(),
+            Ok(map) => without_runaways(map.unwrap_or_default()),
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!("{} is damaged, so fetching it again", file.display());
                 ClusterMap::default()
@@ -88,7 +89,7 @@ impl MapFile {
             Err(error) => return Err(shardroot_store::Error::Io { file, source: error.into() }),
         };
         let digest = watch::Sender::new(digest(&map));
-        Ok(Self { disk, writing: Mutex::default(), held: Mutex::new(map), digest })
+        Ok(Self { disk, is_behind: Mutex::default(), held: Mutex::new(map), digest })
     }
 
     /// The copy. It does not wait for the disk.
@@ -96,21 +97,44 @@ impl MapFile {
         self.held.lock().clone()
     }
 
-    /// Merges `other` into the copy, and gives the result. It writes only if there is news.
+    /// Merges `other` into the copy, and gives the result. It writes only if there is news. News
+    /// that cannot be written still counts, since it may say that this node must not serve.
     pub fn absorb(&self, other: ClusterMap) -> io::Result<ClusterMap> {
-        let _writing = self.writing.lock();
+        let (mut is_behind, other) = (self.is_behind.lock(), without_runaways(other));
         let mut map = self.load();
         if map.cluster != other.cluster {
             map = ClusterMap { cluster: other.cluster, placements: Vec::new() };
         }
         merge(&mut map, other.placements);
         if map != *self.held.lock() {
-            files::write(&*self.disk, Path::new(FILE), &map)?;
+            *is_behind = true;
             self.held.lock().clone_from(&map);
-            self.digest.send_replace(digest(&map));
         }
-        Ok(map)
+        let written = self.write_if(&mut is_behind);
+        // After the write, so that a node which stops for this news still has it when it starts.
+        let digest = digest(&map);
+        self.digest.send_if_modified(|known| std::mem::replace(known, digest) != digest);
+        written.map(|()| map)
     }
+
+    /// Writes any news that the disk has refused.
+    pub fn catch_up(&self) -> io::Result<()> {
+        self.write_if(&mut self.is_behind.lock())
+    }
+
+    fn write_if(&self, is_behind: &mut bool) -> io::Result<()> {
+        if *is_behind {
+            files::write(&*self.disk, Path::new(FILE), &self.load())?;
+            *is_behind = false;
+        }
+        Ok(())
+    }
+}
+
+/// Drops the placements whose versions no partition can have reached, and no leader could pass.
+fn without_runaways(mut map: ClusterMap) -> ClusterMap {
+    map.placements.retain(|placement| placement.version <= u32::MAX.into());
+    map
 }
 
 #[cfg(test)]
@@ -191,6 +215,29 @@ mod tests {
         file.absorb(merged([placed(1, 0, 1, 8)])).unwrap();
         let kept = open(dir.path()).unwrap().load();
         assert_eq!(kept.placements, [placed(0, 1, 1, 7), placed(1, 0, 1, 8)]);
+    }
+
+    #[test]
+    fn news_that_cannot_be_written_is_kept_and_written_later() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, draft) = (open(dir.path()).unwrap(), dir.path().join("map.draft"));
+        let news = merged([placed(0, 1, 1, 7)]);
+        fs::create_dir(&draft).unwrap();
+        file.absorb(news.clone()).unwrap_err();
+        assert_eq!((file.load(), *file.digest.borrow()), (news.clone(), digest(&news)));
+        fs::remove_dir(&draft).unwrap();
+        file.catch_up().unwrap();
+        assert_eq!(open(dir.path()).unwrap().load(), news);
+    }
+
+    #[test]
+    fn a_version_that_could_never_be_corrected_is_not_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let (sound, runaway) = (merged([placed(0, 0, 2, 7)]), merged([placed(0, 0, u64::MAX, 8)]));
+        files::write(&OsDisk::new(dir.path()), Path::new(FILE), &runaway).unwrap();
+        let file = open(dir.path()).unwrap();
+        assert_eq!(file.absorb(sound.clone()).unwrap(), sound);
+        assert_eq!(file.absorb(runaway).unwrap(), sound);
     }
 
     #[test]

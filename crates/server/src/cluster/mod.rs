@@ -54,7 +54,7 @@ use map::MapFile;
 
 pub use seat::seat_of;
 
-/// The largest message between nodes: a batch with the largest commit, or a large store's image.
+/// The largest message between nodes: a batch with the largest commit, or an image from release 0.2.0.
 const PEER_MESSAGE_BYTES: usize = 256 << 20;
 
 /// What a node needs to be told in order to take part in a cluster.
@@ -78,12 +78,17 @@ struct Shared {
     settings: Settings,
     env: Env,
     options: Options,
+    /// Names this process.
+    process: u64,
     /// Empty while the node is blank.
     seat: SetOnce<Seat>,
     /// Held while a seat is being taken, or a lone store enrolled.
     seating: Mutex<()>,
     /// Set once a lone store is ready for a replica to adopt it.
     enrolled: SetOnce<()>,
+    /// Why a store in no cluster is no longer served. The process stays, since a supervisor would
+    /// start it again, and it would serve until the next call.
+    outgrown: SetOnce<String>,
     restoring: restore::Restoring,
     map: MapFile,
     view: watch::Sender<View>,
@@ -107,6 +112,8 @@ struct View {
     inbox: Option<Inbox>,
     /// The partition's nodes, while this one leads them.
     leads: Option<Vec<pb::Host>>,
+    /// Its replica knows of only one voter.
+    is_sole_voter: bool,
 }
 
 impl Member {
@@ -116,6 +123,8 @@ impl Member {
             seat: SetOnce::new_with(seat::load(&*env.disk, &settings)?),
             seating: Mutex::default(),
             enrolled: SetOnce::new(),
+            outgrown: SetOnce::new(),
+            process: (env.random)(),
             restoring: restore::Restoring::default(),
             map: MapFile::open(env.disk.clone())?,
             view: watch::Sender::default(),
@@ -143,8 +152,14 @@ impl Member {
     }
 
     /// Whether it serves a store that is no replica.
-    pub fn is_alone(&self) -> bool {
+    fn is_alone(&self) -> bool {
         self.0.view.borrow().is_alone()
+    }
+
+    /// Whether it saves commits with no peer's help, and so has no peer to leave its callers to.
+    pub fn commits_alone(&self) -> bool {
+        let view = self.0.view.borrow();
+        view.is_alone() || (view.is_sole_voter && view.leads.is_some())
     }
 
     /// Runs the node until `stop` ends, then hands over its leadership and closes its store. It

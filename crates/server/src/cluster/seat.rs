@@ -4,13 +4,15 @@
 //! dials it. That is all a node needs to rejoin with an emptied directory, and taking a seat from a
 //! peer never creates anything.
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
 use shardroot_backup::origin_of;
-use shardroot_store::disk::{Disk, Files, OsDisk};
+use shardroot_replication::CLUSTER_NAME_BYTES;
+use shardroot_store::disk::{Disk, Files, Mode, OsDisk};
 use shardroot_store::format::{Dir, Label, Name};
-use shardroot_store::{Error, Info, Result};
+use shardroot_store::{Error, Info, Result, limits};
 use shardroot_wire::pb::{ClusterId, Hello, Seat, StoreId};
 use shardroot_wire::{Malformed, status_of};
 use tonic::Status;
@@ -29,12 +31,22 @@ pub fn seat_of(dir: &Path) -> Option<Seat> {
 /// Reads the directory's seat, and checks that it is the seat of the node that `settings` describe.
 pub(super) fn load(disk: &dyn Disk, settings: &Settings) -> Result<Option<Seat>> {
     let dir = disk.location();
-    let seat: Option<Seat> = files::read(disk, Path::new(FILE)).map_err(|error| {
-        Error::Invalid(format!(
-            "cannot read {}: {error}; remove that file, and the node's peers will say who it is",
-            dir.join(FILE).display()
-        ))
-    })?;
+    let file = dir.join(FILE);
+    let has_peers = || disk.open(&Name::Replica.path(), Mode::Read).is_ok();
+    let seat: Option<Seat> = match files::read(disk, Path::new(FILE)) {
+        Ok(seat) => seat,
+        // The `replica` file still keeps any other node from taking the directory.
+        Err(error) if error.kind() == ErrorKind::InvalidData && has_peers() => {
+            tracing::warn!("{} is damaged, so the node's peers will say who it is", file.display());
+            None
+        }
+        Err(error) => {
+            return Err(Error::Invalid(format!(
+                "cannot read {}: {error}; remove that file, and the node's peers will say who it is",
+                file.display()
+            )));
+        }
+    };
     match seat {
         Some(seat) if !fits(&seat, settings) => Err(Error::Invalid(format!(
             "{} belongs to {}, but this is {} of cluster \"{}\": correct --dir, --cluster or \
@@ -92,6 +104,17 @@ pub(super) fn store_id(Info { id, epoch, shards }: Info) -> StoreId {
 
 pub(super) fn info(StoreId { id_high, id_low, epoch, shards }: StoreId) -> Info {
     Info { id: u128::from(id_high) << 64 | u128::from(id_low), epoch, shards }
+}
+
+/// Refuses a seat that no replica could open in, before it is recorded for good.
+pub(super) fn check_sound(seat: &Seat) -> Result<(), Malformed> {
+    if seat.id == 0 || !(1..=CLUSTER_NAME_BYTES).contains(&name(seat.cluster.as_ref()).len()) {
+        Err(Malformed("a node needs an id, and a cluster a name of at most 1024 bytes"))
+    } else if seat.store.is_some_and(|store| !(1..=limits::SHARDS).contains(&store.shards)) {
+        Err(Malformed("a store has from 1 to 65536 shards"))
+    } else {
+        Ok(())
+    }
 }
 
 /// Refuses a caller that means another cluster.
@@ -153,7 +176,9 @@ impl Shared {
     }
 
     pub(super) fn blank_detail(&self) -> String {
-        let Some(cluster) = &self.settings.cluster else { return IN_NO_CLUSTER.into() };
+        let Some(cluster) = &self.settings.cluster else {
+            return self.outgrown.get().map_or(IN_NO_CLUSTER, String::as_str).into();
+        };
         format!(
             "this node of cluster \"{cluster}\" is blank: it waits for its peers to call, or for \
              `shardroot cluster init`, `add-partition`, `add-replicas` or `replace` to name it"
@@ -162,6 +187,7 @@ impl Shared {
 
     /// Takes the seat that the peer at `from` expects, if this node is blank.
     pub(super) async fn join(self: &Arc<Self>, from: &str, seat: Seat) -> Result<(), Status> {
+        self.stop_if_outgrown(from, &seat);
         let is_outgrown = self.lone_store().is_some();
         if let Some(held) = self.seat.get().filter(|held| is_outgrown || supersedes(held, &seat)) {
             // The map tells whichever of the two is left over that it must stop.
@@ -188,6 +214,23 @@ impl Shared {
         self.take_seat(seat, check_directory).await
     }
 
+    /// A node that was in no cluster becomes partition 0 when it grows, and keeps its command. If
+    /// that partition calls it while it has no seat, its directory is an old or a new one.
+    fn stop_if_outgrown(&self, from: &str, seat: &Seat) {
+        let is_alone = !self.seat.initialized() && self.lone_store().is_some();
+        if is_alone && (seat.partition, seat.generation) == (0, 0) && check_sound(seat).is_ok() {
+            let cluster = name(seat.cluster.as_ref());
+            let _ = self.outgrown.set(format!(
+                "{from} knows this address as {}, and {} is no copy of that, so it is not served. To \
+                 rejoin, start with --cluster {cluster} --advertise {} on an empty directory. To \
+                 serve this store, listen on another address",
+                describe(seat),
+                self.dir().display(),
+                seat.addr,
+            ));
+        }
+    }
+
     /// Makes `seat` this node's, once `prepare` has succeeded. A node that has a seat only checks.
     pub(super) async fn take_seat(
         self: &Arc<Self>,
@@ -198,6 +241,7 @@ impl Shared {
         if let Some(held) = self.seat.get() {
             return check(held, &seat);
         }
+        check_sound(&seat)?;
         self.check_settings(&seat).map_err(Status::failed_precondition)?;
         let shared = self.clone();
         blocking(move || Files::new(shared.env.disk.clone(), 1).create_dir(Dir::Top))
@@ -226,7 +270,7 @@ impl Shared {
 
     fn check_settings(&self, seat: &Seat) -> Result<(), String> {
         let Settings { cluster: Some(cluster), advertise, .. } = &self.settings else {
-            return Err(IN_NO_CLUSTER.into());
+            return Err(self.blank_detail());
         };
         if !fits(seat, &self.settings) {
             return Err(format!(

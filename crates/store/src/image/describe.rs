@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 
-use crate::catalog::{Catalog, Clients, Info, Overview, Pages, ShardState};
+use crate::catalog::{Catalog, Clients, Info, LogFile, Overview, Pages, ShardState};
 use crate::format::{self, Name, VERSION, Versioned, entry};
 use crate::roots::HashTree;
 use crate::table::TableMeta;
@@ -111,6 +111,17 @@ impl Image {
     /// directory. Table ids only rise, so `earlier` is given as its [`last_table`](Self::last_table).
     pub fn bytes_written_after(&self, earlier: u64) -> u64 {
         self.tables().filter(|table| table.id > earlier).map(|table| table.size).sum()
+    }
+
+    /// The bytes in its logs that came after `seq`, taking each file's to have come evenly.
+    pub fn bytes_logged_after(&self, seq: Seq) -> u64 {
+        let logs = self.catalog.written().flat_map(|(_, state)| &state.logs);
+        let later = |log: &LogFile| {
+            let span = log.last_seq.saturating_sub(log.first_seq) + 1;
+            let share = log.last_seq.saturating_sub(seq).min(span) as f64 / span as f64;
+            (log.len as f64 * share) as u64
+        };
+        logs.map(later).sum()
     }
 
     /// The highest id among its tables, or 0.

@@ -47,7 +47,8 @@ struct Arrival {
 
 impl Staging {
     /// Starts or resumes. The directory may be missing, behind, crashed or damaged, but must not
-    /// hold another store or a later root. The `damaged` shards are fetched whole.
+    /// hold another store, nor a later root unless it is a replica. The `damaged` shards are fetched
+    /// whole.
     pub fn begin(env: &Env, image: Image, damaged: &[ShardId]) -> Result<Self> {
         let destination = Destination::lock(env)?;
         let files = destination.files.clone();
@@ -265,7 +266,8 @@ fn check_may_replace(files: &Files, own: &Layout, image: &Image) -> Result<()> {
         )));
     }
     let (returned, offered) = (own.catalog.position().head.seq, image.head().seq);
-    if offered < returned {
+    // A crash can hide from a replica's source what it had returned. The log then brings the rest.
+    if offered < returned && !own.catalog.overview.replicated {
         return Err(Error::Unavailable(format!(
             "{dir} is at seq {returned}, and the image only at {offered}: ask for a newer one"
         )));

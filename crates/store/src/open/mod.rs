@@ -59,7 +59,12 @@ struct Opening {
     started: Duration,
 }
 
-pub(crate) fn open(env: Env, options: Options, events: Option<Events>) -> Result<Arc<Core>> {
+pub(crate) fn open(
+    env: Env,
+    options: Options,
+    events: Option<Events>,
+    votes_alone: &dyn Fn(&[u8]) -> bool,
+) -> Result<Arc<Core>> {
     let (started, replicated) = (env.clock.monotonic(), events.is_some());
     check_options(&env, &options)?;
     let descriptors = Descriptors::of(&options);
@@ -72,7 +77,13 @@ pub(crate) fn open(env: Env, options: Options, events: Option<Events>) -> Result
     let space = SpaceGuard::new(files.clone())?.back_commits();
     // If the disk is full, this gives up the reserve, so that the repairs have room.
     space.make_way(Room::NONE);
-    let repaired = repair::repair(&env, &files, descriptors.syncs, &mut layout, replicated)?;
+    let repaired = repair::repair(
+        &env,
+        &files,
+        descriptors.syncs,
+        &mut layout,
+        replicated.then_some(votes_alone),
+    )?;
     upgrade::upgrade(&files, &mut layout)?;
     if replicated && !layout.catalog.overview.replicated {
         create::mark_replicated(&files, &mut layout)?;

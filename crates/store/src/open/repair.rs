@@ -39,17 +39,32 @@ pub(super) struct Repaired {
     pub next_table: u64,
 }
 
-/// Reads the log to its end, and repairs.
+/// Says whether a note makes this copy the only voter.
+type VotesAlone<'a> = &'a dyn Fn(&[u8]) -> bool;
+
+/// Reads the log to its end, and repairs. Only a replica is given `votes_alone`.
 pub(super) fn repair(
     env: &Env,
     files: &Arc<Files>,
     sync_width: usize,
     layout: &mut Layout,
-    replicated: bool,
+    votes_alone: Option<VotesAlone>,
 ) -> Result<Repaired> {
     let mut remains = layout.read_to_end()?;
-    if replicated && drop_unreadable(files, layout)? {
-        remains = layout.reader.check_end(&layout.last(), layout.manifest.vouched)?;
+    let mut may_be_unsaved = votes_alone.is_some();
+    if let Some(votes_alone) = votes_alone
+        && let Some((at, damage)) = first_unreadable(files, layout)?
+    {
+        match count_written_alone(layout, votes_alone) {
+            // A leader will send them again.
+            alone if alone <= at => {
+                layout.unreturned.truncate(at);
+                remains = layout.reader.check_end(&layout.last(), layout.manifest.vouched)?;
+            }
+            // As in a lone store, they are saved, and whoever reads the shard meets the damage.
+            alone if alone == layout.unreturned.len() => may_be_unsaved = false,
+            _ => return Err(damage),
+        }
     }
     // A manifest is removed only after its successor's name is durable.
     let settled = layout.closed_cleanly() && Manifest::generations(files)?.len() == 1;
@@ -67,7 +82,7 @@ pub(super) fn repair(
         dropped_records: remains.records,
         ..Recovery::default()
     };
-    let tail = Tail::replay(files, layout, replicated)?;
+    let tail = Tail::replay(files, layout, may_be_unsaved)?;
     let Leftovers { cuts, orphans, next_table } = survey(files, layout, &tail, &mut recovery)?;
     let cutter = Cutter { env, files, width: sync_width };
     let (cuts, padded) = cutter.set_padding_apart(cuts, &mut recovery)?;
@@ -90,9 +105,9 @@ pub(super) fn repair(
     Ok(Repaired { recovery, tail, orphans, next_table })
 }
 
-/// A replica must be able to take back what is not known to be saved, and so to read it. If it
-/// cannot, it drops those records, which a leader will send again. Says whether it dropped any.
-fn drop_unreadable(files: &Files, layout: &mut Layout) -> Result<bool> {
+/// A replica must be able to take back what is not known to be saved, and so to read it. Gives
+/// the first such record that it cannot read, by its place among the unreturned ones.
+fn first_unreadable(files: &Files, layout: &Layout) -> Result<Option<(usize, Error)>> {
     let vouched = layout.vouched();
     for (at, (record, copies)) in layout
         .unreturned
@@ -101,14 +116,25 @@ fn drop_unreadable(files: &Files, layout: &mut Layout) -> Result<bool> {
         .filter(|(_, (record, _))| record.header.index > vouched)
     {
         match batch_of(files, record, copies) {
-            Err(Error::Damaged { .. }) => {
-                layout.unreturned.truncate(at);
-                return Ok(true);
-            }
+            Err(damage @ Error::Damaged { .. }) => return Ok(Some((at, damage))),
             read => drop(read?),
         }
     }
-    Ok(false)
+    Ok(None)
+}
+
+/// How many of the unreturned records there are up to the last that this copy wrote as the only
+/// voter. That one was saved once it was durable, and so were all before it.
+fn count_written_alone(layout: &Layout, votes_alone: VotesAlone) -> usize {
+    let mut note = layout.catalog.overview.note.as_ref().map(|(_, note)| note);
+    let mut count = 0;
+    for (at, (record, _)) in layout.unreturned.iter().enumerate() {
+        note = record.note.as_ref().or(note);
+        if note.is_some_and(|note| votes_alone(note)) {
+            count = at + 1;
+        }
+    }
+    count
 }
 
 /// Blanks all that follows the last whole record, so that none of it can ever come back. What

@@ -44,7 +44,7 @@ impl Pipeline {
         if state.truncate_to == truncate_to {
             state.truncate_to = None;
         }
-        let mut unanswered = None;
+        let (mut unanswered, mut refused) = (None, None);
         match state.failure.take() {
             Some(failure) if voided.is_ok() && state.role == Role::Alone => {
                 refuse(&mut state, keep, &failure)
@@ -54,6 +54,9 @@ impl Pipeline {
                 if !failure.stuck {
                     self.shared.emit(Event::Failed(failure.message.clone()));
                 }
+                if voided.is_ok() && state.has_no_peers {
+                    refused = Some(refuse_at_once(&mut state, keep, &failure));
+                }
                 unanswered = Some(state.give_up_replies(failure.cause, failure.message.clone()));
                 state.failure =
                     Some(Failure { stuck: true, retry: false, log_failed: true, ..failure });
@@ -62,6 +65,7 @@ impl Pipeline {
         }
         drop(state);
         unanswered.into_iter().for_each(|answer| answer());
+        refused.into_iter().for_each(|answer| answer());
 
         let mut state = self.state.lock();
         state.free(Stage::Rollback);
@@ -116,6 +120,23 @@ fn refuse(state: &mut State, keep: u64, failure: &Failure) {
             if !matches!(verdict, Verdict::Retry | Verdict::Failed(CommitError::Unknown(..))) {
                 *verdict =
                     Verdict::Failed(CommitError::Refused(failure.cause, failure.message.clone()));
+            }
+        }
+    }
+}
+
+/// As [`refuse`], for a store that is about to close. The closure answers, with no lock held.
+fn refuse_at_once(state: &mut State, keep: u64, failure: &Failure) -> impl FnOnce() + use<> {
+    let first = state.replies.partition_point(|replies| replies.index <= keep);
+    let (voided, Failure { cause, message, .. }) =
+        (state.replies.split_off(first), failure.clone());
+    move || {
+        for (reply, verdict) in voided.into_iter().flat_map(|replies| replies.verdicts) {
+            match verdict {
+                Verdict::Applied(_) => {
+                    reply.send(Err(CommitError::Refused(cause, message.clone())))
+                }
+                _ => reply.turn_away(cause, &message),
             }
         }
     }

@@ -78,6 +78,8 @@ pub(crate) struct State {
     pub(super) held: bool,
     /// A leader is about to hand over, and orders nothing more.
     pub is_winding_down: bool,
+    /// It leads a partition with no other member, so no peer can have a batch that it voids.
+    pub has_no_peers: bool,
     pub(super) abandoned: bool,
 
     busy: [bool; 7],
@@ -130,6 +132,7 @@ impl State {
             parked: Load::default(),
             held: false,
             is_winding_down: false,
+            has_no_peers: false,
             abandoned: false,
             busy: [false; 7],
             syncs: Syncs::default(),

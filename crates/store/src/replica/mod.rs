@@ -196,6 +196,12 @@ impl ReplicaLog {
         state.owes_no_answer()
     }
 
+    /// Says whether no entry that is not yet durable has gone, or can go, to a peer. A commit that a
+    /// disk error then takes back is *refused*.
+    pub fn set_has_no_peers(&self, has_no_peers: bool) {
+        self.0.state.lock().has_no_peers = has_no_peers;
+    }
+
     /// Stops taking commits. Those that wait are answered *unknown*.
     pub fn follow(&self) {
         self.0.follow(Cause::NotLeader);

@@ -173,6 +173,28 @@ fn two_recoveries_from_one_log_are_two_epochs() {
     assert_ne!(term(first), term(second));
 }
 
+/// It was told of commits, and of returned roots, that it never got.
+#[test]
+fn a_survivor_that_lagged_serves_reads_and_shows_only_what_its_own_epoch_returned() {
+    let (mut cluster, [leader, follower, survivor]) = quiet(6, None);
+    cluster.network.starved.insert(survivor);
+    put(&mut cluster, leader, 5, "lost");
+    [leader, follower].into_iter().for_each(|node| cluster.kill(node));
+    cluster.run_for(ms(1500));
+    assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.ask(survivor, Input::Read), Ok(()));
+
+    let shown = |cluster: &Cluster| observer(cluster, survivor).poll().unwrap().head.seq;
+    put(&mut cluster, survivor, 1, "new");
+    assert_eq!(shown(&cluster), 6);
+    for _ in 0..10 {
+        drop(store(&cluster, survivor).commit_async(Commit::new().put(0, "k", "unanswered")));
+        cluster.run_for(ms(10));
+    }
+    cluster.run_for(ms(500));
+    assert_eq!((store(&cluster, survivor).head().seq, shown(&cluster)), (16, 6));
+}
+
 /// An operator who forces at will, on any node, while the others may be running.
 #[test]
 fn whatever_is_forced_an_epoch_and_a_seq_name_one_root() {

@@ -136,6 +136,7 @@ fn a_sole_voter_leads_again_wherever_a_power_cut_strikes_its_election() {
     let mut cluster = alone(4);
     assert!(cluster.enrol());
     for step in 0..100 {
+        cluster.wait_for("its bid", |it| it.nodes[0].status().is_some_and(|it| it.trusted));
         cluster.run_for(Duration::from_micros(step * 20));
         cluster.power_loss(0, Survival::Random);
         cluster.start(0);

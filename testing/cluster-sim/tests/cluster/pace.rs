@@ -197,7 +197,8 @@ fn a_full_follower_does_not_spin_and_returns_by_itself() {
 fn a_leader_with_a_slow_full_or_failing_disk_gives_way() {
     let faults: [fn(&mut Cluster, usize); 3] = [
         |cluster, node| cluster.slow_down(node, ms(30)),
-        |cluster, node| cluster.nodes[node].machine.disk().set_free(800 << 10),
+        // It stays under the floor of 1.1 MiB once its history, of half a MiB, has given way.
+        |cluster, node| cluster.nodes[node].machine.disk().set_free(400 << 10),
         |cluster, node| {
             cluster.nodes[node].process.set_hook(|call| match call.kind.changes_disk() {
                 true => shardroot_sim::Fault::Fail,

@@ -47,3 +47,13 @@ fn a_reservation_can_be_cancelled_and_runs_out() {
     cluster.run_for(ms(10_000));
     assert_eq!(reserve(&mut cluster, 0, 3), Ok(()));
 }
+
+#[test]
+fn a_repair_does_not_pass_for_the_restart() {
+    let (mut cluster, [_, drained, _]) = loaded(3);
+    assert_eq!(reserve(&mut cluster, drained, 1), Ok(()));
+    assert_eq!(cluster.request(drained, Request::Repair(0)), Ok(()));
+    cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
+    cluster.run_for(ms(3000));
+    assert_held_by(&mut cluster, drained);
+}

@@ -1,7 +1,7 @@
 //! The quick set of storms. The binary runs any number.
 
 use rayon::prelude::*;
-use shardroot_cluster_sim::{growth_storm, storm, traced_storm};
+use shardroot_cluster_sim::{growth_storm, storm, succession_storm, traced_storm};
 
 #[test]
 fn every_promise_holds() {
@@ -33,6 +33,24 @@ fn every_promise_holds_while_a_lone_node_grows() {
     for what in ["lone stores enrolled", "growths begun again", "restarts after a disk error"] {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
         assert!(count > 10, "too few {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_among_former_members() {
+    let run = |seed| {
+        let counts = std::panic::catch_unwind(|| succession_storm(seed));
+        counts.unwrap_or_else(|_| panic!("seed {seed} failed"))
+    };
+    let runs: Vec<_> = (0..60).into_par_iter().map(run).collect();
+    for what in [
+        "emptied spares",
+        "replaced machines that were never wiped",
+        "replays cut short",
+        "old disks among former members",
+    ] {
+        let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
+        assert!(count > 5, "too few {what}");
     }
 }
 

@@ -5,7 +5,7 @@ use std::fs;
 use super::rig::{Rig, copy_dir, reports};
 use crate::support::{Call, Ran, Signal, eventually, shardroot};
 
-fn add_replicas(rig: &Rig, lone: usize, new: [usize; 2]) -> Call {
+pub fn add_replicas(rig: &Rig, lone: usize, new: [usize; 2]) -> Call {
     let new = new.map(|machine| format!("z{}={}", machine % 3, rig.addr(machine)));
     rig.call_at(lone, &["cluster", "add-replicas"]).args(new)
 }

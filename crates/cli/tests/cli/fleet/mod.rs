@@ -7,4 +7,5 @@ mod faults;
 mod growth;
 mod membership;
 mod rig;
+mod seats;
 mod status;

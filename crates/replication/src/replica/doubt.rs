@@ -1,0 +1,122 @@
+//! Elections that rest on one disk alone.
+//!
+//! A sole voter needs no vote, and a blank vote may come from a machine that was replaced, emptied,
+//! and has taken its old seat again. In both cases an untrusted candidate has only its own log's word
+//! on who votes, and that log may be old. The real voters would be calling it, so it listens before
+//! it wins, and gives up as soon as it hears of a commit that it lacks.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::log::Position;
+use crate::message::Report;
+use crate::peers::Peer;
+use crate::{Member, NodeId};
+
+/// How long to listen, in election timeouts. A link that was refused rests for two, and a dial may take four.
+const LISTEN: u32 = 6;
+
+#[derive(Default)]
+pub(super) struct Doubt {
+    /// Since when the partition's real voters could have reached this node, and those that vote with it.
+    pub listening_since: Option<Duration>,
+    /// It has won such an election in this start.
+    pub has_won: bool,
+    /// A node whose saved history has parted from the one that this node went on to make.
+    pub disproved_by: Option<Member>,
+}
+
+/// Why such an election cannot be won now.
+pub(super) enum Objection<'a> {
+    Listening,
+    /// This node has saved commits that the log lacks.
+    Rival(&'a Member),
+    /// The only other voter is blank, and no learner answers.
+    Unconfirmed,
+}
+
+impl Replica {
+    /// Whether the log is known not to have the entry at `position`.
+    pub(super) fn lacks(&self, position: Position) -> bool {
+        position.index > self.last().index
+            || self.position(position.index).is_some_and(|held| held != position)
+    }
+
+    /// The peers, members or not, whose commits are of this log's store and epoch.
+    pub(super) fn peers_in_epoch(&self) -> impl Iterator<Item = &Peer> {
+        let ours = (self.store.info().id, self.log_epoch());
+        self.peers.iter().filter(move |Peer { report: Report { store, .. }, .. }| {
+            (store.id, store.epoch) == ours
+        })
+    }
+
+    /// It asks whether a commit is held, not which is later: an old disk may have led a higher term.
+    fn rival(&self) -> Option<&Peer> {
+        self.peers_in_epoch().find(|peer| self.lacks(peer.report.committed))
+    }
+
+    /// Whether a win with the votes of all, `blank` ones among them or not, would rest on this disk alone.
+    pub(super) fn is_doubtful(&self, blank: bool) -> bool {
+        let is_new = self.election.charter.is_some() || self.membership.forming;
+        !self.trusted && !is_new && (blank || self.votes_alone())
+    }
+
+    /// What stands against such a win, or against any bid after one.
+    pub(super) fn objection(&self, blank: bool) -> Option<Objection<'_>> {
+        let is_doubtful = self.is_doubtful(blank);
+        if self.election.charter.is_some() || !(is_doubtful || self.doubt.has_won) {
+            return None;
+        }
+        let rival = self.doubt.disproved_by.as_ref().or(self.rival().map(|peer| &peer.member));
+        if let Some(rival) = rival {
+            return Some(Objection::Rival(rival));
+        } else if !is_doubtful {
+            return None;
+        }
+        let mut learners = self.membership.seats.iter().filter(|seat| !seat.votes());
+        let has_listened = self
+            .doubt
+            .listening_since
+            .is_none_or(|since| self.now >= since + LISTEN * self.config.timing.election);
+        if self.votes_alone() {
+            // A blank learner may be a spare too, and one of another epoch cannot know of this one's commits.
+            let knows = |id| self.peers_in_epoch().any(|it| it.member.id == id && it.holds_a_log());
+            let has_heard_all = learners.all(|seat| knows(seat.id()));
+            (!has_listened && !has_heard_all).then_some(Objection::Listening)
+        } else if !has_listened {
+            Some(Objection::Listening)
+        } else {
+            let is_confirmed = self.membership.voters().count() > 2
+                || learners.any(|seat| self.reachable(seat.id()).is_some());
+            (!is_confirmed).then_some(Objection::Unconfirmed)
+        }
+    }
+
+    /// A voter that has just started may be on an old disk too, and its real peers get their time.
+    pub(super) fn listen_for(&mut self, voter: NodeId) {
+        let holds_a_log = self.peers.get(voter).is_some_and(Peer::holds_a_log);
+        if holds_a_log && self.membership.votes(voter) {
+            self.doubt.listening_since = Some(self.now);
+        }
+    }
+
+    /// Acts on the peers' reports, after such a win.
+    pub(super) fn heed_rivals(&mut self) {
+        let Some(rival) = self.rival().filter(|_| self.doubt.has_won) else { return };
+        // A commit of a later term may be a true successor's, which this node has yet to get.
+        if rival.report.committed <= self.committed() {
+            self.yield_to(rival.member.id);
+        } else if self.leader.is_some() {
+            self.stand_down(self.raft.term);
+        }
+    }
+
+    /// After such a win, takes no more part in a history that has parted from `rival`'s.
+    pub(super) fn yield_to(&mut self, rival: NodeId) {
+        if self.doubt.has_won && self.doubt.disproved_by.is_none() {
+            tracing::error!(rival, "this node has led from an old disk, and stops");
+            self.doubt.disproved_by = self.peers.get(rival).map(|peer| peer.member.clone());
+            self.stand_down(self.raft.term);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! A fetch ends, however large the image is and however fast the source writes.
+
+use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_store::{Commit, Info};
+
+#[test]
+fn an_image_may_be_larger_than_any_message() {
+    const SHARDS: u32 = 800;
+    let mut cluster = Cluster::new(1);
+    cluster.options.identity = cluster.options.identity.map(|it| Info { shards: SHARDS, ..it });
+    (cluster.options.history, cluster.options.memory) = (Some(0), 64 << 20);
+    (cluster.fetching.request_bytes, cluster.replay_rate) = (1 << 20, 1);
+    cluster.network.line_bytes = 5 << 20;
+    cluster.create();
+    cluster.kill(2);
+    cluster.run_for(ms(7000));
+    let leader = cluster.leader().unwrap();
+    // An image names each table's first key and its last.
+    let keys = (0..SHARDS).fold(Commit::new(), |it, shard| it.put(shard, vec![7; 4096], "v"));
+    cluster.nodes[leader].store().unwrap().submit(keys, drop);
+    cluster.run_for(ms(1000));
+    for node in 0..2 {
+        cluster.nodes[node].store().unwrap().compact(None).unwrap();
+        cluster.stop(node);
+        cluster.start(node);
+        cluster.wait_for("a leader", |it| it.leader().is_some());
+    }
+    cluster.commit_nothing();
+    cluster.empty_disk(2);
+    cluster.start(2);
+    cluster.await_health();
+    assert_eq!(cluster.counts["images installed"], 1);
+}
+
+/// The source keeps all that it takes in its logs, and next to no history.
+#[test]
+fn a_fetch_gains_on_logs_that_grow_faster_than_its_rate() {
+    let mut cluster = Cluster::new(2);
+    (cluster.options.history, cluster.options.memory) = (Some(0), 32 << 20);
+    (cluster.fetching.rate, cluster.replay_rate) = (512 << 10, 1 << 20);
+    cluster.fetching.request_bytes = 256 << 10;
+    cluster.create();
+    cluster.empty_disk(2);
+    let mut rng = cluster.world.rng();
+    let installs = |it: &Cluster| it.counts.get("images installed").copied().unwrap_or(0);
+    for tick in 0..1500u32 {
+        if let Some(leader) = cluster.leader() {
+            let mut value = vec![0; 200 << 10];
+            rng.fill(&mut value);
+            let commit = Commit::new().put(tick % 6, "k", value);
+            cluster.nodes[leader].store().unwrap().submit(commit, drop);
+        }
+        cluster.run_for(ms(100));
+        if tick >= 100 {
+            cluster.start(2);
+        }
+        if cluster.nodes[2].status().is_some_and(|it| it.trusted) {
+            return assert!(installs(&cluster) > 1, "it had nothing to gain on");
+        }
+    }
+    panic!("it has installed {} images, and is still behind", installs(&cluster));
+}

@@ -1,0 +1,223 @@
+//! A log that is old, or only half replayed, is not believed about who votes.
+
+use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_replication::{Request, Role};
+use shardroot_sim::SimDisk;
+use shardroot_store::Commit;
+
+use crate::{await_commit, id};
+
+const VETERAN: usize = 0;
+const DEAD: usize = 1;
+const SPARE: usize = 2;
+const MEMBERS: [usize; 2] = [3, 4];
+
+/// What a partition went through before its first two machines were replaced.
+struct Past {
+    /// The last index at which all of the first three voted, and the last with `DEAD` as a learner.
+    ends: [u64; 2],
+    /// The disk of `VETERAN` at those two times.
+    disks: [SimDisk; 2],
+}
+
+fn succeeded(seed: u64) -> (Cluster, Past) {
+    let mut cluster = Cluster::new(seed);
+    (cluster.options.history, cluster.message_bytes) = (Some(32 << 20), 2 << 10);
+    cluster.create();
+    cluster.add_client(ms(50));
+    let mark = |cluster: &mut Cluster| {
+        cluster.run_for(ms(1500));
+        let node = &cluster.nodes[VETERAN];
+        (node.status().unwrap().last_index, node.machine.disk().copy())
+    };
+    let three = mark(&mut cluster);
+    cluster.kill(DEAD);
+    cluster.run_for(cluster.timing.demotion + ms(1000));
+    let two = mark(&mut cluster);
+    assert_eq!([DEAD, SPARE].map(|old| cluster.replace(old)), MEMBERS);
+    cluster.make_spare(SPARE);
+    await_commit(&mut cluster);
+    (cluster, Past { ends: [three.0, two.0], disks: [three.1, two.1] })
+}
+
+/// Has `VETERAN` replay to a little before `end`, and cuts the other members off there.
+fn replay_to(cluster: &mut Cluster, end: u64) {
+    cluster.empty_disk(VETERAN);
+    cluster.start(VETERAN);
+    let last = |it: &Cluster| it.nodes[VETERAN].status().map_or(0, |it| it.last_index);
+    cluster.wait_for("a replay", |it| last(it) + 25 > end);
+    cluster.network.starved.insert(VETERAN);
+    MEMBERS.into_iter().for_each(|node| cluster.network.isolate(node));
+    cluster.run_for(ms(100));
+}
+
+fn assert_none_leads(cluster: &mut Cluster, nodes: &[usize], millis: u64) {
+    nodes.iter().for_each(|&node| cluster.start(node));
+    let leads = |it: &Cluster, node: usize| {
+        it.nodes[node].announced.as_ref().is_some_and(|it| it.role == Role::Leader)
+    };
+    let is_led = cluster.run_until(ms(millis), |it| nodes.iter().any(|&node| leads(it, node)));
+    assert!(!is_led, "an old log has been elected");
+}
+
+#[test]
+fn half_a_replay_does_not_lead_with_the_vote_of_a_spare() {
+    let (mut cluster, past) = succeeded(1);
+    replay_to(&mut cluster, past.ends[1]);
+    assert_eq!(cluster.nodes[VETERAN].status().unwrap().members.len(), 3);
+    cluster.kill(VETERAN);
+    assert_none_leads(&mut cluster, &[VETERAN, DEAD, SPARE], 10_000);
+    cluster.network.heal();
+    cluster.finish();
+}
+
+#[test]
+fn half_a_replay_does_not_elect_a_machine_that_was_replaced() {
+    let (mut cluster, past) = succeeded(2);
+    replay_to(&mut cluster, past.ends[0]);
+    cluster.kill(VETERAN);
+    assert_none_leads(&mut cluster, &[VETERAN, DEAD, SPARE], 10_000);
+    cluster.network.heal();
+    cluster.finish();
+}
+
+#[test]
+fn an_old_disk_of_one_of_two_voters_does_not_recruit_a_spare() {
+    let (mut cluster, Past { disks: [_, old], .. }) = succeeded(3);
+    MEMBERS.into_iter().for_each(|node| cluster.network.isolate(node));
+    cluster.swap_disk(VETERAN, old);
+    assert_none_leads(&mut cluster, &[VETERAN, SPARE], 20_000);
+    let why = cluster.nodes[VETERAN].waiting();
+    assert!(why.contains("no other node can confirm") && why.contains("force-recover"), "{why}");
+    cluster.network.heal();
+    cluster.finish();
+}
+
+#[test]
+fn a_win_by_a_blank_vote_waits_until_the_members_could_have_called() {
+    let (mut cluster, Past { disks: [old, _], .. }) = succeeded(4);
+    cluster.start(DEAD);
+    cluster.run_for(ms(5000));
+    MEMBERS.into_iter().for_each(|node| cluster.network.isolate(node));
+    cluster.swap_disk(VETERAN, old);
+    assert_none_leads(&mut cluster, &[VETERAN, DEAD, SPARE], 2500);
+    cluster.network.heal();
+    cluster.finish();
+}
+
+/// Until then the three cannot be told from a partition that has lost its power and one disk.
+#[test]
+fn an_old_disk_among_former_members_stops_when_a_member_calls() {
+    let (mut cluster, Past { disks: [_, old], .. }) = succeeded(7);
+    cluster.stop_clients();
+    for _ in 0..3 {
+        let leader = cluster.await_health();
+        assert_eq!(cluster.request(leader, Request::HandOver(None)), Ok(()));
+    }
+    MEMBERS.into_iter().for_each(|node| cluster.network.isolate(node));
+    cluster.swap_disk(VETERAN, old);
+    (0..3).for_each(|node| cluster.start(node));
+    // Its term may be one that the real partition has had.
+    cluster.history = Default::default();
+    cluster.wait_for("the old disk to lead", |it| {
+        it.nodes[VETERAN].status().is_some_and(|it| it.role == Role::Leader)
+    });
+    // No member calls the other two, so together they could go on.
+    cluster.kill(DEAD);
+    cluster.network.heal();
+    cluster.run_for(ms(300));
+    assert_none_leads(&mut cluster, &[VETERAN, SPARE], 10_000);
+}
+
+/// A partition that has grown, and its first node's disk from when that voted alone.
+fn grown(seed: u64) -> (Cluster, SimDisk) {
+    let mut cluster = Cluster::new(seed);
+    cluster.create_alone();
+    cluster.add_client(ms(20));
+    assert!(cluster.enrol());
+    await_commit(&mut cluster);
+    let old = cluster.nodes[0].machine.disk().copy();
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.await_health();
+    await_commit(&mut cluster);
+    (cluster, old)
+}
+
+#[test]
+fn an_old_disk_of_a_sole_voter_hears_its_peers_before_it_leads() {
+    for seed in 0..4 {
+        let (mut cluster, old) = grown(seed);
+        cluster.network.isolate(0);
+        cluster.swap_disk(0, old);
+        assert_none_leads(&mut cluster, &[0], 2500);
+        cluster.network.heal();
+        cluster.finish();
+    }
+}
+
+#[test]
+fn one_that_hears_them_too_late_stops_and_the_others_go_on() {
+    for seed in 0..4 {
+        let (mut cluster, old) = grown(seed);
+        cluster.stop_clients();
+        cluster.network.isolate(0);
+        cluster.swap_disk(0, old);
+        let role = |it: &Cluster, node: usize| it.nodes[node].status().map(|it| it.role);
+        // Each start takes a higher term, so its term is not the one that gives way.
+        for _ in 0..5 {
+            cluster.kill(0);
+            cluster.start(0);
+            cluster.wait_for("it to lead", |it| role(it, 0) == Some(Role::Leader));
+        }
+        cluster.network.heal();
+        cluster.run_for(ms(300));
+        assert_none_leads(&mut cluster, &[0], 5000);
+        assert!(cluster.nodes[0].waiting().contains("holds saved commits"), "seed {seed}");
+        cluster.commit_nothing();
+    }
+}
+
+/// A recovery was forced on node 0, which had missed `missed` commits. Node 1 has them, and has come
+/// back. Node 3 has taken the place of node 2.
+fn forced_once(seed: u64, missed: usize) -> Cluster {
+    let mut cluster = Cluster::created(seed);
+    cluster.stop(0);
+    cluster.wait_for("a leader", |it| it.leader().is_some());
+    for _ in 0..missed {
+        let store = cluster.nodes[cluster.leader().unwrap()].store().unwrap();
+        store.submit(Commit::new().put(0, "k", "given up"), drop);
+        cluster.run_for(ms(10));
+    }
+    cluster.run_for(ms(300));
+    (1..3).for_each(|node| cluster.kill(node));
+    cluster.start(0);
+    assert_eq!(cluster.request(0, Request::ForceRecover), Ok(()));
+    let new = cluster.add_node();
+    cluster.start(new);
+    let new = cluster.nodes[new].config.me.clone();
+    assert_eq!(cluster.request(0, Request::Replace { old: id(2), new }), Ok(()));
+    cluster.start(1);
+    cluster.run_for(ms(8000));
+    assert!(cluster.nodes[1].waiting().contains("holds saved commits"));
+    assert_eq!(cluster.status().unwrap().members.iter().filter(|it| it.voter).count(), 2);
+    cluster
+}
+
+#[test]
+fn a_second_recovery_does_not_go_on_from_the_node_that_the_first_left_behind() {
+    let mut cluster = forced_once(5, 100);
+    cluster.kill(0);
+    cluster.run_for(ms(3000));
+    let refusal = cluster.request(1, Request::ForceRecover).unwrap_err().to_string();
+    assert!(refusal.starts_with(&format!("node {} ", id(3))), "{refusal}");
+    assert_eq!(cluster.request(3, Request::ForceRecover), Ok(()));
+}
+
+#[test]
+fn nor_does_it_count_on_that_node() {
+    let mut cluster = forced_once(6, 1);
+    cluster.kill(3);
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.request(0, Request::ForceRecover), Ok(()));
+    cluster.commit_nothing();
+}

@@ -1,0 +1,40 @@
+//! The leader judges a replacement, since only it knows of the others that are under way.
+
+use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_replication::{Member, Request};
+
+use crate::id;
+
+#[test]
+fn a_second_replacement_shares_neither_an_address_nor_a_zone() {
+    let mut cluster = Cluster::new(1);
+    (0..3).for_each(|node| cluster.nodes[node].config.me.zone = format!("z{node}"));
+    cluster.create();
+    let (leader, _, _) = (cluster.await_health(), cluster.add_node(), cluster.add_node());
+    let mut replace = |old: u64, id: u64, address: &str, zone: &str| {
+        let new = Member { id, address: address.into(), zone: zone.into() };
+        cluster.request(leader, Request::Replace { old, new }).map_err(|it| it.to_string())
+    };
+    assert_eq!(replace(id(0), 100, "3", "z0"), Ok(()));
+    assert!(replace(id(1), 101, "3", "z1").unwrap_err().contains("already a member"));
+    assert!(replace(100, 101, "4", "z1").unwrap_err().contains("both be in zone"));
+    assert_eq!(replace(100, 101, "4", "z0"), Ok(()));
+}
+
+#[test]
+fn a_node_that_replays_an_old_membership_leaves_its_machines_alone() {
+    let mut cluster = Cluster::new(2);
+    (cluster.options.history, cluster.message_bytes) = (Some(32 << 20), 2 << 10);
+    cluster.create();
+    cluster.add_client(ms(10));
+    cluster.run_for(ms(1000));
+    cluster.replace(2);
+    cluster.make_spare(2);
+    cluster.empty_disk(0);
+    cluster.run_for(ms(2000));
+    cluster.network.tape.clear();
+    cluster.start(0);
+    cluster.await_health();
+    assert_eq!(cluster.counts.get("images installed"), None);
+    assert!(cluster.network.tape.iter().all(|&(to, _)| to != 2));
+}
