@@ -1,13 +1,15 @@
 //! A node's config file. Its keys are the flags of `serve`, so the two cannot drift apart.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::{Arg, ArgAction, Command, ValueHint};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use shardroot_backup::is_url;
 use toml::{Spanned, Value};
+
+use crate::text::Text;
 
 /// Makes the file's settings the defaults of `serve`, so that flags still win.
 pub fn apply(mut cli: Command, file: &Path) -> Result<Command> {
@@ -36,9 +38,9 @@ pub fn apply(mut cli: Command, file: &Path) -> Result<Command> {
 
 /// Reads UTF-8, or UTF-16 if a byte order mark says so.
 pub fn read_text(file: &Path) -> Result<String> {
-    let decoded = |bytes| DecodeReaderBytesBuilder::new().utf8_passthru(true).build(bytes);
     std::fs::File::open(file)
-        .and_then(|bytes| std::io::read_to_string(decoded(bytes)))
+        .and_then(|file| Text::buffered(file).bytes().collect())
+        .and_then(|bytes| String::from_utf8(bytes).map_err(io::Error::other))
         .with_context(|| format!("cannot read {}", file.display()))
 }
 

@@ -12,6 +12,7 @@ mod logging;
 pub mod output;
 pub mod progress;
 pub mod runtime;
+mod text;
 mod writer;
 
 use std::process::ExitCode;

@@ -3,10 +3,10 @@
 use std::fmt;
 use std::io::{self, BufRead, BufReader, Read};
 
-use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 use shardroot_store::limits;
 
 use super::Line;
+use crate::text::Text;
 
 /// Room for the largest commit with every byte escaped as `\u0000`, and its punctuation.
 const LINE_BYTES: usize = 7 * limits::COMMIT_BYTES;
@@ -14,7 +14,7 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// The requests in a stream of JSON Lines. A mistake in one line does not affect the next.
 pub struct Input<R> {
-    reader: BufReader<DecodeReaderBytes<R, Vec<u8>>>,
+    reader: BufReader<Text<R>>,
     line: Vec<u8>,
     number: u64,
 }
@@ -29,8 +29,7 @@ pub struct Mistake {
 impl<R: Read> Input<R> {
     /// Reads UTF-8, or UTF-16 if a byte order mark says so.
     pub fn new(source: R) -> Self {
-        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).build(source);
-        Self { reader: BufReader::with_capacity(256 << 10, text), line: Vec::new(), number: 0 }
+        Self { reader: Text::buffered(source), line: Vec::new(), number: 0 }
     }
 
     /// The next line that is not blank, or `None` at the end.

@@ -122,3 +122,17 @@ fn a_guard_that_is_null_is_a_mistake_and_no_wider_request() {
     let first_page = apply(json!({"scan": {"shard": 0, "cursor": null}})).run().success().last();
     assert_eq!(first_page["entries"][0]["version"], 1);
 }
+
+#[test]
+fn half_of_a_surrogate_pair_makes_its_line_invalid_and_no_other() {
+    let dir = tempdir().unwrap();
+    let line = json!({"ops": [{"op": "put", "shard": 0, "key": "u/?", "value": "v"}]});
+    let mut units = vec![0xfeff];
+    for unit in [0xd83d, 0xfffd] {
+        let text = format!("{line}\n");
+        units.extend(text.encode_utf16().map(|it| if it == u16::from(b'?') { unit } else { it }));
+    }
+    let input: Vec<u8> = units.into_iter().flat_map(u16::to_le_bytes).collect();
+    let results = shardroot(["apply", "--create"]).dir(&dir).input(input).run().lines();
+    assert_eq!([&results[0]["error"], &results[1]["seq"]], [&json!("invalid"), &json!(1)]);
+}
