@@ -12,6 +12,9 @@ use crate::{Error, Head, Result, Seq, ShardId, limits};
 /// The most that the answers of a [`Reach::Light`] read may hold.
 const LIGHT_BYTES: usize = 256 << 10;
 
+/// What the scans among several reads may hold together. Past it, their pages are empty.
+const SCAN_BYTES: usize = limits::READ_BYTES / 2;
+
 /// One of several reads that are answered at one root.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Read {
@@ -125,12 +128,13 @@ impl Scan {
         Self { limit, ..self }
     }
 
-    /// The rest of this scan, from a [`Page::cursor`] on.
+    /// The rest of this scan, from a [`Page::cursor`] on. No cursor leads out of its range.
     pub fn resume(self, cursor: Bytes) -> Self {
         if self.reverse {
-            Self { end: Some([&cursor[..], &[0]].concat().into()), ..self }
+            let above = Bytes::from([&cursor[..], &[0]].concat());
+            Self { end: self.end.into_iter().chain([above]).min(), ..self }
         } else {
-            Self { start: cursor, ..self }
+            Self { start: cursor.max(self.start), ..self }
         }
     }
 }
@@ -159,7 +163,11 @@ impl Read {
 impl Scan {
     /// The same scan, but ending with the entry that takes it past `room`.
     fn within(&self, room: usize, reach: Reach) -> Cow<'_, Scan> {
-        let most = room.checked_div(entry_bytes(reach)).map_or(usize::MAX, |fit| fit + 1);
+        let most = match room.checked_div(entry_bytes(reach)) {
+            Some(fit) => fit + 1,
+            None if room == 0 => 0,
+            None => usize::MAX,
+        };
         let (limit, max_bytes) = (self.limit.min(most), self.max_bytes.min(room));
         match (limit, max_bytes) == (self.limit, self.max_bytes) {
             true => Cow::Borrowed(self),
@@ -174,7 +182,8 @@ impl Answer {
             Answer::Value(found) => found.as_ref().map_or(0, |found| found.value.len()),
             Answer::Page(page) => {
                 let bytes = |item: &Item| item.key.len() + item.value.len() + entry_bytes(reach);
-                page.entries.iter().map(bytes).sum()
+                page.entries.iter().map(bytes).sum::<usize>()
+                    + page.cursor.as_ref().map_or(0, Bytes::len)
             }
         }
     }
@@ -200,12 +209,13 @@ pub(crate) fn answer<T: std::ops::Deref<Target = Tree>>(
         _ if reads.len() == 1 => usize::MAX,
         _ => limits::READ_BYTES,
     };
+    let mut scan_room = if reads.len() == 1 { usize::MAX } else { SCAN_BYTES };
     for read in reads {
         let tree = tree_of(read.shard())?;
         let found = match read {
             Read::Get { key, .. } => tree.get(forest, key, head.seq, reach)?.map(Answer::Value),
             Read::Scan(scan) => {
-                let scan = scan.within(room, reach);
+                let scan = scan.within(room.min(scan_room), reach);
                 tree.scan(forest, &scan, head.seq, reach)?.map(Answer::Page)
             }
         };
@@ -214,7 +224,11 @@ pub(crate) fn answer<T: std::ops::Deref<Target = Tree>>(
             Lookup::NeedsDisk => return Ok(Lookup::NeedsDisk),
             Lookup::Gone => return Ok(Lookup::Gone),
         };
-        room = match room.checked_sub(answer.bytes(reach)) {
+        let bytes = answer.bytes(reach);
+        if let Answer::Page(_) = answer {
+            scan_room = scan_room.saturating_sub(bytes);
+        }
+        room = match room.checked_sub(bytes) {
             Some(room) => room,
             None if reach == Reach::Light => return Ok(Lookup::NeedsDisk),
             None => {
