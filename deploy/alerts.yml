@@ -126,3 +126,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days. Replace its files."
+
+      - alert: ShardrootCertificatesRefused
+        expr: shardroot_certificates_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} still trusts its earlier TLS files, since the new ones are not a valid set. Its log says why."

@@ -64,6 +64,15 @@ pub struct Standing {
     pub stall: Option<Arc<str>>,
 }
 
+impl Standing {
+    /// Makes it down if the directory of `store` is no longer whole.
+    pub(crate) fn check_directory(&mut self, store: Option<&Store>) {
+        if let Some(Err(error)) = store.map(Store::check_directory) {
+            (self.role, self.detail) = (pb::Role::Down, Some(error.to_string().into()));
+        }
+    }
+}
+
 /// The only copy of a store: it always leads.
 pub struct Lone(Store);
 

@@ -1,12 +1,19 @@
 //! Connections from a client or a peer to a node.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
-use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_util::either::Either;
+use tokio_util::io::InspectReader;
+use tonic::codegen::StdError;
 use tonic::transport::{Channel, Endpoint};
+use tower::ServiceExt;
 
 use crate::Tls;
 
@@ -20,57 +27,91 @@ pub const CONNECTION_WINDOW: u32 = 8 * STREAM_WINDOW;
 /// The largest HTTP/2 frame.
 pub const FRAME_BYTES: u32 = 256 << 10;
 
-/// How long [`dial`] gives a node to accept a connection.
+/// How long [`dial`] gives a node to accept a connection, once its name has been looked up, and again
+/// for the handshake of TLS.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_AFTER: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A channel, and the signs of life that its calls do not show until a whole message has come.
+#[derive(Clone)]
+pub struct Line {
+    /// The channel.
+    pub channel: Channel,
+    received: Arc<AtomicU64>,
+}
+
+impl Line {
+    /// As [`dial`].
+    pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Self> {
+        Self::new(addr, tls, Some(CONNECT_TIMEOUT), STREAM_WINDOW)
+    }
+
+    /// How many bytes its connections have received.
+    pub fn received(&self) -> u64 {
+        self.received.load(Relaxed)
+    }
+
+    fn new(
+        addr: &str,
+        tls: Option<&Tls>,
+        limit: Option<Duration>,
+        window: u32,
+    ) -> io::Result<Self> {
+        let invalid = || {
+            let message =
+                format!("\"{addr}\" is not an address: write HOST:PORT, as in 10.0.0.1:7400");
+            io::Error::new(io::ErrorKind::InvalidInput, message)
+        };
+        let (host, port) = addr.rsplit_once(':').ok_or_else(invalid)?;
+        port.parse::<u16>().map_err(|_| invalid())?;
+        let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(|_| invalid())?;
+        let mut endpoint = Endpoint::from_shared(format!("http://{addr}"))
+            .map_err(|_| invalid())?
+            .initial_stream_window_size(window)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            .max_frame_size(FRAME_BYTES);
+        if limit.is_some() {
+            endpoint =
+                endpoint.http2_keep_alive_interval(PING_AFTER).keep_alive_timeout(PING_TIMEOUT);
+        }
+        // Its limit is shared among a name's addresses. The endpoint's own would cover the lookup
+        // too, so that a slow name server would fail every attempt.
+        let mut tcp = HttpConnector::new();
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(limit);
+
+        let (tls, name, received) = (tls.cloned(), name.to_owned(), Arc::<AtomicU64>::default());
+        let counter = received.clone();
+        let channel = endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
+            let (tcp, tls, name, counter) =
+                (tcp.clone(), tls.clone(), name.clone(), counter.clone());
+            async move {
+                let count = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Relaxed);
+                let socket = InspectReader::new(tcp.oneshot(uri).await?.into_inner(), count);
+                let limit = limit.unwrap_or(Duration::MAX);
+                Ok::<_, StdError>(TokioIo::new(match tls {
+                    Some(tls) => Either::Left(timeout(limit, tls.connect(name, socket)).await??),
+                    None => Either::Right(socket),
+                }))
+            }
+        }));
+        Ok(Self { channel, received })
+    }
+}
+
 /// A channel to `addr`, which is `HOST:PORT`. It connects on first use and after each failure, and
 /// fails its calls once the node has been silent for four seconds. Call this within a runtime.
 pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
-    channel(addr, tls, timed)
+    Ok(Line::dial(addr, tls)?.channel)
 }
 
 /// The same from one node to another, which then does not shrink its windows for a crowd of clients.
 pub fn dial_peer(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
-    channel(addr, tls, |endpoint| timed(endpoint).initial_stream_window_size(PEER_STREAM_WINDOW))
+    Ok(Line::new(addr, tls, Some(CONNECT_TIMEOUT), PEER_STREAM_WINDOW)?.channel)
 }
 
 /// The same with no time limits, for a caller that judges for itself how long is too long.
 pub fn dial_untimed(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
-    channel(addr, tls, |endpoint| endpoint)
-}
-
-fn timed(endpoint: Endpoint) -> Endpoint {
-    endpoint
-        .connect_timeout(CONNECT_TIMEOUT)
-        .http2_keep_alive_interval(PING_AFTER)
-        .keep_alive_timeout(PING_TIMEOUT)
-}
-
-fn channel(addr: &str, tls: Option<&Tls>, adjust: fn(Endpoint) -> Endpoint) -> io::Result<Channel> {
-    let invalid = || {
-        let message = format!("\"{addr}\" is not an address: write HOST:PORT, as in 10.0.0.1:7400");
-        io::Error::new(io::ErrorKind::InvalidInput, message)
-    };
-    let (host, port) = addr.rsplit_once(':').ok_or_else(invalid)?;
-    port.parse::<u16>().map_err(|_| invalid())?;
-    let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(|_| invalid())?;
-    let endpoint = Endpoint::from_shared(format!("http://{addr}"))
-        .map_err(|_| invalid())?
-        .initial_stream_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
-        .max_frame_size(FRAME_BYTES);
-    let endpoint = adjust(endpoint);
-    let Some(tls) = tls.cloned() else { return Ok(endpoint.connect_lazy()) };
-
-    let (addr, name) = (addr.to_owned(), name.to_owned());
-    Ok(endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
-        let (connector, addr, name) = (tls.connector(), addr.clone(), name.clone());
-        async move {
-            let socket = TcpStream::connect(addr).await?;
-            socket.set_nodelay(true)?;
-            connector.connect(name, socket).await.map(TokioIo::new)
-        }
-    })))
+    Ok(Line::new(addr, tls, None, STREAM_WINDOW)?.channel)
 }

@@ -21,12 +21,12 @@ pub use commit::is_undecided;
 pub use commit_batch::ReceivedBatch;
 pub use commit_stream::{EncodedBatch, EncodedCommit, commit_stream};
 pub use dial::{
-    CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, PEER_STREAM_WINDOW, STREAM_WINDOW, dial,
+    CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, Line, PEER_STREAM_WINDOW, STREAM_WINDOW, dial,
     dial_peer, dial_untimed,
 };
 pub use history::parse_cursor;
 pub use status::{commit_status, status_of, trailers};
-pub use tls::{Tls, TlsFiles};
+pub use tls::{Tls, TlsFiles, Trusted};
 
 /// The messages and services of package `shardroot.v1`.
 #[allow(missing_docs, clippy::all, reason = "generated")]

@@ -12,6 +12,8 @@ pub mod trailers {
     pub const ERROR: &str = "shardroot-error";
     /// Why a commit is refused or unknown, such as `disk_full`.
     pub const CAUSE: &str = "shardroot-cause";
+    /// The [`CAUSE`] of any call's failure, if the store lacks a `seq` that the caller has seen.
+    pub const ROLLED_BACK: &str = "rolled_back";
     /// The address to try next.
     pub const LEADER: &str = "shardroot-leader";
     /// gRPC's own. At -1 it stops a library's retry policy, which would send the same bytes again.

@@ -159,10 +159,11 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         Ok(inbox) => inbox.status().await,
         Err(_) => None,
     };
-    let (standing, store) = {
+    let (mut standing, store) = {
         let view = shared.view.borrow();
         (view.standing.clone(), view.store.clone())
     };
+    standing.check_directory(store.as_ref());
     let seat = shared.seat.get().cloned();
     let (env, blank) = (shared.env.clone(), seat.is_none() && store.is_none());
     let named = seat.as_ref().and_then(|seat| Some(seat.cluster.as_ref()?.name.clone()));

@@ -126,6 +126,9 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     gauges.extend(info.head.map(|head| ("seq", "The last saved commit", head.seq as f64)));
     let expiry = service.tls.as_ref().and_then(expiry);
     gauges.extend(expiry.map(|at| ("certificate_expiry_seconds", "As a Unix time", at as f64)));
+    gauges.extend(service.tls.as_ref().map(|tls| {
+        ("certificates_refused", "1 if it keeps an earlier set", flag(tls.has_refused_files()))
+    }));
     if let Some(backups::State { period, since, holds_lease }) =
         *service.metrics.backups.state.lock()
     {

@@ -11,7 +11,6 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use shardroot_wire::pb;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -50,8 +49,8 @@ async fn respond(service: &Arc<Service>, path: &str) -> Response<String> {
     let (status, kind, body) = match path {
         "/metrics" => (StatusCode::OK, OPEN_METRICS, metrics::render(service).await),
         "/livez" => (StatusCode::OK, TEXT, "ok\n".into()),
-        "/readyz" => match service.serving(&pb::Header::default()) {
-            Ok(_) => (StatusCode::OK, TEXT, "ok\n".into()),
+        "/readyz" => match service.ready().await {
+            Ok(()) => (StatusCode::OK, TEXT, "ok\n".into()),
             Err(why) => (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{}\n", why.message())),
         },
         _ => (StatusCode::NOT_FOUND, TEXT, "try /metrics, /livez or /readyz\n".into()),

@@ -26,8 +26,8 @@ impl Access {
     pub const ROLES: [Access; 4] = [Access::Read, Access::Write, Access::Admin, Access::Peer];
 
     /// The highest role that a verified chain's own certificate names.
-    pub(crate) fn of(chain: Option<&[CertificateDer<'_>]>) -> Self {
-        let own = chain.and_then(|chain| x509_parser::parse_x509_certificate(chain.first()?).ok());
+    pub(crate) fn of(chain: &[CertificateDer<'_>]) -> Self {
+        let own = chain.first().and_then(|own| x509_parser::parse_x509_certificate(own).ok());
         let Some((_, own)) = own else { return Access::None };
         let units = own.subject().iter_organizational_unit().flat_map(|unit| unit.as_str());
         let role = |unit| Self::ROLES.into_iter().find(|role| role.to_string() == unit);

@@ -110,10 +110,10 @@ impl Front {
         };
         // Boxed, so that a plain connection's task does not carry room for a TLS one.
         Box::pin(async {
-            let handshake = timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(socket)).await?;
+            let handshake = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await?;
             let stream =
                 handshake.inspect_err(|_| _ = self.service.metrics.bad_handshakes.inc())?;
-            let access = Some(Access::of(stream.get_ref().1.peer_certificates()));
+            let access = Some(Access::of(stream.chain()));
             self.converse(stream, Caller { access, ..caller }).await
         })
         .await

@@ -3,13 +3,14 @@
 //! A reply can wait for flow control, in HTTP/2's buffer, and in TLS's, and it dies with the node in
 //! any of them. Two facts together show that it has passed all three. HTTP/2 consumes a reply's
 //! bytes only as it encodes them for the connection, and drops them unconsumed if the call is
-//! cancelled. And it flushes the connection only with its own buffer empty. So a reply is written
-//! when the first flush after its last byte was consumed has ended.
+//! cancelled. And what it has encoded and not written is in its one buffer, which is the first
+//! slice of its next write, and empty at a flush. So a reply is written once that slice has been
+//! written and flushed. The large frame that may follow it can take seconds, and must not count.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use http_body_util::BodyExt;
 use hyper::Response;
@@ -38,7 +39,7 @@ pub(super) struct Outgoing(Arc<Mutex<Unwritten>>);
 struct Unwritten {
     /// The store that replied last, on a connection that has had a commit.
     source: Option<Delivery>,
-    /// Replies that HTTP/2 has encoded since the last flush.
+    /// Replies that HTTP/2 has encoded and that are not yet placed.
     encoded: Vec<Carried>,
 }
 
@@ -54,6 +55,9 @@ pub(super) struct Tracked<S> {
     outgoing: Outgoing,
     /// Held from a write until the flush that follows it, or until the socket is full.
     sending: Option<Sending>,
+    /// Replies that end within the next `ahead` bytes to be written, or before them.
+    placed: Vec<Carried>,
+    ahead: usize,
 }
 
 impl Label {
@@ -81,7 +85,7 @@ impl Outgoing {
     }
 
     pub fn track<S>(&self, stream: S) -> Tracked<S> {
-        Tracked { stream, outgoing: self.clone(), sending: None }
+        Tracked { stream, outgoing: self.clone(), sending: None, placed: Vec::new(), ahead: 0 }
     }
 }
 
@@ -120,39 +124,62 @@ impl<S: Unpin> Tracked<S> {
     }
 }
 
+impl<S: AsyncWrite + Unpin> Tracked<S> {
+    /// Flushes, and returns the roots of the placed replies, whose bytes have all been written.
+    fn flush_placed(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.send(|stream| stream.poll_flush(context)))?;
+        for Carried { delivery, root_seq } in self.placed.drain(..).rev() {
+            delivery.returned(root_seq);
+        }
+        self.sending = None;
+        Poll::Ready(Ok(()))
+    }
+}
+
 impl<S: AsyncWrite + Unpin> AsyncWrite for Tracked<S> {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.send(|stream| stream.poll_write(context, bytes))
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.send(|stream| stream.poll_write_vectored(context, slices))
+        let (this, first) = (self.get_mut(), slices.first().map_or(&[][..], |first| first));
+        if this.ahead == 0 {
+            if !this.placed.is_empty() {
+                ready!(this.flush_placed(context))?;
+            }
+            this.placed.append(&mut this.outgoing.0.lock().encoded);
+            this.ahead = if this.placed.is_empty() { 0 } else { first.len() };
+        }
+        if this.ahead == 0 {
+            return this.send(|stream| stream.poll_write_vectored(context, slices));
+        }
+        let replies = &first[..first.len().min(this.ahead)];
+        let count = ready!(this.send(|stream| stream.poll_write(context, replies)))?;
+        this.ahead -= count;
+        Poll::Ready(Ok(count))
     }
 
     fn is_write_vectored(&self) -> bool {
         self.stream.is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let flushed = if self.outgoing.0.lock().encoded.is_empty() {
-            Pin::new(&mut self.stream).poll_flush(context)
-        } else {
-            self.send(|stream| stream.poll_flush(context))
-        };
-        if let Poll::Ready(Ok(())) = flushed {
-            for Carried { delivery, root_seq } in self.outgoing.0.lock().encoded.drain(..).rev() {
-                delivery.returned(root_seq);
-            }
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        debug_assert_eq!(this.ahead, 0, "HTTP/2 flushes only with its buffer empty");
+        this.placed.append(&mut this.outgoing.0.lock().encoded);
+        if !this.placed.is_empty() {
+            return this.flush_placed(context);
         }
-        self.sending = None;
+        let flushed = Pin::new(&mut this.stream).poll_flush(context);
+        this.sending = None;
         flushed
     }
 
@@ -168,5 +195,35 @@ impl<S: AsyncRead + Unpin> AsyncRead for Tracked<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use shardroot_store::{Commit, Options, Store};
+    use tokio::io::AsyncWriteExt;
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reply_is_returned_while_the_frame_behind_it_still_waits() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::creating()).unwrap();
+        let (done, saved) = oneshot::channel();
+        store.forward(Commit::new().put(0, "k", "v"), |outcome| drop(done.send(outcome)));
+        let root_seq = saved.await.unwrap().unwrap().root_seq;
+
+        let (outgoing, (socket, _caller)) = (Outgoing::default(), tokio::io::duplex(1000));
+        outgoing.0.lock().encoded.push(Carried { delivery: store.delivery(), root_seq });
+        let mut frames = Bytes::from(vec![0; 100]).chain(Bytes::from(vec![0; 100_000]));
+        assert!(outgoing.track(socket).write_all_buf(&mut frames).now_or_never().is_none());
+        let is_returned = async {
+            while store.stats().returned_seq < root_seq {
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(std::time::Duration::from_secs(30), is_returned).await.unwrap();
     }
 }

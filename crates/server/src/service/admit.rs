@@ -1,12 +1,18 @@
 //! The checks that come before a request reaches the store.
 
+use std::time::{Duration, Instant};
+
 use shardroot_store::{Info, Store};
 use shardroot_wire::pb::{self, Role};
 use shardroot_wire::{check_version, trailers};
 use tonic::Status;
+use tonic::metadata::MetadataValue;
 
 use super::Service;
 use crate::Standing;
+
+/// How long one read barrier vouches for the node.
+const KEPT_UP_FOR: Duration = Duration::from_secs(1);
 
 impl Service {
     /// The replica's standing, which is down once the node is stopping or has lost its directory.
@@ -14,8 +20,8 @@ impl Service {
         let mut standing = self.replica.standing();
         if self.stopping.is_cancelled() {
             (standing.role, standing.detail) = (Role::Down, Some("it is stopping".into()));
-        } else if let Some(Err(error)) = self.replica.store().map(|it| it.check_directory()) {
-            (standing.role, standing.detail) = (Role::Down, Some(error.to_string().into()));
+        } else {
+            standing.check_directory(self.replica.store().as_ref());
         }
         standing
     }
@@ -23,6 +29,26 @@ impl Service {
     /// The store, if this node can answer requests, and if it is the one that the caller means.
     pub fn serving(&self, header: &pb::Header) -> Result<Store, Status> {
         self.admit(header, &[Role::Leader, Role::Follower])
+    }
+
+    /// Fails unless this node has lately shown that it can answer reads. A role does not show that:
+    /// a node keeps its own while its disk hangs, or while it lags.
+    pub async fn keeps_up(&self) -> Result<(), Status> {
+        let (header, asked) = (pb::Header::default(), Instant::now());
+        self.serving(&header)?;
+        if self.kept_up.lock().is_none_or(|at| asked > at + KEPT_UP_FOR) {
+            self.for_reads(&header).await?;
+            *self.kept_up.lock() = Some(asked);
+        }
+        Ok(())
+    }
+
+    /// Fails, with the reason, unless callers should be sent here.
+    pub async fn ready(&self) -> Result<(), Status> {
+        match self.standing().stall {
+            Some(why) => Err(Status::unavailable(format!("this node has stalled: {why}"))),
+            None => self.keeps_up().await,
+        }
     }
 
     /// The store, once it shows everything that was saved before this call.
@@ -34,10 +60,14 @@ impl Service {
         let store = self.serving(header)?;
         let (seq, seen) = (store.head().seq, header.seen_seq);
         if seq < seen {
-            return Err(Status::failed_precondition(format!(
+            let mut status = Status::failed_precondition(format!(
                 "this store is at seq {seq}, but the caller has seen {seen}: it was rolled back \
-                 and has lost saved commits; bring back the newer disk, or restore a backup"
-            )));
+                 and has lost saved commits; bring back the newer disk, or restore a backup, \
+                 then make a new client"
+            ));
+            let cause = MetadataValue::from_static(trailers::ROLLED_BACK);
+            status.metadata_mut().insert(trailers::CAUSE, cause);
+            return Err(status);
         }
         Ok(store)
     }

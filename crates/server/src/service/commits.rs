@@ -77,11 +77,7 @@ impl Service {
                 Err(not_run(&commit, Cause::NotLeader, status.message()))
             }
             // The caller means another store, so the code tells it not to retry here.
-            Err(mut status) => {
-                let verdict = not_run(&commit, Cause::Unreachable, "").kind();
-                status.metadata_mut().insert(trailers::ERROR, MetadataValue::from_static(verdict));
-                return Err(status);
-            }
+            Err(status) => return Err(marked(status, &not_run(&commit, Cause::Unreachable, ""))),
         };
         self.metrics.count_commit(&outcome);
         let receipt = outcome.map_err(|error| self.redirect(commit_status(&error)))?;
@@ -130,7 +126,9 @@ impl Service {
         let mut turn = 0;
         while let Some(message) = batches.try_next().await? {
             let (bytes, mut batch) = (message.len(), ReceivedBatch::split(message)?);
-            let store = self.for_commits(batch.head.header.get_or_insert_default()).await?;
+            let store = self.for_commits(batch.head.header.get_or_insert_default()).await;
+            let unknown = CommitError::Unknown(Cause::Unreachable, String::new());
+            let store = store.map_err(|status| marked(status, &unknown))?;
             let (stream, first_fence) = bound.get_or_insert_with(|| bind(&store));
             if store.fence() != *first_fence {
                 return Err(Status::unavailable("the leader has changed: resend"));
@@ -174,6 +172,12 @@ fn bind(store: &Store) -> (Stream, u64) {
 fn not_run(commit: &Commit, cause: Cause, why: &str) -> CommitError {
     let error = if commit.id.is_some() { CommitError::Unknown } else { CommitError::Refused };
     error(cause, why.into())
+}
+
+/// Says that the node itself has turned an attempt away, which a status alone does not.
+fn marked(mut status: Status, verdict: &CommitError) -> Status {
+    status.metadata_mut().insert(trailers::ERROR, MetadataValue::from_static(verdict.kind()));
+    status
 }
 
 fn invalid(malformed: Malformed) -> CommitError {

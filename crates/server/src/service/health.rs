@@ -15,10 +15,10 @@ const WATCH_EVERY: Duration = Duration::from_millis(250);
 
 pub(super) struct Health(pub Arc<Service>);
 
-fn judge(service: &Service, name: &str) -> HealthCheckResponse {
+async fn judge(service: &Service, name: &str) -> HealthCheckResponse {
     let status = match name {
-        "" | pb::store_server::SERVICE_NAME => match service.serving(&pb::Header::default()) {
-            Ok(_) => ServingStatus::Serving,
+        "" | pb::store_server::SERVICE_NAME => match service.ready().await {
+            Ok(()) => ServingStatus::Serving,
             Err(_) => ServingStatus::NotServing,
         },
         _ => ServingStatus::ServiceUnknown,
@@ -34,7 +34,7 @@ impl health_server::Health for Health {
         &self,
         request: Request<HealthCheckRequest>,
     ) -> Result<Response<HealthCheckResponse>> {
-        let health = judge(&self.0, &request.get_ref().service);
+        let health = judge(&self.0, &request.get_ref().service).await;
         if health.status() == ServingStatus::ServiceUnknown {
             return Err(Status::not_found("no such service: ask for \"\" or shardroot.v1.Store"));
         }
@@ -49,7 +49,7 @@ impl health_server::Health for Health {
         Ok(Response::new(self.0.spawn_stream(async move |service, sender| {
             let mut last = None;
             loop {
-                let health = judge(&service, &name);
+                let health = judge(&service, &name).await;
                 if last.replace(health) != Some(health) {
                     sender.send(Ok(health)).await.ok();
                 }

@@ -1,4 +1,4 @@
-//! Long reads: dumps, proofs and the change feed. They go through an observer of the node's own
+//! Long reads: what dumps share with proofs and the change feed. They go through an observer of the node's own
 //! directory, which pins what it reads and so never holds up commits. Like other reads they show
 //! all that is saved, and return no root.
 
@@ -6,8 +6,8 @@ use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions, Selection, Snapshot};
-use shardroot_store::{Bytes, Error, KeyAges, Memory, Scan, Seq, Store, Use};
+use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions, Snapshot};
+use shardroot_store::{Bytes, Memory, Seq, Store, Use};
 use shardroot_wire::{pb, repeated, status_of};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -15,12 +15,12 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use super::parcel::Parcel;
-use super::relay::{Copy, is_damage, pass_on};
+use super::relay::{Copy, is_damage, is_lack, pass_on};
 use super::{Sender, Service, blocking, blocking_in_turn};
 use crate::net::frame;
 
 /// The size of a dump's chunks and of the feed's batches.
-const CHUNK_BYTES: usize = 512 << 10;
+pub(super) const CHUNK_BYTES: usize = 512 << 10;
 const MEMORY: u64 = 64 << 20;
 /// The most dumps, proofs and feeds that may be reading at one moment.
 const READERS: usize = 8;
@@ -76,57 +76,6 @@ impl History {
 }
 
 impl Service {
-    pub async fn dump(
-        self: &Arc<Self>,
-        request: pb::DumpRequest,
-    ) -> Result<ReceiverStream<Result<Bytes, Status>>, Status> {
-        let header = request.header.clone().unwrap_or_default();
-        let memory = self.serving(&header)?.memory().clone();
-        let is_replicated = self.replica.standing().members.len() > 1;
-        let snapshot = async {
-            // A dump cannot change copies half way, so it does not start on one that would fail it.
-            let store = self.serving(&header)?;
-            let in_a_shard = |error: &Error| matches!(error, Error::Damaged { shard: Some(_), .. });
-            match blocking(move || Ok(store.damage())).await?.into_iter().find(in_a_shard) {
-                Some(damage) if is_replicated => Err(status_of(damage)),
-                _ => self.snapshot(&header).await,
-            }
-        };
-        let snapshot = match snapshot.await {
-            Err(damage) if is_damage(&damage) && self.may_relay(&header) => {
-                let ask = |mut copy: Copy, header| {
-                    let request = pb::DumpRequest { header, ..request.clone() };
-                    async move { copy.dump(request).await }
-                };
-                let chunks = self.relay(&self.for_reads(&header).await?, damage, ask).await?;
-                return Ok(self
-                    .spawn_stream(async move |_, sender| pass_on(chunks, &memory, &sender).await));
-            }
-            snapshot => snapshot?,
-        };
-        let pb::DumpRequest { shards, prefixes, ages, .. } = request;
-        let scans = snapshot.select(&Selection { shards, prefixes }).map_err(status_of)?;
-        let aged = snapshot.clone();
-        let ages = self.read_history(move || ages.then(|| aged.ages()).transpose()).await?;
-        Ok(self.spawn_stream(async move |service, sender| {
-            let head = Some(snapshot.head().into());
-            Parcel::of(&pb::DumpChunk { head, ..Default::default() }, &memory)
-                .send(&sender)
-                .await?;
-            for scan in scans {
-                match service.dump_range(&snapshot, scan, ages.as_ref(), &memory, &sender).await {
-                    Err(damage) if is_damage(&damage) && is_replicated => {
-                        let why = format!("{}; another copy will serve the next", damage.message());
-                        return Err(Status::unavailable(why));
-                    }
-                    dumped => dumped?,
-                }
-            }
-            let last = pb::DumpChunk { last: true, ..Default::default() };
-            Parcel::of(&last, &memory).send(&sender).await
-        }))
-    }
-
     pub(super) async fn prove(
         &self,
         pb::ProveRequest { header, shard }: pb::ProveRequest,
@@ -160,7 +109,7 @@ impl Service {
             Ok((view, self.read_history(move || observer.feed(from, &shards)).await?))
         };
         let opened = match opened.await {
-            Err(damage) if is_damage(&damage) && self.may_relay(&header) => Err(damage),
+            Err(lack) if is_lack(&lack) && self.may_relay(&header) => Err(lack),
             opened => Ok(opened?),
         };
         Ok(self.spawn_stream(async move |service, sender| {
@@ -169,9 +118,9 @@ impl Service {
                     let Err(ended) = service.follow(&view, feed, &mut from, &header, &sender).await;
                     ended
                 }
-                Err(damage) => damage,
+                Err(lack) => lack,
             };
-            if !(is_damage(&ended) && service.may_relay(&header)) {
+            if !(is_lack(&ended) && service.may_relay(&header)) {
                 return Err(ended);
             }
             let ask = |mut copy: Copy, header| {
@@ -180,14 +129,14 @@ impl Service {
             };
             let store = service.for_reads(&header).await?;
             let (batches, memory) =
-                (service.relay(&store, ended, ask).await?, store.memory().clone());
+                (service.relay_stream(&store, ended, ask).await?, store.memory().clone());
             drop(store);
             pass_on(batches, &memory, &sender).await
         }))
     }
 
     /// Runs an observer's `work` in its turn, and tells the store of any damage that it meets.
-    async fn read_history<T: Send + 'static>(
+    pub(super) async fn read_history<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
     ) -> Result<T, Status> {
@@ -196,7 +145,7 @@ impl Service {
     }
 
     /// Runs `work`, which gives a framed message, once there is room for a usual one.
-    async fn build<T: Send + 'static>(
+    pub(super) async fn build<T: Send + 'static>(
         &self,
         memory: &Memory,
         work: impl FnOnce() -> shardroot_store::Result<(Bytes, T)> + Send + 'static,
@@ -217,7 +166,7 @@ impl Service {
         Ok((view, seq))
     }
 
-    async fn snapshot(&self, header: &pb::Header) -> Result<Snapshot, Status> {
+    pub(super) async fn snapshot(&self, header: &pb::Header) -> Result<Snapshot, Status> {
         let (view, seq) = self.view(header).await?;
         let deadline = Instant::now() + CATCH_UP;
         while Instant::now() < deadline {
@@ -231,38 +180,6 @@ impl Service {
         Err(self.redirect(Status::unavailable("this replica is behind: try again, or the leader")))
     }
 
-    async fn dump_range(
-        &self,
-        snapshot: &Snapshot,
-        range: Scan,
-        ages: Option<&KeyAges>,
-        memory: &Memory,
-        sender: &Sender<Bytes>,
-    ) -> Result<(), Status> {
-        // The limit keeps a page of tiny entries, with their framing, near the chunk's size too.
-        let all = Scan { max_bytes: CHUNK_BYTES, limit: CHUNK_BYTES / 32, ..range };
-        let mut next = Some(all.clone());
-        while let Some(scan) = next {
-            let (snapshot, ages, shard) = (snapshot.clone(), ages.cloned(), scan.shard);
-            let read = move || {
-                let page = snapshot.scan(scan)?;
-                let seconds = |ages: KeyAges| {
-                    page.entries.iter().map(move |item| ages.of_entry(shard, item).as_secs())
-                };
-                let ages = ages.into_iter().flat_map(seconds).collect();
-                let entries = repeated(page.entries);
-                Ok((
-                    frame(&pb::DumpChunk { shard, entries, ages, ..Default::default() }),
-                    page.cursor,
-                ))
-            };
-            let (chunk, cursor) = self.build(memory, read).await?;
-            next = cursor.map(|cursor| all.clone().resume(cursor));
-            chunk.send(sender).await?;
-        }
-        Ok(())
-    }
-
     /// Sends the feed until it fails. `sent` keeps up with what the caller has been given.
     async fn follow(
         &self,
@@ -274,6 +191,8 @@ impl Service {
     ) -> Result<Infallible, Status> {
         let (mut pause, mut heartbeat) = (POLL.0, Instant::now());
         loop {
+            // Otherwise a copy that has stopped would say that nothing is happening.
+            self.keeps_up().await?;
             let store = self.serving(header)?;
             if !view.is_of(&store) {
                 return Err(Status::unavailable("the leader has changed: resume from the cursor"));

@@ -2,6 +2,7 @@
 
 mod admit;
 mod commits;
+mod dump;
 mod health;
 mod history;
 mod outbox;
@@ -18,7 +19,9 @@ mod rpc;
 mod status;
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use shardroot_wire::pb::{self, store_server::StoreServer};
 use shardroot_wire::{MAX_MESSAGE_BYTES, Tls, status_of};
 use tokio::sync::{Semaphore, mpsc};
@@ -46,6 +49,8 @@ pub(crate) struct Service {
     pub metrics: Metrics,
     /// Cancelled when the node starts to shut down.
     pub stopping: CancellationToken,
+    /// When the last barrier of [`keeps_up`](Self::keeps_up) that passed was asked for.
+    kept_up: Mutex<Option<Instant>>,
     history: History,
     read_threads: read_threads::ReadThreads,
     cold_threads: reads::ColdThreads,
@@ -58,10 +63,11 @@ impl Service {
     pub fn new(replica: Arc<dyn Replica>, tls: Option<Tls>, memory: u64) -> Arc<Self> {
         Arc::new(Self {
             replica,
-            tls,
+            tls: tls.map(Tls::for_node),
             memory,
             metrics: Metrics::default(),
             stopping: CancellationToken::new(),
+            kept_up: Mutex::default(),
             history: History::new(),
             read_threads: read_threads::ReadThreads::start(),
             cold_threads: reads::ColdThreads::new(memory),

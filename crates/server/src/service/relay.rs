@@ -1,17 +1,17 @@
-//! Has another copy answer a read that met damage here.
+//! Has another copy answer a read that met damage here, or needs history that is not here.
 //!
 //! The node does this itself, so it works for every client. The other copy goes through its own
 //! read barrier, so its answer holds all that was saved before the call.
 
-use std::collections::HashMap;
+use std::collections::hash_map::{Entry, HashMap};
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use prost::Message;
-use shardroot_store::{Bytes, Memory, Store};
+use shardroot_store::{Bytes, Memory, Store, Use};
 use shardroot_wire::pb::store_client::StoreClient;
-use shardroot_wire::{MAX_MESSAGE_BYTES, PROTOCOL_VERSION, pb};
+use shardroot_wire::{PROTOCOL_VERSION, pb};
 use tokio::sync::Semaphore;
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status, Streaming};
@@ -19,9 +19,12 @@ use tonic::{Code, Response, Status, Streaming};
 use super::admit::id_text;
 use super::parcel::Parcel;
 use super::{Sender, Service};
+use crate::Standing;
+use crate::net::frame;
 
 /// The most calls that wait for other copies at once. An answer can be 32 MiB.
 const RELAYS: usize = 8;
+const GATHER_BYTES: usize = 32 << 10;
 
 pub(super) type Copy = StoreClient<Channel>;
 
@@ -41,6 +44,11 @@ pub(super) fn is_damage(status: &Status) -> bool {
     status.code() == Code::DataLoss
 }
 
+/// Whether a feed failed for something that another copy may have. One that was rebuilt has no history.
+pub(super) fn is_lack(status: &Status) -> bool {
+    matches!(status.code(), Code::DataLoss | Code::OutOfRange)
+}
+
 impl Service {
     /// Whether a request with `header` may be passed on. One that was passed on never is again.
     pub(super) fn may_relay(&self, header: &pb::Header) -> bool {
@@ -58,9 +66,38 @@ impl Service {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
+        self.ask_all(self.other_copies()?, store, damage, ask).await
+    }
+
+    /// The same on connections of its own, since a few unread streams would block a shared one.
+    pub(super) async fn relay_stream<T, F>(
+        &self,
+        store: &Store,
+        lack: Status,
+        ask: impl Fn(Copy, Option<pb::Header>) -> F,
+    ) -> Result<T, Status>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let dial = |addr: &String| shardroot_wire::dial(addr, self.tls.as_ref());
+        let channels = self.others().iter().map(dial).collect::<Result<_, _>>()?;
+        self.ask_all(channels, store, lack, ask).await
+    }
+
+    async fn ask_all<T, F>(
+        &self,
+        channels: Vec<Channel>,
+        store: &Store,
+        damage: Status,
+        ask: impl Fn(Copy, Option<pb::Header>) -> F,
+    ) -> Result<T, Status>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
         let _turn = self.relay.turns.acquire().await;
         let header = Some(self.relayed_header(store));
-        let copies = self.other_copies()?.into_iter();
+        let copy = |channel| Copy::new(channel).max_decoding_message_size(usize::MAX);
+        let copies = channels.into_iter().map(copy);
         let mut calls: FuturesUnordered<_> = copies.map(|copy| ask(copy, header.clone())).collect();
         let mut failure = None;
         while let Some(answer) = calls.next().await {
@@ -69,11 +106,12 @@ impl Service {
                     self.metrics.relayed_reads.inc();
                     return Ok(answer.into_inner());
                 }
-                Err(status) if matches!(status.code(), Code::DataLoss | Code::OutOfRange) => {}
+                Err(status) if is_lack(&status) => {}
                 Err(status) => failure = Some(status),
             }
         }
-        let Some(failure) = failure else { return Err(damage) };
+        // History is gone from all copies in time, and a node that is away must not hide that.
+        let Some(failure) = failure.filter(|_| is_damage(&damage)) else { return Err(damage) };
         let (damage, failure) = (damage.message(), failure.message());
         Err(Status::unavailable(format!("{damage}; another copy did not answer: {failure}")))
     }
@@ -92,16 +130,21 @@ impl Service {
         }
     }
 
-    fn other_copies(&self) -> Result<Vec<Copy>, Status> {
-        let (standing, mut channels) = (self.replica.standing(), self.relay.channels.lock());
-        channels.retain(|addr, _| standing.members.contains(addr));
-        for addr in standing.members.iter().filter(|&addr| **addr != *standing.addr) {
-            if !channels.contains_key(addr) {
-                channels.insert(addr.clone(), shardroot_wire::dial(addr, self.tls.as_ref())?);
+    fn others(&self) -> Vec<String> {
+        let Standing { members, addr, .. } = self.replica.standing();
+        members.iter().filter(|&member| **member != *addr).cloned().collect()
+    }
+
+    fn other_copies(&self) -> Result<Vec<Channel>, Status> {
+        let (others, mut channels) = (self.others(), self.relay.channels.lock());
+        channels.retain(|addr, _| others.contains(addr));
+        for addr in others {
+            if let Entry::Vacant(place) = channels.entry(addr) {
+                let channel = shardroot_wire::dial(place.key(), self.tls.as_ref())?;
+                place.insert(channel);
             }
         }
-        let copy = |channel| Copy::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        Ok(channels.values().cloned().map(copy).collect())
+        Ok(channels.values().cloned().collect())
     }
 }
 
@@ -119,9 +162,18 @@ pub(super) async fn pass_on(
         None => status,
     };
     while let Some(message) = stream.message().await.map_err(cut)? {
-        let parcel = Parcel::of(&message, memory);
+        let mut framed = Vec::from(frame(&message));
         drop(message);
-        parcel.send(sender).await?;
+        // Small messages that came together leave together.
+        let mut end = Ok(());
+        while end.is_ok()
+            && framed.len() < GATHER_BYTES
+            && let Some(next) = stream.message().now_or_never().and_then(Result::transpose)
+        {
+            end = next.map(|message| framed.extend_from_slice(&frame(&message)));
+        }
+        Parcel::new(framed.into(), memory, memory.force(Use::Watchers, 0)).send(sender).await?;
+        end.map_err(cut)?;
     }
     Ok(())
 }

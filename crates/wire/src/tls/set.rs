@@ -1,0 +1,147 @@
+//! One reading of the files: whom it trusts, and what its own certificate is good for.
+
+use std::error::Error;
+use std::io;
+use std::net::IpAddr;
+use std::path::Path;
+use std::sync::Arc;
+
+use tokio_rustls::rustls::client::WebPkiServerVerifier;
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
+use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use tokio_rustls::rustls::version::TLS13;
+use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
+use x509_parser::extensions::GeneralName;
+use x509_parser::parse_x509_certificate;
+
+use super::{Pems, TlsFiles, blame};
+
+pub(super) struct Set {
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+    chain: Vec<CertificateDer<'static>>,
+    of_callers: Arc<dyn ClientCertVerifier>,
+    of_nodes: Arc<WebPkiServerVerifier>,
+    /// When it was read.
+    parsed_at: UnixTime,
+}
+
+impl Set {
+    pub fn parse(files: &TlsFiles, [ca, cert, key]: &Pems) -> io::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        for authority in certificates(&files.ca, ca)? {
+            roots.add(authority).map_err(|error| blame(&files.ca, error))?;
+        }
+        let chain = certificates(&files.cert, cert)?;
+        let key = PrivateKeyDer::from_pem_slice(key)
+            .map_err(|error| blame(&files.key, format!("no private key in PEM form: {error}")))?;
+        Self::new(Arc::new(roots), chain, key).map_err(|error| {
+            blame(&files.key, format!("not a usable key for {}: {error}", files.cert.display()))
+        })
+    }
+
+    fn new(
+        roots: Arc<RootCertStore>,
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, Box<dyn Error>> {
+        #[allow(
+            deprecated,
+            reason = "it lacks post-quantum key exchange, but needs only a C compiler"
+        )]
+        let (provider, x25519) = (Arc::new(ring::default_provider()), ring::kx_group::X25519);
+        // Offered P-384 too, a node would choose it, and a handshake would cost over twice as much.
+        let offered = CryptoProvider { kx_groups: vec![x25519], ..(*provider).clone() };
+        let of_nodes =
+            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let of_callers =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut client = ClientConfig::builder_with_provider(offered.into())
+            .with_protocol_versions(&[&TLS13])?
+            .with_webpki_verifier(of_nodes.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(of_callers.clone())
+            .with_single_cert(chain.clone(), key)?;
+        // A resumed session skips the certificate check, and so would outlive the certificate.
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        client.alpn_protocols = vec![b"h2".to_vec()];
+        server.alpn_protocols = vec![b"h2".to_vec()];
+        let (client, server, parsed_at) = (Arc::new(client), Arc::new(server), UnixTime::now());
+        Ok(Self { client, server, chain, of_callers, of_nodes, parsed_at })
+    }
+
+    pub fn own(&self) -> &CertificateDer<'static> {
+        &self.chain[0]
+    }
+
+    /// Verifies a `chain` as a handshake would: as that of the node called `name`, or of a caller.
+    pub fn verify(
+        &self,
+        chain: &[CertificateDer<'_>],
+        name: Option<&ServerName<'_>>,
+        now: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        let (own, rest) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        match name {
+            Some(name) => self.of_nodes.verify_server_cert(own, rest, name, &[], now).map(drop),
+            None => self.of_callers.verify_client_cert(own, rest, now).map(drop),
+        }
+    }
+
+    /// Refuses to take the place of `old` if others could connect with that, and not with this.
+    /// A set that never passed is no measure: the other side may trust other authorities.
+    pub fn may_replace(&self, old: &Self, is_for_node: bool) -> Result<(), String> {
+        let names = if is_for_node { old.names() } else { Vec::new() };
+        match old.check_own(&names, is_for_node, old.parsed_at) {
+            Ok(()) => self.check_own(&names, is_for_node, self.parsed_at),
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// Judges its own certificate as the other side would. A node's must have one of `names`.
+    fn check_own(
+        &self,
+        names: &[ServerName<'_>],
+        is_for_node: bool,
+        now: UnixTime,
+    ) -> Result<(), String> {
+        let verify = |name| self.verify(&self.chain, name, now).map_err(|error| error.to_string());
+        verify(None)?;
+        names.iter().map(Some).map(verify).reduce(Result::or).transpose()?;
+        let (_, own) = parse_x509_certificate(self.own()).map_err(|error| error.to_string())?;
+        let mut units = own.subject().iter_organizational_unit().flat_map(|unit| unit.as_str());
+        if is_for_node && !units.any(|unit| unit == "peer") {
+            return Err("a node's certificate needs OU=peer".into());
+        }
+        Ok(())
+    }
+
+    /// The names that it can be dialed by, or none if a wildcard leaves them open.
+    fn names(&self) -> Vec<ServerName<'static>> {
+        let Ok((_, own)) = parse_x509_certificate(self.own()) else { return Vec::new() };
+        let listed = own.subject_alternative_name().ok().flatten();
+        let names = listed.iter().flat_map(|it| &it.value.general_names);
+        let names = names.filter_map(|name| match *name {
+            GeneralName::DNSName(name) => Some(ServerName::try_from(name.to_owned()).ok()),
+            GeneralName::IPAddress(ip) => {
+                let v4 = <[u8; 4]>::try_from(ip).map(IpAddr::from);
+                Some(v4.or(<[u8; 16]>::try_from(ip).map(IpAddr::from)).ok().map(Into::into))
+            }
+            _ => None,
+        });
+        names.collect::<Option<_>>().unwrap_or_default()
+    }
+}
+
+fn certificates(path: &Path, pem: &[u8]) -> io::Result<Vec<CertificateDer<'static>>> {
+    match CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>() {
+        Ok(found) if found.is_empty() => Err(blame(path, "no certificate in PEM form")),
+        found => found.map_err(|error| blame(path, error)),
+    }
+}

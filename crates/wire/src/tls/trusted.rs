@@ -1,0 +1,102 @@
+//! A connection that ends once the other side's certificate would no longer pass a handshake.
+//!
+//! It is checked as it is used, so an idle one costs nothing, and can do nothing either.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use x509_parser::parse_x509_certificate;
+
+use super::{Set, Tls};
+
+const CHECK_AFTER: Duration = Duration::from_millis(500);
+
+/// A TLS stream that fails when its peer's certificate expires, or its authority is removed.
+pub struct Trusted<S> {
+    stream: S,
+    tls: Tls,
+    /// The last set to have verified `chain`.
+    set: Arc<Set>,
+    chain: Vec<CertificateDer<'static>>,
+    /// What the peer was dialed by, unless it is the caller.
+    name: Option<ServerName<'static>>,
+    /// When the first of `chain` expires, as a Unix time.
+    expires: i64,
+    checked_at: Instant,
+}
+
+impl<S: Unpin> Trusted<S> {
+    pub(super) fn new(
+        stream: S,
+        tls: Tls,
+        set: Arc<Set>,
+        chain: Vec<CertificateDer<'static>>,
+        name: Option<ServerName<'static>>,
+    ) -> Self {
+        let parsed = chain.iter().flat_map(|der| parse_x509_certificate(der));
+        let expires = parsed.map(|(_, it)| it.validity().not_after.timestamp()).min().unwrap_or(0);
+        Self { stream, tls, set, chain, name, expires, checked_at: Instant::now() }
+    }
+
+    /// The peer's certificate, then its intermediates.
+    pub fn chain(&self) -> &[CertificateDer<'static>] {
+        &self.chain
+    }
+
+    /// The stream, if the peer is still trusted. Once it is not, every use fails.
+    fn checked(&mut self) -> io::Result<Pin<&mut S>> {
+        if self.checked_at.elapsed() >= CHECK_AFTER {
+            let (set, now) = (self.tls.current(), UnixTime::now());
+            if !Arc::ptr_eq(&set, &self.set) || now.as_secs() as i64 > self.expires {
+                set.verify(&self.chain, self.name.as_ref(), now).map_err(io::Error::other)?;
+            }
+            (self.set, self.checked_at) = (set, Instant::now());
+        }
+        Ok(Pin::new(&mut self.stream))
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Trusted<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.checked()?.poll_read(context, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Trusted<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.checked()?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.checked()?.poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
