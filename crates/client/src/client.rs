@@ -1,6 +1,7 @@
 //! The client's handle: commits and reads.
 
 use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ use crate::commits::Commits;
 use crate::fleet::Fleet;
 use crate::lane::Lane;
 use crate::readers::Readers;
-use crate::route::Route;
+use crate::route::{Failure, Node, Route};
 use crate::search::Want;
 use crate::{
     Answer, Bytes, Cause, Commit, CommitError, Config, Error, Outcome, Page, Read, Reads, Result,
@@ -27,10 +28,12 @@ const PAGE_BYTES: usize = 1 << 20;
 pub struct Client {
     session: Arc<Session>,
     sessions: Sessions,
+    /// Whether the caller named the partition. If not, it is 0.
+    pub(crate) is_named: bool,
 }
 
-/// By the partition that was named, if any.
-type Sessions = Arc<Mutex<HashMap<Option<u32>, Arc<Session>>>>;
+/// By partition.
+type Sessions = Arc<Mutex<HashMap<u32, Arc<Session>>>>;
 
 struct Session {
     route: Arc<Route>,
@@ -69,8 +72,10 @@ impl Client {
     }
 
     /// A client of the same partition, with its own connections and its own order of commits.
+    /// Both refuse a store that lacks what either has seen.
     pub fn fork(&self) -> Self {
-        Self::open(self.route().fleet.fork(), Arc::default(), self.route().meant())
+        let named = self.is_named.then_some(self.route().partition);
+        Self::open(self.route().fleet.fork(), Arc::default(), named)
     }
 
     /// Saves `commit`. It is queued by this call, whether or not the future is awaited, and applies
@@ -86,14 +91,16 @@ impl Client {
     }
 
     /// Like [`commit`](Self::commit), with a callback. It must be quick, and must not block.
+    /// If it panics, other requests go on.
     pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        self.commits().submit(commit, done);
+        self.commits().submit(commit, self.is_named, contained(done));
     }
 
     /// Waits until the queue has room for a commit. A full queue turns commits away as overloaded.
     ///
     /// Under a lasting overload the queue shrinks, so that waits stay short. A client that has called
-    /// this is a bulk loader, and keeps all of [`Config::queue_bytes`] from then on.
+    /// this is a bulk loader, and keeps all of [`Config::queue_bytes`] from then on. Its requests run
+    /// out of time only when its queue has not moved for all of [`Config::timeout`].
     pub async fn ready(&self) {
         self.commits().ready().await;
     }
@@ -108,7 +115,7 @@ impl Client {
 
     /// Like [`read`](Self::read), with a callback. It must be quick, and must not block.
     pub fn submit_read(&self, reads: Vec<Read>, done: impl FnOnce(Result<Reads>) + Send + 'static) {
-        self.session.readers.submit(reads, done);
+        self.session.readers.submit(reads, self.is_named, contained(done));
     }
 
     /// Reads one key.
@@ -145,17 +152,31 @@ impl Client {
         &self.session.route
     }
 
+    /// See [`Route::retry`].
+    pub(crate) async fn retry<T, F>(&self, want: Want, call: impl FnMut(Node) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        self.route().retry(want, self.is_named, call).await
+    }
+
     fn commits(&self) -> &Lane<Commits> {
         self.session.commits.get_or_init(|| Lane::start(self.route(), Want::LEADER, Commits::new()))
     }
 
-    fn open(fleet: Arc<Fleet>, sessions: Sessions, partition: Option<u32>) -> Self {
+    fn open(fleet: Arc<Fleet>, sessions: Sessions, named: Option<u32>) -> Self {
+        let partition = named.unwrap_or(0);
         let new = || {
             let route = Route::new(fleet, partition);
             let readers = Readers::new(route.clone());
             Arc::new(Session { route, commits: OnceLock::new(), readers })
         };
         let session = sessions.lock().entry(partition).or_insert_with(new).clone();
-        Self { session, sessions }
+        Self { session, sessions, is_named: named.is_some() }
     }
+}
+
+/// A callback runs on the task that all of a lane's callers share, so its panic must end there.
+fn contained<T>(done: impl FnOnce(T) + Send + 'static) -> impl FnOnce(T) + Send + 'static {
+    |result| drop(catch_unwind(AssertUnwindSafe(|| done(result))))
 }

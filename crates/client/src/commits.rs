@@ -3,6 +3,9 @@
 //! A commit that comes without an identity gets this lane's random name and its own index, so the
 //! store applies it once however often it is sent. The store also never runs a number below its
 //! client's highest saved one, so a resent commit cannot land behind a later one.
+//!
+//! An attempt may outlast its caller's patience in the network, and then pass a later commit of
+//! another name. So a commit that was sent keeps its place until it is decided or fenced off.
 
 use std::time::Duration;
 
@@ -25,6 +28,8 @@ pub(crate) struct Commits {
     /// Only a later commit of the same client stops such a one from running when it is resent, so
     /// other clients' commits wait for its answer.
     traceless: Option<(u64, Bytes)>,
+    /// The term and the fence of the current stream.
+    under: (u64, u64),
 }
 
 pub(crate) struct Request {
@@ -35,6 +40,8 @@ pub(crate) struct Request {
     foreign: bool,
     /// Whether it may change nothing, as when a condition fails.
     may_be_void: bool,
+    /// The term and the fence of its last attempt.
+    sent_under: (u64, u64),
     done: Box<dyn FnOnce(Outcome) + Send>,
 }
 
@@ -42,7 +49,7 @@ impl Commits {
     pub fn new() -> Self {
         let mut random = [0; 12];
         getrandom::fill(&mut random).expect("the system gives random bytes");
-        Self { name: hex::encode(random).into(), traceless: None }
+        Self { name: hex::encode(random).into(), traceless: None, under: (0, 0) }
     }
 
     fn client<'a>(&'a self, request: &'a Request) -> &'a Bytes {
@@ -51,7 +58,12 @@ impl Commits {
 }
 
 impl Lane<Commits> {
-    pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
+    pub fn submit(
+        &self,
+        commit: Commit,
+        is_named: bool,
+        done: impl FnOnce(Outcome) + Send + 'static,
+    ) {
         let name = commit.id.as_ref().map_or(0, |id| id.client.len());
         let parts = 1 + commit.ops.len() + commit.conditions.len();
         let cost = commit.bytes() + name + OVERHEAD * parts;
@@ -65,14 +77,13 @@ impl Lane<Commits> {
         if !self.has_room() {
             return done(Err(unsaved(foreign, Cause::Overloaded, TOO_FAST.into())));
         }
-        let may_be_void = !commit.ops.is_empty()
-            && (commit.skip_unchanged
-                || !commit.conditions.is_empty()
-                || commit.ops.iter().any(|op| matches!(op, Op::Add { .. })));
+        let is_add = |op: &Op| matches!(op, Op::Add { .. });
+        let may_be_void = !commit.conditions.is_empty()
+            || commit.ops.iter().any(|op| commit.skip_unchanged || is_add(op));
         let is_empty = commit.ops.is_empty() && commit.conditions.is_empty();
-        let request =
-            Request { commit: commit.into(), is_empty, foreign, may_be_void, done: Box::new(done) };
-        self.push(request, cost);
+        let (commit, done) = (commit.into(), Box::new(done));
+        let request = Request { commit, is_empty, foreign, may_be_void, sent_under: (0, 0), done };
+        self.push(request, cost, is_named);
     }
 }
 
@@ -89,7 +100,7 @@ impl Traffic for Commits {
         node: &Node,
         batches: ReceiverStream<EncodedBatch>,
     ) -> tonic::Result<Response<Streaming<pb::OutcomeBatch>>> {
-        shardroot_wire::commit_stream(node.channel.clone(), batches).await
+        shardroot_wire::commit_stream(node.line.channel.clone(), batches).await
     }
 
     fn may_send(&mut self, request: &Request, window: &Window<Request>) -> bool {
@@ -97,8 +108,13 @@ impl Traffic for Commits {
         self.traceless.as_ref().is_none_or(|(_, client)| client == self.client(request))
     }
 
-    fn restart(&mut self) {
-        self.traceless = None;
+    fn restart(&mut self, node: &Node, window: &mut Window<Request>) {
+        let (term, fence) = (node.info.term, node.info.fence);
+        (self.traceless, self.under) = (None, (term, fence));
+        // After an election or a restart no earlier attempt can run, and nobody wants a new one.
+        window.drop_overdue(|Request { sent_under, .. }| {
+            sent_under.0 <= term && sent_under.1 != fence
+        });
     }
 
     fn new_batch(route: &Route, node: &Node) -> EncodedBatch {
@@ -110,6 +126,7 @@ impl Traffic for Commits {
     fn add(&mut self, window: &mut Window<Request>, batch: &mut EncodedBatch) {
         let settled_below = window.first_index();
         let Some((number, _, request)) = window.advance() else { return };
+        request.sent_under = self.under;
         if request.may_be_void {
             self.traceless = Some((number, self.client(request).clone()));
         }
@@ -131,7 +148,7 @@ impl Traffic for Commits {
     ) -> Result<()> {
         for pb::Saved { root, root_seq, positions, seqs } in answers.saved {
             let root = parse_root(&root)?;
-            route.saw(root_seq);
+            route.seen.saw(root_seq);
             for (position, seq) in positions.into_iter().zip(seqs) {
                 if let Some(slot) = window.take(position) {
                     (slot.request.done)(Ok(Receipt { seq, root, root_seq }));
@@ -142,7 +159,7 @@ impl Traffic for Commits {
         for unsaved in answers.unsaved {
             let position = unsaved.position;
             let error = CommitError::from(unsaved);
-            if shardroot_wire::is_undecided(&error) {
+            if shardroot_wire::is_undecided(&error) || renew(window.get(position), &error) {
                 result = result.and(Err(Error::Unavailable(error.to_string())));
             } else if let Some(slot) = window.take(position) {
                 (slot.request.done)(Err(error));
@@ -153,16 +170,33 @@ impl Traffic for Commits {
 
     fn abandon(Slot { request, sends, .. }: Slot<Request>, error: &Error) {
         (request.done)(Err(match error {
-            Error::Invalid(why) | Error::Denied(why) if sends == 0 => {
+            Error::Invalid(why) | Error::Denied(why) if sends == 0 && !request.foreign => {
                 CommitError::Invalid(why.clone())
             }
             _ => unsaved(request.foreign || sends > 0, Cause::Unreachable, error.to_string()),
         }));
     }
 
+    fn outlast(request: &mut Request, error: &Error) -> bool {
+        if !request.is_empty {
+            let done = std::mem::replace(&mut request.done, Box::new(drop));
+            done(Err(unsaved(true, Cause::Unreachable, error.to_string())));
+        }
+        !request.is_empty
+    }
+
     fn shed(Slot { request, .. }: Slot<Request>) {
         (request.done)(Err(unsaved(request.foreign, Cause::Overloaded, TOO_FAST.into())));
     }
+}
+
+/// Whether a commit was turned away only because its `since` is too old, as it is after a pause in
+/// which many other clients came. No other attempt was made, so it has not run, and may start afresh
+/// on a new stream, which learns the store's `seq`.
+fn renew(slot: Option<&mut Slot<Request>>, error: &CommitError) -> bool {
+    let is_forgotten = matches!(error, CommitError::Unknown(Cause::Forgotten, _));
+    let first = slot.filter(|slot| is_forgotten && slot.sends == 1 && !slot.request.foreign);
+    first.and_then(|slot| slot.request.commit.id.take()).is_some()
 }
 
 /// The client can say "refused" only of a commit that no one has sent.

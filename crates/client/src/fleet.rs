@@ -1,4 +1,4 @@
-//! What all partitions share: the first addresses, the connections, and the map.
+//! What all partitions share: the first addresses, the connections, and what is known.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -6,10 +6,13 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
+use shardroot_wire::Line;
 use shardroot_wire::pb::{self, store_client::StoreClient};
 use tokio::runtime::Handle;
 use tonic::transport::Channel;
 
+use crate::known::{Kin, Known};
+use crate::unnamed::Unnamed;
 use crate::{Config, Error, Result};
 
 pub(crate) type Rpc = StoreClient<Channel>;
@@ -26,105 +29,128 @@ pub(crate) struct Fleet {
     pub seeds: Vec<String>,
     pub config: Config,
     pub runtime: Handle,
-    connections: Mutex<HashMap<String, Channel>>,
-    map: Mutex<Arc<pb::PartitionMap>>,
+    pub known: Arc<Known>,
+    pub unnamed: Arc<Unnamed>,
+    connections: Mutex<HashMap<String, Line>>,
     /// When the map was last asked for.
     map_asked: Mutex<Option<Instant>>,
-    /// The highest generation that was seen of each partition that has been created again.
-    generations: Mutex<HashMap<u32, u64>>,
-    /// The members of the partition that was last heard from. They outlive the seeds.
-    recent: Mutex<Vec<String>>,
+}
+
+/// What answered at an address.
+pub(crate) enum Located {
+    Ours(pb::NodeInfo),
+    /// A node of another cluster or store. This says which.
+    Stranger(String),
 }
 
 impl Fleet {
     pub fn new(seeds: Vec<String>, config: Config, runtime: Handle) -> Arc<Self> {
-        let (connections, map, map_asked, generations, recent) = Default::default();
-        Arc::new(Self { seeds, config, runtime, connections, map, map_asked, generations, recent })
-    }
-
-    /// Addresses that lead into the cluster, and so to any partition.
-    pub fn entrances(&self) -> Vec<String> {
-        let mut addrs = self.seeds.clone();
-        addrs.extend(self.recent.lock().iter().filter(|addr| !self.seeds.contains(addr)).cloned());
-        addrs
-    }
-
-    /// Every address that was ever dialled, or is in the map.
-    pub fn everyone(&self) -> Vec<String> {
-        let map = self.map.lock().clone();
-        let mapped = map.partitions.iter().flat_map(|it| &it.members).map(|it| &it.addr);
-        self.connections.lock().keys().chain(mapped).cloned().collect()
-    }
-
-    /// Nodes of an earlier generation than this must not answer for `partition`.
-    pub fn generation(&self, partition: u32) -> u64 {
-        self.generations.lock().get(&partition).copied().unwrap_or_default()
-    }
-
-    fn note_generation(&self, partition: u32, generation: u64) {
-        if generation > 0 {
-            let mut generations = self.generations.lock();
-            let known = generations.entry(partition).or_default();
-            *known = generation.max(*known);
-        }
-    }
-
-    pub fn note_members(&self, members: &[String]) {
-        members.clone_into(&mut self.recent.lock());
+        let (known, unnamed, connections, map_asked) = Default::default();
+        Arc::new(Self { seeds, config, runtime, known, unnamed, connections, map_asked })
     }
 
     /// The same cluster, with connections of its own.
     pub fn fork(&self) -> Arc<Self> {
-        let fork = Self::new(self.seeds.clone(), self.config.clone(), self.runtime.clone());
-        fork.note_members(&self.recent.lock());
-        *fork.generations.lock() = self.generations.lock().clone();
-        fork
+        let (seeds, config, runtime) =
+            (self.seeds.clone(), self.config.clone(), self.runtime.clone());
+        let (known, unnamed) = (self.known.clone(), self.unnamed.clone());
+        let (connections, map_asked) = Default::default();
+        Arc::new(Self { seeds, config, runtime, known, unnamed, connections, map_asked })
+    }
+
+    /// Addresses that lead into the cluster, and so to any partition.
+    pub fn entrances(&self) -> Vec<String> {
+        [self.known.recent(), self.seeds.clone()].concat()
+    }
+
+    /// Every address that was ever dialled, or is in the map.
+    pub fn everyone(&self) -> Vec<String> {
+        let map = self.known.map();
+        let mapped = map.partitions.iter().flat_map(|it| &it.members).map(|it| &it.addr);
+        self.connections.lock().keys().chain(mapped).cloned().collect()
     }
 
     pub fn rpc(&self, addr: &str) -> Result<Rpc> {
-        self.channel(addr).map(rpc)
+        Ok(rpc(self.line(addr)?.channel))
     }
 
-    /// The connection to `addr`, which is made when it is first used.
-    pub fn channel(&self, addr: &str) -> Result<Channel> {
+    /// The connection to `addr` that short calls share. It is made when it is first used.
+    pub fn line(&self, addr: &str) -> Result<Line> {
         let mut connections = self.connections.lock();
-        if let Some(channel) = connections.get(addr) {
-            return Ok(channel.clone());
+        if let Some(line) = connections.get(addr) {
+            return Ok(line.clone());
         }
+        let line = self.dial(addr)?;
+        connections.insert(addr.to_owned(), line.clone());
+        Ok(line)
+    }
+
+    /// A connection for one stream that its caller reads at its own pace. On a shared one, a few such
+    /// would fill the window, and many would use up the calls.
+    pub fn dial(&self, addr: &str) -> Result<Line> {
         let _runtime = self.runtime.enter();
-        let channel = shardroot_wire::dial(addr, self.config.tls.as_ref())
-            .map_err(|error| Error::Invalid(error.to_string()))?;
-        connections.insert(addr.to_owned(), channel.clone());
-        Ok(channel)
+        Line::dial(addr, self.config.tls.as_ref())
+            .map_err(|error| Error::Invalid(error.to_string()))
     }
 
-    /// Asks `addr` what it is.
+    /// Asks `addr` what it is. A stranger counts as down.
     pub async fn locate(&self, addr: &str) -> Result<pb::NodeInfo> {
-        let info = ask(addr, self.rpc(addr)?.locate(pb::LocateRequest {})).await?;
-        shardroot_wire::check_version(info.version)?;
-        self.note_generation(info.partition, info.generation);
-        Ok(info)
+        match self.identify(addr).await? {
+            Located::Ours(info) => Ok(info),
+            Located::Stranger(what) => Err(Error::Unavailable(what)),
+        }
     }
 
-    /// Asks `addr` for the map, and keeps it.
+    /// The same for a caller that has something to say of strangers.
+    pub async fn identify(&self, addr: &str) -> Result<Located> {
+        let info = ask(addr, self.rpc(addr)?.locate(pb::LocateRequest {})).await?;
+        self.vet(addr, info).await
+    }
+
+    /// Checks whose `info` is, which came from `addr`.
+    pub async fn vet(&self, addr: &str, info: pb::NodeInfo) -> Result<Located> {
+        shardroot_wire::check_version(info.version)?;
+        let is_ours = match self.known.meet(&info) {
+            Kin::Unsure => self.known.recognizes(&info, &self.ask_for_map(addr).await?),
+            kin => kin == Kin::Ours,
+        };
+        let is_misdirected =
+            !info.members.is_empty() && info.addr != addr && self.known.is_member(&addr.to_owned());
+        if is_misdirected || !is_ours {
+            // The name may lead elsewhere by now, and a connection that works never looks it up again.
+            let line = self.dial(addr)?;
+            self.connections.lock().insert(addr.to_owned(), line);
+        }
+        if !is_ours {
+            let pb::NodeInfo { store_id, epoch, .. } = &info;
+            let holds = match store_id.is_empty() {
+                true => "belongs to another cluster".into(),
+                false => format!("holds store {store_id} at epoch {epoch}"),
+            };
+            return Ok(Located::Stranger(format!(
+                "{addr} {holds}, which this client was not using"
+            )));
+        }
+        if is_misdirected {
+            return Err(Error::Unavailable(format!("{addr} leads to the node {}", info.addr)));
+        }
+        self.unnamed.note(&self.seeds, addr, &info);
+        Ok(Located::Ours(info))
+    }
+
+    /// Asks `addr`, which is ours, for its map. It gives all that is then known.
     pub async fn fetch_map(&self, addr: &str) -> Result<Arc<pb::PartitionMap>> {
         *self.map_asked.lock() = Some(Instant::now());
-        let map = Arc::new(ask(addr, self.rpc(addr)?.map(pb::MapRequest {})).await?);
-        map.partitions.iter().for_each(|it| self.note_generation(it.id, it.generation));
-        *self.map.lock() = map.clone();
-        Ok(map)
+        Ok(self.known.merge(self.ask_for_map(addr).await?))
+    }
+
+    async fn ask_for_map(&self, addr: &str) -> Result<pb::PartitionMap> {
+        ask(addr, self.rpc(addr)?.map(pb::MapRequest {})).await
     }
 
     /// Whether the map was not asked for within `span`.
     pub fn map_is_older_than(&self, span: Duration) -> bool {
         self.map_asked.lock().is_none_or(|asked| asked.elapsed() > span)
-    }
-
-    /// The addresses that the last map gave for `partition`.
-    pub fn members(&self, partition: u32) -> Vec<String> {
-        let map = self.map.lock().clone();
-        let found = map.partitions.iter().filter(|found| found.id == partition);
-        found.flat_map(|found| &found.members).map(|member| member.addr.clone()).collect()
     }
 
     /// The first seed to answer. Each is asked once.

@@ -16,6 +16,7 @@ const SILENCE: Duration = Duration::from_millis(500);
 /// The change feed. It never ends, and resumes by itself after a failover.
 pub struct Watch {
     route: Arc<Route>,
+    is_named: bool,
     cursor: Cursor,
     shards: Vec<ShardId>,
     open: Option<(Node, Streaming<pb::ChangeBatch>)>,
@@ -24,7 +25,8 @@ pub struct Watch {
 impl Client {
     /// Follows the commits after `from` that change any of `shards`, or all if none is given.
     pub fn watch(&self, from: Cursor, shards: Vec<ShardId>) -> Watch {
-        Watch { route: self.route().clone(), cursor: from, shards, open: None }
+        let (route, is_named) = (self.route().clone(), self.is_named);
+        Watch { route, is_named, cursor: from, shards, open: None }
     }
 
     /// The cursor after `seq`, which must come from an answer to this client. Unlike a bare `seq`
@@ -43,11 +45,12 @@ impl Client {
             if proof.shard != shard || !proof.holds() {
                 let why =
                     format!("{} gave a proof that does not hold: verify its store", node.addr);
-                return Err(Error::Failed(why));
+                return Err(Error::Failed(why).into());
             }
+            route.seen.saw(proof.head.seq);
             Ok(proof)
         };
-        route.retry(route.reader(0), call).await
+        self.retry(route.reader(0), call).await
     }
 }
 
@@ -59,9 +62,13 @@ impl Watch {
             Some(batch) => batch,
             None => self.reopen().await?,
         };
-        let next = (parse_all(batch.changes)?, parse_cursor(&batch.cursor)?);
-        self.cursor = next.1;
-        Ok(next)
+        // The stream is past this batch, so it is kept only if the cursor is too.
+        let open = self.open.take();
+        self.route.seen.check()?;
+        let (changes, cursor) = (parse_all(batch.changes)?, parse_cursor(&batch.cursor)?);
+        self.route.seen.saw(cursor.seq);
+        (self.cursor, self.open) = (cursor, open);
+        Ok((changes, cursor))
     }
 
     /// The open stream's next batch. A lasting failure shows again when the stream is reopened.
@@ -75,6 +82,7 @@ impl Watch {
             batch = batches.message() => batch.ok().flatten(),
             _ = rival => None,
         };
+        let batch = batch.filter(|it| it.after_seq.is_none_or(|seq| seq == self.cursor.seq));
         self.open.take_if(|_| batch.is_none());
         batch
     }
@@ -88,7 +96,7 @@ impl Watch {
             let first = batches.message().await?;
             Ok((first.ok_or(Error::Unavailable("the feed ended".into()))?, (node, batches)))
         };
-        let (first, open) = route.retry(route.reader(0), call).await?;
+        let (first, open) = route.stream(self.is_named, call).await?;
         self.open = Some(open);
         Ok(first)
     }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use shardroot_store::observer::Selection;
 use shardroot_wire::{Malformed, parse_head, pb};
 use tonic::Streaming;
 
-use crate::fleet::ask;
+use crate::fleet::{Located, ask};
 use crate::route::Node;
 use crate::search::Want;
 use crate::{Client, Error, Head, Item, Result, Seq, ShardId};
@@ -55,20 +55,24 @@ pub struct Dump {
 }
 
 impl Client {
-    /// Asks each of the partition's nodes how it is doing. It needs no leader.
+    /// Asks each of the partition's nodes how it is doing. It needs no leader, but fails, with
+    /// what each said, if none has a root to report.
     pub async fn status(&self) -> Result<PartitionStatus> {
         let addrs = self.members().await?;
         let answers = join_all(addrs.iter().map(|addr| async move {
-            ask(addr, self.route().fleet.rpc(addr)?.status(pb::StatusRequest {})).await
+            let fleet = &self.route().fleet;
+            let status = ask(addr, fleet.rpc(addr)?.status(pb::StatusRequest {})).await?;
+            match fleet.vet(addr, status.info.ok_or(Malformed("a status needs info"))?).await? {
+                Located::Ours(info) => Ok((info, status.stats)),
+                Located::Stranger(what) => Err(Error::Unavailable(what)),
+            }
         }));
         let mut status = PartitionStatus { head: Head::default(), shards: 0, nodes: Vec::new() };
         for (answer, addr) in answers.await.into_iter().zip(addrs) {
-            let pb::StatusResponse { info, stats } = answer.unwrap_or_else(|error| {
+            let (info, stats) = answer.unwrap_or_else(|error| {
                 let (role, detail) = (pb::Role::Down.into(), error.to_string());
-                let info = Some(pb::NodeInfo { role, detail, ..Default::default() });
-                pb::StatusResponse { info, stats: None }
+                (pb::NodeInfo { role, detail, ..Default::default() }, None)
             });
-            let info = info.ok_or(Malformed("a status needs info"))?;
             let head = parse_head(info.head.as_ref()).ok();
             if let Some(head) = head.filter(|head| status.shards == 0 || head.seq > status.head.seq)
             {
@@ -77,22 +81,26 @@ impl Client {
             let role = info.role();
             status.nodes.push(NodeStatus { addr, role, head, detail: info.detail, stats });
         }
+        if status.nodes.iter().all(|node| node.head.is_none()) {
+            let say = |it: &NodeStatus| format!("{} is {}: {}", it.addr, it.role.name(), it.detail);
+            let nodes = Vec::from_iter(status.nodes.iter().map(say)).join("; ");
+            return Err(Error::Unavailable(format!("no node has its store open ({nodes})")));
+        }
         Ok(status)
     }
 
     /// The store's shard count. It waits for a node that serves, since others may have no store.
     pub async fn shards(&self) -> Result<u32> {
         let count = |node: Node| std::future::ready(Ok(node.info.shards));
-        self.route().retry(self.route().reader(0), count).await
+        self.retry(self.route().reader(0), count).await
     }
 
     /// Fetches the map of partitions. A lone node's is empty.
     pub async fn map(&self) -> Result<pb::PartitionMap> {
         let fleet = &self.route().fleet;
-        let fetch = |node: Node| async move { fleet.fetch_map(&node.addr).await };
+        let fetch = |node: Node| async move { Ok(fleet.fetch_map(&node.addr).await?) };
         // The map is the whole cluster's, so it needs no partition to be named.
-        let named = self.route().meant().map_or_else(|| self.partition(0), |_| self.clone());
-        Ok(named.route().retry(Want::Member, fetch).await?.as_ref().clone())
+        Ok(self.route().retry(Want::Member, true, fetch).await?.as_ref().clone())
     }
 
     /// The `seq` that the store had reached at a time, in microseconds since 1970.
@@ -110,9 +118,11 @@ impl Client {
         let route = self.route();
         let call = |node: Node| async move {
             let request = pb::SeqAtRequest { header: route.header(), time_micros, age_micros };
-            Ok(node.rpc().seq_at(request).await?.into_inner().seq)
+            let seq = node.rpc().seq_at(request).await?.into_inner().seq;
+            route.seen.saw(seq);
+            Ok(seq)
         };
-        route.retry(route.reader(0), call).await
+        self.retry(route.reader(0), call).await
     }
 
     /// The retention rules, by pattern. [`Commit::set_retention`](crate::Commit::set_retention) makes one.
@@ -123,7 +133,7 @@ impl Client {
             let rules = node.rpc().list_retention(request).await?.into_inner().rules;
             Ok(shardroot_wire::parse_all(rules)?)
         };
-        route.retry(route.reader(0), call).await
+        self.retry(route.reader(0), call).await
     }
 
     /// Starts to list everything, at a root that holds every commit saved before this call.
@@ -143,59 +153,21 @@ impl Client {
             let request = pb::DumpRequest { header: route.header(), shards, prefixes, ages };
             let mut chunks = node.rpc().dump(request).await?.into_inner();
             let head = parse_head(chunks.message().await?.and_then(|chunk| chunk.head).as_ref())?;
-            route.saw(head.seq);
+            route.seen.saw(head.seq);
             let (entries, ages) = (Default::default(), ages.then(Default::default));
             Ok(Dump { head, chunks, last: false, shard: 0, entries, ages, age: None })
         };
-        route.retry(route.reader(0), call).await
-    }
-
-    /// Removes deleted values from one shard or all, on every replica, and gives each one's address
-    /// and report. It takes as long as it takes.
-    pub async fn compact(
-        &self,
-        shard: Option<ShardId>,
-    ) -> Result<Vec<(String, pb::CompactResponse)>> {
-        let calls = self.members().await?.into_iter().map(|addr| async move {
-            Ok((addr.clone(), self.compact_copy(&addr, shard, false).await?))
-        });
-        try_join_all(calls).await
-    }
-
-    /// As [`compact`](Self::compact), and ends every replica's history too. The values are gone
-    /// from the partition once each replica gives a report with nothing in `held_by`. One that
-    /// fails does not stop the others.
-    pub async fn purge(
-        &self,
-        shard: Option<ShardId>,
-    ) -> Result<Vec<(String, Result<pb::CompactResponse>)>> {
-        let calls =
-            self.members().await?.into_iter().map(|addr| async move {
-                (addr.clone(), self.compact_copy(&addr, shard, true).await)
-            });
-        Ok(futures_util::future::join_all(calls).await)
-    }
-
-    async fn compact_copy(
-        &self,
-        addr: &str,
-        shard: Option<ShardId>,
-        purge: bool,
-    ) -> Result<pb::CompactResponse> {
-        let request = pb::CompactRequest { header: self.route().header(), shard, purge };
-        let response = self.route().fleet.rpc(addr)?.compact(request).await;
-        Ok(response.map_err(|status| Error::from(status).at(addr))?.into_inner())
+        route.stream(self.is_named, call).await
     }
 
     /// The partition's addresses, by a serving node's word if one answers promptly.
-    async fn members(&self) -> Result<Vec<String>> {
+    pub(crate) async fn members(&self) -> Result<Vec<String>> {
         let route = self.route();
-        let serving = tokio::time::timeout(SERVING_WAIT, route.find(Want::Replica { turn: 0 }));
-        let Node { addr, info, .. } = match serving.await {
-            Ok(node) => node?,
-            Err(_) => route.retry(Want::Member, |node| async { Ok(node) }).await?,
-        };
-        Ok(if info.members.is_empty() { vec![addr] } else { info.members })
+        let serving = route.find(Want::Replica { turn: 0 }, self.is_named);
+        Ok(match tokio::time::timeout(SERVING_WAIT, serving).await {
+            Ok(node) => node?.members(),
+            Err(_) => self.retry(Want::Member, |node| async { Ok(node) }).await?.members(),
+        })
     }
 }
 

@@ -15,10 +15,12 @@
 
 mod client;
 mod commits;
+mod compact;
 mod error;
 mod fleet;
 mod history;
 mod inspect;
+mod known;
 mod lane;
 mod readers;
 mod reads;

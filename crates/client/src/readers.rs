@@ -24,6 +24,7 @@ impl Readers {
     pub fn submit(
         self: &Arc<Self>,
         reads: Vec<Read>,
+        is_named: bool,
         done: impl FnOnce(Result<Reads>) + Send + 'static,
     ) {
         let shard = reads.first().map_or(0, Read::shard);
@@ -31,7 +32,7 @@ impl Readers {
             true => self.choose(shard),
             false => (0, false),
         };
-        self.lane(replica).query(reads, is_timed, done);
+        self.lane(replica).query(reads, is_timed, is_named, done);
     }
 
     /// As [`Spread::choose`], but a read is turned away only if no lane has room for it.
@@ -51,9 +52,9 @@ impl Readers {
     }
 
     /// Asks `replica` as well, unless its lane is full.
-    pub fn hedge(self: &Arc<Self>, replica: usize, request: Request, cost: usize) {
+    pub fn hedge(self: &Arc<Self>, replica: usize, request: Request, cost: usize, is_named: bool) {
         if self.lane(replica).has_room() {
-            self.lane(replica).push(request, cost);
+            self.lane(replica).push(request, cost, is_named);
         }
     }
 

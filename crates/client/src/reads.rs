@@ -80,6 +80,7 @@ impl Lane<Queries> {
         &self,
         reads: Vec<Read>,
         is_timed: bool,
+        is_named: bool,
         done: impl FnOnce(Result<Reads>) + Send + 'static,
     ) {
         let cost = match self.admit(&reads) {
@@ -87,7 +88,7 @@ impl Lane<Queries> {
             Err(error) => return done(Err(error)),
         };
         let (reads, done, queued) = (repeated(reads), Box::new(done), Instant::now());
-        self.push(Request { reads, done, queued, is_timed, is_hedge: false }, cost);
+        self.push(Request { reads, done, queued, is_timed, is_hedge: false }, cost, is_named);
     }
 
     /// What `reads` cost the queue, if it can take them.
@@ -143,14 +144,14 @@ impl Traffic for Queries {
         let now = Instant::now();
         let Some((stand_in, before)) = readers.stand_in(self.replica, now) else { return };
         let mut longest = None;
-        for (index, Slot { request, cost, .. }) in window.waiting_from(self.unhedged) {
+        for (index, Slot { request, cost, is_named, .. }) in window.waiting_from(self.unhedged) {
             if request.queued >= before {
                 break;
             }
             longest.get_or_insert(now - request.queued);
             self.unhedged = index + 1;
             if !request.is_hedge {
-                readers.hedge(stand_in, request.hedge(), *cost);
+                readers.hedge(stand_in, request.hedge(), *cost, *is_named);
             }
         }
         // A replica that has stopped gives no answer to time.
@@ -181,7 +182,7 @@ impl Traffic for Queries {
                 None => Err(Status::internal("a reply has no result")),
             };
             match &reads {
-                Ok(reads) => route.saw(reads.head.seq),
+                Ok(reads) => route.seen.saw(reads.head.seq),
                 Err(status) if status.code() == Code::Unavailable => {
                     result = Err(Error::Unavailable(status.message().into()));
                     continue;

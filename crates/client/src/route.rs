@@ -1,20 +1,20 @@
 //! What a client knows of one partition, and how a request reaches it.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_wire::{PROTOCOL_VERSION, pb};
+use shardroot_wire::{Line, Malformed, PROTOCOL_VERSION, pb, trailers};
 use tokio::time::{Instant, sleep, timeout};
-use tonic::transport::Channel;
+use tonic::Status;
 
 use crate::fleet::{self, Fleet, Rpc};
+use crate::known::Seen;
 use crate::search::{Search, Want, serves};
 use crate::spread::REPLICAS;
-use crate::unnamed::Unnamed;
-use crate::{Error, Result, Seq};
+use crate::{Error, Result};
 
 /// After this long without an answer, the client looks for a node to move to.
 pub(crate) const SUSPECT_AFTER: Duration = Duration::from_millis(100);
@@ -26,75 +26,58 @@ const MEMBERS_POLL: Duration = Duration::from_secs(1);
 pub(crate) struct Node {
     /// The address that it answered at.
     pub addr: String,
-    pub channel: Channel,
+    pub line: Line,
     pub info: pb::NodeInfo,
 }
 
 impl Node {
+    /// The addresses of its partition's nodes.
+    pub fn members(self) -> Vec<String> {
+        if self.info.members.is_empty() { vec![self.addr] } else { self.info.members }
+    }
+
     pub fn rpc(&self) -> Rpc {
-        fleet::rpc(self.channel.clone())
+        fleet::rpc(self.line.channel.clone())
     }
 }
 
 pub(crate) struct Route {
     pub fleet: Arc<Fleet>,
     pub partition: u32,
-    /// Set if the caller named no partition.
-    pub unnamed: Option<Unnamed>,
+    pub seen: Arc<Seen>,
     /// Its caller has waited for room, so it would rather wait than be refused under overload.
     pub is_loader: AtomicBool,
-    /// Addresses worth asking, the likeliest leader first.
-    known: Mutex<Vec<String>>,
     /// The leader's place among the members, or too high for one.
     leader: AtomicUsize,
+    has_copies: AtomicBool,
     /// For each turn: the last search for its replica had to settle for another.
     absent: [AtomicBool; REPLICAS],
-    /// The id and epoch of the store that first answered. Any other is an error.
-    origin: OnceLock<(String, u64)>,
-    /// The highest `seq` in any answer.
-    seen: AtomicU64,
     /// What last went wrong, for the message of a request that runs out of time.
     trouble: Mutex<Option<(String, Instant)>>,
 }
 
 impl Route {
-    pub fn new(fleet: Arc<Fleet>, named: Option<u32>) -> Arc<Self> {
-        let (partition, unnamed) = (named.unwrap_or(0), named.is_none().then(Unnamed::default));
-        let (is_loader, known, absent, origin, seen, trouble) = Default::default();
-        let leader = usize::MAX.into();
+    pub fn new(fleet: Arc<Fleet>, partition: u32) -> Arc<Self> {
+        let (is_loader, has_copies, absent, trouble) = Default::default();
+        let (seen, leader) = (fleet.known.seen(partition), usize::MAX.into());
         let route = Arc::new(Self {
             fleet,
             partition,
-            unnamed,
-            is_loader,
-            known,
-            leader,
-            absent,
-            origin,
             seen,
+            is_loader,
+            leader,
+            has_copies,
+            absent,
             trouble,
         });
         route.fleet.runtime.spawn(follow_members(Arc::downgrade(&route)));
         route
     }
 
-    /// The partition, once it is sure to be the one that the caller means.
-    pub fn meant(&self) -> Option<u32> {
-        self.unnamed.as_ref().is_none_or(Unnamed::is_confirmed).then_some(self.partition)
-    }
-
-    pub fn seen(&self) -> Seq {
-        self.seen.load(Ordering::Relaxed)
-    }
-
-    pub fn saw(&self, seq: Seq) {
-        self.seen.fetch_max(seq, Ordering::Relaxed);
-    }
-
     pub fn header(&self) -> Option<pb::Header> {
-        let (store_id, epoch) = self.origin.get().cloned().unwrap_or_default();
+        let (store_id, epoch) = self.seen.origin.get().cloned().unwrap_or_default();
         let (version, partition) = (PROTOCOL_VERSION, Some(self.partition));
-        let (seen_seq, generation) = (self.seen(), self.fleet.generation(self.partition));
+        let (seen_seq, generation) = (self.seen.seq(), self.fleet.known.generation(self.partition));
         Some(pb::Header {
             version,
             partition,
@@ -106,29 +89,44 @@ impl Route {
         })
     }
 
+    /// The error for the `status` of a call that had this route's header.
+    pub fn failure(&self, status: Status) -> Error {
+        let cause = status.metadata().get(trailers::CAUSE);
+        let is_rollback = cause.is_some_and(|cause| cause == trailers::ROLLED_BACK);
+        let error = Error::from(status);
+        if is_rollback {
+            self.seen.note_rollback(error.clone());
+        }
+        error
+    }
+
     /// Whether a node is of this partition, and not of one that it has taken the place of.
     pub fn includes(&self, info: &pb::NodeInfo) -> bool {
-        info.partition == self.partition && info.generation >= self.fleet.generation(self.partition)
+        info.partition == self.partition
+            && info.generation >= self.fleet.known.generation(self.partition)
     }
 
     /// Every address that may belong to the partition or know of it, the likeliest first.
     pub fn candidates(&self) -> Vec<String> {
-        let known = self.known.lock().clone();
-        [known, self.fleet.members(self.partition), self.fleet.entrances()].concat()
+        let addrs = self.seen.addrs.lock().clone();
+        [addrs, self.fleet.known.mapped(self.partition), self.fleet.entrances()].concat()
+    }
+
+    /// Whether the partition has more than one node, by the latest word.
+    pub fn has_copies(&self) -> bool {
+        self.has_copies.load(Ordering::Relaxed)
     }
 
     /// Remembers what a serving node says of its partition.
     pub fn learn(&self, Node { addr, info, .. }: &Node) -> Result<()> {
-        let (id, epoch) = self.origin.get_or_init(|| (info.store_id.clone(), info.epoch));
+        let (id, epoch) = self.seen.origin.get_or_init(|| (info.store_id.clone(), info.epoch));
         if (id, *epoch) != (&info.store_id, info.epoch) {
-            return Err(Error::Failed(format!(
-                "{addr} holds store {} at epoch {}, but this client was using {id} at epoch \
-                 {epoch}: it was restored or replaced, or forced to recover; check the address, \
-                 then make a new client",
+            return Err(replaced(format!(
+                "{addr} holds store {} at epoch {}, but this client was using {id} at epoch {epoch}",
                 info.store_id, info.epoch
             )));
         }
-        self.saw(info.head.as_ref().map_or(0, |head| head.seq));
+        self.seen.saw(info.head.as_ref().map_or(0, |head| head.seq));
         self.learn_members(addr, info);
         Ok(())
     }
@@ -136,31 +134,27 @@ impl Route {
     fn learn_members(&self, addr: &String, info: &pb::NodeInfo) {
         let leader = if info.role() == pb::Role::Leader { addr } else { &info.leader };
         let known = std::iter::once(leader).chain(&info.members).filter(|addr| !addr.is_empty());
-        *self.known.lock() = known.cloned().collect();
+        *self.seen.addrs.lock() = known.cloned().collect();
         let leader = if info.role() == pb::Role::Leader { &info.addr } else { &info.leader };
         let place = info.members.iter().position(|member| member == leader);
         self.leader.store(place.unwrap_or(usize::MAX), Ordering::Relaxed);
-        self.fleet.note_members(&info.members);
+        self.has_copies.store(info.members.len() > 1, Ordering::Relaxed);
     }
 
-    /// Asks the known nodes who the members are, until the leader has answered.
+    /// Asks the known nodes who the members are, until the leader has answered. A lone node is
+    /// asked too, since it may grow.
     async fn refresh_members(&self) {
-        let known = self.known.lock().clone();
-        if known.first().is_some_and(|first| known.iter().all(|addr| addr == first)) {
-            // A lone node is never replaced.
-            return;
-        }
-        let mut asked = HashSet::new();
+        let (fleet, mut asked) = (&self.fleet, HashSet::new());
         for addr in self.candidates().iter().filter(|&addr| asked.insert(addr)) {
-            let Some(info) = self.fleet.locate(addr).await.ok().filter(serves) else { continue };
-            if let Some(unnamed) = &self.unnamed {
+            let Some(info) = fleet.locate(addr).await.ok().filter(serves) else { continue };
+            if self.partition == 0 && fleet.config.partition.is_none() {
                 // While the given nodes are still there to ask. A request gets any error.
-                unnamed.check(&self.fleet, addr, &info).await.ok();
+                fleet.unnamed.check(fleet, addr, &info).await.ok();
             }
-            let is_ours = self.origin.get().is_none_or(|(id, _)| *id == info.store_id);
+            let is_ours = self.seen.origin.get().is_none_or(|(id, _)| *id == info.store_id);
             if !(is_ours && self.includes(&info)) {
                 // Any live partition leads back to this one.
-                return self.fleet.note_members(&info.members);
+                return;
             }
             self.learn_members(addr, &info);
             if info.role() == pb::Role::Leader {
@@ -184,9 +178,11 @@ impl Route {
         ))
     }
 
-    /// Searches, for as long as it takes.
-    pub async fn find(&self, want: Want) -> Result<Node> {
-        let node = Search::new(self, want).run().await?;
+    /// Searches, for as long as it takes. Unless the caller has named the partition, one of the
+    /// given addresses must belong to it.
+    pub async fn find(&self, want: Want, is_named: bool) -> Result<Node> {
+        self.seen.check()?;
+        let node = Search::new(self, want, is_named).run().await?;
         if let Want::Replica { turn } = want {
             self.absent[turn % REPLICAS].store(!want.prefers(&node.info), Ordering::Relaxed);
         }
@@ -194,36 +190,74 @@ impl Route {
     }
 
     /// Finds the node to move to while `node` is silent. Being slow is not enough: a leader must
-    /// have been succeeded, and a replica must have stopped answering at all.
+    /// have been succeeded, and a replica must have stopped sending anything at all.
     pub async fn rival(&self, node: &Node, want: Want) -> Result<Node> {
-        if node.info.members.len() <= 1 {
-            // There is no other. If it is dead, its connection will fail.
-            return std::future::pending().await;
+        // While there is no other, a dead node's connection will fail.
+        while !self.has_copies() {
+            sleep(MEMBERS_POLL).await;
         }
         if let Want::Leader { .. } = want {
-            return self.find(Want::Leader { min_term: node.info.term + 1 }).await;
+            return self.find(Want::Leader { min_term: node.info.term + 1 }, true).await;
         }
-        while let Ok(Ok(_)) = timeout(2 * SUSPECT_AFTER, self.fleet.locate(&node.addr)).await {
+        loop {
+            // On a slow link, the answer to this waits behind the one that is on its way.
+            let received = node.line.received();
+            let answer = timeout(2 * SUSPECT_AFTER, self.fleet.locate(&node.addr)).await;
+            if !matches!(answer, Ok(Ok(_))) && node.line.received() == received {
+                let found = self.find(want, true).await?;
+                if found.addr != node.addr {
+                    return Ok(found);
+                }
+            }
             sleep(SUSPECT_AFTER).await;
         }
-        self.find(want).await
     }
 
     /// Runs a request that is safe to repeat, until a node answers it or time runs out.
-    pub async fn retry<T, F>(&self, want: Want, mut call: impl FnMut(Node) -> F) -> Result<T>
+    pub async fn retry<T, F>(
+        &self,
+        want: Want,
+        is_named: bool,
+        call: impl FnMut(Node) -> F,
+    ) -> Result<T>
     where
-        F: Future<Output = Result<T>>,
+        F: Future<Output = Result<T, Failure>>,
+    {
+        self.retry_on(want, is_named, Ok, call).await
+    }
+
+    /// The same for the start of a long read, which gets a connection of its own.
+    pub async fn stream<T, F>(&self, is_named: bool, call: impl FnMut(Node) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let apart = |node: Node| Ok(Node { line: self.fleet.dial(&node.addr)?, ..node });
+        self.retry_on(self.reader(0), is_named, apart, call).await
+    }
+
+    async fn retry_on<T, F>(
+        &self,
+        mut want: Want,
+        is_named: bool,
+        connect: impl Fn(Node) -> Result<Node>,
+        mut call: impl FnMut(Node) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
     {
         let attempts = async {
-            let mut node = self.find(want).await?;
+            let mut node = self.find(want, is_named).await?;
             let mut pause = Backoff::default();
             loop {
+                node = connect(node)?;
                 node = tokio::select! {
-                    result = call(node.clone()) => match result {
+                    result = call(node.clone()) => match result.map_err(|it| it.into_error(self)) {
                         Err(Error::Unavailable(why)) => {
                             self.note_trouble(format!("{}: {why}", node.addr));
                             pause.wait().await;
-                            self.find(want).await?
+                            // A copy that lags still says that it follows.
+                            want = want.next();
+                            self.find(want, is_named).await?
                         }
                         result => return result,
                     },
@@ -251,6 +285,47 @@ impl Route {
     pub fn reader(&self, turn: usize) -> Want {
         if self.fleet.config.follower_reads { Want::Replica { turn } } else { Want::LEADER }
     }
+}
+
+/// How one attempt failed. A node's status has more to say to its route than an [`Error`] keeps.
+pub(crate) enum Failure {
+    Status(Status),
+    Other(Error),
+}
+
+impl Failure {
+    fn into_error(self, route: &Route) -> Error {
+        match self {
+            Self::Status(status) => route.failure(status),
+            Self::Other(error) => error,
+        }
+    }
+}
+
+impl From<Status> for Failure {
+    fn from(status: Status) -> Self {
+        Self::Status(status)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Other(error)
+    }
+}
+
+impl From<Malformed> for Failure {
+    fn from(malformed: Malformed) -> Self {
+        Self::Other(malformed.into())
+    }
+}
+
+/// The error for a partition whose node holds `what`, and not the store that the client was using.
+pub(crate) fn replaced(what: String) -> Error {
+    Error::Failed(format!(
+        "{what}: it was restored or replaced, or forced to recover; check the address, then make \
+         a new client"
+    ))
 }
 
 /// Follows a partition's membership for as long as its client lives. Otherwise a client that is

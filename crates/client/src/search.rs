@@ -11,7 +11,8 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use shardroot_wire::pb::{self, Role};
 use tokio::time::{Instant, sleep};
 
-use crate::route::{Node, Route};
+use crate::fleet::Located;
+use crate::route::{Node, Route, replaced};
 use crate::{Error, Result};
 
 /// How long one address may keep the search waiting before it asks the next too.
@@ -43,6 +44,14 @@ pub(crate) enum Want {
 impl Want {
     pub const LEADER: Self = Self::Leader { min_term: 0 };
 
+    /// What to look for once this has led to a node that refused.
+    pub fn next(self) -> Self {
+        match self {
+            Want::Replica { turn } => Want::Replica { turn: turn + 1 },
+            want => want,
+        }
+    }
+
     /// Whether a serving node is the best that this could get.
     pub fn prefers(self, info: &pb::NodeInfo) -> bool {
         match self {
@@ -58,32 +67,48 @@ impl Want {
 /// What an address answered, once it has been shown to be a node.
 enum Found {
     Member(pb::NodeInfo),
-    /// A node of another partition or generation, and where its map says that ours is.
-    Stranger {
-        members: Vec<String>,
-        serves: bool,
-    },
+    /// A node of another partition or generation. Its map has been taken in.
+    Elsewhere(pb::NodeInfo),
+    Stranger(String),
 }
 
 pub(crate) struct Search<'a> {
     route: &'a Route,
     want: Want,
+    is_named: bool,
     started: Instant,
     waiting: VecDeque<String>,
     /// When to turn to every known address. `None` once a serving node has answered.
     lost_at: Option<Instant>,
     asked: HashSet<String>,
     asking: FuturesUnordered<BoxFuture<'a, (String, Result<Found>)>>,
+    /// Those of `asked` that have neither answered nor failed yet.
+    unheard: HashSet<String>,
     /// A node that will do, and when to settle for it.
     fallback: Option<(Node, Instant)>,
+    /// Why the partition seems to be gone, or never to have been. One node's word is not enough,
+    /// so this ends the search only if all have been heard, and none has shown otherwise.
+    doubt: Option<Error>,
+    is_there: bool,
 }
 
 impl<'a> Search<'a> {
-    pub fn new(route: &'a Route, want: Want) -> Self {
-        let (started, waiting) = (Instant::now(), route.candidates().into());
-        let (asked, asking, fallback) = Default::default();
-        let lost_at = Some(started + LOST_AFTER);
-        Self { route, want, started, waiting, lost_at, asked, asking, fallback }
+    pub fn new(route: &'a Route, want: Want, is_named: bool) -> Self {
+        let started = Instant::now();
+        Self {
+            route,
+            want,
+            is_named,
+            started,
+            waiting: route.candidates().into(),
+            lost_at: Some(started + LOST_AFTER),
+            asked: HashSet::new(),
+            asking: FuturesUnordered::new(),
+            unheard: HashSet::new(),
+            fallback: None,
+            doubt: None,
+            is_there: false,
+        }
     }
 
     pub async fn run(mut self) -> Result<Node> {
@@ -92,6 +117,9 @@ impl<'a> Search<'a> {
                 return Ok(node);
             }
             self.widen();
+            if let Some(doubt) = self.doubt.take_if(|_| self.unheard.is_empty() && !self.is_there) {
+                return Err(doubt);
+            }
             let more_to_do = !self.waiting.is_empty() || self.fallback.is_some();
             tokio::select! {
                 Some((addr, found)) = self.asking.next() => {
@@ -111,6 +139,7 @@ impl<'a> Search<'a> {
     fn widen(&mut self) {
         while let Some(addr) = self.waiting.pop_front() {
             if self.asked.insert(addr.clone()) {
+                self.unheard.insert(addr.clone());
                 return self.ask(addr, Duration::ZERO);
             }
         }
@@ -121,12 +150,12 @@ impl<'a> Search<'a> {
     }
 
     fn ask(&mut self, addr: String, after: Duration) {
-        let (route, lost) = (self.route, self.is_lost());
+        let (route, is_named, lost) = (self.route, self.is_named, self.is_lost());
         self.asking.push(Box::pin(async move {
             if !after.is_zero() {
                 sleep(after).await;
             }
-            let found = visit(route, &addr, lost).await;
+            let found = visit(route, &addr, is_named, lost).await;
             (addr, found)
         }));
     }
@@ -135,22 +164,30 @@ impl<'a> Search<'a> {
     fn weigh(&mut self, addr: String, found: Result<Found>) -> Result<Option<Node>> {
         let age = self.started.elapsed();
         let mut pause = (age / 32).clamp(age.clamp(POLL[0], POLL[1]), POLL[2]);
+        self.unheard.remove(&addr);
         match found {
             Err(Error::Unavailable(why)) => self.route.note_trouble(why),
             Err(error) => return Err(error),
-            Ok(Found::Stranger { members, serves }) => {
-                self.lost_at.take_if(|_| serves);
-                self.try_next(members);
+            Ok(Found::Stranger(what)) => {
+                self.route.note_trouble(what.clone());
+                if self.route.seen.addrs.lock().contains(&addr) {
+                    self.doubt = Some(replaced(what));
+                }
+                pause = MAP_POLL;
+            }
+            Ok(Found::Elsewhere(info)) => {
+                self.follow_map(&addr, info);
                 pause = MAP_POLL;
             }
             Ok(Found::Member(info)) => {
-                let node =
-                    Node { channel: self.route.fleet.channel(&addr)?, addr: addr.clone(), info };
+                // A blank node says 0 too.
+                self.is_there |= info.head.is_some() || !info.members.is_empty();
+                let node = Node { line: self.route.fleet.line(&addr)?, addr: addr.clone(), info };
                 if self.accepts(&node)? {
                     return Ok(Some(node));
                 }
                 if self.is_lost() {
-                    self.try_next(self.route.fleet.members(self.route.partition));
+                    self.try_next(self.route.fleet.known.mapped(self.route.partition));
                 }
                 self.try_next(node.info.members);
                 self.try_next(vec![node.info.leader]);
@@ -158,6 +195,30 @@ impl<'a> Search<'a> {
         }
         self.ask(addr, pause);
         Ok(None)
+    }
+
+    /// Goes on from a node that is not of the partition, by the map.
+    fn follow_map(&mut self, addr: &str, info: pb::NodeInfo) {
+        let Route { fleet, partition, seen, .. } = self.route;
+        let members = fleet.known.mapped(*partition);
+        if info.partition == *partition {
+            let why = format!("{addr} is left over from before the partition was recreated");
+            self.route.note_trouble(why);
+        } else if serves(&info) {
+            self.lost_at = None;
+            if members.is_empty() && seen.origin.get().is_none() {
+                let last = fleet.known.map().partitions.last().map_or(info.partition, |it| it.id);
+                let why = format!(
+                    "there is no partition {partition}: the highest that {addr} knows of is {last}"
+                );
+                self.route.note_trouble(why.clone());
+                self.doubt = Some(Error::Invalid(why));
+                // Its map may be out of date.
+                self.waiting.extend(info.members);
+            }
+        }
+        self.doubt.take_if(|doubt| matches!(doubt, Error::Invalid(_)) && !members.is_empty());
+        self.try_next(members);
     }
 
     fn accepts(&mut self, node: &Node) -> Result<bool> {
@@ -190,11 +251,14 @@ pub(crate) fn serves(info: &pb::NodeInfo) -> bool {
     matches!(info.role(), Role::Leader | Role::Follower) && info.head.is_some()
 }
 
-async fn visit(route: &Route, addr: &str, lost: bool) -> Result<Found> {
-    let (fleet, partition) = (&route.fleet, route.partition);
-    let info = fleet.locate(addr).await?;
-    if let Some(unnamed) = &route.unnamed {
-        unnamed.check(fleet, addr, &info).await?;
+async fn visit(route: &Route, addr: &str, is_named: bool, lost: bool) -> Result<Found> {
+    let fleet = &route.fleet;
+    let info = match fleet.identify(addr).await? {
+        Located::Ours(info) => info,
+        Located::Stranger(what) => return Ok(Found::Stranger(what)),
+    };
+    if !is_named {
+        fleet.unnamed.check(fleet, addr, &info).await?;
     }
     if route.includes(&info) {
         // A node that was replaced knows only the members of its day, but it still keeps the map.
@@ -203,16 +267,6 @@ async fn visit(route: &Route, addr: &str, lost: bool) -> Result<Found> {
         }
         return Ok(Found::Member(info));
     }
-    let map = fleet.fetch_map(addr).await?;
-    let members = fleet.members(partition);
-    if info.partition == partition {
-        route.note_trouble(format!("{addr} is left over from before the partition was recreated"));
-        return Ok(Found::Stranger { members, serves: false });
-    } else if members.is_empty() && serves(&info) {
-        let last = map.partitions.iter().map(|found| found.id).max().unwrap_or(info.partition);
-        return Err(Error::Invalid(format!(
-            "there is no partition {partition}: the highest that {addr} knows of is {last}"
-        )));
-    }
-    Ok(Found::Stranger { members, serves: serves(&info) })
+    fleet.fetch_map(addr).await?;
+    Ok(Found::Elsewhere(info))
 }

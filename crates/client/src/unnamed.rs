@@ -25,15 +25,19 @@ impl Unnamed {
         self.confirmed.load(Relaxed)
     }
 
+    /// Learns from any node of the cluster, which answered at `addr`.
+    pub fn note(&self, seeds: &[String], addr: &str, info: &pb::NodeInfo) {
+        // A blank node says 0 too, and may yet join any partition.
+        if info.partition == 0 && (serves(info) || !info.members.is_empty()) {
+            let is_given = seeds.iter().any(|seed| seed == addr || info.members.contains(seed));
+            self.confirmed.fetch_or(is_given, Relaxed);
+        }
+    }
+
     /// Whether a search may use the node at `addr`, which answered with `info`.
     pub async fn check(&self, fleet: &Fleet, addr: &str, info: &pb::NodeInfo) -> Result<()> {
-        if self.is_confirmed() {
-            return Ok(());
-        }
         let is_given = |addr: &str| fleet.seeds.iter().any(|seed| seed == addr);
-        if is_given(addr) && info.partition == 0 {
-            // A blank node says 0 too, and may yet join any partition.
-            self.confirmed.fetch_or(serves(info) || !info.members.is_empty(), Relaxed);
+        if self.is_confirmed() || (is_given(addr) && info.partition == 0) {
             return Ok(());
         }
         if is_given(addr) {

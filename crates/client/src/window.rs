@@ -12,6 +12,8 @@ pub(crate) struct Slot<T> {
     pub deadline: Instant,
     /// How many streams it was sent on.
     pub sends: u32,
+    /// Whether its caller named the partition.
+    pub is_named: bool,
 }
 
 /// A request's index is its place among all requests, and its position is its place among those
@@ -22,6 +24,10 @@ pub(crate) struct Window<T> {
     first_index: u64,
     /// The first index that the current stream has not been given.
     next_index: u64,
+    /// The first index that no stream has been given.
+    unused_index: u64,
+    /// The requests below this index have run out of time. Their callers have been told.
+    overdue_below: u64,
     /// The index at each position from `first_position` on.
     sent: VecDeque<u64>,
     first_position: u64,
@@ -31,8 +37,16 @@ pub(crate) struct Window<T> {
 
 impl<T> Window<T> {
     pub fn new() -> Self {
-        let (slots, sent) = Default::default();
-        Self { slots, first_index: 1, next_index: 1, sent, first_position: 0, freed: 0 }
+        Self {
+            slots: VecDeque::new(),
+            first_index: 1,
+            next_index: 1,
+            unused_index: 1,
+            overdue_below: 1,
+            sent: VecDeque::new(),
+            first_position: 0,
+            freed: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -99,10 +113,16 @@ impl<T> Window<T> {
         }
         let (index, position) = (self.next_index, self.first_position + self.sent.len() as u64);
         self.next_index += 1;
+        self.unused_index = self.unused_index.max(self.next_index);
         self.sent.push_back(index);
         let slot = self.slots[(index - self.first_index) as usize].as_mut()?;
         slot.sends += 1;
         Some((index, position, &mut slot.request))
+    }
+
+    pub fn get(&mut self, position: u64) -> Option<&mut Slot<T>> {
+        let offset = self.offset_at(position)?;
+        self.slots[offset].as_mut()
     }
 
     /// Removes the request at `position`, unless it was answered or ran out of time.
@@ -110,16 +130,53 @@ impl<T> Window<T> {
         self.remove(self.offset_at(position)?)
     }
 
-    /// Removes the oldest request if `test` holds of it.
-    pub fn take_oldest(&mut self, test: impl FnOnce(&Slot<T>) -> bool) -> Option<Slot<T>> {
-        test(self.oldest()?).then(|| self.remove(0))?
+    /// Removes the requests from `index` on that `test` holds of, in order.
+    pub fn take_from(&mut self, index: u64, test: impl Fn(&Slot<T>) -> bool) -> Vec<Slot<T>> {
+        let chosen = self.waiting_from(index).filter(|(_, slot)| test(slot));
+        let indexes: Vec<u64> = chosen.map(|(index, _)| index).collect();
+        indexes.into_iter().filter_map(|index| self.remove(self.offset(index)?)).collect()
     }
 
     /// Removes the requests that no stream has been given. They are the newest.
     pub fn take_never_sent(&mut self) -> Vec<Slot<T>> {
-        let unsent = self.waiting_from(self.next_index).filter(|(_, slot)| slot.sends == 0);
-        let indexes: Vec<u64> = unsent.map(|(index, _)| index).collect();
-        indexes.into_iter().filter_map(|index| self.remove(self.offset(index)?)).collect()
+        self.take_from(self.next_index, |slot| slot.sends == 0)
+    }
+
+    /// Removes the requests that have run out of time since the last call. One that was sent stays,
+    /// as overdue, if `stays` says so.
+    pub fn take_late(&mut self, now: Instant, stays: impl Fn(&mut T) -> bool) -> Vec<Slot<T>> {
+        let (mut late, mut index) = (Vec::new(), self.overdue_below.max(self.first_index));
+        while let Some(offset) = self.offset(index) {
+            match &mut self.slots[offset] {
+                Some(slot) if slot.deadline > now => break,
+                Some(slot) => match slot.sends > 0 && stays(&mut slot.request) {
+                    true => self.overdue_below = index + 1,
+                    false => late.extend(self.remove(offset)),
+                },
+                None => {}
+            }
+            index = self.first_index.max(index + 1);
+        }
+        // Behind an overdue one, the gaps would pile up for as long as an outage lasts.
+        let has_overdue = self.overdue_below > self.first_index;
+        if let Some(unused) = self.offset(self.unused_index).filter(|_| has_overdue) {
+            let gaps = self.slots.range(unused..).take_while(|slot| slot.is_none()).count();
+            self.slots.drain(unused..unused + gaps);
+        }
+        late
+    }
+
+    /// Whether any request's caller still waits.
+    pub fn has_waiters(&mut self) -> bool {
+        self.waiting_from(self.overdue_below).next().is_some()
+    }
+
+    /// Forgets the overdue requests that `test` holds of.
+    pub fn drop_overdue(&mut self, test: impl Fn(&T) -> bool) {
+        for index in self.first_index..self.overdue_below {
+            let passes = |&at: &usize| self.slots[at].as_ref().is_some_and(|it| test(&it.request));
+            self.offset(index).filter(passes).and_then(|offset| self.remove(offset));
+        }
     }
 
     pub fn take_freed(&mut self) -> usize {

@@ -10,8 +10,10 @@ mod load;
 mod overload;
 mod watch;
 
+use std::cell::LazyCell;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -19,7 +21,7 @@ use futures_util::future::{Fuse, FusedFuture};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Response, Status, Streaming};
+use tonic::{Response, Streaming};
 
 use self::call::Call;
 use self::inbox::Inbox;
@@ -74,8 +76,8 @@ pub(crate) trait Traffic: Send + 'static {
     /// Gives late requests to another node as well, if they may go there.
     fn hedge(&mut self, _window: &mut Window<Self::Request>) {}
 
-    /// Called when the window has been rewound.
-    fn restart(&mut self) {}
+    /// Called when the window has been rewound, for a stream to `node`.
+    fn restart(&mut self, _node: &Node, _window: &mut Window<Self::Request>) {}
 
     fn new_batch(route: &Route, node: &Node) -> Self::Batch;
 
@@ -92,6 +94,12 @@ pub(crate) trait Traffic: Send + 'static {
 
     /// Tells a caller that no answer will come.
     fn abandon(slot: Slot<Self::Request>, error: &Error);
+
+    /// Whether a request that was sent must keep its place after its time has run out. If so, this
+    /// tells its caller.
+    fn outlast(_request: &mut Self::Request, _error: &Error) -> bool {
+        false
+    }
 
     /// Tells a caller that its request was turned away by an overload, before it was sent.
     fn shed(slot: Slot<Self::Request>) {
@@ -122,6 +130,7 @@ impl<T: Traffic> Lane<T> {
             window,
             load: load.clone(),
             timeout,
+            advanced: None,
         };
         route.fleet.runtime.spawn(pump.run(route.clone()));
         Self { inbox, load, timeout }
@@ -141,9 +150,10 @@ impl<T: Traffic> Lane<T> {
         self.load.ready().await;
     }
 
-    pub fn push(&self, request: T::Request, cost: usize) {
+    pub fn push(&self, request: T::Request, cost: usize, is_named: bool) {
         self.load.add(cost);
-        let slot = Slot { request, cost, deadline: Instant::now() + self.timeout, sends: 0 };
+        let deadline = Instant::now() + self.timeout;
+        let slot = Slot { request, cost, deadline, sends: 0, is_named };
         if let Err(slot) = self.inbox.push(slot) {
             self.load.remove(cost);
             T::abandon(slot, &Error::stopped());
@@ -165,6 +175,8 @@ struct Pump<T: Traffic> {
     window: Window<T::Request>,
     load: Arc<Load>,
     timeout: Duration,
+    /// When the oldest request was last answered.
+    advanced: Option<Instant>,
 }
 
 /// Why a stream was left.
@@ -206,15 +218,17 @@ impl<T: Traffic> Pump<T> {
         received
     }
 
-    /// Searches while requests come and run out of time. `None` means that none is left.
+    /// Searches while requests come and run out of time. `None` means that its request is gone.
     async fn find(&mut self, route: &Route, pause: &mut Backoff) -> Option<Node> {
-        let want = self.want;
-        let mut search = pin!(pause.wait().then(|()| route.find(want)));
+        // The search is for the next request. Those behind it may have named the partition or not.
+        let (want, is_named) = (self.want, self.window.oldest()?.is_named);
+        let is_alike = move |slot: &Slot<T::Request>| slot.is_named == is_named;
+        let mut search = pin!(pause.wait().then(|()| route.find(want, is_named)));
         let mut tick = pin!(sleep(self.traffic.tick()));
-        while !self.window.is_empty() {
+        while self.window.oldest().is_some_and(is_alike) {
             tokio::select! {
                 found = &mut search => {
-                    return found.inspect_err(|error| self.abandon(error)).ok();
+                    return found.inspect_err(|error| self.abandon_if(is_alike, error)).ok();
                 }
                 _ = self.receive(1), if self.has_callers => {}
                 () = &mut tick => {
@@ -229,7 +243,8 @@ impl<T: Traffic> Pump<T> {
 
     async fn stream(&mut self, route: &Route, node: &Node, pause: &mut Backoff) -> Left {
         self.window.rewind();
-        self.traffic.restart();
+        self.traffic.restart(node, &mut self.window);
+        self.release();
         let (sender, mut call) = Call::<T>::open(route, node);
         // After a fault nothing more is sent. The node answers what it took, and ends the stream.
         let mut sender = Ok(sender);
@@ -237,14 +252,21 @@ impl<T: Traffic> Pump<T> {
         let mut watch = Watch::new(route, node, self.want, self.traffic.tick());
 
         while self.has_callers || !self.window.is_empty() {
+            if let Err(error) = route.seen.check() {
+                return Left::Failed(error);
+            }
+            let is_held = self.window.peek().is_some_and(|slot| !is_meant(slot, route));
+            if is_held && self.window.in_flight() == 0 {
+                break;
+            }
             let share = self.window.in_flight() / T::MESSAGES as usize;
             let wanted = if gathering.is_terminated() { 1 } else { T::ENOUGH.min(1 + share) };
-            let sending = sender.as_ref().ok().filter(|_| self.may_send()).cloned();
+            let sending = sender.as_ref().ok().filter(|_| self.may_send(route)).cloned();
             tokio::select! {
                 answer = call.next() => {
                     let Some(Ok(answer)) = answer else {
-                        let status = answer.and_then(Result::err);
-                        return Left::Failed(sender.err().unwrap_or_else(|| self.ended(status)));
+                        let error = answer.and_then(Result::err).map(|it| route.failure(it));
+                        return Left::Failed(sender.err().unwrap_or_else(|| self.ended(error)));
                     };
                     watch.note_answer();
                     match self.settle(answer, route) {
@@ -267,7 +289,7 @@ impl<T: Traffic> Pump<T> {
                 alarm = watch.alarm() => match alarm {
                     Alarm::Tick => {
                         self.expire(route);
-                        if node.info.members.len() > 1 {
+                        if route.has_copies() {
                             self.traffic.hedge(&mut self.window);
                         }
                         watch.rearm(self.window.is_empty());
@@ -287,7 +309,11 @@ impl<T: Traffic> Pump<T> {
     fn settle(&mut self, answers: T::Answers, route: &Route) -> Result<()> {
         let backlog = Backlog { count: self.window.len(), cost: self.load.cost() };
         let longest_wait = self.longest_wait();
+        let oldest = self.window.first_index();
         let settled = self.traffic.settle(answers, &mut self.window, route);
+        if self.window.first_index() > oldest {
+            self.advanced = Some(Instant::now());
+        }
         if self.load.answered(self.window.take_freed(), backlog, longest_wait) {
             // They would wait for seconds, and keep all that come after them waiting too.
             self.window.take_never_sent().into_iter().for_each(T::shed);
@@ -297,43 +323,53 @@ impl<T: Traffic> Pump<T> {
     }
 
     /// Why a stream ended. A node that turns one down has run none of its unanswered requests.
-    fn ended(&mut self, status: Option<Status>) -> Error {
-        let error = status.map_or(Error::Unavailable("the stream ended".into()), Error::from);
+    fn ended(&mut self, error: Option<Error>) -> Error {
+        let error = error.unwrap_or(Error::Unavailable("the stream ended".into()));
         if matches!(error, Error::Denied(_) | Error::Failed(_)) {
             self.window.unsend();
         }
         error
     }
 
-    fn may_send(&mut self) -> bool {
-        self.window.peek().is_some_and(|slot| self.traffic.may_send(&slot.request, &self.window))
+    fn may_send(&mut self, route: &Route) -> bool {
+        let next = self.window.peek().filter(|slot| is_meant(slot, route));
+        next.is_some_and(|slot| self.traffic.may_send(&slot.request, &self.window))
     }
 
     fn batch(&mut self, route: &Route, node: &Node) -> T::Batch {
         let mut batch = T::new_batch(route, node);
         let mut cost = 0;
-        while let Some(slot) = self.window.peek()
-            && (cost == 0 || cost + slot.cost <= BATCH_COST)
-            && self.traffic.may_send(&slot.request, &self.window)
+        while let Some(next) = self.window.peek().map(|slot| slot.cost)
+            && (cost == 0 || cost + next <= BATCH_COST)
+            && self.may_send(route)
         {
-            cost += slot.cost;
+            cost += next;
             self.traffic.add(&mut self.window, &mut batch);
         }
         batch
     }
 
     fn expire(&mut self, route: &Route) {
-        let now = Instant::now();
-        while let Some(slot) = self.window.take_oldest(|slot| slot.deadline <= now) {
-            T::abandon(slot, &route.timed_out());
+        let error = LazyCell::new(|| route.timed_out());
+        // A loader's queue may be longer than its timeout, and it would rather wait while that moves.
+        let is_moving = self.advanced.is_some_and(|at| at.elapsed() < self.timeout);
+        if !(is_moving && route.is_loader.load(Relaxed)) {
+            let late = self.window.take_late(Instant::now(), |it| T::outlast(it, &error));
+            late.into_iter().for_each(|slot| T::abandon(slot, &error));
+        }
+        if !self.has_callers && !self.window.has_waiters() {
+            // Nothing will come after them.
+            self.window.drop_overdue(|_| true);
         }
         self.release();
     }
 
     fn abandon(&mut self, error: &Error) {
-        while let Some(slot) = self.window.take_oldest(|_| true) {
-            T::abandon(slot, error);
-        }
+        self.abandon_if(|_| true, error);
+    }
+
+    fn abandon_if(&mut self, test: impl Fn(&Slot<T::Request>) -> bool, error: &Error) {
+        self.window.take_from(0, test).into_iter().for_each(|slot| T::abandon(slot, error));
         self.release();
     }
 
@@ -349,6 +385,11 @@ impl<T: Traffic> Drop for Pump<T> {
         self.inbox.take().into_iter().for_each(|slot| self.window.push(slot));
         self.abandon(&Error::stopped());
     }
+}
+
+/// Whether the partition is sure to be the one that a request's caller means. If not, a search tells.
+fn is_meant<R>(slot: &Slot<R>, route: &Route) -> bool {
+    slot.is_named || route.fleet.unnamed.is_confirmed()
 }
 
 async fn reserve<B>(sender: Option<mpsc::Sender<B>>) -> Option<mpsc::OwnedPermit<B>> {

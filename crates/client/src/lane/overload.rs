@@ -47,6 +47,9 @@ pub(super) struct Overload {
     /// Set during an overload: the limit goes no lower. If the node takes over a period to answer
     /// however little it is sent, a lower limit gets less answered, which would lower it again.
     least_limit: Option<usize>,
+    /// The length of the last period, if it was a long wait for answers. One alone is an outage, and
+    /// several in a row are the node's pace.
+    gap: Option<Duration>,
 }
 
 struct Period {
@@ -70,6 +73,7 @@ impl Overload {
             growth: 0,
             capacity: 0.0,
             least_limit: None,
+            gap: None,
         }
     }
 
@@ -81,12 +85,13 @@ impl Overload {
 
     /// Whether the lane has been idle, or its node away, for so long that the past says nothing.
     fn has_lapsed(&self, now: Instant) -> bool {
-        now >= self.period.began + SUSTAINED * PERIOD
+        now >= self.period.began + SUSTAINED * PERIOD + 2 * self.gap.unwrap_or_default()
     }
 
     pub fn note(&mut self, answered: &Answered, now: Instant) {
         if self.has_lapsed(now) {
-            *self = Self::new(now);
+            let gap = Some(now - self.period.began).filter(|_| answered.longest_wait >= LONG_WAIT);
+            *self = Self { gap, ..Self::new(now) };
         }
         let period = &mut self.period;
         period.peak.count = period.peak.count.max(answered.backlog.count);
@@ -102,14 +107,18 @@ impl Overload {
         let Period { began, peak, answered, turned_away } =
             std::mem::replace(&mut self.period, Period::new(now));
         let has_grown = peak.count > self.highest.count && peak.cost > self.highest.cost;
+        self.gap = Some(now - began).filter(|&gap| gap >= LONG_WAIT && longest_wait >= LONG_WAIT);
+        let periods = if self.gap.is_some() { SUSTAINED / 2 } else { 1 };
         self.growth = match has_grown || turned_away {
-            true => SUSTAINED.min(self.growth + 1),
-            false => self.growth.saturating_sub(1),
+            true => SUSTAINED.min(self.growth + periods),
+            false => self.growth.saturating_sub(periods),
         };
         if has_grown || self.growth == 0 {
             self.highest = peak;
         }
-        let answered = answered as f64 * PERIOD.div_duration_f64(now - began);
+        // A node that answers in bursts needs a burst's worth in flight.
+        let share = if self.gap.is_some() { 1.0 } else { PERIOD.div_duration_f64(now - began) };
+        let answered = answered as f64 * share;
         self.capacity += (answered - self.capacity) / 3.0;
         if self.growth == 0 {
             self.least_limit = None;
@@ -210,6 +219,20 @@ mod tests {
         let fate = run(|_, _| 8 * CAPACITY, |_| 4 * CAPACITY);
         assert!(fate(0..30_000).longest_wait < 2_000);
         assert!(fate(5_000..30_000).longest_wait <= 260);
+    }
+
+    #[test]
+    fn an_overload_is_shed_when_answers_come_three_seconds_apart() {
+        // The node answers 1,000 a second, all at once, and is asked for twice that.
+        let fate = run(|_, _| 2, |now| if now % 3_000 == 2_999 { 3_000 } else { 0 });
+        let Fate { refused, longest_wait, .. } = fate(0..30_000);
+        assert!(refused > 0, "none was refused, and waits grew to {longest_wait} ms");
+    }
+
+    #[test]
+    fn a_node_that_keeps_up_in_bursts_is_not_shed() {
+        let fate = run(|_, _| 1, |now| if now % 3_000 == 2_999 { 9_000 } else { 0 });
+        assert_eq!(fate(0..30_000).refused, 0);
     }
 
     #[test]

@@ -158,3 +158,32 @@ async fn a_damaged_manifest_fails_no_proof_or_dump() {
     assert_eq!(copies.dump().await, Ok(vec![1, 2, 3]));
     assert_says(copies.stores[0].damage(), ".manifest");
 }
+
+#[tokio::test]
+async fn a_dump_that_finds_damage_before_it_has_given_anything_goes_to_another_copy() {
+    let copies = Copies::start().await;
+    copies.damage(0, Dir::Logs, "00001-");
+    assert_eq!(copies.dump().await, Ok(vec![1, 2, 3]));
+}
+
+#[tokio::test]
+async fn another_copy_can_answer_a_read_that_is_larger_than_any_request() {
+    let copies = Copies::start().await;
+    copies.damage(0, Dir::Logs, "00002-");
+    let reads = vec![shardroot_client::Read::Get { shard: 2, key: "key".into() }; 80];
+    assert_eq!(copies.client().read(reads).await.unwrap().answers.len(), 80);
+}
+
+#[tokio::test]
+async fn a_feed_is_too_old_only_if_no_copy_has_its_history() {
+    let copies = Copies::start().await;
+    let purge = |node: usize| {
+        copies.stores[node].commit(Commit::new()).unwrap();
+        copies.stores[node].purge(None).unwrap();
+    };
+    let first = async || copies.client().watch(Cursor::after(0), Vec::new()).next().await;
+    (0..2).for_each(purge);
+    assert_eq!(first().await.unwrap().0[0].seq, 1);
+    purge(2);
+    assert!(matches!(first().await, Err(Error::TooOld(_))));
+}

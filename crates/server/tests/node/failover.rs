@@ -1,119 +1,18 @@
-//! How a client follows leaders. Three nodes share one store here, and the test says who leads.
+//! How a client follows leaders.
 
-use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use shardroot_client::{Client, Commit, Config, Read};
-use shardroot_server::{Listener, Node, Replica, Standing};
-use shardroot_store::{Options, Store};
 use shardroot_wire::pb::{self, Role, store_client::StoreClient};
 use shardroot_wire::trailers;
-use tempfile::TempDir;
 
 use crate::proxy::{Flow, Proxy};
-use crate::support::{
-    assert_numbered, assert_says, eventually, loopback, numbered, open_store, request,
-};
-
-#[derive(Clone)]
-struct Puppet {
-    store: Store,
-    standing: Arc<Mutex<Standing>>,
-    map: Arc<Mutex<pb::PartitionMap>>,
-    barriers: Arc<AtomicUsize>,
-    /// The tasks that have asked for them, one for each stream.
-    streams: Arc<Mutex<HashSet<tokio::task::Id>>>,
-    /// No barrier ends while this is held for writing.
-    behind: Arc<tokio::sync::RwLock<()>>,
-    /// Counts the requests of any kind.
-    asked: Arc<AtomicUsize>,
-}
-
-#[tonic::async_trait]
-impl Replica for Puppet {
-    fn store(&self) -> Option<Store> {
-        Some(self.store.clone())
-    }
-
-    fn standing(&self) -> Standing {
-        self.asked.fetch_add(1, SeqCst);
-        self.standing.lock().clone()
-    }
-
-    async fn read_barrier(&self) -> Result<(), String> {
-        self.barriers.fetch_add(1, SeqCst);
-        self.streams.lock().insert(tokio::task::id());
-        drop(self.behind.read().await);
-        Ok(())
-    }
-
-    fn map(&self) -> pb::PartitionMap {
-        self.map.lock().clone()
-    }
-}
-
-struct Trio {
-    members: Vec<(Puppet, Proxy, Node)>,
-    store: Store,
-    _dir: TempDir,
-}
-
-impl Trio {
-    /// Node 0 leads.
-    async fn start(partition: u32, map: &Arc<Mutex<pb::PartitionMap>>) -> Self {
-        Self::with_memory(partition, map, Options::default().memory).await
-    }
-
-    async fn with_memory(partition: u32, map: &Arc<Mutex<pb::PartitionMap>>, memory: u64) -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        let store = open_store(&dir);
-        let proxies = [Proxy::start().await, Proxy::start().await, Proxy::start().await];
-        let addrs: Arc<[String]> = proxies.iter().map(|proxy| proxy.addr.clone()).collect();
-        let listed = addrs.iter().map(|addr| pb::Member { addr: addr.clone(), zone: "z".into() });
-        let members = listed.collect();
-        map.lock().partitions.push(pb::Partition { id: partition, members, ..<_>::default() });
-
-        let mut members = Vec::new();
-        for proxy in proxies {
-            let addr = proxy.addr.as_str().into();
-            let standing =
-                Standing { partition, addr, members: addrs.clone(), ..Default::default() };
-            let (standing, map) = (Arc::new(Mutex::new(standing)), map.clone());
-            let (barriers, streams, behind, asked) = Default::default();
-            let puppet =
-                Puppet { store: store.clone(), standing, map, barriers, streams, behind, asked };
-            let listener = Listener::bind(loopback()).await.unwrap();
-            let node = listener.memory(memory).serve(Arc::new(puppet.clone()));
-            proxy.point_at(Some(node.addr()));
-            members.push((puppet, proxy, node));
-        }
-        let trio = Self { members, store, _dir: dir };
-        trio.elect(0, 1, &[0, 1, 2]);
-        trio
-    }
-
-    /// Tells some nodes that `leader` leads in `term`.
-    fn elect(&self, leader: usize, term: u64, told: &[usize]) {
-        for &member in told {
-            let mut standing = self.members[member].0.standing.lock();
-            standing.role = if member == leader { Role::Leader } else { Role::Follower };
-            (standing.term, standing.leader) =
-                (term, Some(self.proxy(leader).addr.as_str().into()));
-        }
-    }
-
-    fn proxy(&self, member: usize) -> &Proxy {
-        &self.members[member].1
-    }
-
-    fn client(&self, seed: usize, config: Config) -> Client {
-        Client::new([&self.proxy(seed).addr], config).unwrap()
-    }
-}
+use crate::support::{assert_numbered, assert_says, eventually, numbered, request};
+use crate::trio::Trio;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commits_keep_their_order_through_handovers() {

@@ -1,6 +1,7 @@
 //! Metrics, probes and the health service.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use shardroot_client::{Commit, Expect};
@@ -78,7 +79,7 @@ async fn every_metric_in_the_alert_rules_exists() {
     }
 }
 
-struct Blank;
+pub struct Blank;
 
 #[tonic::async_trait]
 impl Replica for Blank {
@@ -106,4 +107,23 @@ async fn a_recovering_node_is_alive_but_not_ready() {
     );
     assert!(fetch(&node, "/metrics").await.contains(r#"shardroot_ready{partition="0"} 0.0"#));
     assert_eq!(health(&node).await, ServingStatus::NotServing);
+}
+
+#[tokio::test]
+async fn a_follower_is_not_ready_while_it_fails_its_reads_or_has_stalled() {
+    let trio = crate::trio::Trio::start(0, &Arc::default()).await;
+    let follower = &trio.members[1].0;
+    let node = serve(monitored(), follower.clone()).await;
+    let says = async |status| health(&node).await == status;
+    assert!(says(ServingStatus::Serving).await);
+
+    follower.lags.store(true, SeqCst);
+    eventually("it says so", async || says(ServingStatus::NotServing).await).await;
+    assert_says(fetch(&node, "/readyz").await, "too far behind");
+    follower.lags.store(false, SeqCst);
+    assert!(says(ServingStatus::Serving).await);
+
+    follower.standing.lock().stall = Some("its disk hangs".into());
+    assert!(says(ServingStatus::NotServing).await);
+    assert_says(fetch(&node, "/readyz").await, "its disk hangs");
 }

@@ -28,19 +28,25 @@ pub struct Proxy {
     target: Arc<Mutex<Option<SocketAddr>>>,
     flow: watch::Sender<Flow>,
     cuts: watch::Sender<()>,
+    alteration: Alteration,
 }
+
+/// Bytes to look for, and what the first of them becomes.
+type Alteration = Arc<Mutex<Option<(&'static [u8], u8)>>>;
 
 impl Proxy {
     pub async fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let addr = listener.local_addr().unwrap().to_string();
         let (flow, cuts) = (watch::Sender::new(Flow::Open), watch::Sender::new(()));
-        let proxy = Self { addr, target: Arc::default(), flow: flow.clone(), cuts: cuts.clone() };
-        let target = proxy.target.clone();
+        let (target, alteration) = Default::default();
+        let proxy = Self { addr, target, flow: flow.clone(), cuts: cuts.clone(), alteration };
+        let (target, alteration) = (proxy.target.clone(), proxy.alteration.clone());
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
                 let Some(target) = *target.lock() else { continue };
-                tokio::spawn(relay(client, target, flow.subscribe(), cuts.subscribe()));
+                let (flow, cuts) = (flow.subscribe(), cuts.subscribe());
+                tokio::spawn(relay(client, target, flow, cuts, alteration.clone()));
             }
         });
         proxy
@@ -52,6 +58,11 @@ impl Proxy {
 
     pub fn set(&self, flow: Flow) {
         self.flow.send_replace(flow);
+    }
+
+    /// Changes the first of `bytes` the next time that they pass.
+    pub fn alter_once(&self, bytes: &'static [u8], to: u8) {
+        *self.alteration.lock() = Some((bytes, to));
     }
 
     /// As if the node had died.
@@ -71,6 +82,7 @@ async fn relay(
     target: SocketAddr,
     flow: watch::Receiver<Flow>,
     mut cuts: watch::Receiver<()>,
+    alteration: Alteration,
 ) {
     let Ok(mut node) = TcpStream::connect(target).await else { return };
     client.set_nodelay(true).and(node.set_nodelay(true)).unwrap();
@@ -78,14 +90,15 @@ async fn relay(
     tokio::select! {
         biased;
         _ = cuts.changed() => {}
-        _ = copy(from_client, to_node, flow.clone(), |flow| *flow != Flow::Frozen) => {}
-        _ = copy(from_node, to_client, flow, |flow| matches!(flow, Flow::Open | Flow::Slow)) => {}
+        _ = copy(from_client, to_node, &alteration, flow.clone(), |flow| *flow != Flow::Frozen) => {}
+        _ = copy(from_node, to_client, &alteration, flow, |it| matches!(it, Flow::Open | Flow::Slow)) => {}
     }
 }
 
 async fn copy(
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
+    alteration: &Alteration,
     mut flow: watch::Receiver<Flow>,
     passes: fn(&Flow) -> bool,
 ) -> Option<()> {
@@ -95,6 +108,10 @@ async fn copy(
         if *flow.wait_for(passes).await.ok()? == Flow::Slow {
             sleep(Duration::from_millis(20)).await;
         }
+        alteration.lock().take_if(|(bytes, to)| {
+            let found = buffer[..count].windows(bytes.len()).position(|it| it == *bytes);
+            found.map(|at| buffer[at] = *to).is_some()
+        });
         to.write_all(&buffer[..count]).await.ok()?;
     }
 }

@@ -137,7 +137,7 @@ async fn a_wrong_fence_is_named_and_not_retried_as_it_is() {
     assert_eq!(rig.rpc().commit(fenced(Some(right))).await.unwrap().into_inner().seq, 1);
 }
 
-fn copy_tree(from: &Path, to: &Path) {
+pub fn copy_tree(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let (from, to) = (entry.path(), to.join(entry.file_name()));
@@ -155,7 +155,12 @@ async fn a_rolled_back_or_replaced_store_is_noticed() {
     let client = rig.client();
     client.commit(numbered(0)).await.unwrap();
 
-    for (dir, words) in [(old, "rolled back"), (empty, "restored or replaced")] {
+    // Each client keeps its first error.
+    let other = rig.client();
+    other.get(1, "count").await.unwrap();
+    for (dir, client, words) in
+        [(old, client, "rolled back"), (empty, other, "restored or replaced")]
+    {
         rig.stop().await;
         rig.dir = dir;
         rig.resume().await;

@@ -1,10 +1,13 @@
 //! Mutual TLS, and what each role may do.
 
 use std::fs;
+use std::time::Duration;
 
 use shardroot_client::{Client, Commit, CommitError, Error};
 use shardroot_server::certs::Authority;
 use shardroot_server::{Access, Config, Tls, TlsFiles};
+use shardroot_wire::CONNECT_TIMEOUT;
+use shardroot_wire::pb::{self, store_client::StoreClient};
 use tempfile::TempDir;
 use tonic::{Code, Status};
 use tower::ServiceExt;
@@ -33,7 +36,9 @@ async fn node(files: &TlsFiles) -> Rig {
 
 async fn connect(rig: &Rig, files: Option<&TlsFiles>) -> Result<Client, Error> {
     let tls = files.map(|files| Tls::load(files.clone()).unwrap());
-    Client::connect([&rig.proxy.addr], shardroot_client::Config { tls, ..Default::default() }).await
+    let timeout = Duration::from_secs(5);
+    let config = shardroot_client::Config { tls, timeout, ..Default::default() };
+    Client::connect([&rig.proxy.addr], config).await
 }
 
 /// Whether a call gets past the check of its role, whatever comes of it then.
@@ -129,7 +134,7 @@ async fn new_certificates_are_picked_up_and_broken_ones_are_not() {
 
     fs::copy(&next.key, &in_use.key).unwrap();
     assert_says(Tls::load(in_use.clone()), "not a usable key");
-    tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+    tokio::time::sleep(Duration::from_millis(250)).await;
     connect(&rig, Some(&old_client)).await.unwrap();
 
     fs::copy(&next.cert, &in_use.cert).unwrap();
@@ -137,5 +142,58 @@ async fn new_certificates_are_picked_up_and_broken_ones_are_not() {
     fs::write(&in_use.ca, format!("\u{feff}{as_saved_on_windows}")).unwrap();
     eventually("it reloads", async || connect(&rig, Some(&new_client)).await.is_ok()).await;
     assert!(connect(&rig, Some(&old_client)).await.is_err());
-    connected.commit(Commit::new()).await.unwrap();
+    let is_cut = async || connected.commit(Commit::new()).await.is_err();
+    eventually("the old authority's connection ends", is_cut).await;
+}
+
+#[tokio::test]
+async fn a_client_leaves_a_node_whose_authority_it_has_dropped() {
+    let (old, new) = (Site::new(), Site::new());
+    let (serving, calling) = (old.files(Access::Peer), new.files(Access::Write));
+    let pems = [&serving.ca, &calling.ca].map(|ca| fs::read(ca).unwrap());
+    [&serving.ca, &calling.ca].iter().for_each(|ca| fs::write(ca, pems.concat()).unwrap());
+    let rig = node(&serving).await;
+    let client = connect(&rig, Some(&calling)).await.unwrap();
+    fs::write(&calling.ca, &pems[1]).unwrap();
+    eventually("it leaves", async || client.commit(Commit::new()).await.is_err()).await;
+}
+
+#[tokio::test]
+async fn a_node_keeps_its_certificate_in_place_of_one_that_nobody_would_accept() {
+    let (site, other) = (Site::new(), Site::new());
+    let (issued, dir) = (site.files(Access::Peer), tempfile::tempdir().unwrap());
+    let [ca, cert, key] = ["ca", "cert", "key"].map(|name| dir.path().join(name));
+    let in_use = TlsFiles { ca, cert, key };
+    let install = |files: TlsFiles| {
+        fs::copy(&issued.ca, &in_use.ca).unwrap();
+        fs::copy(files.cert, &in_use.cert).unwrap();
+        fs::copy(files.key, &in_use.key).unwrap();
+        // The files are read at most five times a second.
+        std::thread::sleep(Duration::from_millis(250));
+    };
+    install(issued.clone());
+    let tls = Tls::load(in_use.clone()).unwrap().for_node();
+    let first = tls.certificate();
+    let misnamed = site.authority.issue(Access::Peer, &["elsewhere".into()]).unwrap();
+    for files in [misnamed, other.files(Access::Peer), site.files(Access::Admin)] {
+        install(files);
+        assert!(tls.has_refused_files() && tls.certificate() == first);
+    }
+    install(site.files(Access::Peer));
+    assert!(!tls.has_refused_files() && tls.certificate() != first);
+}
+
+/// A name is looked up on a blocking thread, and here the only one is busy.
+#[test]
+fn a_slow_lookup_does_not_use_up_the_time_to_connect() {
+    let site = Site::new();
+    let files = site.authority.issue(Access::Peer, &["localhost".into()]).unwrap();
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let rig = node(&files).await;
+        let addr = format!("localhost:{}", rig.node().addr().port());
+        let channel = shardroot_wire::dial(&addr, Some(&Tls::load(files).unwrap())).unwrap();
+        tokio::task::spawn_blocking(|| std::thread::sleep(CONNECT_TIMEOUT * 3 / 2));
+        StoreClient::new(channel).locate(pb::LocateRequest {}).await.unwrap();
+    });
 }

@@ -1,0 +1,84 @@
+//! Compactions and purges, of every copy.
+
+use std::collections::HashMap;
+
+use futures_util::future::{join_all, try_join_all};
+use shardroot_wire::pb;
+
+use crate::search::{Want, serves};
+use crate::{Client, Error, Result, ShardId};
+
+/// How many times a purge goes round the copies that have changed, before it reports them.
+const PURGE_ROUNDS: usize = 4;
+
+type Report = Result<pb::CompactResponse>;
+
+impl Client {
+    /// Removes deleted values from one shard or all, on every replica, and gives each one's address
+    /// and report. It takes as long as it takes.
+    pub async fn compact(
+        &self,
+        shard: Option<ShardId>,
+    ) -> Result<Vec<(String, pb::CompactResponse)>> {
+        let calls = self.members().await?.into_iter().map(|addr| async move {
+            Ok((addr.clone(), self.compact_copy(&addr, shard, false).await?))
+        });
+        try_join_all(calls).await
+    }
+
+    /// As [`compact`](Self::compact), and ends every replica's history too. The values are gone
+    /// from the partition once each replica gives a report with nothing in `held_by`. One that
+    /// fails does not stop the others. One that is added or reopened meanwhile is purged afterward,
+    /// since it may have been filled from one that still had the values.
+    pub async fn purge(&self, shard: Option<ShardId>) -> Result<Vec<(String, Report)>> {
+        // Each copy's report, and the fence that it had before its purge began.
+        let mut purged: HashMap<String, (u64, Report)> = HashMap::new();
+        let (mut members, mut rounds) = (self.members().await?, 0);
+        loop {
+            let fences = join_all(members.iter().map(|addr| self.fence_of(addr))).await;
+            let mut due = Vec::new();
+            for (addr, fence) in members.iter().zip(fences) {
+                match (purged.get(addr), fence) {
+                    (Some((_, Err(_))), _) => {}
+                    (Some((before, _)), Ok(fence)) if *before == fence => {}
+                    (_, Ok(fence)) if rounds < PURGE_ROUNDS => due.push((addr.clone(), fence)),
+                    (_, fence) => {
+                        let changed = Error::Unavailable(format!("{addr} keeps changing"));
+                        purged.insert(addr.clone(), (0, fence.and(Err(changed))));
+                    }
+                }
+            }
+            if due.is_empty() {
+                // One that has left meanwhile is reported too.
+                let mut reports = Vec::from_iter(purged.into_iter().map(|(addr, it)| (addr, it.1)));
+                reports.sort_by_key(|(addr, _)| members.iter().position(|member| member == addr));
+                return Ok(reports);
+            }
+            let calls = due.into_iter().map(|(addr, fence)| async move {
+                let report = self.compact_copy(&addr, shard, true).await;
+                (addr, (fence, report))
+            });
+            purged.extend(join_all(calls).await);
+            (members, rounds) = (self.members_by_leader().await?, rounds + 1);
+        }
+    }
+
+    /// It changes whenever the copy's store is opened, as it is after it has been filled.
+    async fn fence_of(&self, addr: &str) -> Result<u64> {
+        let info = self.route().fleet.locate(addr).await?;
+        let why = || format!("{addr} is {} {}", info.role().name(), info.detail);
+        serves(&info).then_some(info.fence).ok_or_else(|| Error::Unavailable(why()))
+    }
+
+    /// A follower may not have heard of a new member yet.
+    async fn members_by_leader(&self) -> Result<Vec<String>> {
+        Ok(self.retry(Want::LEADER, |node| async { Ok(node) }).await?.members())
+    }
+
+    async fn compact_copy(&self, addr: &str, shard: Option<ShardId>, purge: bool) -> Report {
+        let route = self.route();
+        let request = pb::CompactRequest { header: route.header(), shard, purge };
+        let response = route.fleet.rpc(addr)?.compact(request).await;
+        Ok(response.map_err(|status| route.failure(status).at(addr))?.into_inner())
+    }
+}

@@ -1,0 +1,204 @@
+//! What a client has learned of its cluster. Its forks and siblings share it.
+//!
+//! An address may pass to another cluster, so a node is believed only once it is shown to be of the
+//! cluster that first served this client. A stranger's answer changes nothing here.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use shardroot_wire::pb;
+
+use crate::search::serves;
+use crate::{Error, Result, Seq};
+
+#[derive(Default)]
+pub(crate) struct Known(Mutex<Cluster>);
+
+#[derive(Default)]
+struct Cluster {
+    /// 0 while no node has given one, as lone nodes and those of older releases do not.
+    nonce: u64,
+    /// Until a node has served, `nonce` only says whose `map` and `generations` these are.
+    is_pinned: bool,
+    map: Arc<pb::PartitionMap>,
+    /// The highest that was seen of each partition.
+    generations: HashMap<u32, u64>,
+    /// Each partition's members, as a node that serves it last named them.
+    members: HashMap<u32, Vec<String>>,
+    /// The partition that was last heard from. Its members outlive the seeds.
+    recent: u32,
+    seen: HashMap<u32, Arc<Seen>>,
+}
+
+/// What has been seen of one partition's store.
+#[derive(Default)]
+pub(crate) struct Seen {
+    /// The id and epoch of the store that first answered. Any other is an error.
+    pub origin: OnceLock<(String, u64)>,
+    /// The highest `seq` in any answer.
+    seq: AtomicU64,
+    /// Set once the store was found without that `seq`. Later commits may hide that, and cannot undo it.
+    rollback: OnceLock<Error>,
+    /// Addresses worth asking, the likeliest leader first.
+    pub addrs: Mutex<Vec<String>>,
+}
+
+/// Whose a node is.
+#[derive(PartialEq)]
+pub(crate) enum Kin {
+    Ours,
+    Stranger,
+    /// One side has no nonce, so its map must tell: see [`Known::recognizes`].
+    Unsure,
+}
+
+impl Known {
+    pub fn seen(&self, partition: u32) -> Arc<Seen> {
+        self.0.lock().seen.entry(partition).or_default().clone()
+    }
+
+    /// Judges a node by what it says of itself, and learns from it if it is ours.
+    pub fn meet(&self, info: &pb::NodeInfo) -> Kin {
+        let mut cluster = self.0.lock();
+        let kin = cluster.judge(info);
+        if kin == Kin::Ours {
+            cluster.learn(info);
+        }
+        kin
+    }
+
+    /// Whether `map` has one of our nodes, other than its own, where we know it to be. If so, this
+    /// learns from its node.
+    pub fn recognizes(&self, info: &pb::NodeInfo, map: &pb::PartitionMap) -> bool {
+        let mut cluster = self.0.lock();
+        let is_ours = map.partitions.iter().any(|partition| {
+            let heard = cluster.members.get(&partition.id).cloned();
+            let ours = heard.unwrap_or_else(|| mapped(&cluster.map, partition.id));
+            partition.members.iter().any(|it| it.addr != info.addr && ours.contains(&it.addr))
+        });
+        if is_ours {
+            cluster.learn(info);
+        }
+        is_ours
+    }
+
+    /// Keeps the later of each partition's placements, and gives the result.
+    pub fn merge(&self, other: pb::PartitionMap) -> Arc<pb::PartitionMap> {
+        let mut cluster = self.0.lock();
+        other.partitions.iter().for_each(|it| cluster.note_generation(it.id, it.generation));
+        let map = Arc::make_mut(&mut cluster.map);
+        map.version = map.version.max(other.version);
+        for new in other.partitions {
+            match map.partitions.binary_search_by_key(&new.id, |held| held.id) {
+                Ok(at) => {
+                    let held = &mut map.partitions[at];
+                    // Older releases give no version, so theirs counts as news.
+                    let version = if new.version == 0 { u64::MAX } else { new.version };
+                    if (held.generation, held.version) <= (new.generation, version) {
+                        *held = new;
+                    }
+                }
+                Err(at) => map.partitions.insert(at, new),
+            }
+        }
+        cluster.map.clone()
+    }
+
+    pub fn map(&self) -> Arc<pb::PartitionMap> {
+        self.0.lock().map.clone()
+    }
+
+    /// The addresses that the map gives for `partition`.
+    pub fn mapped(&self, partition: u32) -> Vec<String> {
+        mapped(&self.map(), partition)
+    }
+
+    /// Nodes of an earlier generation than this must not answer for `partition`.
+    pub fn generation(&self, partition: u32) -> u64 {
+        self.0.lock().generations.get(&partition).copied().unwrap_or_default()
+    }
+
+    /// The members of the partition that was last heard from.
+    pub fn recent(&self) -> Vec<String> {
+        let cluster = self.0.lock();
+        cluster.members.get(&cluster.recent).cloned().unwrap_or_default()
+    }
+
+    /// Whether `addr` is a node's own name, as a proxy's address is not.
+    pub fn is_member(&self, addr: &String) -> bool {
+        let cluster = self.0.lock();
+        let mut mapped = cluster.map.partitions.iter().flat_map(|it| &it.members);
+        cluster.members.values().any(|it| it.contains(addr)) || mapped.any(|it| it.addr == *addr)
+    }
+}
+
+impl Cluster {
+    fn judge(&self, info: &pb::NodeInfo) -> Kin {
+        let is_blank = info.cluster == 0 && info.head.is_none() && info.members.is_empty();
+        let origin = self.seen.get(&info.partition).and_then(|seen| seen.origin.get());
+        if !self.is_pinned || is_blank {
+            Kin::Ours
+        } else if self.nonce != 0 && info.cluster != 0 {
+            if self.nonce == info.cluster { Kin::Ours } else { Kin::Stranger }
+        } else if self.nonce != 0 && info.members.is_empty() {
+            Kin::Stranger
+        } else if origin.is_some_and(|(id, epoch)| (id, *epoch) == (&info.store_id, info.epoch)) {
+            Kin::Ours
+        } else if info.members.is_empty() && origin.is_none() && self.members.is_empty() {
+            // A lone node, which has yet to be used.
+            Kin::Ours
+        } else {
+            Kin::Unsure
+        }
+    }
+
+    fn learn(&mut self, info: &pb::NodeInfo) {
+        if info.cluster != 0 {
+            if self.nonce != 0 && self.nonce != info.cluster {
+                debug_assert!(!self.is_pinned, "only a stranger has another nonce");
+                (self.map, self.generations, self.members) = Default::default();
+            }
+            self.nonce = info.cluster;
+        }
+        self.note_generation(info.partition, info.generation);
+        // One that does not serve may be left over from a cluster that was restored elsewhere.
+        if serves(info) && info.generation == self.generations[&info.partition] {
+            self.is_pinned = true;
+            if !info.members.is_empty() {
+                self.recent = info.partition;
+                self.members.insert(info.partition, info.members.clone());
+            }
+        }
+    }
+
+    fn note_generation(&mut self, partition: u32, generation: u64) {
+        let known = self.generations.entry(partition).or_default();
+        *known = generation.max(*known);
+    }
+}
+
+fn mapped(map: &pb::PartitionMap, partition: u32) -> Vec<String> {
+    let found = map.partitions.iter().filter(|found| found.id == partition);
+    found.flat_map(|found| &found.members).map(|member| member.addr.clone()).collect()
+}
+
+impl Seen {
+    pub fn seq(&self) -> Seq {
+        self.seq.load(Relaxed)
+    }
+
+    pub fn saw(&self, seq: Seq) {
+        self.seq.fetch_max(seq, Relaxed);
+    }
+
+    pub fn note_rollback(&self, error: Error) {
+        self.rollback.get_or_init(|| error);
+    }
+
+    /// Fails for good once the store has been found rolled back.
+    pub fn check(&self) -> Result<()> {
+        self.rollback.get().cloned().map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,135 @@
+//! A client's commits keep their order, whatever becomes of the earlier ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use shardroot_client::{Client, Commit, CommitError, Config, Expect, Identity};
+
+use crate::proxy::Flow;
+use crate::support::{Rig, SHARDS, assert_numbered, eventually, impatient, numbered};
+use crate::trio::Trio;
+
+/// Makes a commit that ends as unknown, and that the proxy of the node still holds.
+async fn time_out(client: &Client, proxy: &crate::proxy::Proxy, commit: Commit) {
+    eventually("it is connected", async || client.commit(Commit::new()).await.is_ok()).await;
+    proxy.set(Flow::Frozen);
+    let outcome = client.commit(commit).await;
+    assert!(matches!(outcome, Err(CommitError::Unknown(..))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_commit_that_timed_out_does_not_land_behind_a_later_one() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let client = trio.client(0, impatient());
+    time_out(&client, trio.proxy(0), Commit::new().put(0, "k", "earlier").id("a", 1)).await;
+
+    // The same store, under the same fence, over another connection.
+    trio.elect(1, 2, &[1, 2]);
+    let later = async || client.commit(Commit::new().put(0, "k", "later").id("b", 1)).await.is_ok();
+    eventually("the later one is saved", later).await;
+    trio.store.commit(Commit::new().put(0, "k", "earlier").id("a", 1)).unwrap();
+    assert_eq!(trio.store.get(0, b"k").unwrap().unwrap().value, "later");
+}
+
+#[tokio::test]
+async fn a_commit_that_timed_out_is_not_sent_again_once_it_is_fenced_off() {
+    let mut rig = Rig::start().await;
+    let client = rig.client_with(impatient());
+    time_out(&client, &rig.proxy, numbered(9)).await;
+    // Those that are never sent leave no gaps behind it.
+    rig.proxy.kill();
+    rig.abort();
+    for _ in 0..2 {
+        client.commit(numbered(9)).await.unwrap_err();
+    }
+    rig.resume().await;
+    rig.proxy.set(Flow::Open);
+    eventually("it is saved", async || client.commit(numbered(0).id("me", 1)).await.is_ok()).await;
+    assert_numbered(&rig.store, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_of_conditions_alone_is_not_judged_against_a_later_one() {
+    let mut rig = Rig::start().await;
+    let client = rig.client();
+    client.commit(Commit::new()).await.unwrap();
+    rig.proxy.set(Flow::Deaf);
+    let check = client.commit(Commit::new().when(0, "door", Expect::Present));
+    let create = client.commit(Commit::new().put(0, "door", "open").id("other", 1));
+    eventually("the check has failed", async || rig.store.stats().conflicts == 1).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    rig.proxy.cut();
+    rig.abort();
+    rig.resume().await;
+    rig.proxy.set(Flow::Open);
+    assert_eq!(check.await.unwrap_err().kind(), "conflict");
+    create.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_and_its_partition_0_share_one_order() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    let handles = [client.partition(0), client];
+    let outcomes = (0..100).map(|at| handles[at % 2].commit(numbered(at as u64)));
+    try_join_all(Vec::from_iter(outcomes)).await.unwrap();
+    assert_numbered(&rig.store, 100);
+}
+
+#[tokio::test]
+async fn only_the_commits_that_name_no_partition_fail_for_that() {
+    let map = Arc::default();
+    let (first, second) = (Trio::start(0, &map).await, Trio::start(1, &map).await);
+    let stray = second.client(0, Config::default());
+    let commit = |number| (stray.partition(0).commit(numbered(number)), stray.commit(numbered(9)));
+    for (named, unnamed) in Vec::from_iter((0..3).map(commit)) {
+        named.await.unwrap();
+        assert_eq!(unnamed.await.unwrap_err().kind(), "invalid");
+    }
+    assert_numbered(&first.store, 3);
+}
+
+#[tokio::test]
+async fn a_callback_that_panics_fails_no_other_request() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    client.submit(numbered(0), |_| panic!("in a commit's callback"));
+    client.submit_read(Vec::new(), |_| panic!("in a read's callback"));
+    for number in 1..3 {
+        client.commit(numbered(number)).await.unwrap();
+        client.get(1, "count").await.unwrap();
+    }
+    assert_numbered(&rig.store, 3);
+}
+
+#[tokio::test]
+async fn a_loader_waits_for_as_long_as_its_queue_moves() {
+    let rig = Rig::start().await;
+    let client = rig.client_with(Config { timeout: Duration::from_secs(5), ..Config::default() });
+    client.ready().await;
+    // Each waits for the answer to the one before, which takes 40 ms or more.
+    rig.proxy.set(Flow::Slow);
+    let commit = |number| client.commit(numbered(number).id(format!("user-{number}"), 1));
+    try_join_all(Vec::from_iter((0..160).map(commit))).await.unwrap();
+    assert_numbered(&rig.store, 160);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_that_the_store_has_forgotten_goes_on_committing() {
+    let rig = Rig::start().await;
+    let (client, others) = (rig.client(), rig.client());
+    client.commit(numbered(0)).await.unwrap();
+    for thousand in 0..140 {
+        let since = Some(rig.store.head().seq);
+        let commit = |at| {
+            let id = Some(Identity { since, ..Identity::new(format!("{thousand}-{at}"), 1) });
+            others.commit(Commit { id, ..Commit::new().put(2, "k", "v") })
+        };
+        try_join_all(Vec::from_iter((0..1000).map(commit))).await.unwrap();
+        // It keeps the stream open, and shows no `seq`.
+        client.commit(Commit::new().put(SHARDS, "k", "v")).await.unwrap_err();
+    }
+    client.commit(numbered(1)).await.unwrap();
+    assert_numbered(&rig.store, 2);
+}

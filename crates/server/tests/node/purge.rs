@@ -1,0 +1,50 @@
+//! A purge covers the copies that are added or filled again while it runs.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use shardroot_client::Config;
+use shardroot_server::Replica;
+
+use crate::support::{eventually, loopback, open_store, serve};
+use crate::trio::{Puppet, Trio};
+
+#[tokio::test]
+async fn a_copy_that_is_added_meanwhile_is_purged_too() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let (leader, client) = (&trio.members[0].0, trio.client(0, Config::default()));
+    let all = leader.standing().members;
+    trio.set(|standing| standing.members = all[..1].into());
+
+    let held = leader.behind.write().await;
+    let purge = tokio::spawn(async move { client.purge(None).await });
+    eventually("the purge has begun", async || leader.barriers.load(SeqCst) > 0).await;
+    trio.set(|standing| standing.members = all.clone());
+    drop(held);
+    let reports = purge.await.unwrap().unwrap();
+    assert!(reports.iter().map(|(addr, _)| addr).eq(all.iter()), "{reports:?}");
+    assert!(reports.iter().all(|(_, report)| report.is_ok()), "{reports:?}");
+}
+
+#[tokio::test]
+async fn a_copy_that_is_filled_again_after_its_part_is_purged_again() {
+    let (mut trio, copy) = (Trio::start(0, &Arc::default()).await, tempfile::tempdir().unwrap());
+    crate::retries::copy_tree(trio.dir.path(), copy.path());
+    let (leader, client) = (trio.members[0].0.clone(), trio.client(0, Config::default()));
+    let all = leader.standing().members;
+    trio.set(|standing| standing.members = all[..2].into());
+
+    let held = leader.behind.write().await;
+    let purge = tokio::spawn(async move { client.purge(None).await });
+    let (follower, proxy, node) = trio.members.remove(1);
+    eventually("the follower has been asked", async || follower.barriers.load(SeqCst) > 0).await;
+    let refilled = Puppet { store: open_store(&copy), barriers: Arc::default(), ..follower };
+    let successor = serve(loopback(), refilled.clone()).await;
+    proxy.point_at(Some(successor.addr()));
+    // It answers the call that it has taken.
+    node.shutdown().await;
+    drop(held);
+    let reports = purge.await.unwrap().unwrap();
+    assert!(reports.len() == 2 && reports.iter().all(|(_, it)| it.is_ok()), "{reports:?}");
+    assert_eq!(refilled.barriers.load(SeqCst), 1);
+}

@@ -1,0 +1,75 @@
+//! A client refuses a store that lacks what it has seen, however it saw that, and for good.
+
+use std::time::Duration;
+
+use shardroot_client::{Client, Cursor};
+use tempfile::TempDir;
+
+use crate::retries::copy_tree;
+use crate::support::{Rig, assert_says, numbered};
+
+/// A node at `seq` 1, and a copy of its directory.
+async fn with_copy() -> (Rig, TempDir) {
+    let (mut rig, old) = (Rig::start().await, tempfile::tempdir().unwrap());
+    rig.store.commit(numbered(0)).unwrap();
+    rig.stop().await;
+    copy_tree(rig.dir.path(), old.path());
+    rig.resume().await;
+    (rig, old)
+}
+
+async fn put_back(rig: &mut Rig, dir: TempDir) {
+    rig.stop().await;
+    rig.dir = dir;
+    rig.resume().await;
+}
+
+#[tokio::test]
+async fn later_commits_do_not_hide_a_rollback() {
+    let (mut rig, old) = with_copy().await;
+    let clients = [(); 3].map(|()| rig.client());
+    rig.store.commit(numbered(1)).unwrap();
+    for client in &clients {
+        client.get(1, "count").await.unwrap();
+    }
+    put_back(&mut rig, old).await;
+    assert_says(clients[0].get(1, "count").await, "rolled back");
+    assert_says(clients[1].commit(numbered(2)).await, "rolled back");
+    assert_says(clients[2].prove(1).await, "rolled back");
+
+    rig.store.commit(numbered(9)).unwrap();
+    for client in &clients {
+        assert_says(client.get(1, "count").await, "rolled back");
+        assert_says(client.commit(numbered(2)).await, "rolled back");
+        assert_says(client.fork().prove(1).await, "rolled back");
+    }
+}
+
+#[tokio::test]
+async fn a_seq_from_a_feed_counts_as_seen() {
+    let (mut rig, old) = with_copy().await;
+    let client = rig.client();
+    let mut feed = client.watch(Cursor::after(0), Vec::new());
+    feed.next().await.unwrap();
+    rig.store.commit(numbered(1)).unwrap();
+    while feed.next().await.unwrap().1.seq < 2 {}
+    put_back(&mut rig, old).await;
+    assert_says(client.get(1, "count").await, "rolled back");
+}
+
+#[tokio::test]
+async fn forks_and_siblings_refuse_what_their_client_would() {
+    let (mut rig, old) = with_copy().await;
+    let config = shardroot_client::Config { timeout: Duration::from_secs(10), ..<_>::default() };
+    let clients = [(); 2].map(|()| rig.client_with(config.clone()));
+    for client in &clients {
+        client.commit(numbered(1)).await.unwrap();
+    }
+    let dirs = [(old, "rolled back"), (tempfile::tempdir().unwrap(), "restored or replaced")];
+    for (client, (dir, words)) in clients.iter().zip(dirs) {
+        put_back(&mut rig, dir).await;
+        for kin in [Client::fork(client), client.partition(0)] {
+            assert_says(kin.get(1, "count").await, words);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Whom a client believes, when addresses pass to other nodes and maps are out of date.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use shardroot_client::{Client, Config, Error};
+use shardroot_wire::pb::{self, Role};
+
+use crate::support::{assert_numbered, assert_says, eventually, numbered};
+use crate::trio::Trio;
+
+/// Two partitions. A `nonce` of 0 is what the nodes of older releases give.
+async fn cluster(nonce: u64) -> [Trio; 2] {
+    let map = Arc::default();
+    let trios = [Trio::start(0, &map).await, Trio::start(1, &map).await];
+    trios.iter().for_each(|trio| trio.set(|standing| standing.cluster = nonce));
+    trios
+}
+
+/// The address of `ours`'s member `at` now leads to the first node of `theirs`.
+fn hand_over(ours: &Trio, at: usize, theirs: &Trio) {
+    ours.proxy(at).point_at(Some(theirs.members[0].2.addr()));
+    ours.proxy(at).cut();
+}
+
+fn set_members(trio: &Trio, members: &[usize]) {
+    let addrs: Arc<[String]> = members.iter().map(|&it| trio.proxy(it).addr.clone()).collect();
+    trio.set(|standing| standing.members = addrs.clone());
+}
+
+fn brief() -> Config {
+    Config { timeout: Duration::from_secs(10), ..Config::default() }
+}
+
+#[tokio::test]
+async fn another_cluster_at_a_retired_address_gets_nothing_and_changes_nothing() {
+    for nonces in [[1, 2], [0, 0], [1, 0], [0, 2]] {
+        let (ours, theirs) = (cluster(nonces[0]).await, cluster(nonces[1]).await);
+        theirs[0].set(|standing| standing.generation = 7);
+        let client = ours[0].client(2, brief());
+        client.commit(numbered(0)).await.unwrap();
+        set_members(&ours[0], &[0, 1]);
+        client.status().await.unwrap();
+        hand_over(&ours[0], 2, &theirs[0]);
+
+        // With its own nodes silent, the stranger is the only one to answer.
+        let dead = [0, 1].map(|at| (ours[0].proxy(at), ours[0].members[at].2.addr()));
+        dead.iter().for_each(|(proxy, _)| proxy.kill());
+        let asked = || theirs[0].members[0].0.asked.load(SeqCst);
+        let commits = [client.partition(1).commit(numbered(0)), client.fork().commit(numbered(1))];
+        eventually("the stranger has been asked", async || asked() >= 2).await;
+        dead.iter().for_each(|(proxy, addr)| proxy.point_at(Some(*addr)));
+        for commit in commits {
+            commit.await.unwrap();
+        }
+        client.commit(numbered(2)).await.unwrap();
+        assert_numbered(&ours[0].store, 3);
+        assert_numbered(&ours[1].store, 1);
+        assert!(theirs.iter().all(|trio| trio.store.head().seq == 0));
+    }
+}
+
+#[tokio::test]
+async fn strangers_at_every_members_address_are_an_error_at_once() {
+    let (ours, theirs) = (cluster(1).await, cluster(2).await);
+    let client = ours[0].client(0, Config { timeout: Duration::MAX, ..Config::default() });
+    client.commit(numbered(0)).await.unwrap();
+    (0..3).for_each(|at| hand_over(&ours[0], at, &theirs[0]));
+    assert_says(client.get(0, "k").await, "make a new client");
+}
+
+#[tokio::test]
+async fn a_name_that_leads_to_the_wrong_member_is_dialled_again() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    trio.elect(2, 2, &[0, 1, 2]);
+    trio.proxy(0).point_at(Some(trio.members[1].2.addr()));
+    let client = Client::new([0, 2].map(|at| &trio.proxy(at).addr), brief()).unwrap();
+    client.commit(numbered(0)).await.unwrap();
+
+    // The connection that was made meanwhile stays open.
+    trio.proxy(0).point_at(Some(trio.members[0].2.addr()));
+    trio.elect(0, 3, &[0, 1, 2]);
+    client.commit(numbered(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn one_old_map_denies_no_partition_and_replaces_no_newer_one() {
+    let [first, second] = cluster(1).await;
+    let mut old = first.members[0].0.map.lock().clone();
+    old.partitions.pop();
+    let stale = Trio::start(0, &Arc::default()).await;
+    *stale.members[0].0.map.lock() = old;
+    let members = first.members[0].0.standing.lock().members.clone();
+    stale.set(|it| (it.cluster, it.role, it.members) = (1, Role::Follower, members.clone()));
+
+    let client = stale.client(0, brief());
+    client.partition(1).commit(numbered(0)).await.unwrap();
+    assert_numbered(&second.store, 1);
+    assert_says(client.partition(2).get(0, "k").await, "there is no partition 2");
+    let ids = |map: pb::PartitionMap| Vec::from_iter(map.partitions.iter().map(|it| it.id));
+    assert_eq!(ids(client.map().await.unwrap()), [0, 1]);
+}
+
+#[tokio::test]
+async fn an_idle_client_of_one_node_learns_that_it_has_grown() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    trio.members[0].0.map.lock().partitions.clear();
+    set_members(&trio, &[0]);
+    let client = trio.client(0, brief());
+    client.commit(numbered(0)).await.unwrap();
+
+    set_members(&trio, &[0, 1, 2]);
+    let asked = || trio.members[0].0.asked.load(SeqCst);
+    let before = asked();
+    eventually("the client has asked, and asks again", async || asked() >= before + 2).await;
+    trio.proxy(0).kill();
+    trio.elect(1, 2, &[1, 2]);
+    client.commit(numbered(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_retry_that_cannot_be_routed_is_unknown() {
+    let [first, _second] = cluster(1).await;
+    let nowhere = first.client(0, brief()).partition(2);
+    assert_eq!(nowhere.commit(numbered(0)).await.unwrap_err().kind(), "invalid");
+    assert_eq!(nowhere.commit(numbered(0).id("me", 1)).await.unwrap_err().kind(), "unknown");
+}
+
+#[tokio::test]
+async fn status_has_no_root_to_give_while_no_store_is_open() {
+    let node = crate::support::serve(crate::support::loopback(), crate::monitor::Blank).await;
+    let client = Client::new([node.addr().to_string()], brief()).unwrap();
+    let error = client.status().await.unwrap_err();
+    assert!(matches!(&error, Error::Unavailable(why) if why.contains("its peers")), "{error:?}");
+}
