@@ -5,9 +5,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures_util::future::{BoxFuture, ready};
 use futures_util::{FutureExt, TryFutureExt};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use shardroot_client::{Client, Error};
-use shardroot_store::{Answer, Commit, CommitError, Outcome, Read, Reads, Store, Stream};
+use shardroot_store::{Answer, Cause, Commit, CommitError, Outcome, Read, Reads, Store, Stream};
+use tokio::sync::oneshot;
 
 use crate::args::{Create, Place, StoreArgs, Target};
 use crate::json::Failure;
@@ -29,8 +30,49 @@ pub struct WriterArgs {
 /// A store that this process writes, or a client. Commits apply in the order of the calls.
 #[derive(Clone)]
 pub enum Writer {
-    Store(Store, Arc<Mutex<Stream>>),
+    Store(Store, Arc<Streams>),
     Client { client: Client, shards: u32 },
+}
+
+/// A store's streams, one after another.
+///
+/// An unknown outcome ends a stream, and nothing here will retry that commit. The next stream starts
+/// once the last has answered all of its commits, since one that waits for the disk could be passed.
+pub struct Streams {
+    current: Mutex<Current>,
+    drained: Condvar,
+}
+
+struct Current {
+    stream: Stream,
+    unanswered: usize,
+    has_ended: bool,
+}
+
+impl Streams {
+    fn commit(self: &Arc<Self>, store: &Store, commit: Commit) -> BoxFuture<'static, Outcome> {
+        let mut current = self.current.lock();
+        self.drained.wait_while(&mut current, |it| it.has_ended && it.unanswered > 0);
+        if std::mem::take(&mut current.has_ended) {
+            current.stream = store.stream();
+        }
+        current.unanswered += 1;
+        let (stream, this) = (current.stream.clone(), self.clone());
+        drop(current);
+
+        let (done, outcome) = oneshot::channel();
+        stream.submit(commit, move |outcome| {
+            let mut current = this.current.lock();
+            current.has_ended |=
+                matches!(outcome, Err(CommitError::Unknown(cause, _)) if cause != Cause::Forgotten);
+            current.unanswered -= 1;
+            if current.unanswered == 0 {
+                this.drained.notify_all();
+            }
+            done.send(outcome).ok();
+        });
+        outcome.map(|outcome| outcome.expect("a store answers every commit")).boxed()
+    }
 }
 
 impl WriterArgs {
@@ -39,7 +81,7 @@ impl WriterArgs {
         match self.target.place() {
             Place::Dir(dir) => {
                 let store = self.store.open(dir, self.create)?;
-                let done = work(&Writer::Store(store.clone(), Arc::new(store.stream().into())));
+                let done = work(&Writer::of_store(store.clone()));
                 let closed = store.close();
                 done.and_then(|value| Ok(closed.map(|()| value)?))
             }
@@ -56,6 +98,11 @@ impl WriterArgs {
 }
 
 impl Writer {
+    pub fn of_store(store: Store) -> Self {
+        let current = Current { stream: store.stream(), unanswered: 0, has_ended: false };
+        Self::Store(store, Arc::new(Streams { current: current.into(), drained: Condvar::new() }))
+    }
+
     pub fn shards(&self) -> u32 {
         match self {
             Self::Store(store, _) => store.shards(),
@@ -65,17 +112,7 @@ impl Writer {
 
     pub fn commit(&self, commit: Commit) -> BoxFuture<'static, Outcome> {
         match self {
-            Self::Store(store, stream) => {
-                let (store, stream) = (store.clone(), stream.clone());
-                let outcome = stream.lock().commit_async(commit);
-                // An unknown outcome ends a stream, and nothing here will retry that commit.
-                let renew = move |error: &CommitError| {
-                    if let CommitError::Unknown(..) = error {
-                        *stream.lock() = store.stream();
-                    }
-                };
-                outcome.inspect_err(renew).boxed()
-            }
+            Self::Store(store, streams) => streams.commit(store, commit),
             Self::Client { client, .. } => client.commit(commit).boxed(),
         }
     }

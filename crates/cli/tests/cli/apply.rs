@@ -177,3 +177,47 @@ fn each_result_comes_before_the_next_line_and_a_signal_closes_cleanly() {
     let status = shardroot(["status"]).dir(&dir).run().success().last();
     assert_eq!((&status["seq"], &status["stale"]), (&json!(3), &json!(false)));
 }
+
+/// A forgotten identity is unknown, and does not end its stream. An `add` waits for the disk.
+#[test]
+fn lines_keep_their_order_around_forgotten_identities() {
+    let (dir, shards) = (tempdir().unwrap(), 512);
+    let named = |n: u32| {
+        let id = json!({"client": format!("user-{n}"), "n": 1, "since": n});
+        json!({"id": id, "ops": put(n % shards, &format!("m/{n}"), "hello")["ops"]})
+    };
+    let create = shardroot(["apply", "--create", "--shards=512"]).dir(&dir);
+    create.input(lines((0..40_000).map(named))).run().success();
+
+    let add = |n| json!({"ops": [{"op": "add", "shard": n / 16 % shards, "key": "n", "by": 1}]});
+    let line = |n: u32| match (n % 100, n % 16) {
+        (0, _) => named(n / 100),
+        (_, 1) => add(n),
+        _ => put(0, "latest", &n.to_string()),
+    };
+    let results = shardroot(["apply"]).dir(&dir).input(lines((0..8000).map(line))).run().lines();
+    assert!(results.iter().step_by(100).all(|result| result["error"] == "unknown"));
+    let seqs = Vec::from_iter(results.iter().filter_map(|result| result["seq"].as_u64()));
+    assert!(seqs.len() == 7920 && seqs.is_sorted(), "{} were saved", seqs.len());
+}
+
+#[test]
+fn lines_with_many_conditions_wait_for_a_slow_node() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(&dir, &["--shards=32", "--fsync-delay=100ms"]);
+    let absent = vec![json!({"shard": 1, "key": "a", "absent": true}); 300];
+    let line = json!({"if": absent, "ops": put(0, "k", "v")["ops"]});
+    let mut apply = node.call(["apply"]).spawn();
+    let mut input = apply.stdin();
+    writeln!(input, "{line}").unwrap();
+    assert_eq!(apply.line()["seq"], 1);
+
+    // Nothing is answered meanwhile, so the command has every chance to fill its client's queue.
+    crate::support::signal(node.process.pid(), Signal::STOP);
+    let text = format!("{line}\n").repeat(2500);
+    let writing = std::thread::spawn(move || input.write_all(text.as_bytes()).unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    crate::support::signal(node.process.pid(), Signal::CONT);
+    assert!((2..=2501).all(|seq| apply.line()["seq"] == seq));
+    writing.join().unwrap();
+}

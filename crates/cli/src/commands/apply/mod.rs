@@ -25,6 +25,8 @@ use crate::writer::{Writer, WriterArgs};
 /// Bytes of commits in flight, so that large ones do not fill the store's queue and get refused.
 /// It is the same for the answers that reads are expected to bring.
 const WINDOW_BYTES: usize = 8 << 20;
+/// What a queue charges for a commit, an operation or a condition, beyond its keys and values.
+const PART_BYTES: usize = 128;
 const INTERRUPTED: &str = "interrupted: later lines were not applied";
 
 #[derive(clap::Args)]
@@ -154,7 +156,8 @@ impl Starter {
     fn admit(&mut self, asked: Option<&Asked>) -> Result<u32> {
         let (reading, bytes) = match asked {
             Some(Asked::Commit(commit)) => {
-                (commit.ops.is_empty(), commit.bytes() + 64 * commit.ops.len())
+                let parts = 1 + commit.ops.len() + commit.conditions.len();
+                (commit.ops.is_empty(), commit.bytes() + PART_BYTES * parts)
             }
             Some(_) => (true, self.unprinted.expected()),
             None => (self.reading, 0),

@@ -108,7 +108,6 @@ fn size(found: &Reads) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use parking_lot::Mutex;
     use shardroot_store::{Commit, Options, Store};
 
     use super::*;
@@ -120,7 +119,7 @@ mod tests {
         let store = Store::open(dir.path(), options).unwrap();
         let put = |key: &'static str| store.commit(Commit::new().put(0, key, vec![0; 1 << 20]));
         let [old, ..] = ["a", "b", "c"].map(|key| put(key).unwrap().seq);
-        let writer = Writer::Store(store.clone(), Arc::new(Mutex::new(store.stream())));
+        let writer = Writer::of_store(store.clone());
 
         let unprinted = Unprinted::new();
         let scan = unprinted.answer(&writer, Read::Scan(Scan::all(0)));
