@@ -26,7 +26,7 @@ from shardroot import (
     Versioned,
     appended_key,
 )
-from shardroot._transport import RELOAD_SECONDS
+from shardroot._tls import RELOAD_SECONDS
 
 
 def keys(page):

@@ -35,7 +35,7 @@ from shardroot._results import (
     SetRetention,
     Versioned,
 )
-from shardroot._transport import Tls
+from shardroot._tls import Tls
 
 __all__ = [
     "AsyncClient",

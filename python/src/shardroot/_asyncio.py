@@ -9,22 +9,25 @@ from typing import Any, Self, TypeVar
 
 import grpc
 
+from shardroot._channels import Channels
 from shardroot._gathering import Gathering
 from shardroot._operations import Partition
 from shardroot._requests import Commit, Data, Get, Identity, Scan
 from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
 from shardroot._routing import ROUTE_SECONDS
+from shardroot._tls import Tls
 from shardroot._transport import (
     Call,
-    Channels,
+    Closed,
     Done,
     Failure,
     Operation,
     Receive,
+    Redial,
     Sleep,
     Step,
-    Tls,
     advance,
+    whole,
 )
 
 T = TypeVar("T")
@@ -112,7 +115,9 @@ class AsyncClient:
 
     async def _run(self, operation: Operation[T]) -> T:
         channels = self._channels
-        if channels.follower is None and not channels.closed:
+        if channels.closed:
+            raise Closed
+        if channels.follower is None:
             channels.follower = asyncio.create_task(_follow(self._partition, weakref.ref(channels)))
         return await _run(operation, channels)
 
@@ -123,27 +128,45 @@ async def _follow(
     """Keeps the members known, until it is cancelled or the client is dropped."""
     while channels := alive():
         await _run(partition.refresh(), channels)
+        for channel in channels.unused():
+            await channel.close()
         del channels
         await asyncio.sleep(ROUTE_SECONDS / 2)
 
 
 async def _run(operation: Operation[T], channels: Channels[grpc.aio.Channel]) -> T:
-    outcome = None
-    while not isinstance(step := advance(operation, outcome), Done):
-        try:
-            outcome = await _perform(step, channels)
-        except grpc.RpcError as error:
-            outcome = Failure.of(error)
+    outcome, task = None, asyncio.current_task()
+    assert task is not None
+    cancels = task.cancelling()
+    with closing(operation):
+        while not isinstance(step := advance(operation, outcome), Done):
+            try:
+                outcome = await _perform(step, channels)
+            except grpc.RpcError as error:
+                outcome = Failure.of(error)
+            except (Failure, Closed) as error:
+                outcome = error
+            except asyncio.CancelledError:
+                # A channel that closes cancels its calls, and that is not the caller's doing.
+                if task.cancelling() > cancels:
+                    raise
+                outcome = Failure("its connection was closed", grpc.StatusCode.CANCELLED, {})
     return step.value
 
 
 async def _perform(step: Step, channels: Channels[grpc.aio.Channel]) -> Any:
     match step:
         case Call():
-            call = step.start(channels.to(step.addr))
-            return call if step.gives_stream else await call
-        case Receive():
-            reply = await step.stream.read()
+            call = channels.start(step)
+            return call if step.gives_stream else whole(await call)
+        case Receive(stream, timeout):
+            try:
+                async with asyncio.timeout(timeout):
+                    reply = await stream.call.read()
+            except TimeoutError:
+                raise Failure.silence(timeout or 0) from None
             return None if reply is grpc.aio.EOF else reply
+        case Redial():
+            return channels.redial(step.addr)
         case Sleep():
             return await asyncio.sleep(step.seconds)

@@ -10,21 +10,24 @@ from typing import Any, Self, TypeVar
 
 import grpc
 
+from shardroot._channels import Channels
 from shardroot._operations import Partition
 from shardroot._requests import Commit, Data, Get, Identity, Scan
 from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
 from shardroot._routing import ROUTE_SECONDS
+from shardroot._tls import Tls
 from shardroot._transport import (
     Call,
-    Channels,
+    Closed,
     Done,
     Failure,
     Operation,
     Receive,
+    Redial,
     Sleep,
     Step,
-    Tls,
     advance,
+    whole,
 )
 
 T = TypeVar("T")
@@ -97,7 +100,7 @@ class Client:
                 yield self._run(feed.next())
 
     def close(self) -> None:
-        """Closes the connections."""
+        """Closes the connections. A commit that is under way may end as `Unknown`."""
         for channel in self._channels.retire():
             channel.close()
 
@@ -109,6 +112,8 @@ class Client:
 
     def _run(self, operation: Operation[T]) -> T:
         channels = self._channels
+        if channels.closed:
+            raise Closed
         if channels.follower is None:
             args = (self._partition, weakref.ref(channels))
             channels.follower = follower = threading.Thread(target=_follow, args=args, daemon=True)
@@ -119,28 +124,49 @@ class Client:
 def _follow(partition: Partition, alive: Callable[[], Channels[grpc.Channel] | None]) -> None:
     """Keeps the members known, until the client is closed or dropped."""
     while (channels := alive()) and not channels.closed:
-        # A client that is closed meanwhile raises this.
-        with suppress(ValueError):
+        with suppress(Closed):
             _run(partition.refresh(), channels)
+        for channel in channels.unused():
+            channel.close()
         del channels
         time.sleep(ROUTE_SECONDS / 2)
 
 
 def _run(operation: Operation[T], channels: Channels[grpc.Channel]) -> T:
     outcome = None
-    while not isinstance(step := advance(operation, outcome), Done):
-        try:
-            outcome = _perform(step, channels)
-        except grpc.RpcError as error:
-            outcome = Failure.of(error)
+    with closing(operation):
+        while not isinstance(step := advance(operation, outcome), Done):
+            try:
+                outcome = _perform(step, channels)
+            except grpc.RpcError as error:
+                outcome = Failure.of(error)
+            except (Failure, ValueError) as error:
+                outcome = Closed() if channels.closed else error
     return step.value
 
 
 def _perform(step: Step, channels: Channels[grpc.Channel]) -> Any:
     match step:
         case Call():
-            return step.start(channels.to(step.addr))
-        case Receive():
-            return next(step.stream, None)
+            return whole(channels.start(step))
+        case Receive(stream, timeout):
+            return next(stream.call, None) if timeout is None else _receive(stream.call, timeout)
+        case Redial():
+            return channels.redial(step.addr)
         case Sleep():
             return time.sleep(step.seconds)
+
+
+def _receive(call: Any, timeout: float) -> Any:
+    """gRPC can limit only a whole call, and not the wait for one of its replies."""
+    timer = threading.Timer(timeout, call.cancel)
+    timer.daemon = True
+    timer.start()
+    try:
+        return next(call, None)
+    except grpc.RpcError:
+        if call.cancelled():
+            raise Failure.silence(timeout) from None
+        raise
+    finally:
+        timer.cancel()

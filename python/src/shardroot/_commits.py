@@ -1,23 +1,25 @@
 """Saves commits exactly once, through any number of retries."""
 
+import copy
 import os
+import random
 import secrets
 from collections import deque
 from operator import index
-from typing import cast
+from typing import Self, cast
 
 from grpc import StatusCode
 
 from shardroot._errors import Conflict, Error, Invalid, Refused, Unavailable, Unknown
 from shardroot._patience import TRANSIENT
 from shardroot._requests import Commit, Identity, encode
-from shardroot._results import Receipt
+from shardroot._results import ROOT_BYTES, Receipt
 from shardroot._routing import Route, Router
-from shardroot._transport import Call, Failure, Operation, Receive
+from shardroot._transport import Call, Closed, Failure, Operation, Receive
 from shardroot.v1 import commit_pb2
 
-# What a node accepts in one request. The commit limit is lower, and a node checks that itself.
-MAX_REQUEST_BYTES = 40 << 20
+# What surely fits in one request. A commit's limits are lower, and a node checks those itself.
+MAX_REQUEST_BYTES, MAX_REQUEST_PARTS = 39 << 20, 200_000
 # A group holds one commit of any size, or at most this many with this many bytes in all.
 GROUP, GROUP_BYTES = 128, 512 << 10
 
@@ -49,20 +51,33 @@ class Identities:
         return self._free.setdefault(os.getpid(), deque())
 
 
+class Sender:
+    """What the commits to one partition share."""
+
+    def __init__(self, router: Router) -> None:
+        self.router = router
+        self.identities = Identities()
+        # Groups that were given up with a try on its way. The network may deliver it at any time,
+        # so no later commit is sent until it is decided, or can no longer run.
+        self.loose: set[Saving] = set()
+
+
 class Saving:
     """A group of commits on their way to their verdicts, in one call for each try.
 
     They have one client name and rising numbers, and are otherwise independent.
     """
 
-    def __init__(self, router: Router, identities: Identities, identity: Identity | None) -> None:
-        self._router = router
-        self._identities = identities
+    def __init__(self, sender: Sender, is_named: bool, identity: Identity | None) -> None:
+        self._sender, self._is_named = sender, is_named
+        self._router, self._identities = sender.router, sender.identities
         # That of the first commit.
         self._identity = identity
         self._own_identity = identity is None
         # An identity from the caller may have been sent before.
         self._in_doubt = identity is not None
+        # The term and the fence of the last try that may still be on its way.
+        self._sent_under: tuple[int, int] | None = None
         # The undecided commits. They are copies, so that every try sends the same.
         self._batch = commit_pb2.CommitBatch()
         self._bytes = 0
@@ -72,6 +87,8 @@ class Saving:
         """Takes one more commit before `run`, unless the group is too large for it."""
         if (size := commit.message.ByteSize()) > MAX_REQUEST_BYTES:
             raise Invalid(f"commit too large: {size} bytes, and the limit is {32 << 20}")
+        if (parts := len(commit.message.ops) + len(commit.message.conditions)) > MAX_REQUEST_PARTS:
+            raise Invalid(f"commit too large: {parts} parts, and the limit is 100000 operations")
         if self._outcomes and (self._bytes + size > GROUP_BYTES or len(self._outcomes) == GROUP):
             return False
         self._batch.commits.append(commit.message)
@@ -82,8 +99,12 @@ class Saving:
     def run(self) -> Operation[list[Outcome]]:
         """Gives each commit's outcome, in the order that they were added."""
         try:
-            yield from self._router.ask(self._attempt)
-        except Error as error:
+            try:
+                yield from self._router.ask(self._attempt, self._is_named)
+            finally:
+                if self._sent_under and self._undecided():
+                    self._sender.loose.add(self._copy())
+        except (Error, Closed) as error:
             for at in self._undecided():
                 self._outcomes[at] = self._give_up(at, error)
         outcomes = cast(list[Outcome], self._outcomes)
@@ -98,13 +119,39 @@ class Saving:
         assert self._identity is not None, "the first try names the commits"
         return Identity(self._identity.client, self._identity.number + at, self._identity.since)
 
-    def _give_up(self, at: int, error: Error) -> Error:
+    def _copy(self) -> Self:
+        again = copy.copy(self)
+        again._batch, again._outcomes = copy.deepcopy(self._batch), list(self._outcomes)
+        return again
+
+    def _give_up(self, at: int, error: Error | Closed) -> Error:
         # The error says nothing of an earlier try, which may yet be saved.
-        if self._identity is not None and self._in_doubt:
+        if self._identity is not None and (self._in_doubt or self._sent_under):
             return Unknown(str(error), self._identity_of(at))
+        if isinstance(error, Closed):
+            return Refused(str(error), "closed")
         return Refused(str(error), "unreachable") if isinstance(error, Unavailable) else error
 
     def _attempt(self, route: Route, timeout: float) -> Operation[None]:
+        # Many calls may be doing this at once. By starting anywhere, they share the work.
+        while loose := list(self._sender.loose):
+            yield from (earlier := random.choice(loose))._copy()._settle(route, timeout)
+            self._sender.loose.discard(earlier)
+        yield from self._send(route, timeout)
+
+    def _settle(self, route: Route, timeout: float) -> Operation[None]:
+        assert self._sent_under is not None, "only a group that was sent is loose"
+        term, fence = self._sent_under
+        # After an election or a restart no earlier try can run, and nobody wants a new one.
+        if route.info.term < term or route.info.fence == fence:
+            try:
+                yield from self._send(route, timeout)
+            except Failure as failure:
+                # What is turned down for good must not hold up all that comes after it.
+                if failure.code in TRANSIENT:
+                    raise
+
+    def _send(self, route: Route, timeout: float) -> Operation[None]:
         self._identity = first = self._identity or self._identities.take(route.info.head.seq)
         number, places, batch = index(first.number), self._undecided(), self._batch
         settled_below = number if self._own_identity else 0
@@ -117,14 +164,18 @@ class Saving:
         batch.header.CopyFrom(self._router.header())
         batch.fence = route.info.fence
         send = self._send_one if len(places) == 1 else self._send_many
+        before, self._sent_under = self._sent_under, (route.info.term, route.info.fence)
         try:
             yield from send(route.addr, places, timeout)
         except Failure as failure:
-            self._in_doubt |= failure.code in TRANSIENT
-            sent = zip(batch.commits, places, strict=True)
-            if left := [commit for commit, at in sent if self._outcomes[at] is None]:
-                self._batch = commit_pb2.CommitBatch(commits=left)
+            if _was_not_run(failure):
+                self._sent_under = before
+            if None in self._outcomes:
                 raise
+        finally:
+            sent = zip(batch.commits, places, strict=True)
+            left = [commit for commit, at in sent if self._outcomes[at] is None]
+            self._batch = commit_pb2.CommitBatch(commits=left)
 
     def _send_one(self, addr: str, places: list[int], timeout: float) -> Operation[None]:
         batch, [at] = self._batch, places
@@ -137,8 +188,13 @@ class Saving:
             said = failure.trailers.get
             self._judge(at, said("shardroot-error", ""), said("shardroot-cause", ""), str(failure))
             raise
+        self._confirm(at, Receipt(receipt.seq, receipt.root, receipt.root_seq))
+
+    def _confirm(self, at: int, receipt: Receipt) -> None:
+        if len(receipt.root) != ROOT_BYTES:
+            raise Failure.garbled("a receipt has no root")
         self._router.saw(receipt.root_seq)
-        self._outcomes[at] = Receipt(receipt.seq, receipt.root, receipt.root_seq)
+        self._outcomes[at] = receipt
 
     def _send_many(self, addr: str, places: list[int], timeout: float) -> Operation[None]:
         """Ends in a `Failure` if any commit is left undecided."""
@@ -153,9 +209,8 @@ class Saving:
     def _take(self, answer: commit_pb2.OutcomeBatch, places: list[int]) -> None:
         for saved in answer.saved:
             root, root_seq = saved.root, saved.root_seq
-            self._router.saw(root_seq)
             for position, seq in zip(saved.positions, saved.seqs, strict=True):
-                self._outcomes[places[position]] = Receipt(seq, root, root_seq)
+                self._confirm(places[position], Receipt(seq, root, root_seq))
         for unsaved in answer.unsaved:
             verdict = commit_pb2.Verdict.Name(unsaved.verdict).removeprefix("VERDICT_").lower()
             cause = commit_pb2.Cause.Name(unsaved.cause).removeprefix("CAUSE_").lower()
@@ -173,3 +228,9 @@ class Saving:
                 self._outcomes[at] = Invalid(message)
             case _ if cause == "forgotten":
                 self._outcomes[at] = Unknown(message, self._identity_of(at))
+
+
+def _was_not_run(failure: Failure) -> bool:
+    """Whether a node turned a try away itself. A connection can give almost any status."""
+    is_marked = "shardroot-error" in failure.trailers and failure.code not in TRANSIENT
+    return is_marked or failure.code == StatusCode.PERMISSION_DENIED

@@ -2,20 +2,24 @@
 
 import copy
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import replace
-from typing import Any, Self
+from operator import index
+from typing import Any, Self, TypeVar
 
 from google.protobuf.message import Message
 
 from shardroot import _results
-from shardroot._commits import Identities, Saving
+from shardroot._cluster import Cluster
+from shardroot._commits import Saving, Sender
 from shardroot._errors import Error
+from shardroot._feed import Feed
 from shardroot._requests import Commit, Data, Get, Identity, Scan, read_message
-from shardroot._results import Changes, Head, Info, Page, Reads, Receipt, Versioned
-from shardroot._routing import Cluster, Route, Router
-from shardroot._transport import Call, Failure, Operation, Receive
+from shardroot._results import Head, Info, Page, Reads, Receipt, Versioned
+from shardroot._routing import Attempt, Route, Router
+from shardroot._transport import Call, Failure, Operation
 from shardroot.v1 import node_pb2, read_pb2, store_pb2
+
+T = TypeVar("T")
 
 # Thousands of years away in seconds, and long past in milliseconds. Taken as it is, such a time
 # would make an expiry delete everything.
@@ -26,16 +30,26 @@ class Partition:
     """The operations on one partition."""
 
     def __init__(self, addrs: str | Sequence[str], partition: int | None, timeout: float) -> None:
-        self._router = Cluster(addrs, timeout).router(partition)
-        self._identities = Identities()
+        self._cluster = Cluster(addrs, timeout)
+        # By partition. Siblings share them.
+        self._senders: dict[int, Sender] = {}
+        self._choose(partition)
 
     def sibling(self, partition: int) -> Self:
         sibling = copy.copy(self)
-        sibling._router = self._router.cluster.router(partition)
+        sibling._choose(index(partition))
         return sibling
 
+    def _choose(self, named: int | None) -> None:
+        if not 0 <= (number := 0 if named is None else index(named)) < 1 << 32:
+            raise ValueError(f"there is no partition {number}")
+        self._sender = self._senders.setdefault(number, Sender(Router(self._cluster, number)))
+        self._router, self._is_named = self._sender.router, named is not None
+
     def refresh(self) -> Operation[None]:
-        return self._router.cluster.refresh()
+        """Follows each partition's members, or an idle client would know only retired nodes."""
+        for sender in list(self._senders.values()):
+            yield from sender.router.refresh()
 
     def commit(self, commit: Commit, identity: Identity | None) -> Operation[Receipt]:
         saving = self.group(identity)
@@ -46,7 +60,7 @@ class Partition:
         return outcome
 
     def group(self, identity: Identity | None = None) -> Saving:
-        return Saving(self._router, self._identities, identity)
+        return Saving(self._sender, self._is_named, identity)
 
     def get(self, shard: int, key: Data) -> Operation[Versioned | None]:
         response = yield from self._read([Get(shard, key)])
@@ -90,34 +104,41 @@ class Partition:
             ),
             store_pb2.SeqAtResponse,
         )
+        self._router.saw(response.seq)
         return int(response.seq)
 
     def info(self) -> Operation[Info]:
         def attempt(route: Route, timeout: float) -> Operation[Info]:
-            request = read_pb2.ReadRequest(header=self._router.header())
-            head = (yield Call(route.addr, "Read", request, read_pb2.ReadResponse, timeout)).head
+            head = (yield from self._read_once(route, timeout, [])).head
             origin = f"{route.info.store_id}.{route.info.epoch:x}"
             return Info(Head(head.seq, head.root), route.info.shards, route.addr, origin)
 
-        return self._router.ask(attempt)
+        return self._ask(attempt)
 
     def partitions(self) -> Operation[list[int]]:
         # The map is the whole cluster's, so it needs no partition to be named.
-        named = self if self._router.is_meant else self.sibling(0)
-        found = yield from named._call("Map", node_pb2.MapRequest, node_pb2.PartitionMap)
-        self._router.cluster.learn_map(found)
-        return [partition.id for partition in found.partitions] or [0]
+        named = self.sibling(self._router.partition)
+        self._cluster.merge(
+            (yield from named._call("Map", node_pb2.MapRequest, node_pb2.PartitionMap))
+        )
+        return sorted(self._cluster.map) or [0]
 
-    def watch(self, after: int | str, shards: Sequence[int]) -> "Feed":
-        return Feed(self._router, str(after), shards)
+    def watch(self, after: int | str, shards: Sequence[int]) -> Feed:
+        return Feed(self._router, self._is_named, str(after), shards)
 
     def _read(self, reads: Sequence[Get | Scan]) -> Operation[read_pb2.ReadResponse]:
         messages = [read_message(read) for read in reads]
-        response: read_pb2.ReadResponse = yield from self._call(
-            "Read",
-            lambda: read_pb2.ReadRequest(header=self._router.header(), reads=messages),
-            read_pb2.ReadResponse,
+        return self._ask(lambda route, timeout: self._read_once(route, timeout, messages))
+
+    def _read_once(
+        self, route: Route, timeout: float, reads: list[read_pb2.Read]
+    ) -> Operation[read_pb2.ReadResponse]:
+        request = read_pb2.ReadRequest(header=self._router.header(), reads=reads)
+        response: read_pb2.ReadResponse = yield Call(
+            route.addr, "Read", request, read_pb2.ReadResponse, timeout
         )
+        if len(response.head.root) != _results.ROOT_BYTES or len(response.answers) != len(reads):
+            raise Failure.garbled("a reply does not fit its read")
         self._router.saw(response.head.seq)
         return response
 
@@ -127,42 +148,7 @@ class Partition:
         def attempt(route: Route, timeout: float) -> Operation[Any]:
             return (yield Call(route.addr, method, request(), reply, timeout))
 
-        return self._router.ask(attempt)
+        return self._ask(attempt)
 
-
-class Feed:
-    """The change feed. After a failure it goes on from its cursor, on whichever node leads."""
-
-    def __init__(self, router: Router, cursor: str, shards: Sequence[int]) -> None:
-        self._router = router
-        self._cursor = cursor
-        self._shards = shards
-        self._stream: Any = None
-
-    def next(self) -> Operation[Changes]:
-        batch = None
-        while batch is None:
-            if self._stream is None:
-                batch = yield from self._router.ask(self._open)
-                continue
-            # The refresh in the background may come up to half a period late.
-            yield from self._router.refresh()
-            # If a failure lasts, opening the stream again reports it.
-            with suppress(Failure):
-                batch = yield Receive(self._stream)
-            if batch is None:
-                self.close()
-        self._cursor = batch.cursor
-        return _results.changes(batch)
-
-    def close(self) -> None:
-        if self._stream is not None:
-            self._stream.cancel()
-            self._stream = None
-
-    def _open(self, route: Route, _timeout: float) -> Operation[store_pb2.ChangeBatch | None]:
-        header = self._router.header()
-        request = store_pb2.WatchRequest(header=header, cursor=self._cursor, shards=self._shards)
-        self._stream = yield Call(route.addr, "Watch", request, store_pb2.ChangeBatch, None)
-        first: store_pb2.ChangeBatch | None = yield Receive(self._stream)
-        return first
+    def _ask(self, attempt: Attempt[T]) -> Operation[T]:
+        return self._router.ask(attempt, self._is_named)

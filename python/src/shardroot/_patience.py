@@ -8,17 +8,26 @@ from grpc import StatusCode
 from shardroot._errors import Denied, Error, Invalid, TooOld, Unavailable
 from shardroot._transport import Failure, Sleep
 
-# The first try's timeout. It doubles whenever it runs out, so that large requests get through.
+# The timeout of the first try at each address.
 FIRST_TRY_SECONDS = 1.0
+# How it grows there when it runs out. A request goes again only to a node that has just answered,
+# so it most likely needs the time, and each try that is cut short takes up the link for nothing.
+PROBE_GROWTH, REQUEST_GROWTH = 2, 8
 
-# Statuses that say nothing against the request. A broken connection can give any of them.
+ELECTION_SECONDS = 5.0
+
+# Statuses that say nothing against the request: an overload, or a broken connection.
 TRANSIENT = {
     StatusCode.UNAVAILABLE,
     StatusCode.DEADLINE_EXCEEDED,
     StatusCode.CANCELLED,
     StatusCode.UNKNOWN,
     StatusCode.INTERNAL,
+    StatusCode.RESOURCE_EXHAUSTED,
 }
+
+# Those that may mean that the connection is at fault, though it is still open.
+SUSPECT = {StatusCode.DEADLINE_EXCEEDED, StatusCode.UNKNOWN, StatusCode.INTERNAL}
 
 ERRORS: dict[StatusCode, type[Error]] = {
     StatusCode.INVALID_ARGUMENT: Invalid,
@@ -35,13 +44,15 @@ class Patience:
     def __init__(self, seconds: float) -> None:
         self._seconds = seconds
         self._deadline = time.monotonic() + seconds
-        self._try_seconds = FIRST_TRY_SECONDS
+        # By address and growth, and the last of those to be used.
+        self._try_seconds: dict[tuple[str, int], float] = {}
+        self._last = ("", 0)
         self._pause = 0.005
         self.problem = ""
         # Kept apart, since the last try may get almost no time, and must not hide the real cause.
         self._silence = ""
 
-    def timeout(self) -> float:
+    def timeout(self, addr: str, growth: int = PROBE_GROWTH) -> float:
         """For the next call. Raises `Unavailable` once the deadline has passed."""
         left = self._deadline - time.monotonic()
         if left <= 0:
@@ -50,7 +61,12 @@ class Patience:
                 f"no answer within {self._seconds:g} s ({why}): "
                 "check the addresses, the certificates and `shardroot status`"
             )
-        return min(left, self._try_seconds)
+        self._last = addr, growth
+        return min(left, self._try_seconds.setdefault(self._last, FIRST_TRY_SECONDS))
+
+    def is_young(self) -> bool:
+        """Whether an election could still explain the wait."""
+        return self._deadline - time.monotonic() > self._seconds - ELECTION_SECONDS
 
     def failed(self, addr: str, failure: Failure) -> None:
         """Takes note of a failure that is worth another try, and raises for any other."""
@@ -58,7 +74,7 @@ class Patience:
             raise ERRORS.get(failure.code, Error)(str(failure)) from None
         if failure.code == StatusCode.DEADLINE_EXCEEDED:
             self._silence = f"{addr}: {failure}"
-            self._try_seconds *= 2
+            self._try_seconds[self._last] *= self._last[1]
         else:
             self.problem, self._silence = f"{addr}: {failure}", ""
 

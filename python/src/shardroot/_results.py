@@ -4,6 +4,8 @@ from dataclasses import dataclass
 
 from shardroot.v1 import commit_pb2, read_pb2, store_pb2
 
+ROOT_BYTES = 32
+
 
 @dataclass(frozen=True)
 class Head:

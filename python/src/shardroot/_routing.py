@@ -1,16 +1,16 @@
 """Finds each partition's leader, and tries a request until some node answers it."""
 
-import re
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
+from shardroot._cluster import Cluster, Stranger, is_blank, serves
 from shardroot._errors import Error, Invalid
-from shardroot._patience import Patience
-from shardroot._transport import Call, Failure, Operation
+from shardroot._patience import REQUEST_GROWTH, Patience
+from shardroot._transport import Failure, Operation
 from shardroot.v1 import common_pb2, node_pb2
 
 T = TypeVar("T")
@@ -32,179 +32,127 @@ class Route:
     expires: float
 
 
-class Cluster:
-    """What a client knows of all partitions."""
-
-    def __init__(self, seeds: str | Sequence[str], timeout: float) -> None:
-        listed = seeds.split(",") if isinstance(seeds, str) else seeds
-        self.seeds = [seed.strip() for seed in listed]
-        if not self.seeds or not all(re.fullmatch(r"[^\s,/]+:\d+", seed) for seed in self.seeds):
-            raise ValueError(f"cannot connect to {seeds!r}: give one or more HOST:PORT")
-        self.timeout = timeout
-        # Every address that any node has named, the latest last.
-        self.heard_of: dict[str, None] = {}
-        self._routers: dict[int | None, Router] = {}
-        self._generations: dict[int, int] = {}
-        self._lock = threading.Lock()
-
-    def router(self, partition: int | None) -> "Router":
-        return self._routers.setdefault(partition, Router(self, partition))
-
-    def known_addrs(self) -> list[str]:
-        members = [addr for router in list(self._routers.values()) for addr in router.members]
-        return list(dict.fromkeys(self.seeds + members))
-
-    def generation(self, partition: int) -> int:
-        """Nodes of an earlier generation than this must not answer for `partition`."""
-        return self._generations.get(partition, 0)
-
-    def learn(self, partition: int, generation: int, members: Iterable[str]) -> None:
-        with self._lock:
-            self._generations[partition] = max(generation, self.generation(partition))
-            self.heard_of |= dict.fromkeys(members)
-
-    def learn_map(self, found: node_pb2.PartitionMap) -> None:
-        for it in found.partitions:
-            self.learn(it.id, it.generation, (member.addr for member in it.members))
-
-    def refresh(self) -> Operation[None]:
-        """Follows each partition's members, or an idle client would know only retired nodes."""
-        for router in list(self._routers.values()):
-            yield from router.refresh()
+Attempt = Callable[[Route, float], Operation[T]]
 
 
 class Router:
     """What a client knows of one partition. Safe to share between threads."""
 
-    def __init__(self, cluster: Cluster, partition: int | None) -> None:
+    def __init__(self, cluster: Cluster, partition: int) -> None:
         self.cluster = cluster
-        self.partition = partition or 0
-        # Whether this is sure to be the partition that the caller means.
-        self.is_meant = partition is not None
-        self.members: list[str] = []
+        self.partition = partition
+        # Where its leader last answered, and the members that it named.
+        self._addrs: list[str] = []
         self._route: Route | None = None
-        self._failed_at: dict[str, float] = {}
+        self._seen = 0
+        # Set once the store was found without `_seen`. Later commits only hide that.
+        self._rollback: str | None = None
         self._lock = threading.Lock()
-        self._header = common_pb2.Header(version=PROTOCOL_VERSION, partition=self.partition)
 
     def header(self) -> common_pb2.Header:
         """Makes a node refuse if it has another store, or has lost what this client saw."""
-        header = common_pb2.Header()
-        with self._lock:
-            header.CopyFrom(self._header)
-        header.generation = self.cluster.generation(self.partition)
-        return header
+        store_id, epoch = self.cluster.origins.get(self.partition, ("", 0))
+        return common_pb2.Header(
+            version=PROTOCOL_VERSION,
+            partition=self.partition,
+            store_id=store_id,
+            epoch=epoch,
+            seen_seq=self._seen,
+            generation=self.cluster.generation(self.partition),
+        )
 
     def saw(self, seq: int) -> None:
         with self._lock:
-            self._header.seen_seq = max(self._header.seen_seq, seq)
+            self._seen = max(self._seen, seq)
 
-    def ask(
-        self, attempt: Callable[[Route, float], Operation[T]], patience: Patience | None = None
-    ) -> Operation[T]:
-        """Runs `attempt` on the leader, with a timeout, until it ends without a transient fault."""
-        patience = patience or Patience(self.cluster.timeout)
+    def check(self) -> None:
+        """Raises, for good, once the store has been found rolled back."""
+        if self._rollback is not None:
+            raise Invalid(self._rollback)
+
+    def ask(self, attempt: Attempt[T], is_named: bool) -> Operation[T]:
+        """Runs `attempt` on the leader, with a timeout, until it ends without a transient fault.
+
+        Unless the caller has named the partition, one of the seeds must belong to it.
+        """
+        patience = Patience(self.cluster.timeout)
+        if not is_named:
+            yield from self.cluster.confirm_default(patience)
         while True:
+            self.check()
             route = self._route
             if route is None or route.expires < time.monotonic():
                 route = self._route = yield from self._find_leader(patience)
             if route is not None:
                 try:
-                    return (yield from attempt(route, patience.timeout()))
+                    return (yield from attempt(route, patience.timeout(route.addr, REQUEST_GROWTH)))
                 except Failure as failure:
-                    self._note_failure(route.addr, failure, patience)
+                    if failure.trailers.get("shardroot-cause") == "rolled_back":
+                        self._rollback = str(failure)
+                    self._route = None
+                    yield from self.cluster.note_failure(route.addr, failure, patience)
             yield patience.pause()
 
     def refresh(self) -> Operation[None]:
-        """Asks who the members are now, if that is due. A lone node is never replaced."""
-        route = self._route
-        if len(self.members) > 1 and (route is None or route.expires < time.monotonic()):
+        """Asks who the members are now, if that is due. A lone node is asked too: it may grow."""
+        route, is_known = self._route, self._addrs or self.partition in self.cluster.members
+        if is_known and (route is None or route.expires < time.monotonic()):
             with suppress(Error):
                 self._route = yield from self._find_leader(Patience(self.cluster.timeout))
-
-    def _note_failure(self, addr: str, failure: Failure, patience: Patience) -> None:
-        self._route = None
-        self._failed_at[addr] = time.monotonic()
-        patience.failed(addr, failure)
 
     def _find_leader(self, patience: Patience) -> Operation[Route | None]:
         """Asks each known node once, and those that they name, until one claims to lead.
 
-        Nodes that failed lately come last, so a paused or deposed leader is soon passed over.
+        Its own nodes come first, and at first, if one of them serves, no others. Of each kind,
+        those that failed lately come last, so a paused or deposed leader is soon passed over.
         """
-        if not self.is_meant and not (yield from self._confirm_default(patience)):
-            return None
-        waiting = self.members + self.cluster.known_addrs()
+        cluster, partition = self.cluster, self.partition
+        own = self._addrs + cluster.members.get(partition, []) + cluster.mapped(partition)
+        others = cluster.entrances()
         asked: set[str] = set()
-        lost = True
-        while waiting := self._unasked(waiting, asked, lost):
-            addr = min(waiting, key=lambda addr: self._failed_at.get(addr, 0))
+        # Why the partition seems to be gone, or never to have been. One node's word is not enough.
+        replaced = absent = ""
+        lost, is_there = True, False
+        while waiting := self._unasked(own, others, asked, lost):
+            addr = min(waiting, key=lambda addr: cluster.failed_at.get(addr, 0))
             asked.add(addr)
             try:
-                request = node_pb2.LocateRequest()
-                info = yield Call(addr, "Locate", request, node_pb2.NodeInfo, patience.timeout())
-                self.cluster.learn(info.partition, info.generation, info.members)
-                ours = info.partition == self.partition
-                if ours and info.generation < self.cluster.generation(self.partition):
+                info = yield from cluster.locate(addr, patience)
+                if info.partition != partition:
+                    yield from cluster.fetch_map(addr, patience)
+                    own = cluster.mapped(partition) + own
+                    lost &= not serves(info)
+                    if serves(info) and not cluster.mapped(partition):
+                        absent = patience.problem = f"{addr} knows no partition {partition}"
+                        # Its map may be out of date.
+                        others += info.members
+                elif info.generation < cluster.generation(partition):
                     patience.problem = f"{addr} is left over from before it was recreated"
-                elif ours and info.role == node_pb2.ROLE_LEADER and info.HasField("head"):
+                elif info.role == node_pb2.ROLE_LEADER and serves(info):
                     return self._adopt(addr, info)
-                elif ours:
-                    lost &= info.role != node_pb2.ROLE_FOLLOWER
-                    waiting = (yield from self._ask_member(addr, info, patience)) + waiting
                 else:
-                    self.members = yield from self._members_in_map(addr, info, patience)
-                    lost &= info.role not in (node_pb2.ROLE_LEADER, node_pb2.ROLE_FOLLOWER)
-                waiting += self.members
+                    lost &= not serves(info)
+                    is_there |= not is_blank(info)
+                    own = (yield from self._ask_member(addr, info, patience)) + own
+                    # One that is cut off may follow for good, and know nothing of its successors.
+                    if serves(info) and patience.is_young():
+                        others = []
             except Failure as failure:
-                self._note_failure(addr, failure, patience)
+                if isinstance(failure, Stranger) and addr in self._addrs:
+                    replaced = f"{addr}: {failure}"
+                yield from cluster.note_failure(addr, failure, patience)
+        if replaced and not is_there:
+            raise Invalid(
+                f"{replaced}: it was restored or replaced, or forced to recover; "
+                "check the address, then make a new client"
+            )
+        if absent and not (is_there or self._addrs or cluster.mapped(partition)):
+            raise Invalid(f"{absent}: see `shardroot cluster status`")
         return None
 
-    def _confirm_default(self, patience: Patience) -> Operation[bool]:
-        """Looks for a node of partition 0 among the seeds, and raises if none can be one.
-
-        Whoever names no partition and gives only another's addresses almost surely means that one.
-        """
-        seeds, elsewhere = set(self.cluster.seeds), set()
-        for addr in sorted(self.cluster.seeds, key=lambda addr: self._failed_at.get(addr, 0)):
-            try:
-                request = node_pb2.LocateRequest()
-                info = yield Call(addr, "Locate", request, node_pb2.NodeInfo, patience.timeout())
-                if info.partition == 0:
-                    # A blank node says 0 too, and may yet join any partition.
-                    self.is_meant |= bool(info.members) or info.HasField("head")
-                    patience.problem = f"{addr}: {info.detail}"
-                else:
-                    # The map places the seeds that do not answer.
-                    found = yield from self._fetch_map(addr, patience)
-                    placed = {
-                        member.addr: it.id for it in found.partitions for member in it.members
-                    }
-                    self.is_meant |= any(placed.get(seed) == 0 for seed in seeds)
-                    elsewhere |= {addr, *placed}
-                    patience.problem = (
-                        f"{addr} serves partition {info.partition}, and no partition was named: "
-                        "pass `partition`"
-                    )
-            except Failure as failure:
-                self._note_failure(addr, failure, patience)
-            if self.is_meant:
-                return True
-            if seeds <= elsewhere:
-                raise Invalid(patience.problem)
-        return False
-
-    def _fetch_map(self, addr: str, patience: Patience) -> Operation[node_pb2.PartitionMap]:
-        request = node_pb2.MapRequest()
-        found: node_pb2.PartitionMap = yield Call(
-            addr, "Map", request, node_pb2.PartitionMap, patience.timeout()
-        )
-        self.cluster.learn_map(found)
-        return found
-
-    def _unasked(self, waiting: list[str], asked: set[str], lost: bool) -> list[str]:
+    def _unasked(self, own: list[str], others: list[str], asked: set[str], lost: bool) -> list[str]:
         """Those that are left to ask. While no node serves, that is any that was ever named."""
-        left = [addr for addr in waiting if addr not in asked]
+        left = [it for it in own if it not in asked] or [it for it in others if it not in asked]
         if left or not lost:
             return left
         return [addr for addr in list(self.cluster.heard_of) if addr not in asked][-1:]
@@ -213,32 +161,18 @@ class Router:
         self, addr: str, info: node_pb2.NodeInfo, patience: Patience
     ) -> Operation[list[str]]:
         """Learns what it can from a member that does not lead, and gives whom to ask next."""
-        self.members = list(info.members) or self.members
         if info.members and not info.leader:
             # One that was replaced knows only the members of its day, but it still keeps the map.
-            mapped = yield from self._members_in_map(addr, info, patience)
-            self.members = list(dict.fromkeys(mapped + self.members))
+            yield from self.cluster.fetch_map(addr, patience)
         patience.problem = f"{addr}: {info.detail or 'it knows no leader that answers'}"
-        self._failed_at.pop(info.leader, None)
-        return [info.leader] if info.leader else []
-
-    def _members_in_map(
-        self, addr: str, info: node_pb2.NodeInfo, patience: Patience
-    ) -> Operation[list[str]]:
-        found = yield from self._fetch_map(addr, patience)
-        for partition in found.partitions:
-            if partition.id == self.partition:
-                return [member.addr for member in partition.members]
-        patience.problem = f"{addr} knows no partition {self.partition}"
-        # A node that has only just joined may have no map yet.
-        if (found.partitions or info.role == node_pb2.ROLE_LEADER) and not self.members:
-            raise Invalid(f"{patience.problem}: see `shardroot cluster status`")
-        return self.members
+        self.cluster.failed_at.pop(info.leader, None)
+        named = [info.leader, *self.cluster.mapped(self.partition), *info.members]
+        return list(filter(None, named))
 
     def _adopt(self, addr: str, info: node_pb2.NodeInfo) -> Route:
-        self.members = [addr, *(member for member in info.members if member != addr)]
-        self._failed_at.pop(addr, None)
-        with self._lock:
-            if not self._header.store_id:
-                self._header.store_id, self._header.epoch = info.store_id, info.epoch
+        self._addrs = [addr, *info.members]
+        self.cluster.failed_at.pop(addr, None)
+        origin = info.store_id, info.epoch
+        if self.cluster.origins.setdefault(self.partition, origin) == origin:
+            self.saw(info.head.seq)
         return Route(addr, info, time.monotonic() + ROUTE_SECONDS)

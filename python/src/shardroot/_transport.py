@@ -4,54 +4,19 @@ The logic does no I/O. Each operation is a generator that yields steps and is se
 or thrown a `Failure`. One driver performs the steps by blocking, and the other with asyncio.
 """
 
-import ssl
-import threading
-import time
-from collections.abc import Generator
-from contextlib import suppress
+from collections.abc import Callable, Generator
 from dataclasses import dataclass
-from os import PathLike
-from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
 import grpc
 from google.protobuf.message import Message
 
 T = TypeVar("T")
-Channel = TypeVar("Channel")
-
-# How often the certificate files are read again.
-RELOAD_SECONDS = 1.0
-
-OPTIONS = [
-    ("grpc.max_receive_message_length", -1),
-    ("grpc.enable_http_proxy", 0),
-    # A restarted node should be found again at once.
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 500),
-    # Pings are how a call with no deadline, such as a watch, notices a paused node.
-    ("grpc.keepalive_time_ms", 2000),
-    ("grpc.keepalive_timeout_ms", 3000),
-    ("grpc.http2.ping_timeout_ms", 3000),
-    ("grpc.http2.max_pings_without_data", 0),
-]
-
-
-@dataclass(frozen=True)
-class Tls:
-    """PEM files for mutual TLS: the cluster's CA, and this client's certificate and key.
-
-    The client follows a change of the files.
-    """
-
-    ca: str | PathLike[str]
-    cert: str | PathLike[str]
-    key: str | PathLike[str]
 
 
 @dataclass(frozen=True)
 class Call:
-    """Calls a method, and gives its reply. With no timeout it gives a stream of replies."""
+    """Calls a method, and gives its reply. With no timeout it gives a `Stream` of replies."""
 
     addr: str
     method: str
@@ -77,10 +42,30 @@ class Call:
 
 
 @dataclass(frozen=True)
-class Receive:
-    """Gives a stream's next reply, or None at its end."""
+class Stream:
+    """A call that gives many replies."""
 
-    stream: Any
+    call: Any
+    release: Callable[[], None]
+
+    def cancel(self) -> None:
+        self.call.cancel()
+        self.release()
+
+
+@dataclass(frozen=True)
+class Receive:
+    """Gives a stream's next reply, or None at its end. The stream ends if none comes in time."""
+
+    stream: Stream
+    timeout: float | None = None
+
+
+@dataclass(frozen=True)
+class Redial:
+    """Has later calls to `addr` use a new connection."""
+
+    addr: str
 
 
 @dataclass(frozen=True)
@@ -88,8 +73,13 @@ class Sleep:
     seconds: float
 
 
-Step = Call | Receive | Sleep
+Step = Call | Receive | Redial | Sleep
 Operation = Generator[Step, Any, T]
+
+
+class Closed(ValueError):
+    def __init__(self) -> None:
+        super().__init__("the client is closed")
 
 
 class Failure(Exception):
@@ -104,6 +94,22 @@ class Failure(Exception):
         trailers = dict(tuple(error.trailing_metadata() or ()))
         return cls(error.details() or error.code().name, error.code(), trailers)
 
+    @classmethod
+    def garbled(cls, what: str) -> Self:
+        """For a reply that no node gives. A forked child may read some of a connection's bytes."""
+        return cls(f"{what}, so the connection has lost data", grpc.StatusCode.INTERNAL, {})
+
+    @classmethod
+    def silence(cls, seconds: float) -> Self:
+        return cls(f"nothing came for {seconds:.2g} s", grpc.StatusCode.DEADLINE_EXCEEDED, {})
+
+
+def whole(reply: T | None) -> T:
+    """The reply of a call that has ended well."""
+    if reply is None:
+        raise Failure.garbled("a call ended with no reply")
+    return reply
+
 
 @dataclass(frozen=True)
 class Done(Generic[T]):
@@ -113,59 +119,8 @@ class Done(Generic[T]):
 def advance(operation: Operation[T], outcome: object) -> Step | Done[T]:
     """Hands `operation` the outcome of its last step, and gives what comes next."""
     try:
-        return operation.throw(outcome) if isinstance(outcome, Failure) else operation.send(outcome)
+        return (
+            operation.throw(outcome) if isinstance(outcome, Exception) else operation.send(outcome)
+        )
     except StopIteration as stop:
         return Done(stop.value)
-
-
-class Channels(Generic[Channel]):
-    """One connection to each node, made on first use by `module`: `grpc` or `grpc.aio`."""
-
-    def __init__(self, module: Any, tls: Tls | None) -> None:
-        self._module, self._tls = module, tls
-        self._pems = _read_pems(tls) if tls else None
-        self._read_at = time.monotonic()
-        self._open: dict[str, Channel] = {}
-        # Made with earlier certificates. Calls that are under way on them run to their end.
-        self._outdated: list[Channel] = []
-        self._lock = threading.Lock()
-        self.closed = False
-        # The thread or task that follows the members. It starts with the first request.
-        self.follower: Any = None
-
-    def to(self, addr: str) -> Channel:
-        with self._lock:
-            if self.closed:
-                raise ValueError("the client is closed")
-            if self._tls and time.monotonic() >= self._read_at + RELOAD_SECONDS:
-                self._reload(self._tls)
-            if addr not in self._open:
-                self._open[addr] = self._dial(addr)
-            return self._open[addr]
-
-    def retire(self) -> list[Channel]:
-        """Gives the channels for closing, and makes no more."""
-        with self._lock:
-            self.closed = True
-            return [*self._outdated, *self._open.values()]
-
-    def _dial(self, addr: str) -> Any:
-        if self._pems is None:
-            return self._module.insecure_channel(addr, OPTIONS)
-        return self._module.secure_channel(addr, grpc.ssl_channel_credentials(*self._pems), OPTIONS)
-
-    def _reload(self, tls: Tls) -> None:
-        """A channel keeps the certificates that it was made with, so new ones need new channels."""
-        self._read_at = time.monotonic()
-        # While the files are half replaced they are missing or do not match, and the old ones stay.
-        with suppress(OSError):
-            if (pems := _read_pems(tls)) != self._pems:
-                context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-                context.load_verify_locations(tls.ca)
-                context.load_cert_chain(tls.cert, tls.key, password="")
-                self._outdated += self._open.values()
-                self._pems, self._open = pems, {}
-
-
-def _read_pems(tls: Tls) -> list[bytes]:
-    return [Path(path).read_bytes() for path in (tls.ca, tls.key, tls.cert)]

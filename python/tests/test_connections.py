@@ -1,0 +1,245 @@
+"""What a client believes, when a connection loses data or leads to the wrong node."""
+
+import codecs
+import select
+import shutil
+import signal
+import socket
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+
+from conftest import SHARDROOT, Cluster, Node, eventually, run, serve_proxy
+from shardroot import Commit, Invalid, Tls, Unavailable, Unknown
+from shardroot._patience import ELECTION_SECONDS
+from shardroot._routing import ROUTE_SECONDS
+from shardroot._tls import RELOAD_SECONDS
+from shardroot.v1 import node_pb2
+
+COUNT = Commit().add(0, "n", 1)
+
+
+class Meddler(grpc.GenericRpcHandler):
+    """Passes calls on to a node. A method's entries in `once` handle its next calls instead."""
+
+    def __init__(self, channel):
+        self.channel, self.once, self.peers = channel, {}, []
+
+    def service(self, details):
+        name = details.method.rpartition("/")[2]
+        kind = "unary_stream" if name == "Watch" else "unary_unary"
+        forward = getattr(self.channel, kind)(details.method)
+
+        def handle(request, context):
+            self.peers.append((name, context.peer()))
+            if self.once.get(name):
+                return self.once[name].pop(0)(lambda: forward(request), context)
+            return forward(request)
+
+        return getattr(grpc, f"{kind}_rpc_method_handler")(handle)
+
+
+@pytest.fixture
+def proxy(node):
+    yield from serve_proxy(Meddler, node, threads=8)
+
+
+def hang(_, context):
+    eventually(lambda: not context.is_active())
+    return iter(())
+
+
+def test_a_reply_that_is_no_receipt_saves_nothing_and_is_tried_again(proxy, connect):
+    client, located = connect(proxy.addr), node_pb2.NodeInfo(version=1, role=1)
+    proxy.once["Commit"] = [lambda *_: located.SerializeToString()]
+    assert len(client.commit(COUNT).root) == 32
+    proxy.once["Read"] = [lambda *_: b""]
+    assert client.get(0, "n").value == b"1"
+
+
+@pytest.mark.parametrize("code", [grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.ABORTED])
+def test_a_status_without_the_trailer_is_no_verdict(proxy, connect, code):
+    client = connect(proxy.addr)
+    proxy.once["Commit"] = [lambda forward, context: forward() and context.abort(code, "not ours")]
+    with pytest.raises(Unknown) as unknown:
+        client.commit(COUNT)
+    assert client.commit(COUNT, unknown.value.identity).seq == 1
+
+
+def test_a_connection_that_garbles_is_replaced(proxy, connect):
+    client = connect(proxy.addr)
+    client.commit(COUNT)
+    time.sleep(1.1)
+    proxy.once["Commit"] = [lambda _, context: context.abort(grpc.StatusCode.UNKNOWN, "no status")]
+    client.commit(COUNT)
+    first, *_, last = [peer for name, peer in proxy.peers if name == "Commit"]
+    assert first != last
+
+
+def test_a_feed_skips_nothing_when_a_batch_is_lost(proxy, connect):
+    def lose_one(forward, _):
+        batches = forward()
+        yield next(batches)
+        next(batch for batch in batches if b"lost" in batch)
+        yield from batches
+
+    client, proxy.once["Watch"] = connect(proxy.addr), [lose_one]
+    feed = client.watch(0)
+    next(feed)
+    client.commit(Commit().put(0, "k", "lost"))
+    assert eventually(lambda: next(feed).changes, 20)[0].seq == 1
+    # Each stream has a connection of its own.
+    peers = [peer for name, peer in proxy.peers if name in ("Watch", "Commit")]
+    assert len(set(peers)) == len(peers) >= 3
+
+
+def test_a_feed_that_does_not_start_runs_out_of_time(proxy, connect):
+    proxy.once["Watch"] = [hang] * 5
+    with pytest.raises(Unavailable):
+        next(connect(proxy.addr, timeout=2).watch(0))
+
+
+def test_an_overloaded_read_is_tried_again(proxy, connect):
+    busy = grpc.StatusCode.RESOURCE_EXHAUSTED
+    proxy.once["Read"] = [lambda _, context: context.abort(busy, "overloaded")]
+    assert connect(proxy.addr).get(0, "n") is None
+
+
+def test_a_commit_that_timed_out_does_not_land_behind_a_later_one(proxy, connect):
+    client, delayed = connect(proxy.addr, timeout=2), []
+    proxy.once["Commit"] = [lambda *call: delayed.append(call[0]) or hang(*call)] * 5
+    with pytest.raises(Unknown):
+        client.commit(Commit().put(0, "k", "earlier"))
+    proxy.once.clear()
+    client.commit(Commit().put(0, "k", "later"))
+    delayed[0]()
+    assert client.get(0, "k").value == b"later"
+
+
+def test_a_commit_under_way_is_unknown_when_its_client_closes(node, proxy, connect):
+    client, saved = connect(proxy.addr), threading.Event()
+    proxy.once["Commit"] = [lambda *call: call[0]() and (saved.set() or hang(*call))] * 9
+    with ThreadPoolExecutor() as pool:
+        outcome = pool.submit(client.commit, COUNT)
+        assert saved.wait(60)
+        client.close()
+        assert isinstance(error := outcome.exception(), Unknown)
+    assert connect(node.addr).commit(COUNT, error.identity).seq == 1
+
+
+def test_a_sibling_needs_a_number(node, connect):
+    with pytest.raises(TypeError):
+        connect(node.addr).partition(None)
+
+
+def test_a_rollback_is_noticed_by_all_that_saw_the_commit_and_for_good(node, connect, tmp_path):
+    node.stop(signal.SIGTERM)
+    shutil.copytree(node.dir, tmp_path / "old")
+    node.start()
+    watcher, asker, writer = (connect(node.addr) for _ in range(3))
+    feed = watcher.watch(0)
+    next(feed)
+    asker.info()
+    writer.commit(COUNT)
+    eventually(lambda: next(feed).changes)
+    asker.info()
+    node.stop()
+    node.dir = tmp_path / "old"
+    node.start()
+    for _ in range(2):
+        for client in watcher, asker, writer.partition(0):
+            with pytest.raises(Invalid, match="rolled back"):
+                client.get(0, "n")
+        connect(node.addr).commit(COUNT)
+
+
+def test_a_stranger_at_a_retired_address_is_passed_over(processes, connect, tmp_path):
+    cluster = Cluster(processes, tmp_path / "ours", partitions=2)
+    seed = next(addr for addr, node in cluster.nodes.items() if node["partition"] == 0)
+    client = connect(seed)
+    client.commit(COUNT)
+    cluster.replace(seed, tmp_path)
+    time.sleep(2 * ROUTE_SECONDS)
+    cluster.signal(seed, signal.SIGKILL)
+    stranger = Node(processes, tmp_path / "theirs", "--shards", "64")
+    stranger.stop()
+    stranger.addr = seed
+    stranger.start()
+
+    assert client.partition(1).commit(COUNT).seq == 1
+    cluster.kill_and_restart(client.info().leader)
+    assert client.commit(COUNT).seq == 2
+    assert connect(seed).info().head.seq == 0
+
+
+def test_the_default_partition_outlives_its_only_given_node(processes, connect, tmp_path):
+    cluster = Cluster(processes, tmp_path, partitions=1)
+    client = connect(seed := next(iter(cluster.nodes)), timeout=20)
+    assert client.partitions() == [0]
+    cluster.signal(seed, signal.SIGKILL)
+    assert client.commit(COUNT).seq == 1
+
+
+def test_one_old_map_denies_no_partition(processes, connect, tmp_path):
+    def forget(forward, _):
+        found = node_pb2.PartitionMap.FromString(forward())
+        del found.partitions[1:]
+        return found.SerializeToString()
+
+    cluster = Cluster(processes, tmp_path, partitions=2)
+    cluster.addr = next(addr for addr, node in cluster.nodes.items() if node["partition"] == 0)
+    for stale in serve_proxy(Meddler, cluster, threads=2):
+        stale.once["Map"] = [forget] * 100
+        assert connect(stale.addr, partition=1).commit(COUNT).seq == 1
+
+
+def test_an_idle_client_of_a_lone_node_learns_that_it_has_grown(node, proxy, connect):
+    def grown(forward, _):
+        info = node_pb2.NodeInfo.FromString(forward())
+        info.members.extend([info.addr, node.addr])
+        return info.SerializeToString()
+
+    def gone(_, context):
+        context.abort(grpc.StatusCode.UNAVAILABLE, "it is gone")
+
+    client = connect(proxy.addr, timeout=10)
+    client.commit(COUNT)
+    proxy.once["Locate"] = [grown, *[gone] * 1000]
+    eventually(lambda: len(proxy.once["Locate"]) < 1000, 30)
+    assert client.info().leader == node.addr
+
+
+def test_certificates_that_cannot_connect_do_not_replace_working_ones(processes, connect, tmp_path):
+    ours, theirs, live = (tmp_path / name for name in ("ours", "theirs", "live"))
+    for dir in ours, theirs:
+        run(SHARDROOT, "certs", "--dir", dir)
+    shutil.copytree(ours, live)
+    files = ["--tls-ca", ours / "ca.pem", "--tls-cert", ours / "peer.pem"]
+    node = Node(processes, tmp_path / "store", *files, "--tls-key", ours / "peer.key")
+    tls = Tls(live / "ca.pem", live / "write.pem", live / "write.key")
+    client = connect(node.addr, tls=tls, timeout=10)
+    for source, mark in (ours, b""), (theirs, b""), (ours, codecs.BOM_UTF8):
+        for name in "write.pem", "write.key":
+            (live / name).write_bytes(mark + (source / name).read_bytes())
+        time.sleep(RELOAD_SECONDS)
+        client.commit(COUNT)
+
+
+def test_an_answer_that_takes_seconds_is_waited_for(proxy, connect):
+    proxy.once["Read"] = [lambda forward, _: time.sleep(4.5) or forward()] * 9
+    assert connect(proxy.addr).get(0, "n") is None
+    assert len(proxy.once["Read"]) == 7
+
+
+def test_other_addresses_are_not_asked_during_an_election(processes, connect, tmp_path):
+    cluster = Cluster(processes, tmp_path, partitions=1)
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        client = connect([*cluster.nodes, f"127.0.0.1:{silent.getsockname()[1]}"])
+        cluster.signal(client.info().leader, signal.SIGKILL)
+        started = time.monotonic()
+        client.commit(COUNT)
+        was_asked = bool(select.select([silent], [], [], 0)[0])
+        assert not was_asked or time.monotonic() - started > ELECTION_SECONDS
