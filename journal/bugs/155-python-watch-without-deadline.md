@@ -1,0 +1,15 @@
+# 155. Python's `watch` had no deadline while it opened
+
+Status: fixed
+Found by: a tester who followed other testers' leads
+
+**How it showed.** With `timeout=3` it still waited at 33 s.
+
+**Cause.** The wait for a batch had no limit.
+
+**Fix.** The first batch has the try's timeout, and later ones 2 s, or as long as the first was given.
+
+**Test.** `test_a_feed_that_does_not_start_runs_out_of_time`. It was not run on the old code, where the script shows the wait.
+`stuck/python-watch-opens-without-a-deadline` exits 0.
+
+**Cost.** See 100.
