@@ -1,0 +1,18 @@
+# 65. Memory and the commit log grew without bound while no root was returned
+
+Status: fixed
+Found by: the review of 5e87bd0
+
+**How it showed.** Callers that always timed out, or dropped their futures, took a node far past its budget with a few live keys.
+
+**Cause.** Flushes and checkpoints stop at the returned root, and nothing limited what lay after it.
+
+**Fix.** The ledger counts the bytes of batches that have waited 100 ms for their return. Past an eighth of the budget the gate
+refuses changes as `overloaded`, and retention's at half of that. One commit still goes through at gaps that double, so a caller
+who waits gets a receipt. What one crash or one lost caller leaves does not count.
+
+**Test.** `unreturned::commits_that_nobody_waits_for_stay_within_the_budget_and_a_caller_who_waits_gets_through`. On the old code
+the logs passed half of the budget. `promise/callers-that-time-out` holds, at 68 MiB.
+
+**Cost.** A program that drops all its futures is refused. After a long spell of that, a caller who only puts may wait as long
+again; an empty commit ends the wait at once.

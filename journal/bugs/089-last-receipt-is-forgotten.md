@@ -1,0 +1,21 @@
+# 89. A quiet client's only receipt was forgotten after 21 s of other traffic
+
+Status: partly fixed
+Found by: the review of 5e87bd0
+
+**How it showed.** After 525,000 commits of two other clients, the retry of a third's only commit was answered *unknown*.
+
+**Cause.** Receipts were shed from the longest silent clients first.
+
+**Fix.** They are shed from those who hold the most, down to an equal share.
+
+**Test.** `catalog::clients::tests::busy_clients_do_not_push_out_a_quiet_ones_receipt`. On the old code the receipt was gone.
+`promise/last-receipt-is-forgotten` holds.
+
+**What failed.** A store from 0.1.0 that had dropped a name still answers *unknown* to each new name that sends no `since`. No fix
+is safe: 0.1.0 kept nothing of the names that it dropped, so a new name and a dropped one look the same, and running a dropped
+one's retry would apply it twice.
+
+**Cost.** None measured.
+
+Known issue: a store in which 0.1.0 had seen more than 131,072 client names answers *unknown* to every new name that sends no `since`. Send `since`, as both clients do for the identities that they make.
