@@ -112,7 +112,9 @@ fn list_once(place: &Place, numbers: &Numbers) -> Result<Vec<Listed>> {
 }
 
 /// For each pack, the chunks in use and the backups that use each.
-type Uses = BTreeMap<PackId, HashMap<Chunk, Vec<u64>>>;
+type Uses = BTreeMap<PackId, HashMap<Chunk, Users>>;
+/// Runs of backups' numbers. A chunk mostly has one, however many backups need it.
+type Users = Vec<Range<u64>>;
 
 /// Reads every pack that a backup needs, once, and checks all that is in it.
 pub fn check(place: &Place, work: &Work) -> Result<Checked> {
@@ -203,7 +205,11 @@ fn note_uses(
     let contents = record.contents(place, stock)?;
     let history = record.usable_history(&numbers.kept).into_iter().flat_map(History::chunks);
     for chunk in record.description().chain(contents.chunks()).chain(history) {
-        uses.entry(chunk.pack).or_default().entry(*chunk).or_default().push(number);
+        let users = uses.entry(chunk.pack).or_default().entry(*chunk).or_default();
+        match users.last_mut() {
+            Some(run) if run.end >= number => run.end = number + 1,
+            _ => users.push(number..number + 1),
+        }
     }
     Ok(())
 }
@@ -211,12 +217,14 @@ fn note_uses(
 fn check_pack(
     place: &Place,
     pack: PackId,
-    uses: &HashMap<Chunk, Vec<u64>>,
+    uses: &HashMap<Chunk, Users>,
     meter: &Meter,
 ) -> Result<Vec<Damage>> {
     let bytes = match place.get(&pack.to_string()) {
         Ok(bytes) => bytes,
-        Err(error) => return Ok(vec![Damage::of(error, uses.values().flatten().copied())?]),
+        Err(error) => {
+            return Ok(vec![Damage::of(error, uses.values().flatten().cloned().flatten())?]);
+        }
     };
     meter.count(bytes.len() as u64);
     let len = bytes.len() as u64;
@@ -232,7 +240,7 @@ fn check_pack(
     let chunks = uses.keys().chain(listed.iter().filter(|chunk| !uses.contains_key(chunk)));
     let bad_chunks = chunks.filter_map(|chunk| {
         let error = slice(chunk.range()).and_then(|stored| chunk.unpack(stored)).err()?;
-        Some(Damage::of(error, uses.get(chunk).into_iter().flatten().copied()))
+        Some(Damage::of(error, uses.get(chunk).into_iter().flatten().cloned().flatten()))
     });
     bad_chunks.chain(bad_list).collect()
 }

@@ -193,7 +193,10 @@ impl Lease {
         // A number is free again once it is removed, so to have written it is not enough.
         let numbers = numbers(place)?;
         // The last one stays for a reader that has just listed it.
-        place.remove(numbers.iter().copied().filter(|&it| it < last).map(name).collect())?;
+        let old = numbers.iter().copied().filter(|&it| it < last).map(name);
+        if let Err(error) = place.remove(old.collect()) {
+            tracing::warn!("cannot remove old leases: {error}");
+        }
         Ok(numbers.into_iter().max() == Some(last + 1))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use crate::pack::Stock;
+use crate::pack::{Needs, Stock};
 use crate::record::{self, Numbers, Record};
 use crate::{Covered, Error, Place, Result, Target};
 
@@ -92,7 +92,8 @@ fn from_before(place: &Place, numbers: &Numbers, time: u64) -> Result<Vec<Record
         if records.last().is_some_and(|last| last.time < time && is_sound(last)) {
             break;
         }
-        records.push(record?);
+        // That list is as long as the store is large, and says nothing of times.
+        records.push(Record { needs: Needs::default(), ..record? });
     }
     Ok(records)
 }

@@ -1,6 +1,6 @@
 //! Removes old backups, and the packs that no other backup needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -46,20 +46,15 @@ fn prune_once(place: &Place, numbers: &Numbers, keep: Keep, dry_run: bool) -> Re
     numbers.expect_some(place)?;
     let newest = numbers.newest();
     let stock = Stock::list(place)?;
-    let records = records_to_keep(place, numbers, &stock, keep)?;
-    let kept: BTreeSet<u64> = records.iter().map(|record| record.number).collect();
+    let latest = Record::read(place, newest)?;
+    let (kept, needed) = to_keep(place, numbers, &stock, &latest, keep)?;
     let removed: Vec<u64> = numbers.kept.difference(&kept).copied().collect();
     if !removed.is_empty() {
         // Never give up an older backup for one that is already seen to be broken.
-        stock.meets(&records[0].needs)?;
+        stock.meets(&latest.needs)?;
     }
 
-    let mut needed = BTreeSet::new();
-    for record in &records {
-        let history = record.usable_history(&kept).into_iter().flat_map(|history| history.chunks());
-        needed.extend(record.needs.0.keys().copied().chain(history.map(|chunk| chunk.pack)));
-    }
-    let last_full = records[0].last_full();
+    let last_full = latest.last_full();
     let unneeded = |pack: &PackId| !pack.is_pending(newest, last_full) && !needed.contains(pack);
     let (packs, sizes): (Vec<String>, Vec<u64>) = stock
         .0
@@ -85,14 +80,15 @@ fn prune_once(place: &Place, numbers: &Numbers, keep: Keep, dry_run: bool) -> Re
     Ok(Pruned { removed, kept: kept.into_iter().collect(), bytes_freed: sizes.iter().sum() })
 }
 
-/// Newest first. One that cannot be read is an error, since its packs are then unknown.
-fn records_to_keep(
+/// The backups to keep, and the packs that they need. A record that cannot be read is an error, since
+/// its packs are then unknown. Each names all packs of a store, so only one is held at a time.
+fn to_keep(
     place: &Place,
     numbers: &Numbers,
     stock: &Stock,
+    newest: &Record,
     keep: Keep,
-) -> Result<Vec<Record>> {
-    let newest = Record::read(place, numbers.newest())?;
+) -> Result<(BTreeSet<u64>, BTreeSet<PackId>)> {
     // Dates come from clocks that may be wrong, so the store must also have seen that much time pass.
     let with_old_seq =
         |age| Ok::<_, Error>((age, newest.contents(place, stock)?.image.seq_older_than(age)));
@@ -104,15 +100,24 @@ fn records_to_keep(
         let start = newest.start(false);
         let is_inherited = start.time > 0 && record.head.seq <= start.seq;
         within.is_some_and(|(within, old_seq)| {
-            age < within || record.head.seq > old_seq || is_inherited || !record.continues(&newest)
+            age < within || record.head.seq > old_seq || is_inherited || !record.continues(newest)
         })
     };
-    let mut records = vec![newest.clone()];
-    for &number in numbers.kept.iter().rev().skip(1) {
-        if records.len() as u64 >= keep.last.get() && !records.last().is_some_and(is_recent) {
+    let (mut kept, mut needed) = (BTreeSet::new(), BTreeSet::new());
+    // The packs of each history, by the backup that it starts from.
+    let mut histories: BTreeMap<Option<u64>, BTreeSet<PackId>> = BTreeMap::new();
+    for &number in numbers.kept.iter().rev() {
+        let record = if number == newest.number { newest } else { &Record::read(place, number)? };
+        kept.insert(number);
+        needed.extend(record.needs.0.keys());
+        if let Some(history) = &record.history {
+            histories.entry(history.base).or_default().extend(history.chunks().map(|it| it.pack));
+        }
+        if kept.len() as u64 >= keep.last.get() && !is_recent(record) {
             break;
         }
-        records.push(Record::read(place, number)?);
     }
-    Ok(records)
+    histories.retain(|base, _| base.is_none_or(|base| kept.contains(&base)));
+    needed.extend(histories.into_values().flatten());
+    Ok((kept, needed))
 }

@@ -23,6 +23,7 @@ struct Hooked {
     hook: Hook,
     requests: Arc<AtomicUsize>,
     unreadable: Option<Path>,
+    deletes: bool,
 }
 
 /// A way to `objects` that calls `hook` first.
@@ -38,13 +39,24 @@ pub fn with_bad_sector(objects: &Arc<InMemory>, object: &str) -> Place {
     Hooked { unreadable: Some(object.into()), ..Hooked::new(objects, Arc::new(|_| true)) }.place()
 }
 
+/// A way to `objects` with keys that may not delete.
+pub fn without_deletes(objects: &Arc<InMemory>) -> Place {
+    Hooked { deletes: false, ..Hooked::new(objects, Arc::new(|_| true)) }.place()
+}
+
 pub fn plain(objects: &Arc<InMemory>) -> Place {
     hooked(objects, |_| true)
 }
 
 impl Hooked {
     fn new(objects: &Arc<InMemory>, hook: Hook) -> Self {
-        Self { objects: objects.clone(), hook, requests: Arc::default(), unreadable: None }
+        Self {
+            objects: objects.clone(),
+            hook,
+            requests: Arc::default(),
+            unreadable: None,
+            deletes: true,
+        }
     }
 
     fn place(self) -> Place {
@@ -88,6 +100,11 @@ impl ObjectStore for Hooked {
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
         let this = self.clone();
+        if !self.deletes {
+            let denied =
+                || object_store::Error::Generic { store: "memory", source: "denied".into() };
+            return paths.map(move |_| Err(denied())).boxed();
+        }
         self.objects.delete_stream(paths.map(move |path| this.admit().and(path)).boxed())
     }
 

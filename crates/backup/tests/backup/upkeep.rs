@@ -11,6 +11,7 @@ use shardroot_backup::{
 };
 use shardroot_store::Commit;
 
+use crate::faulty::without_deletes;
 use crate::support::{Subject, keep, noise};
 
 const NO_HISTORY: Scope = Scope { skip_history: true, full: false, take_over: false };
@@ -137,4 +138,12 @@ fn a_newest_record_that_has_gone_missing_is_damage() {
     restore(&place, by_number, &subject.path("restored"), &Work::default()).unwrap();
     subject.backup(&place);
     assert_eq!(subject.try_restore(&place, None).unwrap(), 6);
+}
+
+#[test]
+fn a_lease_is_renewed_with_keys_that_may_not_delete() {
+    let (subject, place) = (Subject::new(1, 2), without_deletes(&Arc::default()));
+    let holder = Holder::admitted(&place, "node", &subject.snapshot()).unwrap();
+    let lease = Lease { holder, covered: None, map: Vec::new() };
+    (0..4).for_each(|last| assert!(lease.succeed(&place, last).unwrap()));
 }
