@@ -1,5 +1,6 @@
 //! The settings of a store's writer.
 
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,6 +10,9 @@ use shardroot_store::env::Env;
 use shardroot_store::{Error, Options, Store, limits};
 
 use super::{History, Size, Span};
+
+/// The file in which a node notes its `--history`.
+const HISTORY: &str = "history";
 
 /// How to run a store that this process, or a node that it starts, writes.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args)]
@@ -70,8 +74,28 @@ impl StoreArgs {
         Env::os_with(Arc::new(OsDisk::new(dir).with_sync_delay(delay)))
     }
 
-    /// Opens the store in `dir` as its writer.
+    /// Opens the store in `dir` for one command. That keeps the history that the store's node keeps,
+    /// unless it is told otherwise.
     pub fn open(&self, dir: &Path, create: Create) -> Result<Store> {
+        let noted = || fs::read_to_string(dir.join(HISTORY)).ok()?.parse().ok();
+        Self { history: self.history.or_else(noted), ..self.clone() }.open_as_node(dir, create)
+    }
+
+    /// Notes a node's `--history` in its directory, for the commands that open that later.
+    pub fn note_history(&self, dir: &Path) {
+        let (file, limit) = (dir.join(HISTORY), self.history.map(|it| it.to_string()));
+        let noted = match limit {
+            _ if fs::read_to_string(&file).ok() == limit => Ok(()),
+            Some(limit) => fs::write(&file, limit).and_then(|()| fs::File::open(&file)?.sync_all()),
+            None => fs::remove_file(&file),
+        };
+        if let Err(error) = noted {
+            tracing::warn!("commands with --dir will not know this node's --history: {error}");
+        }
+    }
+
+    /// Opens the store in `dir` as its writer, with exactly these settings.
+    pub fn open_as_node(&self, dir: &Path, create: Create) -> Result<Store> {
         Store::open_in(self.env(dir), self.options(create.create)).map_err(|error| match error {
             // It names only a file within the store.
             Error::Io { .. } => anyhow::Error::from(error)

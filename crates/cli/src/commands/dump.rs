@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use shardroot_store::observer::{Cursor, Observer, Selection, give_way};
-use shardroot_store::{Item, ShardId};
+use shardroot_store::observer::{Cursor, Observer, Selection, Snapshot, give_way};
+use shardroot_store::{Bytes, Item, Scan, Seq, ShardId};
 
 use crate::args::{Place, Remote, Target};
-use crate::json::{Field, HeadLine};
-use crate::output::Output;
+use crate::json::{DumpSource, Field, HeadLine};
+use crate::output::{Output, ReaderGone};
 use crate::{progress, runtime};
 
 /// About how much of a shard's tables one thread reads at a time.
@@ -32,7 +32,7 @@ pub struct Args {
     /// Dump a directory even if its node may have saved more since
     #[arg(long)]
     allow_stale: bool,
-    /// Give in the first line the `cursor` from which `watch` goes on
+    /// Give in the first line the `cursor` from which `watch` goes on, and each key's `version`
     #[arg(long)]
     cursor: bool,
     #[command(flatten)]
@@ -45,6 +45,10 @@ struct FirstLine {
     head: HeadLine,
     #[serde(skip_serializing_if = "Option::is_none")]
     cursor: Option<String>,
+    #[serde(flatten)]
+    source: Option<DumpSource>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    last: bool,
 }
 
 #[derive(Serialize)]
@@ -56,6 +60,11 @@ struct Entry<'a> {
     value: Field<'a>,
     #[serde(skip_serializing_if = "Option::is_none")]
     age_s: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<Seq>,
+    /// A dump with ages is for moving keys, and marks its last line so that `load` can miss it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    last: bool,
 }
 
 impl Args {
@@ -67,6 +76,36 @@ impl Args {
     /// A whole dump has none unless asked, so that two of one root are the same.
     fn has_ages(&self) -> bool {
         self.ages || self.selection() != Selection::default()
+    }
+
+    fn first_line(
+        &self,
+        head: HeadLine,
+        at: Option<Cursor>,
+        shards: u32,
+        is_empty: bool,
+    ) -> FirstLine {
+        let origin = at.and_then(|at| at.origin).filter(|_| self.has_ages());
+        let source = origin.map(|origin| DumpSource::new(origin, shards));
+        let cursor = at.filter(|_| self.cursor).map(|at| at.to_string());
+        FirstLine { head, cursor, source, last: is_empty && self.has_ages() }
+    }
+
+    fn entry<'a>(
+        &self,
+        shard: ShardId,
+        item: &'a Item,
+        age: Option<Duration>,
+        is_last: bool,
+    ) -> Entry<'a> {
+        Entry {
+            shard,
+            key: Field::Key(&item.key),
+            value: Field::Value(&item.value),
+            age_s: age.map(|age| age.as_secs()),
+            version: self.cursor.then_some(item.version),
+            last: is_last && self.has_ages(),
+        }
     }
 }
 
@@ -86,24 +125,43 @@ fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
     }
     let ranges = snapshot.select(&args.selection())?;
     let ages = args.has_ages().then(|| snapshot.ages()).transpose()?;
-    let cursor = args.cursor.then(|| Cursor::at(snapshot.info(), snapshot.head().seq).to_string());
-    out.line(&FirstLine { head: snapshot.status().into(), cursor })?;
+    let last = if args.has_ages() { last_key(&snapshot, &ranges)? } else { None };
+    let (info, status) = (snapshot.info(), snapshot.status());
+    let at = Some(Cursor::at(info, status.head.seq));
+    out.line(&args.first_line(status.into(), at, info.shards, last.is_none()))?;
     let bar = progress::beside_results(progress::items("ranges", ranges.len() as u64));
     let scans = bar.wrap_iter(ranges.into_iter()).flat_map(|range| match args.prefix.is_empty() {
         true => snapshot.split(range.shard, PART_BYTES),
         false => vec![range],
     });
-    out.in_parallel(scans, |scan, lines| {
+    let printed = out.in_parallel(scans, |scan, lines| {
         let shard = scan.shard;
         snapshot.items(scan).try_for_each(|item| {
             let item = item?;
-            lines.push(&Entry::new(
-                shard,
-                &item,
-                ages.as_ref().map(|ages| ages.of_entry(shard, &item)),
-            ))
+            let age = ages.as_ref().map(|ages| ages.of_entry(shard, &item));
+            let is_last = last.as_ref().is_some_and(|(of, key)| (*of, key) == (shard, &item.key));
+            lines.push(&args.entry(shard, &item, age, is_last))
         })
-    })
+    });
+    end(printed, out)
+}
+
+fn last_key(snapshot: &Snapshot, ranges: &[Scan]) -> Result<Option<(ShardId, Bytes)>> {
+    for range in ranges.iter().rev() {
+        let from_the_end = Scan { reverse: true, limit: 1, ..range.clone() };
+        if let Some(item) = snapshot.items(from_the_end).next() {
+            return Ok(Some((range.shard, item?.key)));
+        }
+    }
+    Ok(None)
+}
+
+/// Whoever reads a dump from a pipe does not learn its exit status, so a failure is a line too.
+fn end(printed: Result<()>, out: Output) -> Result<()> {
+    if let Some(error) = printed.as_ref().err().filter(|error| !error.is::<ReaderGone>()) {
+        out.line(&serde_json::json!({"error": "incomplete", "message": error.to_string()})).ok();
+    }
+    printed
 }
 
 async fn dump_cluster(remote: &Remote, args: &Args, out: Output) -> Result<()> {
@@ -112,19 +170,18 @@ async fn dump_cluster(remote: &Remote, args: &Args, out: Output) -> Result<()> {
         true => client.dump_with_ages(&args.selection()).await?,
         false => client.dump().await?,
     };
-    let cursor = client.cursor(dump.head.seq).filter(|_| args.cursor).map(|it| it.to_string());
-    out.line(&FirstLine { head: HeadLine::new(dump.head), cursor })?;
+    let (at, shards) = (client.cursor(dump.head.seq), client.shards().await?);
+    let mut next = dump.next().await?;
+    out.line(&args.first_line(HeadLine::new(dump.head), at, shards, next.is_none()))?;
     let _spinner = progress::beside_results(progress::spinner("dump"));
-    let mut lines = out.lines();
-    while let Some((shard, item)) = dump.next().await? {
-        lines.push(&Entry::new(shard, &item, dump.age()))?;
-    }
-    lines.flush()
-}
-
-impl<'a> Entry<'a> {
-    fn new(shard: ShardId, item: &'a Item, age: Option<Duration>) -> Self {
-        let age_s = age.map(|age| age.as_secs());
-        Self { shard, key: Field::Key(&item.key), value: Field::Value(&item.value), age_s }
-    }
+    let print = async {
+        let mut lines = out.lines();
+        while let Some((shard, item)) = next {
+            let age = dump.age();
+            next = dump.next().await?;
+            lines.push(&args.entry(shard, &item, age, next.is_none()))?;
+        }
+        lines.flush()
+    };
+    end(print.await, out)
 }

@@ -81,6 +81,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let addr = settings.advertise.clone();
         let ready = |head: Head| {
             tracing::info!(addr, dir = %dir.display(), head.seq, %head.root, "serving");
+            args.store.note_history(&dir);
             // The node neither waits for a reader nor stops for want of one.
             let line = Ready { addr, head: HeadLine::new(head) };
             std::thread::spawn(move || out.line(&line));
@@ -88,7 +89,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let stop = stop.map(|()| tracing::info!("stopping"));
         let options = args.store.options(false);
         let member = if settings.cluster.is_none() {
-            Member::alone(args.store.open(&dir, args.create)?, options, settings)?
+            Member::alone(args.store.open_as_node(&dir, args.create)?, options, settings)?
         } else {
             if seat.is_none() {
                 tracing::info!(dir = %dir.display(), "blank: waiting for its peers, or for `cluster init`");

@@ -1,10 +1,35 @@
 //! One line of a dump, from JSON.
 
-use serde::Deserialize;
+use std::time::Duration;
+
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use shardroot_store::env::Env;
+use shardroot_store::observer::Origin;
 use shardroot_store::{Bytes, ShardId};
 
 use super::request::{Spelled, in_plain_words};
+
+/// One line of a dump.
+pub struct DumpLine {
+    /// The first line has none.
+    pub entry: Option<Dumped>,
+    /// The first line of a dump with ages has one. Such a dump marks its last line.
+    pub source: Option<DumpSource>,
+    /// It has that mark.
+    pub is_last: bool,
+}
+
+/// The store that a dump is of, and its time.
+#[derive(Serialize)]
+pub struct DumpSource {
+    /// Its id and epoch.
+    pub store: String,
+    /// Its shard count.
+    pub shards: u32,
+    /// When it was made, as the boot and the uptime of the machine that printed it.
+    clock: String,
+}
 
 /// An entry that `dump` printed.
 pub struct Dumped {
@@ -27,22 +52,56 @@ struct RawLine {
     value: Option<String>,
     value_base64: Option<String>,
     age_s: Option<u64>,
+    store: Option<String>,
+    shards: Option<u32>,
+    #[serde(default)]
+    clock: String,
+    #[serde(default)]
+    last: bool,
+    error: Option<IgnoredAny>,
+    message: Option<String>,
 }
 
-impl Dumped {
-    /// Parses one line. A dump's first, which names its root, gives `None`.
-    pub fn parse(text: &[u8]) -> Result<Option<Self>, String> {
+impl DumpSource {
+    /// The store of `origin`, now.
+    pub fn new(Origin { id, epoch }: Origin, shards: u32) -> Self {
+        let clock = Env::os("").clock;
+        let clock = format!("{:x}.{}", clock.boot(), clock.monotonic().as_micros());
+        Self { store: format!("{id:032x}.{epoch:x}"), shards, clock }
+    }
+
+    /// Time that has surely passed since then. No wall clock can prove any.
+    pub fn elapsed(&self) -> Duration {
+        let clock = Env::os("").clock;
+        let uptime = self.clock.strip_prefix(&format!("{:x}.", clock.boot()));
+        let then = uptime.and_then(|micros| micros.parse().ok()).map(Duration::from_micros);
+        then.map_or(Duration::ZERO, |then| clock.monotonic().saturating_sub(then))
+    }
+}
+
+impl DumpLine {
+    /// Parses one line.
+    pub fn parse(text: &[u8]) -> Result<Self, String> {
         let raw: RawLine = serde_json::from_slice(text).map_err(|error| {
             format!("not a line that `dump` prints: {}", in_plain_words(&error))
         })?;
-        if raw.root.is_some() && raw.shard.is_none() {
-            return Ok(None);
+        if raw.error.is_some() {
+            return Err(format!("the dump failed here: {}", raw.message.unwrap_or_default()));
         }
-        Ok(Some(Self {
+        if raw.root.is_some() && raw.shard.is_none() {
+            let source = raw.store.zip(raw.shards).map(|(store, shards)| DumpSource {
+                store,
+                shards,
+                clock: raw.clock,
+            });
+            return Ok(Self { entry: None, source, is_last: raw.last });
+        }
+        let entry = Dumped {
             shard: raw.shard.ok_or("missing field `shard`: give what `dump` printed")?,
             key: Spelled::new("key", raw.key, raw.key_base64)?.take()?,
             value: Spelled::new("value", raw.value, raw.value_base64)?.take()?,
             age_s: raw.age_s,
-        }))
+        };
+        Ok(Self { entry: Some(entry), source: None, is_last: raw.last })
     }
 }

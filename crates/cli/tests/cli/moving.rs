@@ -104,3 +104,92 @@ fn apply_can_stop_with_nothing_applied_after_a_failure() {
         assert_eq!(column(node.call(["dump"]), "key"), ["a"]);
     }
 }
+
+#[test]
+fn a_load_fails_if_the_keys_would_not_all_have_moved() {
+    let dirs = [(); 3].map(|()| tempdir().unwrap());
+    let source = Node::start(&dirs[0], &["--shards=8"]);
+    source.call(["load"]).input(entry(1, "a", 1) + &entry(2, "b", 1)).run().success();
+    let load = |at: usize, shards| shardroot(["load", "--create", shards]).dir(&dirs[at]);
+    eventually("observers see it", || {
+        (shardroot(["dump"]).dir(&dirs[0]).run().lines().len() == 3).then_some(())
+    });
+    for dump in [source.call(["dump", "--ages"]), shardroot(["dump", "--ages"]).dir(&dirs[0])] {
+        let whole = dump.run().success().stdout;
+        for lines in 1..3 {
+            let cut: String = whole.split_inclusive('\n').take(lines).collect();
+            load(1, "--shards=8").input(cut.clone()).run().fails_with("lacks its last line");
+            load(1, "--shards=8").input(cut + &whole).run().fails_with("lacks its last line");
+        }
+        source.call(["load"]).input(whole.clone()).run().fails_with("--same-store");
+        load(2, "--shards=16").input(whole.clone()).run().fails_with("--other-shards");
+        load(2, "--shards=16").args(["--other-shards"]).input(whole.clone()).run().success();
+        load(1, "--shards=8").input(whole).run().success();
+    }
+    let nothing = source.call(["dump", "--prefix=none"]).run().success().stdout;
+    load(1, "--shards=8").input(nothing).run().success();
+}
+
+#[test]
+fn a_dump_that_fails_says_so_to_its_reader() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let load = |at: usize| shardroot(["load", "--create", "--shards=8"]).dir(&dirs[at]);
+    load(0).input(entry(1, "a", 0) + &entry(2, "b", 0)).run().success();
+    shardroot(["compact", "--purge"]).dir(&dirs[0]).run().success();
+    let tables = dirs[0].path().join("tables").read_dir().unwrap();
+    std::fs::write(tables.map(|it| it.unwrap().path()).max().unwrap(), "damaged").unwrap();
+    let cut = shardroot(["dump"]).dir(&dirs[0]).run().fails_with("damaged").stdout;
+    load(1).input(cut).run().fails_with("the dump failed here");
+}
+
+#[test]
+fn a_second_load_makes_an_equal_key_younger_and_never_older() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let node = Node::start(&dirs[0], &["--shards=8"]);
+    let remote = |command: &[&str]| node.call(command);
+    let local = |command: &[&str]| shardroot(command).dir(&dirs[1]);
+    local(&["apply", "--create", "--shards=8"]).input("").run().success();
+    for call in [&remote as &dyn Fn(&[&str]) -> Call, &local] {
+        call(&["load"]).input(entry(1, "kept", 2) + &entry(1, "renewed", 20)).run().success();
+        call(&["load"]).input(entry(1, "kept", 20) + &entry(1, "renewed", 2)).run().success();
+        let ages = column(call(&["dump", "--ages"]), "age_s");
+        assert!(ages.iter().all(|age| (DAY..3 * DAY).contains(&age.as_u64().unwrap())), "{ages:?}");
+    }
+}
+
+#[test]
+fn small_values_are_loaded_over_large_ones() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(&dir, &["--shards=8"]);
+    let lines = |value: &str| {
+        let line =
+            |key| format!("{}\n", json!({"shard": 1, "key": format!("{key}"), "value": value}));
+        (0..80).map(line).collect::<String>()
+    };
+    node.call(["load"]).input(lines(&"x".repeat(1 << 20))).run().success();
+    let loaded = node.call(["load", "--overwrite"]).input(lines("small")).run().success().last();
+    assert_eq!(loaded["loaded"], 80);
+}
+
+#[test]
+fn a_dump_for_a_feed_s_consumer_has_the_versions_that_expiries_go_by() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(&dir, &["--shards=8"]);
+    ["b", "a"].into_iter().for_each(|key| drop(node.call(["put", "--shard=1", key, "v"]).run()));
+    assert_eq!(column(node.call(["dump", "--cursor"]), "version"), [2, 1]);
+}
+
+#[test]
+fn the_same_dump_loaded_again_later_changes_nothing() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let [source, target] = [0, 1].map(|at| Node::start(&dirs[at], &["--shards=8"]));
+    source.call(["put", "--shard=1", "k", "v"]).run().success();
+    let dump = source.call(["dump", "--ages"]).run().success();
+    let first = target.call(["load"]).input(dump.stdout.clone()).run().success().last();
+    let age = || column(target.call(["dump", "--ages"]), "age_s")[0].as_u64();
+    eventually("it has aged", || (age() > dump.last()["age_s"].as_u64()).then_some(()));
+    assert_eq!(
+        target.call(["load"]).input(dump.stdout).run().success().last()["root"],
+        first["root"]
+    );
+}

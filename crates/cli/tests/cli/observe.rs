@@ -215,5 +215,6 @@ fn a_large_dump_is_in_order_and_ends_at_the_first_damage() {
     fs::write(&table, bytes).unwrap();
     let name = table.file_name().unwrap().to_str().unwrap();
     let part = shardroot(["dump"]).dir(&dir).run().fails_with(name).stdout;
-    assert!(part.len() > 1000 && part.ends_with('\n') && whole.starts_with(&part));
+    let (part, _) = part.split_once(r#"{"error":"incomplete""#).unwrap();
+    assert!(part.len() > 1000 && part.ends_with('\n') && whole.starts_with(part));
 }

@@ -1,5 +1,7 @@
 //! `retention`, on running nodes.
 
+use std::io::Write;
+
 use serde_json::{Value, json};
 use tempfile::tempdir;
 
@@ -82,4 +84,20 @@ fn the_feed_of_an_expiry_rebuilds_the_same_root() {
         feed.iter().map(|line| format!("{}\n", json!({"ops": line["ops"]}))).collect();
     let apply = shardroot(["apply", "--create", "--shards=8"]).dir(&mirror).input(commits);
     assert_eq!(apply.run().success().last()["root"], last["root"]);
+}
+
+#[test]
+fn a_command_on_a_stopped_node_s_directory_keeps_to_that_node_s_history() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(&dir, &["--shards=8", "--history=2s"]);
+    node.call(["put", "--shard=1", "k", "v"]).run().success();
+    drop(node);
+    // The default is an hour, which a test cannot wait for, so this node's limit is the lower one.
+    let mut writer = shardroot(["apply"]).dir(&dir).spawn();
+    let mut stdin = writer.stdin();
+    writeln!(stdin, r#"{{"ops":[{{"op":"put","shard":1,"key":"k","value":"w"}}]}}"#).unwrap();
+    eventually("history expires", || {
+        let feed = shardroot(["watch", "--from=0", "--no-follow"]).dir(&dir).run();
+        (!feed.status.success()).then_some(())
+    });
 }
