@@ -6,9 +6,9 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 use rayon::prelude::*;
-use shardroot_backup::{Found, Lease, Place, Target};
+use shardroot_backup::{Error, Found, Lease, Place, Target};
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::ClusterMap;
+use shardroot_wire::pb::{ClusterMap, Head};
 
 /// What a cluster's nodes keep under their `--backup-to`.
 pub struct Archive {
@@ -62,6 +62,16 @@ impl Archive {
         partitions.par_iter().map(root).filter_map(Result::transpose).collect()
     }
 
+    /// The root `head` of partition `number`, if its backups still cover that.
+    pub fn covering(&self, number: u32, head: &Head) -> Result<Option<Found>> {
+        let Some(place) = Place::of_partition(&self.from, number)? else { return Ok(None) };
+        let found = match (Target { backup: None, seq: Some(head.seq) }).find(&place) {
+            Err(Error::Invalid(_)) => None,
+            found => found?,
+        };
+        Ok(found.filter(|found| *head == found.head.into()))
+    }
+
     fn root(
         &self,
         number: u32,
@@ -89,8 +99,8 @@ impl Archive {
             ),
             Some(label) if at.is_none() && !accept_data_loss && is_outdated(label.generation) => {
                 bail!(
-                    "it was recreated or restored after its newest backup, number {}, and nothing of it \
-                 since is in {place}: to go back to that backup, add --accept-data-loss",
+                    "it was recreated or restored after its newest backup, number {}, and nothing \
+                     of it since is in {place}: to go back to that backup, add --accept-data-loss",
                     found.backup
                 )
             }

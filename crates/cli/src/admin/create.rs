@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ClusterMap, CreateRequest, Description, Host, Placement};
+use shardroot_wire::pb::{ClusterMap, CreateRequest, Description, Expected, Host, Placement};
 use tonic::Code;
 
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
@@ -25,7 +25,8 @@ pub fn draw() -> u64 {
 /// A plan for `machines` to hold a partition.
 pub fn plan(partition: u32, generation: u64, machines: &[Machine]) -> Placement {
     let host = |it: &Machine| Host { id: draw(), addr: it.addr.clone(), zone: it.zone.clone() };
-    Placement { partition, generation, version: 0, hosts: machines.iter().map(host).collect() }
+    let hosts = machines.iter().map(host).collect();
+    Placement { partition, generation, hosts, ..Placement::default() }
 }
 
 /// The generation for a partition that takes the place of one in generation `lost`. It goes by the
@@ -58,6 +59,14 @@ pub async fn meet(
             Ok(node) if node.addr != machine.addr => {
                 format!("it calls itself {}: use that, or change its --advertise", node.addr)
             }
+            // An earlier command may have left it making its store.
+            Ok(node) if !node.unreadable.is_empty() && started.elapsed() < within.min(ASKING) => {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+            Ok(node) if !node.unreadable.is_empty() => {
+                format!("it holds a store that it cannot read: {}", node.unreadable)
+            }
             Ok(node) => return Ok(node),
             Err(status) if status.code() == Code::Unavailable && started.elapsed() < within => {
                 if started.elapsed() > ASKING {
@@ -76,7 +85,7 @@ pub async fn meet(
     let failures: Vec<_> = answers.iter().filter_map(|it| it.as_ref().err().cloned()).collect();
     if !failures.is_empty() {
         bail!(
-            "nothing was changed, since not every node runs `shardroot serve --cluster {cluster}`:{}",
+            "nothing was changed, since not every node runs `shardroot serve --cluster {cluster}` and is ready:{}",
             fleet::list(&failures)
         );
     }
@@ -113,30 +122,58 @@ pub fn founder<'a>(placement: &Placement, nodes: &'a [Description]) -> Result<&'
     match nodes.iter().filter(founds).collect::<Vec<_>>()[..] {
         [] => Ok(&nodes[0]),
         [one] => Ok(one),
-        [one, other, ..] => bail!(
-            "{} and {} both hold a store, but a partition starts from one: empty the other's directory",
-            one.addr,
-            other.addr
-        ),
+        [one, other, ..] => {
+            let seq = |node: &Description| node.head.as_ref().map_or(0, |head| head.seq);
+            bail!(
+                "{} holds a store at seq {}, and {} one at seq {}, but a partition starts from one \
+                 store: decide which, and move the other away",
+                one.addr,
+                seq(one),
+                other.addr,
+                seq(other)
+            )
+        }
     }
 }
 
-/// Creates each listed partition from its founder, waits until all its nodes serve, and tells
-/// every node of the cluster.
+/// The shard count of the store that `node` serves or holds.
+pub fn shards_of(node: &Description) -> Option<u32> {
+    let seated = node.seat.as_ref().and_then(|seat| seat.store);
+    seated.or(node.seed.and_then(|seed| seed.store)).map(|store| store.shards)
+}
+
+/// How many shards partitions get.
+#[derive(Clone, Copy)]
+pub struct Shards {
+    /// What the operator asked for, which a seed must have too.
+    pub asked: Option<u32>,
+    /// What the cluster's other partitions have.
+    pub usual: Option<u32>,
+}
+
+/// Creates each listed partition from what its founder said that it holds, waits until all its
+/// nodes serve, and tells every node of the cluster.
 pub async fn create(
     fleet: &Fleet,
     map: &mut ClusterMap,
-    founders: &[(u32, String)],
-    shards: Option<u32>,
+    founders: &[(u32, &Description)],
+    shards: Shards,
     patience: Patience,
 ) -> Result<()> {
     let bar = crate::progress::items("creating partitions", founders.len() as u64);
-    let creations = stream::iter(founders).map(|(partition, founder)| {
-        let request = CreateRequest { map: Some(map.clone()), partition: *partition, shards };
-        create_one(fleet, founder, request, patience)
-    });
-    let created: Vec<_> =
-        creations.buffer_unordered(64).inspect(|_| bar.inc(1)).try_collect().await?;
+    let mut created = Vec::new();
+    // The first goes alone. Of two commands at once, only one gets that node, and the other has
+    // then changed nothing.
+    for group in <[_; 2]>::from(founders.split_at(founders.len().min(1))) {
+        let creations = stream::iter(group).map(|&(partition, founder)| {
+            let expected = Some(Expected { seed: founder.seed, usual_shards: shards.usual });
+            let map = Some(map.clone());
+            let request = CreateRequest { map, partition, shards: shards.asked, expected };
+            create_one(fleet, &founder.addr, request, patience)
+        });
+        let placements = creations.buffer_unordered(64).inspect(|_| bar.inc(1));
+        created.extend(placements.try_collect::<Vec<_>>().await?);
+    }
     map::merge(map, created);
     fleet.spread(map).await;
     Ok(())

@@ -1,11 +1,13 @@
 //! The operator's side of the `Cluster` service: calls to one node, one partition or all of them.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use shardroot_server::cluster::map;
 use shardroot_wire::pb::cluster_client::ClusterClient;
 use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Host, Placement, Role};
 use shardroot_wire::{CONNECT_TIMEOUT, Tls, dial, dial_untimed};
@@ -19,6 +21,9 @@ use crate::args::{Span, TlsArgs};
 pub const ACTING: Duration = Duration::from_secs(45);
 /// How long it may take to describe itself.
 pub const ASKING: Duration = Duration::from_secs(5);
+
+/// How long a command waits for a node to open its store. One that is damaged never does.
+const STARTING: Duration = Duration::from_secs(20);
 
 /// How to reach a cluster.
 #[derive(clap::Args)]
@@ -49,6 +54,23 @@ pub struct Fleet {
 pub struct Report {
     pub host: Host,
     pub answer: Result<Description, String>,
+}
+
+/// The states that a partition's nodes have been in during one wait.
+#[derive(Default)]
+struct Seen(HashSet<(String, u64)>);
+
+impl Seen {
+    /// Whether any node is in a state that it was not in before. One that fails and tries again goes
+    /// through the same few. One that replays keeps its words, and only its log grows.
+    fn add(&mut self, reports: &[Report]) -> bool {
+        let before = self.0.len();
+        self.0.extend(reports.iter().map(|report| {
+            let catching_up = report.answer.as_ref().ok().filter(|_| !report.serves());
+            (report.to_string(), catching_up.map_or(0, |node| node.last_index))
+        }));
+        self.0.len() > before
+    }
 }
 
 impl Default for Patience {
@@ -122,12 +144,46 @@ impl Fleet {
         }
     }
 
+    /// Adds to `map` what the nodes of `partition` know, and one node each of a few others. A node
+    /// that was away has an old map, and one that has joined since is not in it.
+    pub async fn update(&self, map: &mut ClusterMap, partition: u32) {
+        let (own, others): (Vec<_>, Vec<_>) =
+            map.placements.iter().partition(|it| it.partition == partition);
+        let witnesses = others.iter().filter_map(|it| it.hosts.first()).take(3);
+        let hosts = own.iter().flat_map(|it| &it.hosts).chain(witnesses);
+        let mut copies = join_all(hosts.map(|host| self.map_of(&host.addr))).await;
+        copies.retain(|copy| copy.as_ref().is_ok_and(|copy| copy.cluster == map.cluster));
+        map::merge(map, copies.into_iter().flatten().flat_map(|copy| copy.placements));
+    }
+
     /// Asks a partition's nodes how they are. If it has a leader, that one says who they are.
     pub async fn survey(&self, placement: &Placement, within: Duration) -> Vec<Report> {
         self.survey_rest(placement, &[], within).await
     }
 
-    /// The same, without asking again the nodes that have been `heard`.
+    /// As [`survey`](Self::survey), for a partition that may have no leader. It asks every node that
+    /// any of them takes for a member, and gives those that are opening their stores a while.
+    pub async fn survey_survivors(&self, placement: &Placement) -> Vec<Report> {
+        let (deadline, mut known) = (Instant::now() + STARTING, placement.clone());
+        loop {
+            let reports = self.survey(&known, ASKING).await;
+            let members = reports.iter().flat_map(|it| &it.answer).flat_map(|it| &it.members);
+            let count = known.hosts.len();
+            for host in members.flat_map(|member| &member.host) {
+                if !known.hosts.contains(host) {
+                    known.hosts.push(host.clone());
+                }
+            }
+            let is_opening = reports.iter().any(Report::is_closed) && Instant::now() < deadline;
+            if leader(&reports).is_some() || (known.hosts.len() == count && !is_opening) {
+                return reports;
+            } else if is_opening {
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
+        }
+    }
+
+    /// As [`survey`](Self::survey), without asking again the nodes that have been `heard`.
     pub async fn survey_rest(
         &self,
         placement: &Placement,
@@ -160,15 +216,15 @@ impl Fleet {
         reports
     }
 
-    /// Surveys a partition until `check` has its result. It gives up when nothing about the
-    /// partition has changed for as long as `patience` allows.
+    /// Surveys a partition until `check` has its result. It gives up when no node has made
+    /// [progress](Seen::add) for as long as `patience` allows.
     pub async fn until<T>(
         &self,
         placement: &Placement,
         patience: Patience,
         mut check: impl AsyncFnMut(&[Report]) -> Result<Result<T, String>>,
     ) -> Result<T> {
-        let (mut state, mut since) = (Vec::new(), Instant::now());
+        let (mut seen, mut since) = (Seen::default(), Instant::now());
         let mut pause = Duration::from_millis(20);
         loop {
             let reports = self.survey(placement, Duration::from_secs(2)).await;
@@ -176,10 +232,10 @@ impl Fleet {
                 Ok(done) => return Ok(done),
                 Err(why) => why,
             };
-            let now: Vec<_> = reports.iter().map(Report::to_string).collect();
-            if now != state {
-                (state, since) = (now, Instant::now());
+            if seen.add(&reports) {
+                since = Instant::now();
             } else if since.elapsed() > patience.timeout.0 {
+                let state = Vec::from_iter(reports.iter().map(Report::to_string));
                 bail!("partition {}: {why}{}", placement.partition, list(&state));
             }
             tokio::time::sleep(pause).await;
@@ -262,6 +318,12 @@ impl Report {
         matches!(self.role(), Role::Leader | Role::Follower)
     }
 
+    /// Whether it runs, and cannot say how much its store holds.
+    pub fn is_closed(&self) -> bool {
+        let is_closed = |it: &Description| it.seat.is_some() || !it.unreadable.is_empty();
+        self.answer.as_ref().is_ok_and(|it| it.head.is_none() && is_closed(it))
+    }
+
     /// Why it does not serve.
     pub fn detail(&self) -> &str {
         self.answer.as_ref().map_or_else(|why| why, |description| &description.detail)
@@ -272,5 +334,26 @@ impl std::fmt::Display for Report {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let colon = if self.detail().is_empty() { "" } else { ": " };
         write!(formatter, "{} is {}{colon}{}", self.host.addr, self.role().name(), self.detail())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_state_that_is_new_is_progress() {
+        let mut seen = Seen::default();
+        let mut is_progress = |role: Role, detail: &str, last_index| {
+            let (role, detail) = (role.into(), detail.into());
+            let answer = Ok(Description { role, detail, last_index, ..Description::default() });
+            seen.add(&[Report { host: Host::default(), answer }])
+        };
+        for is_first in [true, false] {
+            assert_eq!(is_progress(Role::Recovering, "it fetches", 0), is_first);
+            assert_eq!(is_progress(Role::Recovering, "the disk lacks room", 0), is_first);
+        }
+        assert!((1..4).all(|index| is_progress(Role::Recovering, "it replays", index)));
+        assert!(is_progress(Role::Leader, "", 4) && !is_progress(Role::Leader, "", 5));
     }
 }

@@ -1,7 +1,7 @@
 //! Judges a partition from what its nodes say.
 
 use serde::Serialize;
-use shardroot_wire::pb::{Description, HostStatus, Placement};
+use shardroot_wire::pb::{Description, HostStatus, Placement, Role};
 
 use super::fleet::{self, Report};
 
@@ -49,6 +49,10 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
         if !report.serves() {
             let severity = if leader.is_some() { Severity::Degraded } else { Severity::Critical };
             found.push((severity, report.to_string()));
+        } else if let Some(node) = report.answer.as_ref().ok().filter(|it| !it.stall.is_empty()) {
+            let leads = node.role() == Role::Leader;
+            let severity = if leads { Severity::Critical } else { Severity::Degraded };
+            found.push((severity, format!("{} has stalled: {}", report.host.addr, node.stall)));
         } else if let Some(why) = member.and_then(doubt) {
             found.push((Severity::Degraded, format!("{} {why}", report.host.addr)));
         }
@@ -93,7 +97,7 @@ fn disk_problems(node: &Description) -> Vec<(Severity, String)> {
 
 #[cfg(test)]
 mod tests {
-    use shardroot_wire::pb::{Head, Host, Role};
+    use shardroot_wire::pb::{Head, Host};
 
     use super::*;
 
@@ -115,6 +119,14 @@ mod tests {
         leader.answer.as_mut().unwrap().changing = true;
         let found = problems(&Placement::default(), &[leader]);
         assert_eq!(Vec::from_iter(found.iter().map(|it| it.severity)), [Severity::Degraded]);
+    }
+
+    #[test]
+    fn a_node_that_serves_and_has_stalled_is_a_problem() {
+        let mut reports = [node("a", Role::Leader, "x", 500), node("b", Role::Follower, "x", 500)];
+        reports.iter_mut().for_each(|it| it.answer.as_mut().unwrap().stall = "why".into());
+        let found = problems(&Placement::default(), &reports).into_iter();
+        assert!(found.map(|it| it.severity).eq([Severity::Critical, Severity::Degraded]));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use shardroot_server::cluster::map;
 use shardroot_wire::pb::{ClusterId, ClusterMap, Description, Placement};
 
-use super::create;
+use super::create::{self, Shards};
 use super::fleet::{Fleet, Patience};
 use super::seeding::{self, Overrides};
 use super::topology::Topology;
@@ -16,23 +16,24 @@ pub async fn init(
     overrides: Overrides,
     patience: Patience,
 ) -> Result<ClusterMap> {
-    init_as(fleet, topology, plan(topology), overrides, patience).await
+    let machines = topology.partitions.concat();
+    let nodes = create::meet(fleet, &topology.cluster, &machines, patience.timeout.0).await?;
+    init_as(fleet, topology, &nodes, plan(topology), overrides, patience).await
 }
 
-/// The same, with the map `planned` unless an earlier run has given out its own.
+/// The same, from what `nodes` were seen to hold, with the map `planned` unless an earlier run has given out its own.
 pub async fn init_as(
     fleet: &Fleet,
     topology: &Topology,
+    nodes: &[Description],
     planned: ClusterMap,
     overrides: Overrides,
     patience: Patience,
 ) -> Result<ClusterMap> {
-    let machines = topology.partitions.concat();
-    let nodes = create::meet(fleet, &topology.cluster, &machines, patience.timeout.0).await?;
-    let mut map = existing(fleet, &nodes).await?.unwrap_or(planned);
+    let mut map = existing(fleet, nodes).await?.unwrap_or(planned);
 
     let mut founders = Vec::new();
-    let mut rest = &nodes[..];
+    let mut rest = nodes;
     for (number, machines) in (0..).zip(&topology.partitions) {
         let nodes = rest.split_off(..machines.len()).expect("every machine has answered");
         let Some(placement) = map::placement(&map, number).filter(|it| create::is_on(it, machines))
@@ -50,15 +51,15 @@ pub async fn init_as(
         let founder = create::founder(placement, nodes)?;
         let numbered = (number as usize) < topology.listed || topology.partitions.len() == 1;
         ensure!(
-            numbered || founder.seat.is_some() || founder.head.is_none(),
+            numbered || founder.seat.is_some() || founder.seed.is_none_or(|it| it.seq == 0),
             "{} holds a store: list it in a [[partition]] to say which number that has",
             founder.addr
         );
         founders.push((number, founder));
     }
     seeding::check_cluster(&founders, overrides)?;
-    let founders: Vec<_> = founders.iter().map(|(number, it)| (*number, it.addr.clone())).collect();
-    create::create(fleet, &mut map, &founders, topology.shards, patience).await?;
+    let shards = Shards { asked: topology.shards, usual: nodes.iter().find_map(create::shards_of) };
+    create::create(fleet, &mut map, &founders, shards, patience).await?;
     Ok(map)
 }
 

@@ -10,14 +10,17 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use shardroot_backup::Found;
-use shardroot_wire::pb::{ClusterMap, Description, RestoreRequest, StoreId};
+use shardroot_wire::pb::{ClusterMap, Description, RestoreRequest, Role, StoreId};
 
 use super::archive::Archive;
-use super::fleet::{self, ACTING, ASKING, Fleet, Patience};
+use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::seeding::Overrides;
 use super::topology::Topology;
 use super::{create, init};
 use crate::runtime::block_on;
+
+/// How often nodes are asked to restore, if they keep coming back without what they had.
+const ROUNDS: usize = 3;
 
 /// A restore of `archive` onto the machines of `topology`.
 pub struct Restore<'a> {
@@ -33,6 +36,9 @@ pub struct Restore<'a> {
     pub take_over: bool,
     pub patience: Patience,
 }
+
+/// The root that each partition is to start from, or none for an empty one.
+type Roots = BTreeMap<u32, Option<Found>>;
 
 impl Restore<'_> {
     /// The roots of `partitions`. It calls no node.
@@ -69,7 +75,7 @@ impl Restore<'_> {
 
     /// Gives the new map, and the roots of the partitions that did not serve before.
     pub fn run(&self) -> Result<(ClusterMap, BTreeMap<u32, Found>)> {
-        let (topology, within) = (self.topology, self.patience.timeout.0);
+        let topology = self.topology;
         // Nodes that do not answer here may only be out of reach, as they are from a drill's network.
         ensure!(
             self.take_over || !self.is_same_cluster(),
@@ -78,53 +84,99 @@ impl Restore<'_> {
              the topology and the nodes another cluster name",
             topology.cluster
         );
-        let machines = topology.partitions.concat();
-        let nodes = block_on(create::meet(self.fleet, &topology.cluster, &machines, within))?;
-        let mut rest = &nodes[..];
-        let groups = topology.partitions.iter().flat_map(|it| rest.split_off(..it.len()));
-        let groups: Vec<&[Description]> = groups.collect();
+        let mut nodes = block_on(self.meet())?;
+        let mut roots = self.plan_roots(&nodes)?;
+        block_on(self.check_old_nodes_are_gone(&nodes, &roots))?;
+        // A restore may take hours, and a node that has finished may lose its disk meanwhile.
+        for round in 0.. {
+            let restores = self.lacking(&nodes, &mut roots)?;
+            if restores.is_empty() {
+                break;
+            }
+            ensure!(
+                round < ROUNDS,
+                "{} does not keep what it has restored: check that its volume is mounted",
+                restores[0].1
+            );
+            let bar = crate::progress::bytes("restoring", 0);
+            let restore = |(number, addr, found)| self.restore_one(number, addr, found, &bar);
+            block_on(try_join_all(restores.into_iter().map(restore)))?;
+            nodes = block_on(self.meet())?;
+        }
+        block_on(async {
+            // The roots were checked for each partition, which the seeds' labels could only repeat.
+            let overrides = Overrides { renumber: true, accept_data_loss: true };
+            let (fleet, patience) = (self.fleet, self.patience);
+            let map =
+                init::init_as(fleet, topology, &nodes, self.plan(), overrides, patience).await?;
+            let serves = |reports: &[Report]| reports.iter().all(Report::serves);
+            let created =
+                map.placements.iter().filter(|it| is_seated(self.group(&nodes, it.partition)));
+            try_join_all(created.map(|it| create::settled(fleet, it, patience, serves))).await?;
+            let found = roots.into_iter().filter_map(|(number, found)| Some((number, found?)));
+            Ok((map, found.collect()))
+        })
+    }
 
+    async fn meet(&self) -> Result<Vec<Description>> {
+        let Topology { cluster, partitions, .. } = self.topology;
+        create::meet(self.fleet, cluster, &partitions.concat(), self.patience.timeout.0).await
+    }
+
+    /// Those of `nodes` that are to hold partition `number`.
+    fn group<'a>(&self, nodes: &'a [Description], number: u32) -> &'a [Description] {
+        let (before, rest) = self.topology.partitions.split_at(number as usize);
+        &nodes[before.iter().map(Vec::len).sum()..][..rest[0].len()]
+    }
+
+    /// What each partition is to start from, but for those that an earlier run has started.
+    fn plan_roots(&self, nodes: &[Description]) -> Result<Roots> {
         // An earlier run that had begun to create partitions gave all of them one generation. Those
         // that serve may have gone on since.
-        let is_resumed = block_on(init::existing(self.fleet, &nodes))?.is_some_and(|map| {
+        let is_resumed = block_on(init::existing(self.fleet, nodes))?.is_some_and(|map| {
             let generation = map.placements[0].generation;
             map.placements.iter().all(|it| it.generation == generation && generation > 0)
                 && map.placements.iter().any(|it| it.version == 0)
         });
-        let is_created = |&number: &u32| groups[number as usize].iter().any(|it| it.seat.is_some());
-        let (created, mut wanted): (Vec<u32>, _) = (0..groups.len() as u32).partition(is_created);
-        match is_resumed {
-            true => self.check_stores(&created, &groups)?,
-            false => wanted.extend(&created),
-        }
-        let roots = self.roots(&wanted)?;
+        let is_started = |&number: &u32| is_resumed && is_seated(self.group(nodes, number));
+        let (started, wanted): (Vec<u32>, Vec<u32>) =
+            (0..self.topology.partitions.len() as u32).partition(is_started);
+        self.check_stores(&started, nodes)?;
+        let mut roots = self.roots(&wanted)?;
+        Ok(wanted.into_iter().map(|number| (number, roots.remove(&number))).collect())
+    }
+
+    /// The restores that are yet to be made, each with its partition and its node.
+    fn lacking(
+        &self,
+        nodes: &[Description],
+        roots: &mut Roots,
+    ) -> Result<Vec<(u32, String, Found)>> {
         let mut restores = Vec::new();
-        for &number in &wanted {
-            let (group, found) = (groups[number as usize], roots.get(&number));
-            if !holds(number, group, found)? {
-                restores.extend(found.map(|found| (number, &group[0].addr, found)));
+        for (&number, found) in roots {
+            let group = self.group(nodes, number);
+            if self.takes_earlier_roots()
+                && let Some(head) = group.iter().find_map(|node| node.head.as_ref())
+                && found.is_some_and(|found| found.head.seq > head.seq)
+            {
+                *found = self.archive.covering(number, head)?.or(*found);
+            }
+            if !holds(number, group, found.as_ref())? {
+                restores.extend(found.map(|found| (number, group[0].addr.clone(), found)));
             }
         }
-        block_on(async {
-            if created.is_empty() {
-                self.check_old_nodes_are_gone().await?;
-            }
-            let bar = crate::progress::bytes("restoring", 0);
-            let restore = |&(number, addr, found): &(u32, &String, &Found)| {
-                self.restore_one(number, addr.clone(), *found, &bar)
-            };
-            try_join_all(restores.iter().map(restore)).await?;
-            drop(bar);
-            let overrides = Overrides { renumber: true, accept_data_loss: self.accept_data_loss };
-            let map = init::init_as(self.fleet, topology, self.plan(), overrides, self.patience);
-            Ok((map.await?, roots.clone()))
-        })
+        Ok(restores)
+    }
+
+    /// Beside a drill the original goes on making backups, so a second run finds later ones.
+    fn takes_earlier_roots(&self) -> bool {
+        !self.is_same_cluster() && self.at.is_none()
     }
 
     /// Refuses to finish a cluster whose `created` partitions came from other backups than these.
-    fn check_stores(&self, created: &[u32], groups: &[&[Description]]) -> Result<()> {
+    fn check_stores(&self, created: &[u32], nodes: &[Description]) -> Result<()> {
         for (number, found) in self.archive.roots(created, None, true)? {
-            let mut seats = groups[number as usize].iter().flat_map(|node| &node.seat);
+            let mut seats = self.group(nodes, number).iter().flat_map(|node| &node.seat);
             if let Some(seat) = seats.find(|seat| !is_store_of(seat.store, &found)) {
                 bail!(other_data(&seat.addr, number));
             }
@@ -150,12 +202,29 @@ impl Restore<'_> {
         map
     }
 
-    async fn check_old_nodes_are_gone(&self) -> Result<()> {
+    /// The saved map may name nodes that an earlier run has restored, which are among `nodes`.
+    async fn check_old_nodes_are_gone(&self, nodes: &[Description], roots: &Roots) -> Result<()> {
         let old = self.archive.map.placements.iter().filter(|_| self.is_same_cluster());
         let reports = join_all(old.map(|it| self.fleet.survey(it, ASKING))).await;
         let answers = reports.iter().flatten().filter_map(|report| report.answer.as_ref().ok());
-        let alive: Vec<_> =
-            answers.filter(|it| it.seat.is_some()).map(|it| it.addr.clone()).collect();
+        let is_old = |node: &&Description| {
+            let Some(seat) = &node.seat else { return false };
+            let is_restored = match roots.get(&seat.partition) {
+                None => true,
+                Some(found) => {
+                    let backed_up = found.and_then(|it| it.label).map_or(0, |it| it.generation);
+                    let is_led = || {
+                        nodes.iter().any(|it| {
+                            it.role() == Role::Leader
+                                && it.seat.as_ref().is_some_and(|it| it.partition == seat.partition)
+                        })
+                    };
+                    seat.generation > backed_up || (seat.generation > 0 && is_led())
+                }
+            };
+            !(is_restored && nodes.iter().any(|it| it.addr == node.addr))
+        };
+        let alive: Vec<_> = answers.filter(is_old).map(|it| it.addr.clone()).collect();
         ensure!(
             alive.is_empty(),
             "nodes of cluster \"{}\" still run, and may hold more than its backups. Stop them, or \
@@ -179,6 +248,7 @@ impl Restore<'_> {
             backup: found.backup,
             head: Some(found.head.into()),
             rate: self.rate,
+            or_earlier: self.takes_earlier_roots(),
         };
         let (mut shown, mut heard) = ((0, 0), Instant::now());
         let failed = || format!("{addr} could not restore partition {partition}");
@@ -202,6 +272,10 @@ impl Restore<'_> {
     }
 }
 
+fn is_seated(nodes: &[Description]) -> bool {
+    nodes.iter().any(|node| node.seat.is_some())
+}
+
 /// Whether `nodes` have the root of partition `number` already. Any other data there is an error.
 fn holds(number: u32, nodes: &[Description], found: Option<&Found>) -> Result<bool> {
     let used = Vec::from_iter(nodes.iter().filter(|it| it.seat.is_some() || it.head.is_some()));
@@ -220,7 +294,8 @@ fn holds(number: u32, nodes: &[Description], found: Option<&Found>) -> Result<bo
                 && !is_past
                 && used.iter().any(has_root)
         };
-        ensure!(found.is_some_and(is_the_root), other_data(&node.addr, number));
+        let is_empty = || node.head.as_ref().is_none_or(|head| head.seq == 0);
+        ensure!(found.map_or_else(is_empty, is_the_root), other_data(&node.addr, number));
     }
     Ok(!used.is_empty())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use shardroot_wire::pb::Description;
+use shardroot_wire::pb::{Description, Seat, StoreId};
 
 /// Mistakes that an operator may declare to be none.
 #[derive(clap::Args, Clone, Copy, Default)]
@@ -30,6 +30,34 @@ pub fn check_number(number: u32, founder: &Description, overrides: Overrides) ->
     }
 }
 
+/// Refuses a `founder` whose store is not that of partition `number` of `cluster`, going by the
+/// `seats` of the cluster's nodes. A partition that is not `recreated` may have any store of its own.
+pub fn check_store(
+    (cluster, number, recreated): (u64, u32, bool),
+    founder: &Description,
+    seats: &[Seat],
+    overrides: Overrides,
+) -> Result<()> {
+    let Some(seed) = founder.seed.filter(|_| !overrides.renumber) else { return Ok(()) };
+    let id = |store: Option<StoreId>| store.map(|store| (store.id_high, store.id_low));
+    let has_it = |seat: &Seat| id(seat.store) == id(seed.store);
+    let twin = seats.iter().find(|seat| seat.partition != number && has_it(seat));
+    let is_unlike = |seat: &Seat| seat.partition == number && !has_it(seat);
+    let whose = match (seed.cluster, twin) {
+        (Some(other), _) if recreated && other != cluster => "another cluster".into(),
+        // One that was split off with --renumber has another's id, and its own label.
+        (Some(_), _) => return Ok(()),
+        (None, Some(twin)) => format!("partition {}", twin.partition),
+        (None, None) if seats.iter().any(is_unlike) => "another store".into(),
+        (None, None) => return Ok(()),
+    };
+    bail!(
+        "{} holds the data of {whose}, but would seed partition {number}: restore the right backup \
+         there, or add --renumber if that is meant",
+        founder.addr
+    )
+}
+
 /// Checks the `founders` of a new cluster's partitions, each with its number.
 pub fn check_cluster(founders: &[(u32, &Description)], overrides: Overrides) -> Result<()> {
     let mut stores = BTreeMap::new();
@@ -48,7 +76,9 @@ pub fn check_cluster(founders: &[(u32, &Description)], overrides: Overrides) -> 
     }
     let is_restored = |node: &Description| node.seed.is_some_and(|seed| seed.partition.is_some());
     let restored = founders.iter().find(|(_, node)| is_restored(node));
-    let blank = founders.iter().find(|(_, node)| node.seat.is_none() && node.seed.is_none());
+    let blank = founders.iter().find(|(_, node)| {
+        node.seat.is_none() && node.seed.is_none_or(|it| it.seq == 0 && it.partition.is_none())
+    });
     if let Some(((restored, _), (blank, _))) = restored.zip(blank) {
         ensure!(
             overrides.accept_data_loss,

@@ -1,21 +1,18 @@
 //! What this node does for an operator.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_replication::{self as replication, MemberStatus, Refusal};
-use shardroot_store::disk::Files;
-use shardroot_store::env::Env;
-use shardroot_store::format::Label;
-use shardroot_store::observer::{Observer, Snapshot};
-use shardroot_store::{Commit, Head, Info, Options, Store, image};
+use shardroot_store::{Options, Store};
 use shardroot_wire::pb::cluster_server::Cluster;
 use shardroot_wire::pb::{self, ClusterMap, Description, Done, Seat};
 use shardroot_wire::{Malformed, status_of};
 use tonic::{Request, Response, Status};
 
 use super::driver::{host, member};
-use super::{Shared, blocking, lone, map, relay, restore, seat};
+use super::{Shared, blocking, founding, lone, map, relay, restore, seat};
 
 /// How long a node that has just taken its seat may take to open its store.
 const OPENING: Duration = Duration::from_secs(30);
@@ -31,8 +28,12 @@ impl Service {
     }
 
     /// Takes the seat of the node that a partition starts from, and waits for its store.
-    async fn found(&self, seat: Seat, map: ClusterMap, shards: Option<u32>) -> Result<(), Status> {
-        let shared = &self.0;
+    async fn found(
+        shared: Arc<Shared>,
+        seat: Seat,
+        pb::CreateRequest { map, shards, expected, .. }: pb::CreateRequest,
+    ) -> Result<(), Status> {
+        let (shared, map) = (&shared, map.unwrap_or_default());
         let (env, own) = (shared.env.clone(), &shared.options);
         let options = Options { create: true, shards: own.shards.or(shards), ..own.clone() };
         if shards.is_some() && shards != options.shards {
@@ -44,7 +45,7 @@ impl Service {
         let prepare = async |seat: &mut Seat| {
             // A store gets its identity here and nowhere else, so a lost one is never made again.
             let recreated = seat.generation > 0;
-            let found = blocking(move || first_store(env, options, recreated));
+            let found = blocking(move || founding::first_store(&env, options, expected, recreated));
             seat::found_on(shared, seat, found.await.map_err(status_of)?).await?;
             shared.absorb_map(map).await.map(drop)
         };
@@ -78,16 +79,22 @@ impl Cluster for Service {
     }
 
     async fn create(&self, request: Request<pb::CreateRequest>) -> Answer {
-        let pb::CreateRequest { map, partition, shards } = request.into_inner();
-        let map = map.unwrap_or_default();
+        let request = request.into_inner();
+        let (map, partition) = (request.map.clone().unwrap_or_default(), request.partition);
         let pb::Placement { generation, hosts, .. } = map::placement(&map, partition)
             .ok_or(Malformed("the map lacks the partition"))?
             .clone();
+        let ids: BTreeSet<u64> = hosts.iter().map(|host| host.id).filter(|&id| id != 0).collect();
+        if ids.len() != hosts.len() || ![1, 3].contains(&ids.len()) {
+            return Err(Malformed("a partition has 1 or 3 nodes, with distinct ids above 0").into());
+        }
         let me = hosts.iter().find(|host| host.addr == self.0.addr()).cloned();
         let pb::Host { id, addr, zone } = me.ok_or(Malformed("the placement lacks this node"))?;
         let (cluster, lone) = (map.cluster.clone(), hosts.len() == 1);
         let seat = Seat { cluster, partition, generation, id, addr, zone, lone, ..Seat::default() };
-        self.found(seat, map, shards).await?;
+        // A caller that hangs up must not leave a store with no seat.
+        let found = tokio::spawn(Self::found(self.0.clone(), seat, request)).await;
+        found.map_err(|error| Status::internal(error.to_string()))??;
         if lone {
             return Ok(Response::new(Done {}));
         }
@@ -128,22 +135,6 @@ impl Cluster for Service {
     }
 }
 
-/// Makes or finds the store that a partition starts from. One that is `recreated` may start from
-/// any old copy of the lost one, and so may use its `seq`s again.
-fn first_store(env: Env, options: Options, recreated: bool) -> shardroot_store::Result<Info> {
-    let open_and_close = || {
-        let store = Store::open_in(env.clone(), options.clone())?;
-        // This returns a root that a crash left hidden, so that the close covers it.
-        store.commit(Commit::new()).ok();
-        store.close().map(|()| store.info())
-    };
-    if recreated {
-        open_and_close()?;
-        image::start_epoch(&env)?;
-    }
-    open_and_close()
-}
-
 pub(super) fn refusal_status(refusal: Refusal) -> Status {
     let message = refusal.to_string();
     match refusal {
@@ -173,17 +164,24 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         None => shared.blank_detail(),
     };
     let (space, found) = blocking(move || {
-        (env.disk.space().unwrap_or_default(), blank.then(|| found_store(env)).flatten())
+        (env.disk.space().unwrap_or_default(), blank.then(|| founding::find(&env)))
     })
     .await;
+    let (found, unreadable) = match found.transpose() {
+        Ok(found) => (found.flatten(), None),
+        Err(error) => (None, Some(error.to_string())),
+    };
+    let detail = (unreadable.as_ref()).map_or(detail, |why| {
+        format!("it has no seat, and cannot read the store in its directory: {why}")
+    });
     let open = store.clone();
     let (damage, sync_latency) = blocking(move || {
         let damage = open.iter().flat_map(Store::damage).map(|it| it.to_string()).collect();
         (damage, open.map(|store| store.stats().sync_latency).unwrap_or_default())
     })
     .await;
-    let (last_index, members, changing) =
-        status.map(|it| (it.last_index, it.members, it.changing)).unwrap_or_default();
+    let (last_index, last_term, members, changing) =
+        status.map(|it| (it.last_index, it.last_term, it.members, it.changing)).unwrap_or_default();
     Description {
         cluster: cluster.unwrap_or_default(),
         addr: shared.addr().into(),
@@ -202,19 +200,10 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         changing,
         seed: found.map(|(_, seed)| seed),
         sync_latency_micros: sync_latency.as_micros() as u64,
+        unreadable: unreadable.unwrap_or_default(),
+        stall: standing.stall.as_deref().unwrap_or_default().into(),
+        last_term,
     }
-}
-
-/// A store in a blank node's directory, such as a restored backup, and its root.
-fn found_store(env: Env) -> Option<(Head, pb::Seed)> {
-    let label = Label::read(&Files::new(env.disk.clone(), 0)).ok().flatten();
-    let durable = Snapshot::durable(env.clone(), Default::default()).ok()?;
-    let seed = pb::Seed {
-        store: Some(seat::store_id(durable.info())),
-        partition: label.map(|label| label.partition),
-        seq: durable.head().seq,
-    };
-    Some((Observer::open_in(env, Default::default()).ok()?.poll().ok()?.head, seed))
 }
 
 fn host_status(

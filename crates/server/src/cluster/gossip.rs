@@ -20,6 +20,8 @@ use super::{Shared, blocking, lone, map, seat};
 /// The mean time between a node's calls.
 const PERIOD: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How many of the nodes that have left a partition its placement names.
+const FORMER_NODES: usize = 3;
 /// How many nodes one that returns asks for news, and how long it waits for them.
 const WITNESSES: usize = 3;
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -113,11 +115,14 @@ pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
 fn correction(seat: &Seat, hosts: Vec<pb::Host>, held: Option<Placement>) -> Option<Placement> {
     let held = held.filter(|held| held.generation == seat.generation).unwrap_or_default();
     let same = hosts.len() == held.hosts.len() && hosts.iter().all(|it| held.hosts.contains(it));
+    let gone = held.hosts.iter().filter(|it| !hosts.contains(it)).map(|it| it.addr.clone());
+    let former = gone.chain(held.former.iter().cloned()).take(FORMER_NODES).collect();
     (held.version == 0 || !same).then(|| Placement {
         partition: seat.partition,
         generation: seat.generation,
         version: held.version + 1,
         hosts,
+        former,
     })
 }
 

@@ -16,6 +16,9 @@ use tokio::sync::watch;
 use super::files;
 
 const FILE: &str = "map";
+/// Written first, and read if the other is damaged. Without it, the only node of partition 0 could
+/// not tell a lost map from that of a cluster of one, and would let a live number be given out.
+const SPARE: &str = "map.spare";
 
 /// Adds to `map` each of `others` that is later than what it has.
 pub fn merge(map: &mut ClusterMap, others: impl IntoIterator<Item = Placement>) {
@@ -55,7 +58,7 @@ pub(super) fn digest(map: &ClusterMap) -> u64 {
 /// The map as clients see it: the partitions that exist, and their addresses.
 pub(super) fn for_clients(map: ClusterMap) -> pb::PartitionMap {
     let version = map.placements.iter().map(|it| (it.generation << 20) + it.version).sum();
-    let partition = |Placement { partition, generation, version, hosts }| pb::Partition {
+    let partition = |Placement { partition, generation, version, hosts, .. }| pb::Partition {
         id: partition,
         generation,
         version,
@@ -80,16 +83,23 @@ impl MapFile {
     /// whole, and may say that this node must not serve, so that is an error.
     pub fn open(disk: Arc<dyn Disk>) -> shardroot_store::Result<Self> {
         let file = disk.location().join(FILE);
+        let spare = files::read::<ClusterMap>(&*disk, Path::new(SPARE)).ok().flatten();
+        let mut is_whole = spare.is_some();
         let map = match files::read(&*disk, Path::new(FILE)) {
             Ok(map) => without_runaways(map.unwrap_or_default()),
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                tracing::warn!("{} is damaged, so fetching it again", file.display());
-                ClusterMap::default()
+                tracing::warn!(
+                    "{} is damaged, so taking its spare, or fetching it again",
+                    file.display()
+                );
+                is_whole = false;
+                without_runaways(spare.unwrap_or_default())
             }
             Err(error) => return Err(shardroot_store::Error::Io { file, source: error.into() }),
         };
+        let is_behind = Mutex::new(!is_whole && !map.placements.is_empty());
         let digest = watch::Sender::new(digest(&map));
-        Ok(Self { disk, is_behind: Mutex::default(), held: Mutex::new(map), digest })
+        Ok(Self { disk, is_behind, held: Mutex::new(map), digest })
     }
 
     /// The copy. It does not wait for the disk.
@@ -124,7 +134,10 @@ impl MapFile {
 
     fn write_if(&self, is_behind: &mut bool) -> io::Result<()> {
         if *is_behind {
-            files::write(&*self.disk, Path::new(FILE), &self.load())?;
+            let map = self.load();
+            [SPARE, FILE]
+                .iter()
+                .try_for_each(|it| files::write(&*self.disk, Path::new(it), &map))?;
             *is_behind = false;
         }
         Ok(())
@@ -146,7 +159,8 @@ mod tests {
     use super::*;
 
     fn placed(partition: u32, generation: u64, version: u64, id: u64) -> Placement {
-        Placement { partition, generation, version, hosts: vec![pb::Host { id, ..<_>::default() }] }
+        let hosts = vec![pb::Host { id, ..<_>::default() }];
+        Placement { partition, generation, version, hosts, former: Vec::new() }
     }
 
     fn merged(placements: impl IntoIterator<Item = Placement>) -> ClusterMap {

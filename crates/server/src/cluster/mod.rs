@@ -13,11 +13,12 @@
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip` | Where every partition lives |
 //! | `control`, `relay` | The operator's requests |
-//! | `restore` | Fills a blank node's directory from a backup |
+//! | `restore`, `founding` | Fills a blank node's directory from a backup, and starts a partition from it |
 
 mod control;
 mod driver;
 mod files;
+mod founding;
 mod gossip;
 mod life;
 mod link;

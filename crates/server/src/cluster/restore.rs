@@ -34,11 +34,7 @@ pub(super) async fn ask(
 ) -> Result<RestoreProgress, Status> {
     let has_ended = |it: &Progress| !it.as_ref().is_ok_and(|it| !it.finished);
     let mut progress = match &mut *shared.restoring.0.lock() {
-        Some((held, progress))
-            if RestoreRequest { rate: held.rate, ..request.clone() } == *held =>
-        {
-            progress.clone()
-        }
+        Some((held, progress)) if will_do(held, &request) => progress.clone(),
         Some((held, progress)) if !has_ended(&progress.borrow()) => {
             return Err(Status::failed_precondition(format!(
                 "it is restoring another backup, number {} of partition {} in {}: restart it to \
@@ -54,6 +50,13 @@ pub(super) async fn ask(
         shared.restoring.0.lock().take_if(|(_, held)| held.same_channel(&progress));
     }
     now.map_err(Status::failed_precondition)
+}
+
+/// Whether the restore that is `held` is one that `request` asks for.
+fn will_do(held: &RestoreRequest, request: &RestoreRequest) -> bool {
+    let is_same = (held.backup, &held.head) == (request.backup, &request.head);
+    (&held.from, held.partition) == (&request.from, request.partition)
+        && (is_same || (request.or_earlier && held.backup < request.backup))
 }
 
 fn start(shared: Arc<Shared>, request: RestoreRequest) -> watch::Receiver<Progress> {

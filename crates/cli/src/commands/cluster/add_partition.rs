@@ -1,15 +1,16 @@
 //! `shardroot cluster add-partition`
 
 use anyhow::{Result, anyhow, bail, ensure};
-use futures_util::future::join_all;
 use shardroot_server::cluster::map;
 use shardroot_store::limits;
-use shardroot_wire::pb::{ClusterMap, Description, Placement};
+use shardroot_wire::pb::{ClusterMap, Placement, Seat};
 
-use crate::admin::create;
-use crate::admin::fleet::{self, ASKING, Fleet, Patience, Report, Seeds};
+use crate::admin::create::{self, Shards};
+use crate::admin::fleet::{self, Patience, Report, Seeds};
+use crate::admin::judges::Judges;
 use crate::admin::seeding::{self, Overrides};
 use crate::admin::topology::{Machine, check_partition, parse_machine};
+use crate::admin::{census, succession};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -18,7 +19,7 @@ pub struct Args {
     /// as a restored backup
     #[arg(value_name = "ZONE=HOST:PORT", required = true, value_parser = parse_machine)]
     nodes: Vec<Machine>,
-    /// Shards in the new store [default: the first node's --shards, or 4096]
+    /// Shards in the new store [default: the first node's --shards, or as the other partitions have]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::SHARDS)))]
     shards: Option<u32>,
     /// Give it the number of partition P, which is lost. P's old nodes never serve again, and
@@ -42,11 +43,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 async fn add(args: &Args) -> Result<Placement> {
     let (fleet, mut map) = args.seeds.connect().await?;
-    let name = map.cluster.clone().unwrap_or_default().name;
-    let nodes = create::meet(&fleet, &name, &args.nodes, args.patience.timeout.0).await?;
-    for copy in copies_of_partition_0(&fleet, &map).await {
-        map::merge(&mut map, copy.placements);
-    }
+    let cluster = map.cluster.clone().unwrap_or_default();
+    let nodes = create::meet(&fleet, &cluster.name, &args.nodes, args.patience.timeout.0).await?;
+    let judges = Judges::consult(&fleet, &mut map, args.recreate).await;
     let earlier_run = map.placements.iter().find(|it| {
         let seated = nodes
             .iter()
@@ -58,34 +57,63 @@ async fn add(args: &Args) -> Result<Placement> {
         (Some(placement), number) if number.is_none_or(|it| it == placement.partition) => {
             placement.clone()
         }
-        (_, Some(number)) => succeed(&fleet, &map, number, args, &nodes).await?,
+        (_, Some(number)) => {
+            let Some(lost) = map::placement(&map, number) else {
+                bail!("the cluster has no partition {number}: leave --recreate out to add one");
+            };
+            succession::check(&fleet, lost, &nodes, args.overrides).await?;
+            create::plan(number, judges.generation_after(lost.generation), &args.nodes)
+        }
         (_, None) => extend(&map, &args.nodes)?,
     };
+    let number = plan.partition;
     if plan.version > 0 {
+        // An earlier run of this command has left no store unused.
+        let is_done = plan.generation > 0 && nodes.iter().all(|node| node.seed.is_none());
         ensure!(
-            args.recreate.is_none() || plan.generation > 0,
-            "these nodes still hold partition {}: try `cluster force-recover`, or empty their directories",
-            plan.partition
+            args.recreate.is_none() || is_done,
+            "these nodes still hold partition {number}: try `cluster force-recover`, or empty their directories"
         );
+        let serves = |reports: &[Report]| reports.iter().all(Report::serves);
+        let placement = create::settled(&fleet, &plan, args.patience, serves).await?;
         fleet.spread(&map).await;
-        return Ok(plan);
+        return Ok(placement);
     }
     check_unplaced(&map, &plan)?;
     let founder = create::founder(&plan, &nodes)?;
-    seeding::check_number(plan.partition, founder, args.overrides)?;
-    let founder = founder.addr.clone();
-    map::merge(&mut map, [plan.clone()]);
-    if args.recreate.is_none() {
-        claim(&fleet, &map, &plan).await?;
+    let recreated = plan.generation > 0;
+    if recreated && founder.seat.is_none() && !args.overrides.accept_data_loss {
+        succession::check_not_empty(map::placement(&map, number), &nodes)?;
     }
-    create::create(&fleet, &mut map, &[(plan.partition, founder)], args.shards, args.patience)
-        .await?;
-    Ok(map::placement(&map, plan.partition).expect("it was just created").clone())
+    let reports = census::take(&fleet, &map.placements).await?;
+    let answers = || reports.iter().flatten().flat_map(|report| &report.answer);
+    let seats: Vec<Seat> = answers().flat_map(|node| node.seat.clone()).collect();
+    seeding::check_number(number, founder, args.overrides)?;
+    seeding::check_store((cluster.nonce, number, recreated), founder, &seats, args.overrides)?;
+    let usual = seats.iter().min_by_key(|seat| seat.partition != number).and_then(|it| it.store);
+    let shards = Shards { asked: args.shards, usual: usual.map(|store| store.shards) };
+
+    map::merge(&mut map, [plan.clone()]);
+    judges.claim(&fleet, &map, &plan).await?;
+    create::create(&fleet, &mut map, &[(number, founder)], shards, args.patience).await?;
+    judges.hear(&fleet, &mut map).await;
+    let placement = map::placement(&map, number).expect("it was just created");
+    ensure!(
+        placement.generation == plan.generation,
+        "another command has recreated partition {number} meanwhile, so these nodes stop. It is now {}",
+        create::placement_text(placement)
+    );
+    Ok(placement.clone())
 }
 
 /// A plan for the next number.
 fn extend(map: &ClusterMap, machines: &[Machine]) -> Result<Placement> {
     let last = map.placements.last().expect("a map has a partition");
+    ensure!(
+        map.placements.len() == last.partition as usize + 1,
+        "the map of that node lacks some partitions, as after damage to it: give another node as \
+         --addr, or try again in a minute"
+    );
     ensure!(
         last.version > 0,
         "an earlier command planned but did not finish {}. Run that again, or take its number \
@@ -96,76 +124,10 @@ fn extend(map: &ClusterMap, machines: &[Machine]) -> Result<Placement> {
     Ok(create::plan(last.partition + 1, 0, machines))
 }
 
-/// A plan that takes the place of a lost partition.
-async fn succeed(
-    fleet: &Fleet,
-    map: &ClusterMap,
-    number: u32,
-    args: &Args,
-    nodes: &[Description],
-) -> Result<Placement> {
-    let Some(lost) = map::placement(map, number) else {
-        bail!("the cluster has no partition {number}: leave --recreate out to add one");
-    };
-    let reports = fleet.survey(lost, ASKING).await;
-    if let Some((leader, _)) = fleet::leader(&reports) {
-        bail!("partition {number} is not lost: {} leads it. Stop its nodes first", leader.addr);
-    }
-    // A partition that was only planned has nothing to lose.
-    if lost.version > 0 && !args.overrides.accept_data_loss {
-        check_nothing_is_given_up(number, nodes, &reports)?;
-    }
-    Ok(create::plan(number, create::generation_after(lost.generation), &args.nodes))
-}
-
-/// Refuses `new` nodes that hold nothing, or less than one of the `old` nodes is seen to hold.
-fn check_nothing_is_given_up(number: u32, new: &[Description], old: &[Report]) -> Result<()> {
-    let seq_of = |node: &Description| node.head.as_ref().map_or(0, |head| head.seq);
-    let seed = new.iter().flat_map(|node| node.seed).map(|seed| seed.seq).max().unwrap_or(0);
-    ensure!(
-        seed > 0,
-        "none of these nodes holds any commit, so partition {number} would start empty, and its \
-         old nodes could never serve again. Start those, or restore a backup on one of these, or \
-         add --accept-data-loss"
-    );
-    let mut answers = old.iter().filter_map(|report| report.answer.as_ref().ok());
-    if let Some(ahead) = answers.find(|node| node.seat.is_some() && seq_of(node) > seed) {
-        bail!(
-            "{} still has partition {number} at seq {}, and these nodes only at {seed}: use \
-             `cluster force-recover`, or add --accept-data-loss",
-            ahead.addr,
-            seq_of(ahead)
-        );
-    }
-    Ok(())
-}
-
 fn check_unplaced(map: &ClusterMap, plan: &Placement) -> Result<()> {
     for (other, host) in plan.hosts.iter().filter_map(|host| fleet::find(map, &host.addr).ok()) {
         let (addr, number) = (&host.addr, other.partition);
         ensure!(number == plan.partition, "{addr} is a node of partition {number}: use another");
     }
     Ok(())
-}
-
-/// Makes sure that nobody else is giving out the same number. Each node keeps the first plan that
-/// it hears of, so only one plan can reach most of partition 0's nodes.
-async fn claim(fleet: &Fleet, map: &ClusterMap, plan: &Placement) -> Result<()> {
-    let judges = &map.placements[0].hosts;
-    join_all(judges.iter().map(|judge| fleet.share(&judge.addr, map))).await;
-    let copies = copies_of_partition_0(fleet, map).await;
-    let agree = copies.iter().filter(|copy| map::placement(copy, plan.partition) == Some(plan));
-    ensure!(
-        agree.count() * 2 > judges.len(),
-        "cannot reserve the number {}: most of partition 0's nodes must be up, and nobody else \
-         adding a partition. See `cluster status`, and try again",
-        plan.partition
-    );
-    Ok(())
-}
-
-async fn copies_of_partition_0(fleet: &Fleet, map: &ClusterMap) -> Vec<ClusterMap> {
-    let copies =
-        join_all(map.placements[0].hosts.iter().map(|host| fleet.map_of(&host.addr))).await;
-    copies.into_iter().flatten().filter(|copy| copy.cluster == map.cluster).collect()
 }

@@ -1,6 +1,6 @@
 //! `shardroot cluster drain`
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -45,6 +45,7 @@ async fn drain(args: &Args) -> Result<u32> {
         placement.partition
     );
     let request = DrainRequest { id: host.id, token: create::draw(), cancel: args.cancel };
+    let began = Instant::now();
     let ask = async |reports: &[Report]| {
         let Some((leader, _)) = fleet::leader(reports) else {
             return Ok(Err("it has no leader, so stopping a node is unsafe".to_owned()));
@@ -52,7 +53,9 @@ async fn drain(args: &Args) -> Result<u32> {
         let call =
             fleet.call(&leader.addr, ACTING, |mut node| async move { node.drain(request).await });
         match call.await {
-            Err(refusal) if args.wait.is_some() => Ok(Err(refusal.message().to_owned())),
+            Err(refusal) if args.wait.is_some_and(|wait| began.elapsed() < wait.0) => {
+                Ok(Err(refusal.message().to_owned()))
+            }
             answer => fleet::retry_if_unavailable(answer),
         }
     };

@@ -1,18 +1,14 @@
 //! `shardroot cluster force-recover`
 
-use std::time::{Duration, Instant};
-
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ForceRecoverRequest, Placement};
+use shardroot_wire::pb::{Description, ForceRecoverRequest, Placement};
+use tonic::Code;
 
 use crate::admin::create;
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
 use crate::output::Output;
-
-/// How long a node may take to open its store. One that is damaged never does.
-const STARTING: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,11 +35,18 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 async fn recover(args: &Args) -> Result<(String, u64)> {
     let number = args.partition;
     let (fleet, mut map) = args.seeds.connect().await?;
+    fleet.update(&mut map, number).await;
     let placement = map::placement(&map, number).cloned();
     let placement = placement.with_context(|| format!("the cluster has no partition {number}"))?;
-    let reports = survey_once_started(&fleet, &placement).await;
+    let reports = fleet.survey_survivors(&placement).await;
     if let Some((leader, _)) = fleet::leader(&reports) {
         bail!("partition {number} needs no recovery: {} leads it", leader.addr);
+    }
+    if let Some(closed) = reports.iter().find(|report| report.is_closed()) {
+        bail!(
+            "{closed}. It may have the most of partition {number}: run this again once it has \
+             opened its store, or stop it to go on without it"
+        );
     }
     let nodes = fleet::list(&reports.iter().map(Report::to_string).collect::<Vec<_>>());
     let holders = holders(&reports);
@@ -60,43 +63,43 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
          are off, and run this again with --accept-data-loss"
     );
     force(&fleet, &holders).await?;
+    let placement =
+        Placement { hosts: reports.into_iter().map(|it| it.host).collect(), ..placement };
     let placement = create::settled(&fleet, &placement, args.patience, |_| true).await?;
     map::merge(&mut map, [placement.clone()]);
     fleet.spread(&map).await;
     leader_and_seq(&fleet, &placement, args.patience).await
 }
 
-/// A node that is still opening its store may hold the most, so it gets a while to show that.
-async fn survey_once_started(fleet: &Fleet, placement: &Placement) -> Vec<Report> {
-    let deadline = Instant::now() + STARTING;
-    loop {
-        let reports = fleet.survey(placement, ASKING).await;
-        let mut nodes = reports.iter().flat_map(|it| &it.answer);
-        if !nodes.any(|it| it.seat.is_some() && it.head.is_none()) || Instant::now() > deadline {
-            return reports;
-        }
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-}
-
-/// The nodes that have a log, longest first.
-fn holders(reports: &[Report]) -> Vec<&str> {
+/// The nodes that have a log, the most complete first.
+fn holders(reports: &[Report]) -> Vec<&Description> {
     let mut nodes: Vec<_> =
         reports.iter().flat_map(|it| &it.answer).filter(|it| it.last_index > 0).collect();
-    nodes.sort_by_key(|node| std::cmp::Reverse(node.last_index));
-    nodes.into_iter().map(|node| node.addr.as_str()).collect()
+    nodes.sort_by_key(|node| std::cmp::Reverse((node.last_term, node.last_index)));
+    nodes
 }
 
-/// Only the node with the most complete log accepts, and that need not be the longest.
-async fn force(fleet: &Fleet, holders: &[&str]) -> Result<()> {
+/// Only the node with the most complete log accepts. An old release does not say which that is.
+async fn force(fleet: &Fleet, holders: &[&Description]) -> Result<()> {
     let mut refusals = Vec::new();
-    for addr in holders {
+    for Description { addr, last_index, .. } in holders {
         let request = ForceRecoverRequest {};
         match fleet
             .call(addr, ACTING, |mut node| async move { node.force_recover(request).await })
             .await
         {
             Ok(_) => return Ok(()),
+            // The call ends before a survivor that lags has caught up. If the log has grown, it has
+            // the recovery's entry, and that goes on.
+            Err(status)
+                if status.code() == Code::Unavailable
+                    && fleet
+                        .describe(addr, ASKING)
+                        .await
+                        .is_ok_and(|it| it.last_index > *last_index) =>
+            {
+                return Ok(());
+            }
             Err(status) => refusals.push(format!("{addr}: {}", status.message())),
         }
     }

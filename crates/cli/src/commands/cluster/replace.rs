@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow, bail, ensure};
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ClusterMap, Host, Placement, ReplaceRequest};
+use shardroot_wire::pb::{ClusterMap, Description, Host, Placement, ReplaceRequest};
 
 use crate::admin::create;
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
@@ -56,10 +56,17 @@ async fn replace(args: &Args) -> Result<Placement> {
             request(&fleet, &placement, args, old, new).await?
         }
         (Some(old), None) => {
-            let new = admit(&fleet, &map, &hosts, &old, args).await?;
-            request(&fleet, &placement, args, old, new).await?;
+            let (new, is_seated) = admit(&fleet, &map, &placement, &hosts, &old, args).await?;
+            let asked = request(&fleet, &placement, args, old, new).await;
+            asked.map_err(|error| match is_seated {
+                true => error.context(format!(
+                    "if {} was a member before, start it on an empty directory",
+                    args.new
+                )),
+                false => error,
+            })?;
         }
-        (None, Some(_)) => {}
+        (None, Some(_)) => check_has_left(&fleet, &placement, args).await?,
         (Some(_), Some(_)) => bail!("{} is already a node of that partition", args.new),
         (None, None) => bail!("{} has already been replaced by another node", args.old),
     }
@@ -82,21 +89,50 @@ async fn replace(args: &Args) -> Result<Placement> {
     Ok(placement)
 }
 
-/// Checks that the new node can take the old one's place, and gives it an id.
+/// Checks that the new node can take the old one's place, and gives it an id. True if it had one.
 async fn admit(
     fleet: &Fleet,
     map: &ClusterMap,
+    placement: &Placement,
     hosts: &[Host],
     old: &Host,
     args: &Args,
-) -> Result<Host> {
+) -> Result<(Host, bool)> {
     let zone = args.zone.clone().unwrap_or_else(|| old.zone.clone());
     let new = Machine { addr: args.new.clone(), zone, line: None };
     // With a fourth node another replacement is under way, and the leader rules on that.
     if let [one, other] = hosts.iter().filter(|host| *host != old).collect::<Vec<_>>()[..] {
         check_partition(&[one.into(), other.into(), new.clone()], 3).map_err(|why| anyhow!(why))?;
     }
-    Ok(create::recruit(fleet, map, &[new]).await?.remove(0))
+    // A leader seats the node before its entry is saved, and the next leader may lack that entry.
+    if let Ok(Description { seat: Some(seat), members, .. }) =
+        fleet.describe(&args.new, ASKING).await
+        && (&seat.cluster, seat.partition, seat.generation)
+            == (&map.cluster, placement.partition, placement.generation)
+        && !members.iter().any(|it| it.voter && it.host.as_ref().is_some_and(|it| it.id == seat.id))
+    {
+        return Ok((Host { id: seat.id, addr: new.addr, zone: new.zone }, true));
+    }
+    Ok((create::recruit(fleet, map, &[new]).await?.remove(0), false))
+}
+
+/// The new node is a member, and the old one is not. That is so after an earlier run, and also if
+/// the two were given in the wrong order, after which the operator would delete a member's data.
+async fn check_has_left(fleet: &Fleet, placement: &Placement, args: &Args) -> Result<()> {
+    let Args { old, new, .. } = args;
+    let was_member = match fleet.describe(old, ASKING).await {
+        Ok(node) => node.seat.is_some_and(|seat| seat.partition == placement.partition),
+        Err(_) => {
+            placement.former.contains(old) || placement.hosts.iter().any(|host| host.addr == *old)
+        }
+    };
+    ensure!(
+        was_member,
+        "nothing was changed: {new} is a member of partition {}, and {old} is not. Name the node to \
+         take out first, and then the blank one",
+        placement.partition
+    );
+    Ok(())
 }
 
 async fn request(

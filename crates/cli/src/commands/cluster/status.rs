@@ -120,14 +120,14 @@ impl Status {
                 nodes.iter().map(|(_, it)| of(it).len()).fold(4, usize::max)
             };
             let (addr_width, zone_width) = (width(|it| &it.addr), width(|it| &it.zone));
-            let row = |[partition, addr, zone, role, seq, free]: [&str; 6]| {
+            let row = |[partition, addr, zone, role, seq, free, release]: [&str; 7]| {
                 format!(
-                    "{partition:>9}  {addr:addr_width$}  {zone:zone_width$}  {role:10}  {seq:>14}  {free:>10}"
+                    "{partition:>9}  {addr:addr_width$}  {zone:zone_width$}  {role:10}  {seq:>14}  {free:>10}  {release}"
                 )
             };
             lines.extend([
                 String::new(),
-                row(["partition", "node", "zone", "role", "seq", "disk free"]),
+                row(["partition", "node", "zone", "role", "seq", "disk free", "release"]),
             ]);
             for (partition, node) in &nodes {
                 let seq = node.seq.map_or("-".into(), |seq| seq.to_string());
@@ -141,9 +141,26 @@ impl Status {
                     node.role,
                     &seq,
                     &free,
+                    node.release.as_deref().unwrap_or("-"),
                 ]));
             }
         }
         lines.join("\n")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_wire::pb::{Description, Host};
+
+    use super::*;
+
+    #[test]
+    fn people_see_each_node_s_release() {
+        let answer = Ok(Description { release: "9.8.7".into(), ..Description::default() });
+        let nodes = vec![Node::from(Report { host: Host::default(), answer })];
+        let partitions = vec![Partition { partition: 0, nodes }];
+        let status = Status { cluster: "c".into(), healthy: true, problems: vec![], partitions };
+        assert!(status.text(true).ends_with("9.8.7"));
     }
 }

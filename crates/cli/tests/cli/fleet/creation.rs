@@ -220,7 +220,9 @@ fn a_partition_recreated_from_an_old_copy_is_a_new_epoch() {
     rig.kill(1);
 
     let new = format!("z2={}", rig.addr(2));
-    rig.call(&["cluster", "add-partition", "--recreate", "1", &new]).run().success();
+    let recreate = ["cluster", "add-partition", "--recreate", "1", &new];
+    rig.call(&recreate).run().fails_with("had not stopped cleanly");
+    rig.call(&recreate).args(["--accept-data-loss"]).run().success();
     assert_eq!(rig.get(0, 1), "kept");
     (0..3).for_each(|_| drop(rig.put(0, 1, "new").run().success()));
     let watch = ["watch", "--no-follow", "--partition=1", "--from", &cursor];

@@ -6,6 +6,8 @@ mod damage;
 mod faults;
 mod growth;
 mod membership;
+mod recreation;
 mod rig;
 mod seats;
+mod slips;
 mod status;

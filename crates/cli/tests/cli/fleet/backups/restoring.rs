@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use super::two_backed_up;
-use crate::support::{Call, shardroot};
+use super::{put_and_back_up, restore, scheduled, two_backed_up};
+use crate::fleet::rig::Rig;
+use crate::support::{Call, Signal, eventually, shardroot};
 
 fn plan(all: &Path) -> Call {
     shardroot(["cluster", "restore", "--dry-run", "--from"]).args([all])
@@ -27,15 +28,70 @@ fn damaged_leases_of_one_partition_do_not_block_a_restore() {
 #[test]
 fn a_partition_that_no_other_s_lease_names_is_restored_too() {
     let all = tempfile::TempDir::new().unwrap();
-    let mut rig = super::scheduled(2, all.path());
+    let mut rig = scheduled(2, all.path());
     rig.init(1, 1).run().success();
-    super::put_and_back_up(&rig, 0, 0, "zero", all.path());
+    put_and_back_up(&rig, 0, 0, "zero", all.path());
     // Its last lease is from before the next partition.
     rig.kill(0);
     rig.flags.truncate(2);
     rig.start(0);
     let node = format!("z={}", rig.addr(1));
     rig.call_at(0, &["cluster", "add-partition", &node]).run().success();
-    let backup = super::put_and_back_up(&rig, 1, 1, "one", all.path());
+    let backup = put_and_back_up(&rig, 1, 1, "one", all.path());
     assert_eq!(plan(all.path()).run().success().last()["root"], backup["root"]);
+}
+
+#[test]
+fn a_node_that_loses_what_it_has_restored_restores_it_again() {
+    let (all, old) = two_backed_up();
+    let noise = Vec::from_iter((0..1_000).map(|_| rand::random::<u64>().to_string())).concat();
+    put_and_back_up(&old, 1, 1, &noise, all.path());
+    drop(old);
+    let mut new = Rig::blank(2, &[]);
+    let flags = ["--accept-data-loss", "--rate=4KiB"];
+    let mut command = restore(&new, 2, 1, all.path()).args(flags).spawn();
+    eventually("the slow one has begun", || new.path(1).join("restoring").exists().then_some(()));
+    new.signal(1, Signal::STOP);
+    let is_restored =
+        || new.path(0).join("manifests").exists() && !new.path(0).join("restoring").exists();
+    eventually("the quick one is restored", || is_restored().then_some(()));
+    // The command is told of that within a second.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    new.destroy(0);
+    new.start(0);
+    new.signal(1, Signal::CONT);
+    assert!(command.wait().success());
+    assert_eq!(new.get(0, 0), "zero");
+}
+
+#[test]
+fn an_old_node_at_the_newest_backup_s_root_does_not_pass_for_a_restored_one() {
+    let all = tempfile::TempDir::new().unwrap();
+    let mut rig = scheduled(3, all.path());
+    rig.init(1, 3).run().success();
+    put_and_back_up(&rig, 0, 0, "kept", all.path());
+    let [survivor, lost, also_lost] = rig.roles();
+    rig.signal(survivor, Signal::STOP);
+    [lost, also_lost].into_iter().for_each(|machine| rig.destroy(machine));
+    rig.start_all([lost, also_lost]);
+    rig.signal(survivor, Signal::CONT);
+    eventually("it has seated a peer", || rig.path(lost).join("member").exists().then_some(()));
+    restore(&rig, 1, 3, all.path()).run().fails_with("still run");
+}
+
+#[test]
+fn a_drill_that_is_run_again_keeps_the_root_that_it_had_restored() {
+    let (all, original) = two_backed_up();
+    let drill = Rig::blank(0, &[]);
+    let by_hand = shardroot(["restore", "--from"]).args([all.path().join("partition-0")]);
+    by_hand.dir(drill.path(0)).run().success();
+    put_and_back_up(&original, 0, 0, "later", all.path());
+    let serve = |it| drill.serve(it).dir(drill.path(it)).args(["--cluster", "drill"]).spawn();
+    let _nodes = [0, 1].map(serve);
+    drop(drill.init(2, 1));
+    let file = drill.path("topology.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("'test'", "'drill'")).unwrap();
+    let ran = shardroot(["cluster", "restore", "--from"]).args([all.path(), &file]).run();
+    assert_eq!(ran.success().lines()[0]["seq"], 1);
+    assert_eq!([drill.get(0, 0), drill.get(0, 1)], ["zero", "one"]);
 }

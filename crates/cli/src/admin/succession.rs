@@ -1,0 +1,92 @@
+//! Checks that new nodes may take the place of a lost partition.
+
+use anyhow::{Result, bail, ensure};
+use shardroot_wire::pb::{Description, Placement};
+
+use super::fleet::{self, ASKING, Fleet, Report};
+use super::seeding::Overrides;
+
+/// Refuses `new` nodes for a partition that is not `lost`, or that has or may have more than they.
+pub async fn check(
+    fleet: &Fleet,
+    lost: &Placement,
+    new: &[Description],
+    overrides: Overrides,
+) -> Result<()> {
+    let (number, seed) = (lost.partition, seed_seq(new));
+    let old = match overrides.accept_data_loss {
+        true => fleet.survey(lost, ASKING).await,
+        false => fleet.survey_survivors(lost).await,
+    };
+    if let Some((leader, node)) = fleet::leader(&old) {
+        let advice = match seq_of(node) {
+            seq if seq > seed => format!(
+                "It is at seq {seq}, and these nodes at {seed}: to move it, stop it, and only then \
+                 copy its directory"
+            ),
+            _ => "Stop its nodes first".into(),
+        };
+        bail!("partition {number} is not lost: {} leads it. {advice}", leader.addr);
+    }
+    let is_other =
+        |it: &&Report| it.answer.is_ok() && new.iter().all(|new| new.addr != it.host.addr);
+    if lost.version == 0
+        && lost.generation > 0
+        && let Some(planned) = old.iter().find(is_other)
+    {
+        bail!(
+            "another command has planned to recreate partition {number}, on {} among others: run \
+             that one again, or stop its nodes first",
+            planned.host.addr
+        );
+    }
+    if overrides.accept_data_loss {
+        return Ok(());
+    }
+    check_not_empty(Some(lost), new)?;
+    let mut answers = old.iter().flat_map(|report| &report.answer);
+    if let Some(ahead) = answers.find(|node| node.seat.is_some() && seq_of(node) > seed) {
+        bail!(
+            "{} still has partition {number} at seq {}, and these nodes only at {seed}: use \
+             `cluster force-recover`, or add --accept-data-loss",
+            ahead.addr,
+            seq_of(ahead)
+        );
+    }
+    if let Some(closed) = old.iter().find(|report| report.is_closed()) {
+        bail!(
+            "{closed}. It may have more of partition {number} than these nodes: wait until it has \
+             opened its store, or add --accept-data-loss"
+        );
+    }
+    if let Some(copy) = new.iter().find(|node| node.seed.is_some_and(|seed| seed.copied_open)) {
+        bail!(
+            "the directory of {} was copied from a node that had not stopped cleanly, so it may \
+             lack that node's last commits. Stop the old node, or start and stop it if it crashed, \
+             and copy it again. If it is gone, add --accept-data-loss",
+            copy.addr
+        );
+    }
+    Ok(())
+}
+
+/// Refuses `new` nodes that hold nothing, unless the partition was never more than planned.
+pub fn check_not_empty(lost: Option<&Placement>, new: &[Description]) -> Result<()> {
+    let Some(lost) = lost.filter(|it| it.version > 0 || it.generation > 0) else { return Ok(()) };
+    ensure!(
+        seed_seq(new) > 0,
+        "none of these nodes holds any commit, so partition {} would start empty, and its old \
+         nodes could never serve again. Start those, or restore a backup on one of these, or add \
+         --accept-data-loss",
+        lost.partition
+    );
+    Ok(())
+}
+
+fn seq_of(node: &Description) -> u64 {
+    node.head.as_ref().map_or(0, |head| head.seq)
+}
+
+fn seed_seq(nodes: &[Description]) -> u64 {
+    nodes.iter().flat_map(|node| node.seed).map(|seed| seed.seq).max().unwrap_or(0)
+}

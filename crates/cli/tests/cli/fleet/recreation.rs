@@ -1,0 +1,153 @@
+//! `add-partition` gives a number out once, and to the right data.
+
+use std::fs;
+
+use shardroot_wire::pb::{ClusterMap, Host, Placement};
+
+use super::rig::{Rig, copy_dir};
+use super::slips::{map_of, share};
+use crate::support::{Call, Signal, eventually, shardroot};
+
+/// Two lone partitions with a key each, and blank machines after them.
+fn two_of(machines: usize) -> Rig {
+    let rig = Rig::blank(machines, &["--shards=8"]);
+    rig.init(2, 1).run().success();
+    rig.put(0, 0, "zero").run().success();
+    rig.put(0, 1, "one").run().success();
+    rig
+}
+
+/// Restores a new backup of the store of `from` on a machine of `rig`.
+fn seed(rig: &Rig, machine: usize, from: &std::path::Path) {
+    let place = tempfile::tempdir().unwrap();
+    eventually("the directory has the commit", || {
+        let backup = shardroot(["backup", "--allow-stale", "--to"]).args([place.path()]).dir(from);
+        backup.run().lines().pop().filter(|made| made["seq"] != 0)
+    });
+    shardroot(["restore", "--from"]).args([place.path()]).dir(rig.path(machine)).run().success();
+}
+
+fn recreate(rig: &Rig, machines: &[usize]) -> Call {
+    let nodes = machines.iter().map(|&it| format!("z{it}={}", rig.addr(it)));
+    rig.call_at(0, &["cluster", "add-partition", "--recreate", "1"]).args(nodes)
+}
+
+#[test]
+fn a_lone_node_is_not_moved_from_a_copy_that_was_made_while_it_ran() {
+    let mut rig = two_of(3);
+    let copy = |rig: &Rig| {
+        fs::remove_dir_all(rig.path(2)).ok();
+        copy_dir(&rig.path(1), &rig.path(2));
+        fs::remove_file(rig.path(2).join("member")).unwrap();
+    };
+    rig.signal(1, Signal::STOP);
+    copy(&rig);
+    rig.signal(1, Signal::CONT);
+    rig.put(0, 1, "since the copy").run().success();
+    recreate(&rig, &[2]).run().fails_with("It is at seq 2, and these nodes at 1");
+    rig.take(1).stop(Signal::TERM);
+    recreate(&rig, &[2]).run().fails_with("had not stopped cleanly");
+    rig.kill(2);
+    copy(&rig);
+    rig.start(2);
+    recreate(&rig, &[2]).run().success();
+    assert_eq!(rig.get(0, 1), "since the copy");
+}
+
+#[test]
+fn a_partition_is_not_recreated_from_another_s_store() {
+    let (mut rig, staging) = (two_of(4), two_of(2));
+    rig.kill(1);
+    seed(&rig, 2, &staging.path(1));
+    recreate(&rig, &[2]).run().fails_with("the data of another cluster");
+    // The backups of release 0.1.0 have no label.
+    seed(&rig, 3, &rig.path(0));
+    fs::remove_file(rig.path(3).join("label")).unwrap();
+    recreate(&rig, &[3]).run().fails_with("the data of partition 0");
+}
+
+#[test]
+fn of_two_recreations_at_once_only_one_succeeds() {
+    let mut rig = two_of(4);
+    (2..4).for_each(|machine| seed(&rig, machine, &rig.path(1)));
+    rig.kill(1);
+    // Both wait for partition 0, and so read its map before either has changed it.
+    rig.signal(0, Signal::STOP);
+    let mut commands = [2, 3].map(|machine| recreate(&rig, &[machine]).spawn());
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    rig.signal(0, Signal::CONT);
+    assert_eq!(commands.iter_mut().map(|it| it.wait()).filter(|it| it.success()).count(), 1);
+    assert_eq!(rig.get(0, 1), "one");
+}
+
+#[test]
+fn a_recreation_that_was_only_planned_is_no_licence_to_start_empty() {
+    let mut rig = two_of(4);
+    rig.kill(1);
+    let hosts = vec![Host { id: 7, addr: rig.addr(2), zone: "z2".into() }];
+    let plan = Placement { partition: 1, generation: 5, hosts, ..Placement::default() };
+    share(&rig, 0, ClusterMap { placements: vec![plan], ..map_of(&rig, 0) });
+    recreate(&rig, &[2]).run().fails_with("would start empty");
+    recreate(&rig, &[3]).run().fails_with("another command has planned");
+    rig.kill(2);
+    recreate(&rig, &[3]).run().fails_with("would start empty");
+}
+
+#[test]
+fn a_second_recreation_beside_an_old_node_does_not_pass_for_a_rerun() {
+    let mut rig = two_of(5);
+    rig.kill(1);
+    let again = |rig: &Rig| recreate(rig, &[2, 3, 4]).args(["--accept-data-loss", "--timeout=5s"]);
+    again(&rig).run().success();
+    rig.put(0, 1, "new").run().success();
+    seed(&rig, 9, &rig.path(4));
+    (2..4).for_each(|machine| rig.destroy(machine));
+    fs::rename(rig.path(9), rig.path(2)).unwrap();
+    rig.start_all(2..4);
+    again(&rig).run().fails_with("still hold partition 1");
+}
+
+#[test]
+fn an_old_node_that_cannot_say_how_much_it_has_stops_a_recreation_and_a_recovery() {
+    let mut rig = Rig::blank(7, &["--shards=8"]);
+    rig.init(2, 3).run().success();
+    rig.put(0, 1, "one").run().success();
+    seed(&rig, 6, &rig.path(3));
+    (3..6).for_each(|machine| rig.kill(machine));
+    rig.start(4);
+    rig.flags.push("--fsync-delay=1000s".into());
+    rig.start(3);
+    let force = ["cluster", "force-recover", "--partition=1", "--accept-data-loss"];
+    let commands = [recreate(&rig, &[6]), rig.call_at(0, &force)];
+    let ended = commands.map(|it| std::thread::spawn(|| it.run())).map(|it| it.join());
+    // It would not stop in time by itself.
+    rig.kill(3);
+    ended.into_iter().for_each(|ran| drop(ran.unwrap().fails_with("has opened its store")));
+}
+
+#[test]
+fn a_new_partition_has_as_many_shards_as_the_others() {
+    let mut rig = two_of(2);
+    rig.flags.clear();
+    rig.start(2);
+    rig.call(&["cluster", "add-partition", &format!("z={}", rig.addr(2))]).run().success();
+    assert_eq!(rig.call(&["status", "--partition=2"]).run().success().last()["shards"], 8);
+}
+
+#[test]
+fn a_node_that_has_lost_its_map_gives_out_no_live_number() {
+    let mut rig = Rig::blank(4, &["--shards=8"]);
+    rig.init(3, 1).run().success();
+    (0..3).for_each(|machine| rig.kill(machine));
+    // One has no spare either, as under release 0.2.0.
+    fs::remove_file(rig.path(1).join("map.spare")).ok();
+    for machine in [1, 0] {
+        fs::write(rig.path(machine).join("map"), "damaged").unwrap();
+        rig.start(machine);
+        rig.put(machine, machine as u32, "it serves").run().success();
+        let add = ["cluster", "add-partition", &format!("z={}", rig.addr(3)), "--timeout=5s"];
+        let added = rig.call_at(machine, &add).run().lines();
+        assert!(added.iter().all(|it| it["partition"] == 3), "{added:?}");
+        rig.kill(machine);
+    }
+}

@@ -1,0 +1,74 @@
+//! Commands that are mistyped, interrupted or run twice change nothing by halves.
+
+use shardroot_wire::pb::cluster_client::ClusterClient;
+use shardroot_wire::pb::{self, ClusterMap, CreateRequest, DescribeRequest, Expected, Host};
+use tonic::transport::Channel;
+
+use super::rig::Rig;
+use crate::support::{Node, shardroot};
+
+fn ask<T>(rig: &Rig, machine: usize, call: impl AsyncFnOnce(ClusterClient<Channel>) -> T) -> T {
+    shardroot_server::runtime().unwrap().block_on(async {
+        call(ClusterClient::new(shardroot_wire::dial(&rig.addr(machine), None).unwrap())).await
+    })
+}
+
+pub fn map_of(rig: &Rig, machine: usize) -> ClusterMap {
+    let request = DescribeRequest { with_map: true };
+    ask(rig, machine, async |mut it| it.describe(request).await).unwrap().into_inner().map.unwrap()
+}
+
+pub fn share(rig: &Rig, machine: usize, map: ClusterMap) {
+    ask(rig, machine, async |mut node| node.share_map(map).await).unwrap();
+}
+
+#[test]
+fn a_replacement_in_the_wrong_order_fails() {
+    let mut rig = Rig::three(&[]);
+    let reversed = ["cluster", "replace", &rig.addr(3), &rig.addr(0)];
+    rig.call_at(0, &reversed).run().fails_with("nothing was changed");
+    rig.start(3);
+    rig.call_at(0, &reversed).run().fails_with("nothing was changed");
+}
+
+#[test]
+fn init_does_not_pass_over_a_store_that_it_cannot_read() {
+    let rig = Rig::blank(3, &[]);
+    let lone = Node::start(rig.path(1), &["--shards=8"]);
+    lone.call(["put", "--shard=1", "k", "kept"]).run().success();
+    rig.init(1, 3).args(["--timeout=1s"]).run().fails_with("a store that it cannot read");
+    assert!(!rig.path(0).exists());
+    drop(lone);
+    rig.init(1, 3).run().success();
+    assert_eq!(rig.get(0, 0), "kept");
+}
+
+#[test]
+fn init_finishes_on_the_empty_store_that_an_interrupted_one_left() {
+    let rig = Rig::blank(2, &[]);
+    shardroot(["apply", "--create", "--shards=8"]).dir(rig.path(0)).input("").run().success();
+    let nodes = [rig.addr(0), rig.addr(1)];
+    let topology = format!("cluster = 'test'\nreplicas = 1\n[zones]\nz = {nodes:?}");
+    std::fs::write(rig.path("topology.toml"), topology).unwrap();
+    shardroot(["cluster", "init"]).args([rig.path("topology.toml")]).run().success();
+    rig.healthy();
+}
+
+#[test]
+fn a_node_records_no_seat_for_a_creation_that_it_cannot_carry_out() {
+    let rig = Rig::blank(1, &[]);
+    let create = |ids: &[u64], seed| {
+        let host = |(at, &id)| Host { id, addr: rig.addr(at), zone: format!("z{at}") };
+        let hosts = ids.iter().enumerate().map(host).collect();
+        let map = ClusterMap {
+            cluster: Some(pb::ClusterId { name: "test".into(), nonce: 1 }),
+            placements: vec![pb::Placement { hosts, ..Default::default() }],
+        };
+        let expected = Some(Expected { seed, usual_shards: None });
+        let request = CreateRequest { map: Some(map), expected, ..Default::default() };
+        ask(&rig, 0, async |mut node| node.create(request).await).unwrap_err();
+        assert!(!rig.path(0).join("member").exists(), "{ids:?}");
+    };
+    create(&[1], Some(pb::Seed { seq: 5, ..Default::default() }));
+    [&[0][..], &[1, 2], &[1, 2, 2], &[1, 2, 0]].into_iter().for_each(|ids| create(ids, None));
+}

@@ -1,0 +1,77 @@
+//! The store that a partition starts from: finding it in a blank node's directory, and readying it.
+
+use shardroot_backup::origin_of;
+use shardroot_store::disk::Files;
+use shardroot_store::env::Env;
+use shardroot_store::format::Label;
+use shardroot_store::observer::{Observer, Snapshot};
+use shardroot_store::{Commit, Error, Head, Info, Options, Result, Store, image};
+use shardroot_wire::pb::{Expected, Seed};
+
+use super::seat;
+
+/// A store in a blank node's directory, such as a restored backup, and its root. One that is locked
+/// or damaged is an error, since it may be the only copy of its data.
+pub(super) fn find(env: &Env) -> Result<Option<(Head, Seed)>> {
+    let durable = match Snapshot::durable(env.clone(), Default::default()) {
+        Err(Error::NoStore(_)) => return Ok(None),
+        durable => durable?,
+    };
+    let (info, label) = (durable.info(), Label::read(&Files::new(env.disk.clone(), 0))?);
+    let was_open = durable.status().stale.is_some() && !durable.catalog().overview.replicated;
+    let origin = origin_of(env.disk.location(), info.epoch)?;
+    let seed = Seed {
+        store: Some(seat::store_id(info)),
+        partition: label.map(|label| label.partition),
+        seq: durable.head().seq,
+        cluster: label.map(|label| label.cluster),
+        copied_open: was_open && label.is_some_and(|label| label.origin != origin),
+    };
+    Ok(Some((Observer::open_in(env.clone(), Default::default())?.poll()?.head, seed)))
+}
+
+/// Makes or readies the store. One that is `recreated` may be any old copy of the lost one, and so
+/// may use its `seq`s again.
+pub(super) fn first_store(
+    env: &Env,
+    mut options: Options,
+    expected: Option<Expected>,
+    recreated: bool,
+) -> Result<Info> {
+    if let Some(Expected { seed, usual_shards }) = expected {
+        let found = find(env)?.map(|(_, found)| found);
+        check(seed, found)?;
+        options.shards = options.shards.or(usual_shards.filter(|_| found.is_none()));
+    }
+    let open_and_close = || {
+        let store = Store::open_in(env.clone(), options.clone())?;
+        // This returns a root that a crash left hidden, so that the close covers it.
+        store.commit(Commit::new()).ok();
+        store.close().map(|()| store.info())
+    };
+    if recreated {
+        open_and_close()?;
+        image::start_epoch(env)?;
+    }
+    open_and_close()
+}
+
+/// The directory may have changed since the command looked at it. An earlier try that failed later
+/// on has drawn another epoch, or made a store with no commit.
+fn check(expected: Option<Seed>, found: Option<Seed>) -> Result<()> {
+    let data = |seed: Option<Seed>| {
+        let seed = seed.filter(|seed| seed.seq > 0)?;
+        Some((seed.store.map(|store| (store.id_high, store.id_low)), seed.seq))
+    };
+    if data(expected) == data(found) {
+        return Ok(());
+    }
+    let words = |seed: Option<Seed>| {
+        seed.map_or("no store".into(), |seed| format!("a store at seq {}", seed.seq))
+    };
+    Err(Error::Invalid(format!(
+        "it has {} now, and had {} when the command looked: run the command again",
+        words(found),
+        words(expected)
+    )))
+}
