@@ -23,6 +23,20 @@ tests:
           - exp_labels: {job: shardroot, instance: b, partition: "0", severity: ticket}
             exp_annotations:
               summary: "b is over a minute behind its partition. Check its disk and network."
+  - name: A partition's only node comes back empty, beside a spare
+    interval: 1m
+    input_series:
+      - {series: 'shardroot_leader{job="shardroot",instance="a",partition="1"}', values: "1x9 stale"}
+      - {series: 'shardroot_leader{job="shardroot",instance="a",partition="none"}', values: "_x10 0x10"}
+      - {series: 'shardroot_leader{job="shardroot",instance="spare",partition="none"}', values: "0x20"}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardrootNoLeader, exp_alerts: []}
+      - eval_time: 12m
+        alertname: ShardrootNoLeader
+        exp_alerts:
+          - exp_labels: {job: shardroot, partition: "1", severity: page}
+            exp_annotations:
+              summary: "Partition 1 takes no commits. `shardroot status` says what it waits for."
   - name: One node's damage is repaired at once, and another's stays
     interval: 1m
     input_series:

@@ -4,7 +4,10 @@ groups:
   - name: shardroot
     rules:
       - alert: ShardrootNoLeader
-        expr: max by (job, partition) (shardroot_leader) == 0
+        # Nodes that come back empty name no partition, so it looks for those of the last day.
+        expr: >-
+          max by (job, partition) (max_over_time(shardroot_leader{partition!="none"}[1d]))
+          unless max by (job, partition) (shardroot_leader) == 1
         for: 15s
         labels: {severity: page}
         annotations:

@@ -164,6 +164,8 @@ pub enum Output {
         /// What to send.
         message: Message,
     },
+    /// Entries have stopped reaching this peer, though it answers. Give them a new connection.
+    Redial(NodeId),
     /// The role, leader, term, membership or reason to wait has changed.
     Changed(Status),
     /// Close the replica, install a peer's image and open it again. Repeated while it is needed.

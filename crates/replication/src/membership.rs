@@ -242,16 +242,20 @@ impl Membership {
 
     /// A voter that has long been away, or whose replacement is ready, if two healthy ones remain.
     fn to_demote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
-        let replaced =
-            self.seats.iter().all(|seat| seat.leaving || health(seat.id()) == Health::Good);
+        // Seats are in the order that they were added, so the last to stay are the replacements.
+        let leaving = self.seats.iter().filter(|seat| seat.leaving).count();
+        let staying = self.seats.iter().filter(|seat| !seat.leaving).map(|seat| health(seat.id()));
+        let replaced = staying
+            .rev()
+            .enumerate()
+            .all(|(at, health)| health.keeps_pace() || (at >= leaving && health == Health::Away));
         let due = |seat: &&Seat| health(seat.id()) == Health::Away || (seat.leaving && replaced);
         let voters = self.seats.iter().filter(|seat| seat.voter);
         voters.filter(due).map(Seat::id).find(|&id| self.can_spare(id, health))
     }
 
     fn to_promote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
-        let ready =
-            |seat: &&Seat| !seat.voter && !seat.leaving && health(seat.id()) == Health::Good;
+        let ready = |seat: &&Seat| !seat.voter && !seat.leaving && health(seat.id()).keeps_pace();
         // Two voters stop when either does, so a sole voter waits until it can go on to three.
         let needed = if self.is_growing() { VOTERS - 1 } else { 1 };
         let has_room = self.voters().count() < VOTERS;
@@ -271,10 +275,19 @@ impl Membership {
 pub(crate) enum Health {
     /// Trusted, answering and caught up.
     Good,
-    /// Neither of the others.
+    /// Trusted and answering, and it keeps pace, a few seconds behind at most.
+    Slow,
+    /// None of the others.
     Poor,
-    /// It has not answered as a trusted node for long.
+    /// It has not answered as a trusted node for long, or has acknowledged nothing.
     Away,
+}
+
+impl Health {
+    /// Whether it is fit to vote. A slow third voter delays no commit.
+    fn keeps_pace(self) -> bool {
+        matches!(self, Self::Good | Self::Slow)
+    }
 }
 
 /// Whether `ids` can name the nodes of a partition.

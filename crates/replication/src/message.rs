@@ -1,7 +1,7 @@
 //! What replicas say to one another. No byte from the network reaches the Raft library's parser.
 
 use serde::{Deserialize, Serialize};
-use shardroot_store::{Bytes, Info, Seq};
+use shardroot_store::{Bytes, Headroom, Info, Seq};
 
 use crate::log::Position;
 use crate::{Member, NodeId};
@@ -85,8 +85,12 @@ pub(crate) enum Body {
 /// What may follow a body. Release 0.2.0 neither sends nor reads it, so its absence says nothing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Trailer {
-    /// How many bytes have come of a message of entries that is still on its way.
-    pub arriving: u64,
+    /// With an echo: it changes while a large message is on its way to the follower.
+    pub received: u64,
+    /// With an echo: what the follower's disk can still take.
+    pub room: Option<Headroom>,
+    /// With an echo: a read of the follower's disk has hung.
+    pub is_hung: bool,
 }
 
 /// Introduces a node. It alone is accepted from an incarnation that is not yet known.

@@ -46,6 +46,8 @@ pub struct Standing {
     pub cluster: u64,
     /// The partition's number.
     pub partition: u32,
+    /// It has no seat yet, and so no partition, whatever the number says.
+    pub is_blank: bool,
     /// Rises when the number is given to new nodes.
     pub generation: u64,
     /// Leader only while the store takes commits, so that its fence is the leader's.

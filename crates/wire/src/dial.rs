@@ -111,7 +111,12 @@ pub fn dial_peer(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
     Ok(Line::new(addr, tls, Some(CONNECT_TIMEOUT), PEER_STREAM_WINDOW)?.channel)
 }
 
-/// The same with no time limits, for a caller that judges for itself how long is too long.
+/// As [`dial_peer`], with no time limits.
+pub fn dial_peer_untimed(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
+    Ok(Line::new(addr, tls, None, PEER_STREAM_WINDOW)?.channel)
+}
+
+/// As [`dial`] with no time limits, for a caller that judges for itself how long is too long.
 pub fn dial_untimed(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
     Ok(Line::new(addr, tls, None, STREAM_WINDOW)?.channel)
 }

@@ -21,6 +21,12 @@ pub struct Network {
     pub cuts: BTreeSet<(usize, usize)>,
     /// Nodes that get everything but entries.
     pub starved: BTreeSet<usize>,
+    /// Nodes whose small messages pass, and none that has a batch.
+    pub choked: BTreeSet<usize>,
+    /// Nodes whose acknowledgements come a second late, as from a disk that is slow to sync.
+    pub late: BTreeSet<usize>,
+    /// The bytes a second that a connection carries, if that is limited.
+    pub rate: Option<u64>,
     /// Every message so far, and whom it was for.
     pub tape: Vec<(usize, Message)>,
     /// Bytes of batches sent to each node.
@@ -43,6 +49,9 @@ impl Network {
             held: 0,
             cuts: BTreeSet::new(),
             starved: BTreeSet::new(),
+            choked: BTreeSet::new(),
+            late: BTreeSet::new(),
+            rate: None,
             tape: Vec::new(),
             batch_bytes: BTreeMap::new(),
             image_bytes: BTreeMap::new(),
@@ -67,6 +76,14 @@ impl Network {
         *self = Self { arrivals, tape, ..Self::new(self.rng.fork()) };
     }
 
+    /// A count that rises while entries are on their way to `node` over a slow connection.
+    pub(crate) fn received(&self, node: usize, now: Duration) -> u64 {
+        let slow = self.arrivals.iter().filter(|_| self.rate.is_some());
+        let entries =
+            slow.filter(|((_, to, traffic), _)| (*to, *traffic) == (node, Traffic::Entries));
+        entries.map(|(_, &arrival)| arrival.min(now).as_micros() as u64).sum()
+    }
+
     /// How long each copy of a message takes: there may be none, or two.
     pub(crate) fn delays(&mut self) -> Vec<Duration> {
         let rng = &mut self.rng;
@@ -88,9 +105,11 @@ impl Network {
         from: usize,
         to: usize,
         traffic: Traffic,
+        bytes: usize,
         now: Duration,
     ) -> Vec<Duration> {
         if self.cuts.contains(&(from, to))
+            || (bytes > 0 && self.choked.contains(&from))
             || (traffic == Traffic::Entries && self.starved.contains(&to))
         {
             return Vec::new();
@@ -98,8 +117,12 @@ impl Network {
         let mut delays = self.delays();
         let arrival = self.arrivals.entry((from, to, traffic)).or_default();
         for delay in delays.iter_mut().filter(|delay| **delay < self.latency) {
-            *arrival = (now + *delay).max(*arrival);
+            let crossing = self.rate.map_or(0.0, |rate| bytes as f64 / rate as f64);
+            *arrival = (now + *delay).max(*arrival) + Duration::from_secs_f64(crossing);
             *delay = *arrival - now;
+        }
+        if traffic == Traffic::Acks && self.late.contains(&from) {
+            delays.iter_mut().for_each(|delay| *delay += Duration::from_secs(1));
         }
         delays
     }

@@ -82,7 +82,8 @@ impl Replica {
         // A sole voter wins by bidding, so it is judged now.
         let is_premature = self.objection(false).is_some()
             || (self.votes_alone() && self.witness_against(self.last()).is_some());
-        if self.electorate().votes(self.me()) && !is_barred && !is_premature {
+        let is_held_back = is_premature || self.is_sitting_out();
+        if self.electorate().votes(self.me()) && !is_barred && !is_held_back {
             if self.is_doubtful(false) {
                 self.stand_down(self.draw_term());
             }

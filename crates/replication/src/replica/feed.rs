@@ -141,6 +141,23 @@ impl Replica {
         }
     }
 
+    /// Asks whether `id` has all that was sent to it, or would come before what is sent next. It
+    /// carries no entry, since it is repeated until it is answered, and an entry may be large.
+    fn probe(&mut self, id: NodeId) {
+        let Some(sent) = self.raft.prs().get(id).map(|it| it.next_idx - 1) else { return };
+        let Some(previous) = self.position(sent) else {
+            return self.set_verdict(id, Verdict::Behind);
+        };
+        let commit = self.raft.raft_log.committed;
+        self.send(id, Body::Append { previous, commit, entries: Vec::new() });
+    }
+
+    /// Whether `id` has yet to answer a probe, or to acknowledge what it was sent.
+    pub(super) fn awaits_word_from(&self, id: NodeId) -> bool {
+        let progress = self.raft.prs().get(id);
+        progress.is_some_and(|it| it.state == ProgressState::Probe || it.matched < it.next_idx - 1)
+    }
+
     /// Whether the entry at `index` is from a lone store. It has term 0, which Raft also takes for
     /// the term of an entry that is missing, so it reaches a peer only in an image.
     fn was_made_alone(&self, index: u64) -> bool {
@@ -166,20 +183,11 @@ impl Replica {
     fn resend_if_stuck(&mut self, id: NodeId) {
         let (now, patience) = (self.now, self.heartbeat() * 3 / 2);
         let Some(moved) = self.tracked(id).map(|tracked| tracked.feed.moved) else { return };
-        let Some(progress) = self.raft.mut_prs().get_mut(id) else { return };
-        let (sent, probing) = (progress.next_idx - 1, progress.state == ProgressState::Probe);
-        if probing || progress.matched < sent {
+        if self.awaits_word_from(id) {
             if now < moved + patience {
                 return;
-            } else if probing {
-                progress.resume();
-                self.raft.send_append(id);
-            } else if let Some(previous) = self.position(sent) {
-                let commit = self.raft.raft_log.committed;
-                self.send(id, Body::Append { previous, commit, entries: Vec::new() });
-            } else {
-                self.set_verdict(id, Verdict::Behind);
             }
+            self.probe(id);
         }
         self.touch_feed(id);
     }
@@ -192,7 +200,9 @@ impl Replica {
             return;
         }
         if hint.is_none() && index > self.matched(from) {
+            let now = self.now;
             self.touch_feed(from);
+            self.tracked(from).into_iter().for_each(|tracked| tracked.flow.advance(now));
         }
         self.step(RaftMessage {
             index,
@@ -201,6 +211,13 @@ impl Replica {
             log_term: hint.map_or(0, |hint| hint.term),
             ..self.raft_message(MessageType::MsgAppendResponse, from)
         });
+        // Raft ignores an answer that brings no news, as that to an empty probe may.
+        if let Some(progress) = self.raft.mut_prs().get_mut(from)
+            && (progress.state, hint) == (ProgressState::Probe, None)
+            && index + 1 >= progress.next_idx
+        {
+            progress.become_replicate();
+        }
     }
 
     /// The next entry for `id`, if there is one and it may be sent now.

@@ -175,7 +175,9 @@ impl Replica {
             }
             self.obey(leader, &beat);
         }
-        if durable > self.follower.acknowledged || std::mem::take(&mut self.follower.repeat) {
+        // While it writes, an old answer would have the leader send those entries again.
+        let repeats = std::mem::take(&mut self.follower.repeat) && durable == self.follower.matched;
+        if durable > self.follower.acknowledged || repeats {
             self.follower.acknowledged = durable;
             self.send(leader, Body::Accepted { index: durable });
         }

@@ -45,6 +45,8 @@ pub(super) struct Handover {
 pub(super) struct DiskWatch {
     /// A commit was just refused for lack of space.
     pub full: bool,
+    /// Another node would fare better: it has the room, or reads of this one's disk hang.
+    is_unfit: bool,
     /// The last commit index that was looked at.
     seen: u64,
     /// Since when that index has been committed without being durable here.
@@ -80,7 +82,7 @@ impl DiskWatch {
             .slow
             .is_some_and(|(start, waits)| now - start >= SLOW_FOR.0 && waits >= SLOW_FOR.1);
         let stuck = self.stuck.is_some_and(|since| now - since >= STUCK);
-        ((std::mem::take(&mut self.full) || slow || stuck) && !patient)
+        ((self.is_unfit || slow || stuck) && !patient)
             || self.behind.is_some_and(|since| now - since >= STALLED)
     }
 
@@ -107,9 +109,11 @@ impl Replica {
         self.membership.voters().filter(|&id| self.can_inherit(id)).max_by_key(fitness)
     }
 
+    /// Whether `id` could not serve all reads either.
     fn is_damaged(&self, id: NodeId) -> bool {
         let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));
-        tracked.is_some_and(|tracked| tracked.damaged)
+        tracked
+            .is_some_and(|it| it.damaged || it.flow.trailer.as_ref().is_some_and(|it| it.is_hung))
     }
 
     /// Takes no more commits, and gives those in flight `grace` to be answered.
@@ -126,6 +130,9 @@ impl Replica {
     }
 
     pub(super) fn consider_handover(&mut self) {
+        let is_full = std::mem::take(&mut self.disk_watch.full);
+        self.disk_watch.is_unfit =
+            self.has_a_hung_read() || (is_full && self.have_others_more_room());
         let log = &self.raft.raft_log;
         let idling = log.committed == log.last_index() && self.log().has_work();
         let slow = self.disk_watch.observe(self.now, log.committed, log.persisted, idling);

@@ -9,6 +9,7 @@ use super::Replica;
 use super::feed::{self, Feed};
 use super::gear::Gearbox;
 use super::handover::{Handover, LAST_ANSWERS};
+use super::progress::Flow;
 use super::rounds::Rounds;
 use crate::NodeId;
 use crate::membership::{Health, Membership, Reservation};
@@ -25,8 +26,9 @@ pub(super) struct Leader {
     pub has_no_peers: bool,
     pub followers: BTreeMap<NodeId, Tracked>,
     pub rounds: Rounds,
-    /// The commit index at the last two regular rounds. A follower that has the older is caught up.
-    pub marks: [u64; 2],
+    /// The commit index at the last regular rounds, the latest first. A follower that has the second
+    /// is caught up, and one that has the last keeps pace.
+    pub marks: [u64; 30],
     /// The follower that is about to be repaired, and where the log ended when its feed stopped.
     pub stopped_feed: Option<(NodeId, u64)>,
     pub handover: Option<Handover>,
@@ -49,6 +51,7 @@ pub(super) struct Tracked {
     pub damaged: bool,
     pub verdict: Verdict,
     pub feed: Feed,
+    pub flow: Flow,
     /// An answer that waits for the next heartbeat.
     pub answer: Option<Answer>,
 }
@@ -75,7 +78,7 @@ impl Replica {
             has_no_peers: false,
             followers: BTreeMap::new(),
             rounds: Rounds::new(self.now, self.config.timing.election),
-            marks: [first_index; 2],
+            marks: [first_index; _],
             stopped_feed: None,
             handover: None,
             gearbox: Gearbox::default(),
@@ -125,11 +128,16 @@ impl Replica {
         let Some(tracked) = leader.followers.get(&id) else { return Health::Good };
         let timing = &self.config.timing;
         let trusted = self.peers.get(id).is_some_and(|peer| peer.trusted);
-        let following = tracked.verdict == Verdict::Follow && self.matched(id) >= leader.marks[0];
-        if self.now >= tracked.useful + timing.demotion {
+        let is_following = trusted
+            && tracked.verdict == Verdict::Follow
+            && self.now < tracked.useful + timing.election;
+        let [_, recent, .., old] = leader.marks;
+        if self.now >= tracked.useful + timing.demotion || self.is_stuck(id) {
             Health::Away
-        } else if trusted && following && self.now < tracked.useful + timing.election {
+        } else if is_following && self.matched(id) >= recent {
             Health::Good
+        } else if is_following && self.matched(id) >= old {
+            Health::Slow
         } else {
             Health::Poor
         }
@@ -167,6 +175,7 @@ impl Replica {
         self.change_members();
         self.note_peers();
         self.consider_handover();
+        self.give_way_if_unheard();
         if self.leader.as_ref().is_some_and(|leader| leader.rounds.is_overdue(self.now)) {
             tracing::warn!(term = self.raft.term, "no quorum answers; standing down");
             self.stand_down(self.raft.term);
@@ -190,6 +199,7 @@ impl Replica {
             self.after_raft();
         }
         self.log().lead(self.raft.term);
+        self.heed_room();
         if let Some(leader) = &mut self.leader {
             leader.serving = true;
         }

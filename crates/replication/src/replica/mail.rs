@@ -8,13 +8,13 @@ use super::follower::Append;
 use super::reads::Ask;
 use crate::driver::News;
 use crate::log::Position;
-use crate::message::{Body, EntryHead, Envelope, Hello, Report, Round};
+use crate::message::{Body, EntryHead, Envelope, Hello, Report, Round, Trailer};
 use crate::peers::Met;
 use crate::{Message, NodeId, Output};
 
 impl Replica {
     pub(super) fn receive(&mut self, message: Message) {
-        let (envelope, body, _) = match message.decode() {
+        let (envelope, body, trailer) = match message.decode() {
             Ok(decoded) => decoded,
             Err(stranger) => return self.peers.refuse(stranger, self.now),
         };
@@ -37,15 +37,21 @@ impl Replica {
                 if envelope.term > self.raft.term {
                     self.stand_down(envelope.term);
                 }
-                self.receive_in_term(&envelope, body, message.batches);
+                self.receive_in_term(&envelope, body, trailer, message.batches);
             }
         }
     }
 
-    fn receive_in_term(&mut self, envelope: &Envelope, body: Body, batches: Vec<Bytes>) {
+    fn receive_in_term(
+        &mut self,
+        envelope: &Envelope,
+        body: Body,
+        trailer: Option<Trailer>,
+        batches: Vec<Bytes>,
+    ) {
         let from = envelope.from;
         match (body, self.leader.is_some()) {
-            (Body::Echo(echo), true) => self.receive_echo(from, &echo),
+            (Body::Echo(echo), true) => self.receive_echo(from, &echo, trailer),
             (Body::Accepted { index }, true) => self.receive_ack(from, index, None),
             (Body::Rejected { index, hint }, true) => self.receive_ack(from, index, Some(hint)),
             (Body::Ask { ticket }, true) => {
@@ -153,8 +159,10 @@ impl Replica {
         let Some(to_incarnation) = peer.incarnation.or(is_hello.then_some(0)) else { return };
         let (from, from_incarnation, trusted) = (self.me(), self.incarnation, self.trusted);
         let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };
-        let message = Message::encode(envelope, &body, None, batches);
-        let output = Output::Send { to, address: peer.member.address.clone(), message };
+        let address = peer.member.address.clone();
+        let trailer = matches!(body, Body::Echo(_)).then(|| self.echo_trailer());
+        let message = Message::encode(envelope, &body, trailer, batches);
+        let output = Output::Send { to, address, message };
         self.outbox.hold(if is_hello { 0 } else { self.raft.term }, output);
     }
 

@@ -19,10 +19,12 @@ mod leader;
 mod mail;
 mod memory_disk;
 mod outbox;
+mod progress;
 mod reads;
 mod report;
 mod requests;
 mod reservation;
+mod room;
 mod rounds;
 mod stand_in;
 mod steps;
@@ -44,6 +46,7 @@ use self::handover::DiskWatch;
 use self::inbox::Inbox;
 use self::leader::Leader;
 use self::outbox::Outbox;
+use self::progress::Vitals;
 use self::reads::Reads;
 use self::requests::Pending;
 use self::stand_in::{Opened, open_store};
@@ -99,6 +102,7 @@ pub struct Replica {
     reads: Reads,
     requests: Vec<Pending>,
     disk_watch: DiskWatch,
+    vitals: Vitals,
 
     // The driver's side.
     inbox: Inbox,
@@ -171,6 +175,7 @@ impl Replica {
             reads: Reads::default(),
             requests: Vec::new(),
             disk_watch: DiskWatch::default(),
+            vitals: Vitals::default(),
             inbox,
             outbox: Outbox::default(),
             announced: None,
@@ -214,6 +219,7 @@ impl Replica {
         self.read_clock();
         if self.failure.is_none() {
             self.follow_the_disk();
+            self.watch_reads();
             self.advance_requests();
             self.campaign_if_due();
             self.advance_reads();
@@ -290,6 +296,7 @@ impl Replica {
                 leader.rounds.wait_until(grace);
             }
             self.disk_watch.reset();
+            self.forgive_stall();
         }
     }
 

@@ -76,10 +76,19 @@ impl Replica {
     }
 
     fn stall(&self) -> Option<&'static str> {
-        let stall = self.are_reads_overdue().then_some(
-            "it takes too long to save what its partition has committed, so its reads fail",
-        );
-        stall.filter(|_| self.has_a_role())
+        if !self.has_a_role() {
+            None
+        } else if self.has_a_hung_read() {
+            Some("a read of its disk has not returned for seconds")
+        } else if self.are_commits_stalled() {
+            Some(
+                "its followers answer, but take no entries: check their disks, and the network's MTU",
+            )
+        } else if self.are_reads_overdue() {
+            Some("it takes too long to save what its partition has committed, so its reads fail")
+        } else {
+            None
+        }
     }
 
     pub(super) fn leading_member(&self) -> Option<Member> {

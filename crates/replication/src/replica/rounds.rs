@@ -10,7 +10,7 @@ use super::Replica;
 use super::leader::{Leader, Tracked};
 use super::reads::Ask;
 use crate::NodeId;
-use crate::message::{Answer, Beat, Body, Echo, Verdict};
+use crate::message::{Answer, Beat, Body, Echo, Trailer, Verdict};
 
 /// One leader's rounds.
 pub(super) struct Rounds {
@@ -113,7 +113,8 @@ impl Replica {
         id == self.me() || self.leader.as_ref().is_some_and(answered)
     }
 
-    pub(super) fn receive_echo(&mut self, from: NodeId, echo: &Echo) {
+    pub(super) fn receive_echo(&mut self, from: NodeId, echo: &Echo, trailer: Option<Trailer>) {
+        self.watch_flow(from, echo, trailer);
         let (now, trusted) = (self.now, self.peers.get(from).is_some_and(|peer| peer.trusted));
         let Some(leader) = &mut self.leader else { return };
         let Some(tracked) = leader.followers.get_mut(&from) else { return };
@@ -225,7 +226,8 @@ impl Replica {
         let regular = self.now >= leader.rounds.next_beat;
         if regular {
             leader.rounds.next_beat = self.now + self.config.timing.heartbeat;
-            leader.marks = [leader.marks[1], self.raft.raft_log.committed];
+            leader.marks.rotate_right(1);
+            leader.marks[0] = self.raft.raft_log.committed;
             let ask =
                 Ask { node: self.config.me.id, ticket: self.reads.ask(self.now), urgent: false };
             leader.rounds.add_waiter(Waiter::Reader(ask));
@@ -241,6 +243,7 @@ impl Replica {
         }
         if regular {
             self.shift_gear();
+            self.heed_room();
         }
     }
 

@@ -5,6 +5,7 @@
 //! asks for outputs, so the busier it is, the more each turn does.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardroot_replication::life::Exit;
@@ -135,6 +136,7 @@ impl Driver {
                 _ = self.events.recv_many(&mut events, TURN) => {}
                 () = &mut alarm => {}
             }
+            self.replica.set_received(self.shared.received.load(Ordering::Relaxed));
             for event in events.drain(..) {
                 match event {
                     Event::Input(input) => self.replica.handle(input),
@@ -161,6 +163,7 @@ impl Driver {
     fn perform(&mut self, output: Output) -> Option<Exit> {
         match output {
             Output::Send { to, address, message } => self.links.send(to, address, message),
+            Output::Redial(peer) => self.links.redial(peer),
             Output::Changed(status) => self.show(status),
             output => return Exit::of(output),
         }

@@ -4,6 +4,8 @@
 //! even in a socket's buffer. An answer goes back on the link that brought what it answers, where it
 //! carries TCP's acknowledgement too. Replication allows for lost messages, so nothing here waits or
 //! retries: a message that meets a full queue or a broken connection is dropped.
+//!
+//! Only the heartbeats' link has pings. On a slow network, one would time out behind the entries.
 
 use std::collections::HashMap;
 use std::future::ready;
@@ -14,6 +16,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use shardroot_replication::{Message, NodeId, Traffic};
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{Envelope, Hello, Seat};
+use shardroot_wire::{dial_peer, dial_peer_untimed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tonic::{Code, Status, Streaming};
@@ -76,12 +79,18 @@ impl Links {
             return;
         }
         if self.dialled.get(&(to, traffic)).is_none_or(|link| link.task.is_finished()) {
+            // Whatever broke the heartbeats' link may have broken the other in silence.
+            self.redial(to);
             let hello = super::hello(&self.seat, to, &addr);
-            let bytes = if traffic == Traffic::Entries { BULK_BYTES } else { CONTROL_BYTES };
-            let link = Dialled::open(self.shared.clone(), addr, hello, bytes);
+            let link = Dialled::open(self.shared.clone(), addr, hello, traffic == Traffic::Entries);
             self.dialled.insert((to, traffic), link);
         }
         self.dialled[&(to, traffic)].queue.push(message);
+    }
+
+    /// Gives up the link that carries entries to `peer`, with all that is queued on it.
+    pub fn redial(&mut self, peer: NodeId) {
+        self.dialled.remove(&(peer, Traffic::Entries)).inspect(|link| link.task.abort());
     }
 
     /// Hangs up on every node but those that `keep` names.
@@ -92,13 +101,15 @@ impl Links {
 }
 
 impl Dialled {
-    fn open(shared: Arc<Shared>, addr: String, hello: Hello, bytes: usize) -> Self {
-        let (queue, queued) = Queue::new(bytes);
+    fn open(shared: Arc<Shared>, addr: String, hello: Hello, is_bulk: bool) -> Self {
+        let (queue, queued) = Queue::new(if is_bulk { BULK_BYTES } else { CONTROL_BYTES });
         let opening = Envelope { hello: Some(hello), ..Envelope::default() };
         let envelopes = stream::iter([opening]).chain(queued);
         let task = tokio::spawn(async move {
             let carried = async {
-                let answers = PeerClient::new(shared.dial(&addr)?).link(envelopes).await?;
+                let dial = if is_bulk { dial_peer_untimed } else { dial_peer };
+                let channel = dial(&addr, shared.settings.tls.as_ref())?;
+                let answers = PeerClient::new(channel).link(envelopes).await?;
                 deliver(&shared, answers.into_inner(), None).await
             };
             if let Err(status) = carried.await {

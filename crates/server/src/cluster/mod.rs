@@ -9,7 +9,7 @@
 //! | `life` | Opens the store, and opens it again after a failure or a fetch |
 //! | `lone` | Serves the only copy, until it grows to three |
 //! | `driver` | Feeds the replica its inputs, and carries out its outputs |
-//! | `link`, `peer` | Connections to and from other nodes |
+//! | `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip` | Where every partition lives |
 //! | `control`, `relay` | The operator's requests |
@@ -24,6 +24,7 @@ mod life;
 mod link;
 mod lone;
 pub mod map;
+mod metered;
 mod peer;
 mod relay;
 mod restore;
@@ -34,6 +35,7 @@ mod transfer;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use shardroot_replication::NodeId;
@@ -52,6 +54,7 @@ use tonic::transport::Channel;
 use crate::{Replica, Standing};
 use driver::Inbox;
 use map::MapFile;
+use metered::Metered;
 
 pub use seat::seat_of;
 
@@ -95,6 +98,8 @@ struct Shared {
     view: watch::Sender<View>,
     /// The damaged shards of the store that was last open, until an image repairs them.
     damage: parking_lot::Mutex<BTreeMap<ShardId, Error>>,
+    /// See [`Metered`].
+    received: Arc<AtomicU64>,
     /// The roots that peers are fetching.
     pins: source::Pins,
     /// Set when the node is told to stop. A leader still needs its links, to hand over.
@@ -130,6 +135,7 @@ impl Member {
             map: MapFile::open(env.disk.clone())?,
             view: watch::Sender::default(),
             damage: parking_lot::Mutex::default(),
+            received: Arc::default(),
             pins: source::Pins::default(),
             stopping: SetOnce::new(),
             closed: SetOnce::new(),
@@ -231,7 +237,8 @@ impl Replica for Member {
 
     fn add_services(&self, routes: &mut RoutesBuilder) {
         let peer = PeerServer::new(peer::Service(self.0.clone()));
-        routes.add_service(peer.max_decoding_message_size(PEER_MESSAGE_BYTES));
+        let peer = peer.max_decoding_message_size(PEER_MESSAGE_BYTES);
+        routes.add_service(Metered(peer, self.0.received.clone()));
         routes.add_service(ClusterServer::new(control::Service(self.0.clone())));
     }
 }
@@ -287,6 +294,7 @@ impl Shared {
         Standing {
             cluster: self.seat.get().and_then(|it| it.cluster.as_ref()).map_or(0, |it| it.nonce),
             partition: partition.unwrap_or_default(),
+            is_blank: partition.is_none(),
             generation: self.seat.get().map_or(0, |seat| seat.generation),
             addr: self.addr().into(),
             members: placement.iter().flat_map(|it| &it.hosts).map(|it| it.addr.clone()).collect(),

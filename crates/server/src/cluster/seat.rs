@@ -292,6 +292,24 @@ impl Shared {
 mod tests {
     use super::*;
 
+    #[tokio::test]
+    async fn a_seat_that_no_replica_could_open_in_is_not_taken() {
+        let (dir, addr) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".to_owned());
+        let cluster = Some("c".into());
+        let settings = Settings { cluster, advertise: addr.clone(), tls: None, fetch_rate: 1 };
+        let env = shardroot_store::env::Env::os(dir.path());
+        let shared = super::super::Member::open(env, Default::default(), settings).unwrap().0;
+        let cluster = Some(ClusterId { name: "c".into(), nonce: 1 });
+        let sound = Seat { cluster, addr, id: 1, ..Seat::default() };
+        let no_shards = Seat { store: Some(StoreId::default()), ..sound.clone() };
+        for seat in [Seat { id: 0, ..sound.clone() }, no_shards] {
+            shared.take_seat(seat, async |_| Ok(())).await.unwrap_err();
+            assert_eq!(seat_of(dir.path()), None);
+        }
+        shared.take_seat(sound.clone(), async |_| Ok(())).await.unwrap();
+        assert_eq!(seat_of(dir.path()), Some(sound));
+    }
+
     #[test]
     fn a_peer_of_release_0_1_0_is_refused() {
         let hello =

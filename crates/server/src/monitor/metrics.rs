@@ -107,7 +107,9 @@ fn labels(outcome: &str, cause: String) -> [(&'static str, String); 2] {
 /// The text of a scrape.
 pub(super) async fn render(service: &Arc<Service>) -> String {
     let info = service.info();
-    let partition = ("partition".into(), info.partition.to_string().into());
+    // A blank node must not pass for one of partition 0.
+    let number = (!service.standing().is_blank).then(|| info.partition.to_string());
+    let partition = ("partition".into(), number.map_or("none".into(), Into::into));
     let mut registry = Registry::with_prefix_and_labels("shardroot", [partition].into_iter());
     service.metrics.register(&mut registry);
     let about = [("version", env!("CARGO_PKG_VERSION").into()), ("store", info.store_id.clone())];

@@ -10,6 +10,7 @@ use std::time::Duration;
 use quick_cache::UnitWeighter;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 
+use super::reads::ReadWatch;
 use super::relief::Relief;
 use super::{Disk, File, Lock, MappedWrite, Mapping, Mode, Space, Watch};
 use crate::format::{Dir, Extent, Name};
@@ -25,6 +26,7 @@ pub struct Files {
     disk: Arc<dyn Disk>,
     readers: Readers,
     pub(super) relief: Arc<Relief>,
+    pub(crate) reads: Arc<ReadWatch>,
     /// The writer's lock owns it, so that it ends when the store is closed.
     watch: OnceLock<Weak<dyn Watch>>,
     disturbance: OnceLock<Error>,
@@ -37,6 +39,7 @@ pub struct Handle {
     watch: Option<Arc<dyn Watch>>,
     file: Box<dyn File>,
     relief: Arc<Relief>,
+    reads: Arc<ReadWatch>,
 }
 
 fn dir_error(dir: Dir) -> impl FnOnce(io::Error) -> Error {
@@ -54,8 +57,8 @@ impl Files {
             hasher,
             DefaultLifecycle::default(),
         );
-        let (relief, watch, disturbance) = Default::default();
-        Self { disk, readers, relief, watch, disturbance }
+        let (relief, reads, watch, disturbance) = Default::default();
+        Self { disk, readers, relief, reads, watch, disturbance }
     }
 
     /// The disk underneath.
@@ -76,7 +79,7 @@ impl Files {
     }
 
     fn handle(&self, name: Name, file: Box<dyn File>) -> Handle {
-        Handle { name, watch: None, file, relief: self.relief.clone() }
+        Handle { name, watch: None, file, relief: self.relief.clone(), reads: self.reads.clone() }
     }
 
     /// See [`Disk::claim`].
@@ -281,7 +284,8 @@ impl Handle {
     pub fn read_some(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
         let mut filled = 0;
         while filled < buffer.len() {
-            match self.named(self.file.read_at(&mut buffer[filled..], offset + filled as u64))? {
+            let read = || self.file.read_at(&mut buffer[filled..], offset + filled as u64);
+            match self.named(self.reads.during(read))? {
                 0 => break,
                 count => filled += count,
             }

@@ -9,6 +9,7 @@ mod liveness;
 mod mapping;
 mod os;
 mod page_cache;
+mod reads;
 mod relief;
 mod watch;
 

@@ -1,0 +1,61 @@
+//! A leader takes only the commits that a quorum's disks have room for.
+//!
+//! An entry that no quorum can write stops the partition, and cannot be dropped, since it may have
+//! been saved. A follower that says nothing of its room is taken to have some.
+
+use std::time::Duration;
+
+use shardroot_store::Headroom;
+
+use super::Replica;
+use crate::NodeId;
+use crate::message::Verdict;
+
+/// This node's own room, and when it was measured.
+#[derive(Default)]
+pub(super) struct Room(Option<(Duration, Headroom)>);
+
+/// Orders disks by the kinds of commit that they still take.
+fn rank(room: &Headroom) -> (bool, bool) {
+    (room.takes_puts(), room.takes_deletes())
+}
+
+impl Replica {
+    /// Reads make echoes far more often than a disk needs measuring.
+    pub(super) fn room_to_report(&mut self) -> Option<Headroom> {
+        let recent = self.vitals.room.0.filter(|&(at, _)| self.now < at + self.heartbeat() / 2);
+        let measured = recent.unwrap_or_else(|| (self.now, self.log().headroom()));
+        self.vitals.room.0 = Some(measured);
+        Some(measured.1)
+    }
+
+    /// What each other voter that can take entries has said of its room.
+    fn voters_rooms(&self) -> Vec<Option<Headroom>> {
+        let room_of = |id: NodeId| {
+            let tracked = self.leader.as_ref()?.followers.get(&id)?;
+            let follows = tracked.verdict == Verdict::Follow && !self.is_stuck(id);
+            self.reachable(id).filter(|_| follows)?;
+            Some(tracked.flow.trailer.as_ref().and_then(|trailer| trailer.room))
+        };
+        self.membership.voters().filter_map(room_of).collect()
+    }
+
+    /// Tells the store what the followers can take.
+    pub(super) fn heed_room(&self) {
+        let rooms = self.voters_rooms();
+        let reports: Vec<Headroom> = rooms.iter().flatten().copied().collect();
+        // With at most three voters, a quorum is this node and one other.
+        let needed = usize::from(!reports.is_empty() && reports.len() == rooms.len());
+        self.log().heed_room(reports, needed);
+    }
+
+    /// Whether the other voters could take commits without this node that it refuses. If not, an
+    /// election would gain nothing, and could use up the last room that any of them has.
+    pub(super) fn have_others_more_room(&self) -> bool {
+        let own = rank(&self.log().headroom());
+        let has_more = |room: &Option<Headroom>| {
+            room.as_ref().is_none_or(|room| room.takes_puts() || rank(room) > own)
+        };
+        self.voters_rooms().iter().filter(|room| has_more(room)).count() >= 2
+    }
+}

@@ -1,0 +1,121 @@
+//! A node that answers and does no work is passed over, and one that is only slow is not.
+
+use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_replication::Request;
+use shardroot_store::Commit;
+
+use crate::{await_commit, id, loaded};
+
+fn votes(cluster: &Cluster, node: usize) -> bool {
+    let status = cluster.status();
+    status.is_some_and(|it| it.members.iter().any(|it| it.voter && it.member.id == id(node)))
+}
+
+fn stall(cluster: &Cluster, node: usize) -> String {
+    cluster.nodes[node].status().and_then(|it| it.stall).unwrap_or_default()
+}
+
+#[test]
+fn a_leader_whose_entries_reach_nobody_says_so_and_gives_way() {
+    for seed in 0..6 {
+        let (mut cluster, [leader, ..]) = loaded(seed);
+        cluster.network.starved.extend((0..3).filter(|&node| node != leader));
+        cluster.wait_for("a stall", |it| stall(it, leader).contains("take no entries"));
+        cluster.wait_for("it to give way", |it| it.leader() != Some(leader));
+        cluster.network.starved.clear();
+        cluster.network.choked.insert(leader);
+        await_commit(&mut cluster);
+        let elections = cluster.counts["elections"];
+        cluster.run_for(ms(15_000));
+        assert_eq!(cluster.counts["elections"], elections, "seed {seed}");
+        assert_eq!(cluster.counts["redials"], 2, "seed {seed}");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn probes_that_pass_do_not_hide_that_entries_do_not() {
+    let (mut cluster, [leader, ..]) = loaded(6);
+    cluster.network.choked.insert(leader);
+    cluster.run_for(ms(100));
+    await_commit(&mut cluster);
+    assert_ne!(cluster.leader(), Some(leader));
+}
+
+#[test]
+fn if_no_node_can_send_entries_elections_grow_rare() {
+    let (mut cluster, _) = loaded(7);
+    cluster.network.choked.extend(0..3);
+    cluster.run_for(ms(120_000));
+    assert!(cluster.counts["elections"] < 14, "{:?}", cluster.counts);
+    cluster.network.heal();
+    cluster.finish();
+}
+
+#[test]
+fn a_slow_link_keeps_its_leader_and_carries_a_lost_entry_once_more() {
+    let mut cluster = Cluster::created(8);
+    let leader = cluster.await_health();
+    let store = cluster.nodes[leader].store().unwrap().clone();
+    // The entry takes 20 s, and its first copy is lost.
+    cluster.network.rate = Some(50 << 10);
+    cluster.network.choked.insert(leader);
+    store.submit(Commit::new().put(0, "k", vec![7; 1 << 20]), drop);
+    cluster.run_until(ms(100), |it| it.network.batch_bytes.values().any(|&it| it > 1 << 20));
+    cluster.network.choked.clear();
+    cluster.network.batch_bytes.clear();
+    cluster.wait_for("the commit", |it| {
+        assert_eq!(stall(it, leader), "");
+        store.head().seq == 1
+    });
+    assert!(cluster.network.batch_bytes.values().all(|&bytes| bytes < 2 << 20));
+    assert_eq!((cluster.counts["elections"], cluster.counts.get("redials")), (1, None));
+    assert!((0..3).all(|node| votes(&cluster, node)));
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_says_so_and_is_demoted() {
+    let (mut cluster, [leader, hung, _]) = loaded(9);
+    // This stops the jobs of its store, and not its replica.
+    cluster.nodes[hung].process.pause();
+    cluster.wait_for("a stall", |it| stall(it, hung).contains("reads fail"));
+    cluster.wait_for("a demotion", |it| !votes(it, hung));
+    cluster.run_for(ms(5000));
+    cluster.kill(leader);
+    cluster.start(leader);
+    await_commit(&mut cluster);
+    cluster.nodes[hung].process.resume();
+    cluster.finish();
+}
+
+#[test]
+fn a_learner_that_keeps_pace_a_second_behind_votes_again() {
+    let mut cluster = Cluster::created(10);
+    cluster.add_client(ms(60));
+    let leader = cluster.await_health();
+    let slow = (leader + 1) % 3;
+    cluster.network.isolate(slow);
+    cluster.wait_for("a demotion", |it| !votes(it, slow));
+    cluster.network.heal();
+    cluster.network.late.insert(slow);
+    cluster.wait_for("a promotion", |it| votes(it, slow));
+    assert_eq!(cluster.status().unwrap().members[slow].healthy, Some(false));
+    cluster.run_for(ms(5000));
+    cluster.kill(leader);
+    await_commit(&mut cluster);
+}
+
+#[test]
+fn a_live_node_is_replaced_while_another_is_dead() {
+    let (mut cluster, [_, old, dead]) = loaded(11);
+    cluster.kill(dead);
+    cluster.wait_for("a demotion", |it| !votes(it, dead));
+    let new = cluster.add_node();
+    let member = cluster.nodes[new].config.me.clone();
+    let request = Request::Replace { old: id(old), new: member };
+    assert_eq!(cluster.request(cluster.leader().unwrap(), request), Ok(()));
+    cluster.run_for(ms(8000));
+    assert!(votes(&cluster, old));
+    cluster.start(new);
+    cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
+}
