@@ -17,10 +17,10 @@ impl From<Change> for pb::Change {
         change.ops.reserve(ops.len());
         for (position, op) in (0..).zip(ops) {
             match op {
-                Op::Put { .. } | Op::Delete { .. } | Op::DeleteRange { .. } => {
-                    change.ops.push(op.into())
+                Op::SetRetention { .. } | Op::Backdate { .. } => {
+                    change.other_ops.push(pb::PlacedOp { position, op: Some(op.into()) })
                 }
-                _ => change.other_ops.push(pb::PlacedOp { position, op: Some(op.into()) }),
+                _ => change.ops.push(op.into()),
             }
         }
         change
@@ -69,12 +69,17 @@ mod tests {
     use crate::repeated;
 
     #[test]
-    fn a_released_client_finds_only_the_operations_that_it_knows() {
+    fn no_client_can_overlook_an_operation_that_changes_keys() {
         let expire = Op::Expire { shard: 1, pattern: "c/*/m/".into(), before_seq: 3 };
-        let ops =
-            Commit::new().op(expire).put(1, "a", "").remove_retention("c/").delete(2, "b").ops;
+        let ops = Commit::new()
+            .op(expire.clone())
+            .put(1, "a", "")
+            .remove_retention("c/")
+            .delete(2, "b")
+            .ops;
         let sent = pb::Change::from(Change { seq: 5, wall_micros: 0, ops: ops.clone() });
-        let known: Vec<pb::Op> = repeated(Commit::new().put(1, "a", "").delete(2, "b").ops);
+        let known: Vec<pb::Op> =
+            repeated(Commit::new().op(expire).put(1, "a", "").delete(2, "b").ops);
         assert_eq!(sent.ops, known);
         assert_eq!(Change::try_from(sent).unwrap().ops, ops);
     }
