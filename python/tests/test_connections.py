@@ -1,5 +1,6 @@
 """What a client believes, when a connection loses data or leads to the wrong node."""
 
+import asyncio
 import codecs
 import select
 import shutil
@@ -13,7 +14,7 @@ import grpc
 import pytest
 
 from conftest import SHARDROOT, Cluster, Node, eventually, run, serve_proxy
-from shardroot import Commit, Invalid, Tls, Unavailable, Unknown
+from shardroot import AsyncClient, Commit, Invalid, Tls, Unavailable, Unknown
 from shardroot._patience import ELECTION_SECONDS
 from shardroot._routing import ROUTE_SECONDS
 from shardroot._tls import RELOAD_SECONDS
@@ -243,3 +244,41 @@ def test_other_addresses_are_not_asked_during_an_election(processes, connect, tm
         client.commit(COUNT)
         was_asked = bool(select.select([silent], [], [], 0)[0])
         assert not was_asked or time.monotonic() - started > ELECTION_SECONDS
+
+
+def test_a_cancelled_commit_is_not_tried_again_behind_a_later_one(proxy, loop):
+    arrived, held = threading.Semaphore(0), []
+
+    def hold(forward, context):
+        held.append(forward)
+        arrived.release()
+        return hang(forward, context)
+
+    async def check():
+        async with AsyncClient(proxy.addr) as client:
+            proxy.once["Commit"] = [hold]
+            old = asyncio.create_task(client.commit(Commit().put(0, "k", "old")))
+            await asyncio.to_thread(arrived.acquire, timeout=60)
+            old.cancel()
+            await client.commit(Commit().put(0, "k", "new"))
+            # Neither the first try, nor the one that was due after it.
+            await asyncio.to_thread(held[0])
+            await asyncio.sleep(1.5)
+            assert (await client.get(0, "k")).value == b"new"
+
+    asyncio.run_coroutine_threadsafe(check(), loop).result()
+
+
+def test_a_balancer_that_moves_to_another_partition_is_passed_over(processes, connect, tmp_path):
+    cluster = Cluster(processes, tmp_path, partitions=2)
+    cluster.addr = connect(cluster.addrs).info().leader
+    for balancer in serve_proxy(Meddler, cluster, threads=2):
+        client = connect(balancer.addr, partition=0)
+        client.commit(COUNT)
+
+        def mismatch(_, context):
+            context.set_trailing_metadata([("shardroot-error", "unknown")])
+            context.abort(grpc.StatusCode.FAILED_PRECONDITION, "it serves partition 1, not 0")
+
+        balancer.once["Commit"] = [mismatch] * 100
+        assert client.commit(COUNT).seq == 2

@@ -93,7 +93,8 @@ def test_a_cancelled_commit_leaves_its_group_alone(node):
             first.cancel()
             return await asyncio.gather(*rest)
 
-    assert [receipt.seq for receipt in asyncio.run(send())] == [2, 3]
+    # It had not been sent, and now never is.
+    assert [receipt.seq for receipt in asyncio.run(send())] == [1, 2]
 
 
 def test_groups_apply_once_while_leaders_are_killed_and_paused(processes, tmp_path):

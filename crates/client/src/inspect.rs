@@ -1,7 +1,9 @@
 //! Requests about a whole store or its nodes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 use shardroot_store::observer::Selection;
 use shardroot_wire::{Malformed, parse_head, pb};
@@ -98,9 +100,21 @@ impl Client {
     /// Fetches the map of partitions. A lone node's is empty.
     pub async fn map(&self) -> Result<pb::PartitionMap> {
         let fleet = &self.route().fleet;
-        let fetch = |node: Node| async move { Ok(fleet.fetch_map(&node.addr).await?) };
+        let fetch = |node: Node| async move {
+            // A node that was rebuilt has none at first.
+            for addr in [&node.addr].into_iter().chain(&node.info.members) {
+                let is_whole = |map: &Arc<pb::PartitionMap>| {
+                    !map.partitions.is_empty() || node.info.members.is_empty()
+                };
+                let fetch = fleet.locate(addr).and_then(|_| fleet.fetch_map(addr));
+                if let Some(map) = fetch.await.ok().filter(is_whole) {
+                    return Ok(map);
+                }
+            }
+            Err(Error::Unavailable("no member has given a map".into()).into())
+        };
         // The map is the whole cluster's, so it needs no partition to be named.
-        Ok(self.route().retry(Want::Member, true, fetch).await?.as_ref().clone())
+        Ok(self.route().retry(Want::Seated, true, fetch).await?.as_ref().clone())
     }
 
     /// The `seq` that the store had reached at a time, in microseconds since 1970.

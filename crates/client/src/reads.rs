@@ -93,11 +93,7 @@ impl Lane<Queries> {
 
     /// What `reads` cost the queue, if it can take them.
     fn admit(&self, reads: &[Read]) -> Result<usize> {
-        let keys = reads.iter().map(|read| match read {
-            Read::Get { key, .. } => key.len(),
-            Read::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, |end| end.len()),
-        });
-        let cost = keys.sum::<usize>() + OVERHEAD * (1 + reads.len());
+        let cost = reads.iter().map(Read::bytes).sum::<usize>() + OVERHEAD * (1 + reads.len());
         if cost > limits::COMMIT_BYTES {
             return Err(Error::Invalid(format!(
                 "read too large: {cost} bytes, and the limit is {}; split it",

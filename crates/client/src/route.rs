@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardroot_wire::{Line, Malformed, PROTOCOL_VERSION, pb, trailers};
 use tokio::time::{Instant, sleep, timeout};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::fleet::{self, Fleet, Rpc};
 use crate::known::Seen;
@@ -87,6 +87,20 @@ impl Route {
             generation,
             relayed: false,
         })
+    }
+
+    /// As [`failure`](Self::failure), for a call to `node`. If that was reached through a balancer,
+    /// any other may have taken the call, so only a search can tell that the store is gone.
+    pub fn failure_at(&self, node: &Node, status: Status) -> Error {
+        let is_indirect = !node.info.members.is_empty() && node.addr != node.info.addr;
+        let is_mismatch = status.code() == Code::FailedPrecondition;
+        match self.failure(status) {
+            Error::Failed(why) if is_indirect && is_mismatch => {
+                self.seen.addrs.lock().retain(|addr| *addr != node.addr);
+                Error::Unavailable(why)
+            }
+            error => error,
+        }
     }
 
     /// The error for the `status` of a call that had this route's header.
@@ -251,7 +265,7 @@ impl Route {
             loop {
                 node = connect(node)?;
                 node = tokio::select! {
-                    result = call(node.clone()) => match result.map_err(|it| it.into_error(self)) {
+                    result = call(node.clone()) => match result.map_err(|it| it.into_error(self, &node)) {
                         Err(Error::Unavailable(why)) => {
                             self.note_trouble(format!("{}: {why}", node.addr));
                             pause.wait().await;
@@ -294,9 +308,9 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
-    fn into_error(self, route: &Route) -> Error {
+    fn into_error(self, route: &Route, node: &Node) -> Error {
         match self {
-            Self::Status(status) => route.failure(status),
+            Self::Status(status) => route.failure_at(node, status),
             Self::Other(error) => error,
         }
     }

@@ -39,6 +39,8 @@ pub(crate) enum Want {
     },
     /// Any node of the partition, in any state.
     Member,
+    /// The same, but not a blank one, which says that it is of partition 0.
+    Seated,
 }
 
 impl Want {
@@ -59,7 +61,7 @@ impl Want {
             Want::Replica { turn } => {
                 info.members.is_empty() || info.members[turn % info.members.len()] == info.addr
             }
-            Want::Member => true,
+            Want::Member | Want::Seated => true,
         }
     }
 }
@@ -225,7 +227,10 @@ impl<'a> Search<'a> {
         if !serves(&node.info) {
             let (role, detail) = (node.info.role().name(), &node.info.detail);
             self.route.note_trouble(format!("{} is {role} {detail}", node.addr).trim_end().into());
-            return Ok(matches!(self.want, Want::Member));
+            return Ok(match self.want {
+                Want::Seated => !node.info.members.is_empty(),
+                want => matches!(want, Want::Member),
+            });
         }
         self.lost_at = None;
         self.route.learn(node)?;

@@ -147,6 +147,14 @@ impl Read {
         }
     }
 
+    /// The size of its keys.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Read::Get { key, .. } => key.len(),
+            Read::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, Bytes::len),
+        }
+    }
+
     /// Checks the read against the key limit and a store of `shards` shards.
     pub fn validate(&self, shards: u32) -> Result<()> {
         let key_bytes = match self {

@@ -78,8 +78,11 @@ class Saving:
         self._in_doubt = identity is not None
         # The term and the fence of the last try that may still be on its way.
         self._sent_under: tuple[int, int] | None = None
-        # The undecided commits. They are copies, so that every try sends the same.
+        # The same when a copy of this group was last left for later commits to settle.
+        self._loose_under: tuple[int, int] | None = None
+        # The commits to send, and their places. They are copies, so that every try sends the same.
         self._batch = commit_pb2.CommitBatch()
+        self._places: list[int] = []
         self._bytes = 0
         self._outcomes: list[Outcome | None] = []
 
@@ -92,9 +95,16 @@ class Saving:
         if self._outcomes and (self._bytes + size > GROUP_BYTES or len(self._outcomes) == GROUP):
             return False
         self._batch.commits.append(commit.message)
+        self._places.append(len(self._outcomes))
         self._bytes += size
         self._outcomes.append(None)
         return True
+
+    def withdraw(self, at: int) -> None:
+        """Leaves a commit out of all later tries, since its caller has gone on without it."""
+        if self._outcomes[at] is None:
+            self._let_loose()
+            self._outcomes[at] = self._give_up(at, Error("it was cancelled"))
 
     def run(self) -> Operation[list[Outcome]]:
         """Gives each commit's outcome, in the order that they were added."""
@@ -102,8 +112,7 @@ class Saving:
             try:
                 yield from self._router.ask(self._attempt, self._is_named)
             finally:
-                if self._sent_under and self._undecided():
-                    self._sender.loose.add(self._copy())
+                self._let_loose()
         except (Error, Closed) as error:
             for at in self._undecided():
                 self._outcomes[at] = self._give_up(at, error)
@@ -118,6 +127,12 @@ class Saving:
     def _identity_of(self, at: int) -> Identity:
         assert self._identity is not None, "the first try names the commits"
         return Identity(self._identity.client, self._identity.number + at, self._identity.since)
+
+    def _let_loose(self) -> None:
+        """The whole group goes, since a commit that is settled alone supersedes those before it."""
+        if self._sent_under not in (None, self._loose_under) and None in self._outcomes:
+            self._loose_under = self._sent_under
+            self._sender.loose.add(self._copy())
 
     def _copy(self) -> Self:
         again = copy.copy(self)
@@ -152,8 +167,14 @@ class Saving:
                     raise
 
     def _send(self, route: Route, timeout: float) -> Operation[None]:
+        if not (places := self._undecided()):
+            return
+        if places != self._places:
+            sent = zip(self._batch.commits, self._places, strict=True)
+            left = [commit for commit, at in sent if self._outcomes[at] is None]
+            self._batch, self._places = commit_pb2.CommitBatch(commits=left), places
         self._identity = first = self._identity or self._identities.take(route.info.head.seq)
-        number, places, batch = index(first.number), self._undecided(), self._batch
+        number, batch = index(first.number), self._batch
         settled_below = number if self._own_identity else 0
         named = commit_pb2.Identity(
             client=encode(first.client), settled_below=settled_below, since=first.since
@@ -172,10 +193,6 @@ class Saving:
                 self._sent_under = before
             if None in self._outcomes:
                 raise
-        finally:
-            sent = zip(batch.commits, places, strict=True)
-            left = [commit for commit, at in sent if self._outcomes[at] is None]
-            self._batch = commit_pb2.CommitBatch(commits=left)
 
     def _send_one(self, addr: str, places: list[int], timeout: float) -> Operation[None]:
         batch, [at] = self._batch, places

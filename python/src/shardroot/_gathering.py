@@ -18,6 +18,18 @@ Run = Callable[[Operation[list[Outcome]]], Awaitable[list[Outcome]]]
 Waiters = list[asyncio.Future[Receipt]]
 
 
+class _Waiter(asyncio.Future[Receipt]):
+    """It withdraws its commit as it is cancelled, so before its caller can make another."""
+
+    def __init__(self, group: Saving, at: int) -> None:
+        super().__init__()
+        self._group, self._at = group, at
+
+    def cancel(self, msg: object = None) -> bool:
+        self._group.withdraw(self._at)
+        return super().cancel(msg)
+
+
 class Gathering:
     """The groups of one partition."""
 
@@ -29,7 +41,7 @@ class Gathering:
         self._tasks: set[asyncio.Task[list[Outcome]]] = set()
 
     def add(self, commit: Commit, new: Callable[[], Saving], run: Run) -> asyncio.Future[Receipt]:
-        """Gives the commit's future. Cancelling it leaves the rest of its group alone."""
+        """Gives the commit's future. Cancelling it ends its tries, and no others."""
         if self._open is None or not self._open.add(commit):
             group = new()
             group.add(commit)
@@ -37,7 +49,8 @@ class Gathering:
             task = asyncio.create_task(self._save(group, run))
             self._tasks.add(task)
             task.add_done_callback(partial(self._answer, group, self._waiters))
-        self._waiters.append(waiter := asyncio.get_running_loop().create_future())
+        waiter = _Waiter(self._open, len(self._waiters))
+        self._waiters.append(waiter)
         return waiter
 
     async def _save(self, group: Saving, run: Run) -> list[Outcome]:

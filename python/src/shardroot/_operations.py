@@ -9,7 +9,7 @@ from typing import Any, Self, TypeVar
 from google.protobuf.message import Message
 
 from shardroot import _results
-from shardroot._cluster import Cluster
+from shardroot._cluster import Astray, Cluster
 from shardroot._commits import Saving, Sender
 from shardroot._errors import Error
 from shardroot._feed import Feed
@@ -116,12 +116,17 @@ class Partition:
         return self._ask(attempt)
 
     def partitions(self) -> Operation[list[int]]:
+        def attempt(route: Route, timeout: float) -> Operation[list[int]]:
+            request = node_pb2.MapRequest()
+            self._cluster.merge(
+                (yield Call(route.addr, "Map", request, node_pb2.PartitionMap, timeout))
+            )
+            if route.info.members and not self._cluster.map:
+                raise Astray("it has yet to fetch the map")
+            return sorted(self._cluster.map) or [0]
+
         # The map is the whole cluster's, so it needs no partition to be named.
-        named = self.sibling(self._router.partition)
-        self._cluster.merge(
-            (yield from named._call("Map", node_pb2.MapRequest, node_pb2.PartitionMap))
-        )
-        return sorted(self._cluster.map) or [0]
+        return self._router.ask(attempt, is_named=True)
 
     def watch(self, after: int | str, shards: Sequence[int]) -> Feed:
         return Feed(self._router, self._is_named, str(after), shards)

@@ -7,7 +7,9 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
-from shardroot._cluster import Cluster, Stranger, is_blank, serves
+from grpc import StatusCode
+
+from shardroot._cluster import Astray, Cluster, Stranger, is_blank, serves
 from shardroot._errors import Error, Invalid
 from shardroot._patience import REQUEST_GROWTH, Patience
 from shardroot._transport import Failure, Operation
@@ -30,6 +32,12 @@ class Route:
     addr: str
     info: node_pb2.NodeInfo
     expires: float
+
+    def blame(self, failure: Failure) -> Failure:
+        """A balancer may give a call to any node. Only a search can tell that the store is gone."""
+        is_indirect = bool(self.info.members) and self.addr != self.info.addr
+        is_mismatch = failure.code == StatusCode.FAILED_PRECONDITION
+        return Astray(str(failure)) if is_indirect and is_mismatch else failure
 
 
 Attempt = Callable[[Route, float], Operation[T]]
@@ -90,7 +98,8 @@ class Router:
                     if failure.trailers.get("shardroot-cause") == "rolled_back":
                         self._rollback = str(failure)
                     self._route = None
-                    yield from self.cluster.note_failure(route.addr, failure, patience)
+                    blamed = route.blame(failure)
+                    yield from self.cluster.note_failure(route.addr, blamed, patience)
             yield patience.pause()
 
     def refresh(self) -> Operation[None]:
@@ -142,10 +151,7 @@ class Router:
                     replaced = f"{addr}: {failure}"
                 yield from cluster.note_failure(addr, failure, patience)
         if replaced and not is_there:
-            raise Invalid(
-                f"{replaced}: it was restored or replaced, or forced to recover; "
-                "check the address, then make a new client"
-            )
+            raise _replaced(replaced)
         if absent and not (is_there or self._addrs or cluster.mapped(partition)):
             raise Invalid(f"{absent}: see `shardroot cluster status`")
         return None
@@ -170,9 +176,18 @@ class Router:
         return list(filter(None, named))
 
     def _adopt(self, addr: str, info: node_pb2.NodeInfo) -> Route:
+        origin = info.store_id, info.epoch
+        if (known := self.cluster.origins.setdefault(self.partition, origin)) != origin:
+            found, used = (f"store {id} at epoch {epoch}" for id, epoch in (origin, known))
+            raise _replaced(f"{addr} holds {found}, not {used}")
         self._addrs = [addr, *info.members]
         self.cluster.failed_at.pop(addr, None)
-        origin = info.store_id, info.epoch
-        if self.cluster.origins.setdefault(self.partition, origin) == origin:
-            self.saw(info.head.seq)
+        self.saw(info.head.seq)
         return Route(addr, info, time.monotonic() + ROUTE_SECONDS)
+
+
+def _replaced(what: str) -> Invalid:
+    return Invalid(
+        f"{what}: it was restored or replaced, or forced to recover; "
+        "check the address, then make a new client"
+    )

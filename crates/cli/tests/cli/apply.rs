@@ -3,7 +3,7 @@ use std::io::Write;
 use serde_json::{Value, json};
 use tempfile::tempdir;
 
-use crate::support::{Call, Node, Ran, Signal, shardroot};
+use crate::support::{Call, Node, Ran, Signal, shardroot, signal};
 
 fn put(shard: u32, key: &str, value: &str) -> Value {
     json!({"ops": [{"op": "put", "shard": shard, "key": key, "value": value}]})
@@ -201,23 +201,34 @@ fn lines_keep_their_order_around_forgotten_identities() {
     assert!(seqs.len() == 7920 && seqs.is_sorted(), "{} were saved", seqs.len());
 }
 
-#[test]
-fn lines_with_many_conditions_wait_for_a_slow_node() {
+/// Gives `apply` the lines of `first`, and then `count` of `line` while its node is paused, so that
+/// it has every chance to fill its client's queue.
+fn assert_waits_for_a_paused_node(first: Vec<Value>, line: Value, count: usize) {
     let dir = tempdir().unwrap();
     let node = Node::start(&dir, &["--shards=32", "--fsync-delay=100ms"]);
-    let absent = vec![json!({"shard": 1, "key": "a", "absent": true}); 300];
-    let line = json!({"if": absent, "ops": put(0, "k", "v")["ops"]});
     let mut apply = node.call(["apply"]).spawn();
     let mut input = apply.stdin();
-    writeln!(input, "{line}").unwrap();
-    assert_eq!(apply.line()["seq"], 1);
+    input.write_all(lines(first.clone()).as_bytes()).unwrap();
+    assert!(first.iter().all(|_| apply.line()["error"].is_null()));
 
-    // Nothing is answered meanwhile, so the command has every chance to fill its client's queue.
-    crate::support::signal(node.process.pid(), Signal::STOP);
-    let text = format!("{line}\n").repeat(2500);
+    signal(node.process.pid(), Signal::STOP);
+    let text = format!("{line}\n").repeat(count);
     let writing = std::thread::spawn(move || input.write_all(text.as_bytes()).unwrap());
     std::thread::sleep(std::time::Duration::from_secs(2));
-    crate::support::signal(node.process.pid(), Signal::CONT);
-    assert!((2..=2501).all(|seq| apply.line()["seq"] == seq));
+    signal(node.process.pid(), Signal::CONT);
+    assert!((0..count).all(|_| apply.line()["error"].is_null()));
     writing.join().unwrap();
+}
+
+#[test]
+fn lines_with_many_conditions_wait_for_a_slow_node() {
+    let absent = vec![json!({"shard": 1, "key": "a", "absent": true}); 300];
+    let line = json!({"if": absent, "ops": put(0, "k", "v")["ops"]});
+    assert_waits_for_a_paused_node(vec![line.clone()], line, 2500);
+}
+
+#[test]
+fn wide_reads_after_narrow_ones_wait_for_a_slow_node() {
+    let line = json!({"reads": vec![get(1, &"k".repeat(4000)); 20]});
+    assert_waits_for_a_paused_node(vec![get(1, "k"); 100], line, 1000);
 }

@@ -20,13 +20,24 @@ pub(super) struct Load {
     /// The overload's last limit, so that callers under it need neither its lock nor the time.
     overload_limit: AtomicUsize,
     turned_away: AtomicBool,
+    /// Returns of [`ready`](Self::ready) that no request has followed yet. Each is good for one, even
+    /// if another task has filled the queue since.
+    promised: AtomicUsize,
 }
 
 impl Load {
     pub fn new(route: Arc<Route>) -> Self {
-        let (cost, fell, turned_away) = Default::default();
+        let (cost, fell, turned_away, promised) = Default::default();
         let overload = Mutex::new(Overload::new(Instant::now()));
-        Self { route, cost, fell, overload, overload_limit: usize::MAX.into(), turned_away }
+        Self {
+            route,
+            cost,
+            fell,
+            overload,
+            overload_limit: usize::MAX.into(),
+            turned_away,
+            promised,
+        }
     }
 
     pub fn cost(&self) -> usize {
@@ -35,7 +46,9 @@ impl Load {
 
     /// Whether a request may be added now. If not, it counts as turned away.
     pub fn has_room(&self) -> bool {
-        let has_room = !self.is_full() && !self.is_shedding();
+        let is_promised =
+            self.promised.try_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
+        let has_room = is_promised || (!self.is_full() && !self.is_shedding());
         if !has_room {
             self.turned_away.store(true, Relaxed);
         }
@@ -50,6 +63,7 @@ impl Load {
                 fell.await;
             }
         }
+        self.promised.fetch_add(1, Relaxed);
     }
 
     pub fn add(&self, cost: usize) {

@@ -265,7 +265,8 @@ impl<T: Traffic> Pump<T> {
             tokio::select! {
                 answer = call.next() => {
                     let Some(Ok(answer)) = answer else {
-                        let error = answer.and_then(Result::err).map(|it| route.failure(it));
+                        let status = answer.and_then(Result::err);
+                        let error = status.map(|status| route.failure_at(node, status));
                         return Left::Failed(sender.err().unwrap_or_else(|| self.ended(error)));
                     };
                     watch.note_answer();

@@ -133,3 +133,13 @@ async fn a_client_that_the_store_has_forgotten_goes_on_committing() {
     client.commit(numbered(1)).await.unwrap();
     assert_numbered(&rig.store, 2);
 }
+
+#[tokio::test]
+async fn each_task_that_has_awaited_ready_may_commit() {
+    let rig = Rig::start().await;
+    let client = rig.client_with(Config { queue_bytes: 1, ..Config::default() });
+    tokio::join!(client.ready(), client.ready());
+    let [first, second, third] = [0, 1, 2].map(|number| client.commit(numbered(number)));
+    try_join_all([first, second]).await.unwrap();
+    assert_eq!(third.await.unwrap_err().kind(), "refused");
+}

@@ -134,3 +134,21 @@ async fn status_has_no_root_to_give_while_no_store_is_open() {
     let error = client.status().await.unwrap_err();
     assert!(matches!(&error, Error::Unavailable(why) if why.contains("its peers")), "{error:?}");
 }
+
+#[tokio::test]
+async fn the_map_comes_from_no_blank_node() {
+    let [first, _second] = cluster(1).await;
+    let blank = crate::support::serve(crate::support::loopback(), crate::monitor::Blank).await;
+    let client = Client::new([&blank.addr().to_string(), &first.proxy(0).addr], brief()).unwrap();
+    assert_eq!(client.map().await.unwrap().partitions.len(), 2);
+}
+
+#[tokio::test]
+async fn a_balancer_that_gives_a_feed_to_another_partition_is_passed_over() {
+    let ([first, second], balancer) = (cluster(1).await, crate::proxy::Proxy::start().await);
+    balancer.point_at(Some(first.members[0].2.addr()));
+    let client = Client::new([&balancer.addr], brief()).unwrap();
+    client.commit(numbered(0)).await.unwrap();
+    balancer.point_at(Some(second.members[0].2.addr()));
+    client.watch(shardroot_client::Cursor::after(0), Vec::new()).next().await.unwrap();
+}

@@ -14,6 +14,7 @@ use std::thread;
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::FutureExt;
 use futures_util::future::ready;
+use shardroot_store::Read;
 use tokio::sync::Semaphore;
 
 use self::unprinted::{Pending, Unprinted, line};
@@ -25,7 +26,7 @@ use crate::writer::{Writer, WriterArgs};
 /// Bytes of commits in flight, so that large ones do not fill the store's queue and get refused.
 /// It is the same for the answers that reads are expected to bring.
 const WINDOW_BYTES: usize = 8 << 20;
-/// What a queue charges for a commit, an operation or a condition, beyond its keys and values.
+/// What a queue charges for a request and for each of its parts, beyond its keys and values.
 const PART_BYTES: usize = 128;
 const INTERRUPTED: &str = "interrupted: later lines were not applied";
 
@@ -159,7 +160,8 @@ impl Starter {
                 let parts = 1 + commit.ops.len() + commit.conditions.len();
                 (commit.ops.is_empty(), commit.bytes() + PART_BYTES * parts)
             }
-            Some(_) => (true, self.unprinted.expected()),
+            Some(Asked::Read(read)) => (true, self.size_of(std::slice::from_ref(read))),
+            Some(Asked::Reads(reads)) => (true, self.size_of(reads)),
             None => (self.reading, 0),
         };
         let size = self.size as usize;
@@ -173,6 +175,12 @@ impl Starter {
         };
         permits.split(share as usize).expect("no share exceeds the window").forget();
         Ok(share)
+    }
+
+    /// The larger of what `reads` hold and what they are likely to bring.
+    fn size_of(&self, reads: &[Read]) -> usize {
+        let asked: usize = reads.iter().map(|read| read.bytes() + PART_BYTES).sum();
+        self.unprinted.expected().max(PART_BYTES + asked)
     }
 
     fn start(&self, asked: Asked) -> Pending {

@@ -1,0 +1,21 @@
+# 156. Beside a Python feed, children of `subprocess.run(user=...)` crash
+
+Status: open
+Found by: a tester who followed other testers' leads
+
+**How it showed.** With grpcio 1.86.1, 120 to 149 of 500 children died of SIGABRT or SIGSEGV before their `exec`.
+
+**Cause.** gRPC's own fork handlers start its threads in the child. Those that aborted said `ev_epoll1_linux.cc:1121 Check failed: next_worker->state
+== KICKED`, after "Other threads are currently calling into gRPC". No code of the client runs there, and `subprocess` runs no Python hooks.
+
+**Fix.** None. The parent's feed no longer skips commits because of it: see 100.
+
+**Test.** `stuck/feed-crashes-subprocesses` still exits 1.
+
+**What failed.** gRPC's settings, with 500 children each: `-event_engine_fork` left 95 crashes. `GRPC_POLL_STRATEGY=poll` left 1, and so did turning
+off the event engine's client. `GRPC_ENABLE_FORK_SUPPORT=0` left none, but the finder saw it hang every new client in a forked child, which the manual
+allows, and it would change gRPC for the whole process. What is left is a transport without grpcio, which was not tried.
+
+**Cost.** None.
+
+Known issue: while a Python client has a call or a feed open, a child that its process forks can crash, as with `subprocess` and `user=` or `preexec_fn=`. Start such children with plain `subprocess` or `spawn`, or set `GRPC_ENABLE_FORK_SUPPORT=0` if no child makes a client.

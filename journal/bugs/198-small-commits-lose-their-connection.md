@@ -1,0 +1,22 @@
+# 198. A node closes the connection of a caller whose tiny messages get ahead of it
+
+Status: open
+Found by: the tester of the clients
+
+**How it showed.** With 300 other connections and a stall of 1 s, a `CommitStream` with one small commit in each message got `GOAWAY
+too_many_data_frames` after about 1,000 of 10,000. Neither of the project's clients was seen to meet it.
+
+**Cause.** h2 0.4.21 charges each unread frame under 256 bytes against half of the connection's window. A stream's window of frames under 128 bytes
+passes that.
+
+**Fix.** None.
+
+**Test.** `promise/small-commits-lose-their-connection` still exits 1.
+
+**What failed.** Three ways were weighed by reading h2 and hyper, and none was built. h2 can be given a budget, but hyper 1.13.1 does not pass that
+setting on. Reading ahead does not help, since hyper opens the window for whatever is read. A window large enough for the smallest frames is about 70
+times a stream's, which would undo the bound on a crowded node's memory.
+
+**Cost.** None.
+
+Known issue: a gRPC client of your own that streams messages under 128 bytes can lose its connection, with its commits in flight unknown, when a node with many connections falls behind. Put several commits in each message, and resend as after any broken stream.
