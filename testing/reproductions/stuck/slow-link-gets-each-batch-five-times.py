@@ -104,6 +104,9 @@ started = time.monotonic()
 for _ in range(COMMITS):
     spawn("apply", "--addr", backs[leader], "--timeout", "100s", stdin=(TMP / "commit").open())
     time.sleep(0.4)
+followers = relays[:leader] + relays[leader + 1 :]
+is_sent = within(60, lambda: any(it.bytes > 1 << 20 for it in followers))
+need(is_sent, "no commit reached the leader")
 time.sleep(1)
 for relay in relays:
     relay.hang_up(*relay.callers)

@@ -90,8 +90,10 @@ leader = next(
 value = base64.b64encode(os.urandom((MIB << 18) * 3 // 4)).decode()
 (TMP / "commit").write_text(lines([{"ops": [put(shard, "large", value) for shard in range(4)]}]))
 started = time.monotonic()
-spawn("apply", "--addr", backs[leader], "--timeout", "2s", stdin=(TMP / "commit").open())
-time.sleep(1)
+spawn("apply", "--addr", backs[leader], "--timeout", "60s", stdin=(TMP / "commit").open())
+followers = relays[:leader] + relays[leader + 1 :]
+is_sent = within(60, lambda: any(it.bytes > 1 << 18 for it in followers))
+need(is_sent, "the commit did not reach the leader")
 resumed = within(
     70,
     lambda: (

@@ -2,7 +2,7 @@
 
 use shardroot_sim::{Survival, World};
 use shardroot_store::format::{Dir, Name};
-use shardroot_store::image::{self, BlobKind, Image, Piece, Request, Staging};
+use shardroot_store::image::{self, BlobKind, Image, Piece, Request, Source, Staging};
 use shardroot_store::{Commit, Error, Options, Store};
 
 use crate::support::{History, Replica, SHARDS, assert_holds, observe};
@@ -194,7 +194,7 @@ fn damage_to_any_file_is_repaired() {
 }
 
 #[test]
-fn an_open_store_a_later_root_and_another_store_are_left_alone() {
+fn an_open_store_and_another_store_are_left_alone() {
     let world = World::new(5);
     let history = growing(&world, 10);
     let [peer, mut ours] = [(); 2].map(|()| Replica::new(&world, &history, 0));
@@ -203,13 +203,47 @@ fn an_open_store_a_later_root_and_another_store_are_left_alone() {
     let copy = |from: &Replica, to: &Replica| image::copy(&from.source(), &to.process.env(), &[]);
     assert!(matches!(copy(&peer, &ours), Err(Error::Locked(_))));
     ours.close();
-    assert!(matches!(copy(&peer, &ours), Err(Error::Unavailable(_))));
     let other = growing(&world, 20);
     let stranger = Replica::new(&world, &other, 0);
     stranger.follow(&world, &other, 20);
     assert!(matches!(copy(&stranger, &ours), Err(Error::Invalid(_))));
     ours.open();
     ours.assert_holds(history.at(10));
+}
+
+#[test]
+fn a_lone_store_with_a_later_root_is_left_alone() {
+    let world = World::new(5);
+    let [theirs, ours] = [(); 2].map(|()| world.machine().process());
+    let store = Store::open_in(theirs.env(), Options::creating()).unwrap();
+    let [earlier, later] = ["a", "b"].map(|key| {
+        store.commit(Commit::new().put(0, key, "v")).unwrap();
+        Source::new(observe(&theirs).snapshot().unwrap())
+    });
+    image::copy(&later, &ours.env(), &[]).unwrap();
+    assert!(matches!(image::copy(&earlier, &ours.env(), &[]), Err(Error::Unavailable(_))));
+    assert_eq!(observe(&ours).poll().unwrap().head.seq, 2);
+}
+
+/// Its source may have lost the word that later roots were returned.
+#[test]
+fn a_replica_takes_an_earlier_root_and_goes_on_and_its_observer_does_not_go_back() {
+    for seed in 0..40 {
+        let world = World::new(seed);
+        let history = History::random(&world, seed, 60);
+        let [peer, mut ours] = [(); 2].map(|()| Replica::new(&world, &history, 4096));
+        peer.wander(&world, &history, 10 + seed);
+        ours.wander(&world, &history, 50);
+        ours.close();
+        let observer = observe(&ours.process);
+        let shown = observer.poll().unwrap().head;
+        image::copy(&peer.source(), &ours.process.env(), &[]).unwrap();
+        ours.open();
+        ours.assert_holds(history.at(10 + seed));
+        assert_eq!(observer.poll().unwrap().head, shown);
+        ours.wander(&world, &history, 60);
+        ours.assert_holds(history.at(60));
+    }
 }
 
 #[test]
