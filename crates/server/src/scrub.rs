@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use shardroot_store::audit::{Damage, verify_shard};
+use shardroot_store::audit::{Damage, files_of, verify_file};
 use shardroot_store::env::Env;
 use shardroot_store::observer::{ObserverOptions, Snapshot};
-use shardroot_store::{Error, Result};
+use shardroot_store::{Result, ShardId};
 use shardroot_wire::pb;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -23,9 +23,9 @@ use pace::Pace;
 
 /// The first pass starts within this time.
 const FIRST_PASS: Duration = Duration::from_secs(600);
-/// How often a pass that is due asks whether the node serves yet.
+/// How often a pass that is due asks whether the node serves yet, and one that rests whether it purges.
 const POLL: Duration = Duration::from_millis(200);
-/// A pin keeps dead files on the disk, so one that is this old is not used for another shard.
+/// A pin keeps dead files on the disk, so one that is this old is let go.
 const PIN_AGE: Duration = Duration::from_secs(10);
 
 /// How a node searches its store for damage.
@@ -67,40 +67,72 @@ impl Scrub {
     }
 
     fn pass(self, service: &Service, env: &Env, is_stopped: impl Fn() -> bool) -> Result<()> {
-        let pin = || {
-            let options = ObserverOptions { memory: 1 << 20 };
-            let snapshot = Snapshot::checkpointed(env.clone(), options);
-            snapshot
-                .inspect_err(|error| service.report_damage(error))
-                .map(|it| (it, Instant::now()))
-        };
-        let (mut snapshot, mut pinned) = pin()?;
-        let mut shards = snapshot.written_shards();
+        let mut pass = Pass { service, env, pace: Pace::new(self.rate), pin: None };
+        let mut shards = pass.snapshot()?.written_shards();
         let first = ((env.random)() as usize).checked_rem(shards.len());
         shards.rotate_left(first.unwrap_or_default());
-        let mut pace = Pace::new(self.rate);
-        let mut paced = |bytes| thread::sleep(pace.book(bytes));
-        for shard in shards.into_iter().take_while(|_| !is_stopped()) {
-            if pinned.elapsed() > PIN_AGE {
-                (snapshot, pinned) = pin()?;
-            }
-            // Taken first, so that a store which a repair reopens hears of no damage from before.
-            let store = service.replica.store();
-            let mut found = verify_shard(&snapshot, shard, &mut paced);
-            if !found.as_ref().is_ok_and(Vec::is_empty) {
+        shards.into_iter().take_while(|_| !is_stopped()).try_for_each(|shard| pass.check(shard))
+    }
+}
+
+/// One reading of all shards.
+struct Pass<'a> {
+    service: &'a Service,
+    env: &'a Env,
+    pace: Pace,
+    /// With the time when it was taken.
+    pin: Option<(Snapshot, Instant)>,
+}
+
+impl Pass<'_> {
+    fn check(&mut self, shard: ShardId) -> Result<()> {
+        // Taken first, so that a store which a repair reopens hears of no damage from before.
+        let store = self.service.replica.store();
+        // Files that take the place of these meanwhile have just been written.
+        for (file, size) in files_of(self.snapshot()?, shard) {
+            let mut found = verify_file(self.snapshot()?, file);
+            if !matches!(found, Ok(None)) {
                 // The pin may have been ended, or the shard repaired since.
-                (snapshot, pinned) = pin()?;
-                found = verify_shard(&snapshot, shard, &mut paced);
+                self.pin = None;
+                found = verify_file(self.snapshot()?, file);
             }
-            match (store, found?.into_iter().next()) {
-                (Some(store), Some(Damage { file, detail, .. })) => {
-                    store.report_damage(&Error::Damaged { file, shard: Some(shard), detail });
-                }
-                (Some(store), None) => store.report_whole(shard),
-                (None, _) => {}
+            let found = found?.map(|damage| Damage { shard: Some(shard), ..damage });
+            if let (Some(store), Some(damage)) = (&store, &found) {
+                store.report_damage(&damage.clone().into());
+            }
+            self.rest(size);
+            if found.is_some() {
+                return Ok(());
             }
         }
+        store.inspect(|store| store.report_whole(shard));
         Ok(())
+    }
+
+    fn snapshot(&mut self) -> Result<&Snapshot> {
+        let pin = match self.pin.take() {
+            Some(pin) => pin,
+            None => {
+                let options = ObserverOptions { memory: 1 << 20 };
+                let snapshot = Snapshot::checkpointed(self.env.clone(), options);
+                (snapshot.inspect_err(|error| self.service.report_damage(error))?, Instant::now())
+            }
+        };
+        Ok(&self.pin.insert(pin).0)
+    }
+
+    /// Waits until `bytes` are paid for, and until no purge runs: a pin would make that fail.
+    fn rest(&mut self, bytes: u64) {
+        let end = Instant::now() + self.pace.book(bytes);
+        loop {
+            let is_purging = self.service.replica.store().is_some_and(|store| store.is_purging());
+            self.pin.take_if(|(_, taken)| is_purging || taken.elapsed() > PIN_AGE);
+            match end.saturating_duration_since(Instant::now()) {
+                _ if is_purging => thread::sleep(POLL),
+                Duration::ZERO => return,
+                left => thread::sleep(left.min(POLL)),
+            }
+        }
     }
 }
 

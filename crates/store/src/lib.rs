@@ -52,6 +52,7 @@ mod release;
 mod replica;
 mod retention;
 pub mod roots;
+mod runs;
 mod shared;
 mod space;
 mod stats;

@@ -8,6 +8,7 @@
 //! store's epoch, which a forced recovery raises.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use crate::disk::{Files, Handle, Lock, Mode};
@@ -19,6 +20,18 @@ const SEQS: Range<u64> = 0..1 << 60;
 const EPOCHS: Range<u64> = 5 << 58..7 << 58;
 const RUNS: Range<u64> = 1 << 61..3 << 60;
 const MICROS: Range<u64> = 1 << 62..i64::MAX as u64;
+
+/// How many microseconds this process's time namespace sets its clock ahead of the machine's.
+static CLOCK_OFFSET: LazyLock<i64> = LazyLock::new(|| {
+    boottime_offset(&std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default())
+        .unwrap_or(0)
+});
+
+fn boottime_offset(offsets: &str) -> Option<i64> {
+    let line = offsets.lines().find_map(|line| line.strip_prefix("boottime"))?;
+    let mut numbers = line.split_whitespace().map(str::parse::<i64>);
+    Some(numbers.next()?.ok()? * 1_000_000 + numbers.next()?.ok()? / 1000)
+}
 
 /// What a live node says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +52,8 @@ pub fn read(files: &Files) -> Result<Option<Mark>> {
     // The time first. Read second, it could vouch for a later `seq` than the one that was seen.
     let micros =
         file.exclusive_lock_start(MICROS)?.map_or(0, |start| start.saturating_sub(MICROS.start));
-    let as_of = (micros > 0).then(|| Duration::from_micros(micros));
+    let micros = micros.checked_add_signed(*CLOCK_OFFSET).filter(|_| micros > 0);
+    let as_of = micros.map(Duration::from_micros);
     let seq = file.exclusive_lock_start(SEQS)?;
     // A restarted node may know of less that was returned than its last run's time vouches for.
     let same_run = file.exclusive_lock_start(RUNS)? == Some(run);
@@ -62,14 +76,15 @@ impl Watermark {
     /// Takes the locks, with `seq` returned and no time yet.
     pub fn take(files: &Files, seq: Seq, epoch: u64, random: u64) -> Result<Self> {
         let run = RUNS.start + (random >> 5);
-        // A reader's lock on the old file is in the way, so start a new one. It is locked under a
-        // name that no observer looks at; only a reader that hunts for it can win the race.
+        // A reader's lock on the old file is in the way, so start a new one. No other user can
+        // open that until it is locked, and no observer looks at its name.
         let draft = Name::Draft(Name::Watermark.dir());
         for name in std::iter::once(Name::Watermark).chain([draft; 100]) {
             if name == draft {
                 files.remove(draft)?;
             }
-            let file = files.open(name, Mode::Create)?;
+            let file =
+                files.open(name, if name == draft { Mode::CreatePrivate } else { Mode::Create })?;
             let lock = |range| file.try_lock(Lock::Exclusive, range);
             if lock(MICROS)?
                 && lock(seq..SEQS.end)?
@@ -77,6 +92,7 @@ impl Watermark {
                 && lock(run..RUNS.end)?
             {
                 if name == draft {
+                    files.copy_permissions(Name::Watermark, draft)?;
                     files.rename(draft, Name::Watermark)?;
                 }
                 return Ok(Self { file, run });
@@ -85,6 +101,10 @@ impl Watermark {
         Err(Error::Unavailable(
             "another process locks each new watermark file at once; stop it".into(),
         ))
+    }
+
+    pub fn run(&self) -> u64 {
+        self.run
     }
 
     pub fn raise(&self, seq: Seq) -> Result<()> {
@@ -99,7 +119,8 @@ impl Watermark {
     }
 
     pub fn publish_time(&self, as_of: Duration) -> Result<()> {
-        self.unlock(MICROS.start..MICROS.start + as_of.as_micros() as u64)
+        let micros = (as_of.as_micros() as u64).saturating_add_signed(-*CLOCK_OFFSET);
+        self.unlock(MICROS.start..MICROS.start + micros)
     }
 
     fn unlock(&self, range: Range<u64>) -> Result<()> {
@@ -110,4 +131,16 @@ impl Watermark {
 /// Only a caller's own [`Options::identity`](crate::Options::identity) can be out of range.
 fn epoch_offset(epoch: u64) -> u64 {
     EPOCHS.start.saturating_add(epoch).min(EPOCHS.end - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_namespace_is_read_as_the_kernel_prints_it() {
+        let offsets = "monotonic         100         0\nboottime           -6 250000000\n";
+        assert_eq!(boottime_offset(offsets), Some(-5_750_000));
+        assert_eq!(boottime_offset(""), None);
+    }
 }

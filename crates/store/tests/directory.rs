@@ -205,3 +205,13 @@ fn root_does_not_write_in_the_directory_of_another_user() {
         assert!(contents(dir) == before);
     }
 }
+
+#[test]
+fn a_store_that_was_copied_without_its_empty_folders_makes_them_again() {
+    let dir = tempfile::tempdir().unwrap();
+    Store::open(dir.path(), options()).unwrap().close().unwrap();
+    ["logs", "tables"].iter().try_for_each(|it| fs::remove_dir(dir.path().join(it))).unwrap();
+    let store = Store::open(dir.path(), options()).unwrap();
+    put(&store, 1).unwrap();
+    store.compact(None).unwrap();
+}

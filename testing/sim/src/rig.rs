@@ -5,9 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use shardroot_store::disk::Files;
 use shardroot_store::format::Name;
-use shardroot_store::layout::Layout;
 use shardroot_store::{Commit, Options, Outcome, Result, Store, Stream};
 
 use crate::{Call, Ledger, Machine, Process, SimDisk, Survival, Ticket, Workload, World};
@@ -57,9 +55,6 @@ pub struct Rig {
     pub process: Process,
     /// The machine.
     pub machine: Machine,
-    /// More than one fault may have struck, so [`recover`](Self::recover) allows the unread bytes
-    /// that only two can leave.
-    pub had_many_faults: bool,
     open: Option<(Stream, Store)>,
     ledger: Arc<Mutex<Ledger>>,
     in_flight: Arc<AtomicUsize>,
@@ -90,7 +85,6 @@ impl Rig {
             load: Workload::new(world.rng().u64(..), ledger.free_shards()),
             process: machine.process(),
             machine,
-            had_many_faults: false,
             open: None,
             ledger: Arc::new(Mutex::new(ledger)),
             in_flight: Arc::default(),
@@ -283,33 +277,10 @@ impl Rig {
                 assert!(written, "{name:?} is a trace of a commit that does not exist");
             }
             // Compression can make up a tag, and tables are made only from what logs held.
-            let mut bytes = disk.read(name.path()).expect("it was listed");
-            if !matches!(name, Name::Table { .. }) && ledger.stray_in(&bytes).is_some() {
-                if self.had_many_faults {
-                    self.blank_unread(name, &mut bytes);
-                }
-                let stray = ledger.stray_in(&bytes);
+            if !matches!(name, Name::Table { .. }) {
+                let stray = ledger.stray_in(&disk.read(name.path()).expect("it was listed"));
                 assert_eq!(stray, None, "{name:?} has a trace of a commit that does not exist");
             }
-        }
-    }
-
-    /// A second fault can undo the cutting of a log. That leaves bytes which recovery does not look
-    /// for, in two places: under carried parts, until a checkpoint writes those again, and at the
-    /// end of a flushed log, until that is removed. Nothing reads either.
-    fn blank_unread(&self, log: Name, bytes: &mut [u8]) {
-        let files = Arc::new(Files::new(self.machine.process().read_only_env().disk, 4));
-        let mut layout = Layout::open(&files).expect("the store has opened");
-        while layout.read_next().expect("the store has opened") {}
-        let Name::Log { shard, first_seq } = log else { return };
-        if first_seq <= layout.catalog.shard(shard).flushed_seq {
-            return bytes.fill(0);
-        }
-        let Layout { mut copies, unreturned, .. } = layout;
-        unreturned.iter().for_each(|(record, _)| copies.add(record));
-        for copy in copies.of(shard).filter(|copy| copy.log == first_seq) {
-            let under = bytes.iter_mut().skip(copy.offset as usize).take(copy.source.len as usize);
-            under.for_each(|byte| *byte = 0);
         }
     }
 

@@ -4,10 +4,12 @@
 mod commits;
 
 use std::path::Path;
+use std::time::Duration;
 
 use commits::{BACKUPS, FIXTURE, LAST, SHARDS, commit, copy_dir};
 use shardroot_backup::{Place, Target, Work, check, restore};
-use shardroot_sim::Model;
+use shardroot_sim::{CallKind, Fault, Model, World};
+use shardroot_store::format::{Dir, Name};
 use shardroot_store::observer::{Cursor, Observer};
 use shardroot_store::{Cause, CommitError, Options, Scan, Seq, Store, audit};
 
@@ -69,4 +71,41 @@ fn the_backups_check_and_restore() {
         restore(&place, target, dir.path(), &Work::default()).unwrap();
         assert_opens_at(dir.path(), seq, Options::default());
     }
+}
+
+#[test]
+fn the_store_opens_on_a_full_disk_and_is_upgraded_once_there_is_room() {
+    let world = World::new(1);
+    let machine = world.machine();
+    let (disk, process) = (machine.disk(), machine.process());
+    for dir in Dir::ALL {
+        process.env().disk.create_dir(dir.path()).unwrap();
+        let folder = Path::new(FIXTURE).join("store").join(dir.path());
+        for file in std::fs::read_dir(folder).unwrap().flatten().filter(|it| it.path().is_file()) {
+            disk.write(dir.path().join(file.file_name()), &std::fs::read(file.path()).unwrap());
+        }
+    }
+    let manifests = || disk.names().into_iter().filter(|it| matches!(it, Name::Manifest(_))).max();
+    let old = manifests();
+    // Others have room, so only the format stands in a commit's way.
+    process.set_hook(|call| match (call.kind, call.name().map(Name::dir)) {
+        (CallKind::Write, Some(Dir::Manifests)) => Fault::Full,
+        _ => Fault::None,
+    });
+    let open = || {
+        Store::open_in(process.env(), Options { history: Some(1 << 30), ..Options::default() })
+            .unwrap()
+    };
+    let store = open();
+    assert_eq!(store.scan(Scan::all(1)).unwrap(), model_at(LAST).scan(&Scan::all(1)));
+    let refused = store.commit(shardroot_store::Commit::new().delete(1, "key"));
+    assert!(matches!(refused, Err(CommitError::Refused(Cause::DiskFull, _))), "{refused:?}");
+    assert_eq!(manifests(), old);
+
+    process.clear_hook();
+    world.run_for(Duration::from_secs(120));
+    assert!(manifests() > old);
+    assert_eq!(store.commit(commit(LAST + 1)).unwrap().root, model_at(LAST + 1).head().root);
+    store.close().unwrap();
+    assert_eq!(open().head(), model_at(LAST + 1).head());
 }

@@ -123,18 +123,26 @@ fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
         let seq = snapshot.head().seq;
         bail!("the directory is stale: {stale}. To dump it at seq {seq}, add --allow-stale");
     }
-    let ranges = snapshot.select(&args.selection())?;
+    let mut ranges = snapshot.select(&args.selection())?;
     let ages = args.has_ages().then(|| snapshot.ages()).transpose()?;
-    let last = if args.has_ages() { last_key(&snapshot, &ranges)? } else { None };
+    let last = if args.has_ages() { last_key(&snapshot, &args.selection())? } else { None };
     let (info, status) = (snapshot.info(), snapshot.status());
     let at = Some(Cursor::at(info, status.head.seq));
     out.line(&args.first_line(status.into(), at, info.shards, last.is_none()))?;
-    let bar = progress::beside_results(progress::items("ranges", ranges.len() as u64));
-    let scans = bar.wrap_iter(ranges.into_iter()).flat_map(|range| match args.prefix.is_empty() {
-        true => snapshot.split(range.shard, PART_BYTES),
-        false => vec![range],
+    let shards = ranges.shards_left();
+    let bar = progress::beside_results(progress::items("shards", shards as u64));
+    let ranges = std::iter::from_fn(|| {
+        bar.set_position((shards - ranges.shards_left()) as u64);
+        ranges.next()
+    });
+    let scans = ranges.flat_map(|range| match range {
+        Ok(all) if args.prefix.is_empty() => {
+            snapshot.split(all.shard, PART_BYTES).into_iter().map(Ok).collect()
+        }
+        range => vec![range],
     });
     let printed = out.in_parallel(scans, |scan, lines| {
+        let scan = scan?;
         let shard = scan.shard;
         snapshot.items(scan).try_for_each(|item| {
             let item = item?;
@@ -146,11 +154,15 @@ fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
     end(printed, out)
 }
 
-fn last_key(snapshot: &Snapshot, ranges: &[Scan]) -> Result<Option<(ShardId, Bytes)>> {
-    for range in ranges.iter().rev() {
-        let from_the_end = Scan { reverse: true, limit: 1, ..range.clone() };
-        if let Some(item) = snapshot.items(from_the_end).next() {
-            return Ok(Some((range.shard, item?.key)));
+fn last_key(snapshot: &Snapshot, selection: &Selection) -> Result<Option<(ShardId, Bytes)>> {
+    let mut shards = snapshot.written_shards();
+    shards.retain(|shard| selection.shards.is_empty() || selection.shards.contains(shard));
+    for shard in shards.into_iter().rev() {
+        let in_shard = Selection { shards: vec![shard], prefixes: selection.prefixes.clone() };
+        for range in Vec::from_iter(snapshot.select(&in_shard)?).into_iter().rev() {
+            if let Some(item) = snapshot.items(Scan { reverse: true, limit: 1, ..range? }).next() {
+                return Ok(Some((shard, item?.key)));
+            }
         }
     }
     Ok(None)

@@ -108,8 +108,8 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
         if feed.cursor().seq >= until && !is_ahead(&feed) {
             return Ok(());
         }
-        let mut changes = feed.next(CHUNK_BYTES)?;
-        let is_caught_up = changes.is_empty();
+        let mut changes = feed.advance(CHUNK_BYTES)?;
+        let is_caught_up = changes.is_empty() && feed.is_caught_up();
         early.drop_from(&mut changes);
         print(&mut lines, &changes, feed.cursor(), until, |seq| {
             Some(feed.staleness_at(seq).is_some())

@@ -17,5 +17,6 @@ mod requests;
 mod retention;
 mod returned;
 mod serve;
+mod stale_watches;
 mod upgrade;
 mod usage;

@@ -41,6 +41,7 @@ fn status_names_what_the_file_system_does_not_give() {
     for (mount, unmet) in [
         (Mount::ext4(), None),
         (Mount::ext4_with("^has_journal"), Some("no journal")),
+        (Mount::ext4_with("fast_commit"), Some("fast_commit")),
         (Mount::tmpfs("64m"), Some("in memory")),
     ] {
         let Some(mount) = mount else { return };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardroot_store::observer::{Selection, Snapshot};
+use shardroot_store::observer::{Selected, Selection, Snapshot};
 use shardroot_store::{Bytes, Error, KeyAges, Memory, Scan};
 use shardroot_wire::{pb, repeated, status_of};
 use tokio_stream::wrappers::ReceiverStream;
@@ -22,7 +22,7 @@ const SMALLEST_PARCEL: usize = 256;
 struct Dumping {
     snapshot: Snapshot,
     ages: Option<KeyAges>,
-    ranges: Box<dyn Iterator<Item = Scan> + Send>,
+    ranges: Selected,
     /// What is left of the current range.
     rest: Option<Scan>,
     /// Framed chunks that have yet to be given out.
@@ -34,12 +34,12 @@ impl Dumping {
     /// Goes on for a while, and gives the chunks that are worth sending. There may be none.
     fn step(&mut self) -> shardroot_store::Result<Bytes> {
         for _ in 0..STEP_SCANS {
-            let Some(range) = self.rest.take().or_else(|| self.ranges.next()) else {
+            let Some(range) = self.rest.take().map(Ok).or_else(|| self.ranges.next()) else {
                 self.framed.extend(frame(&pb::DumpChunk { last: true, ..Default::default() }));
                 self.has_ended = true;
                 break;
             };
-            self.read_page(range)?;
+            self.read_page(range?)?;
             if self.rest.is_some() || self.framed.len() >= CHUNK_BYTES {
                 break;
             }
@@ -129,7 +129,7 @@ impl Service {
         }
         let snapshot = self.snapshot(&header).await?;
         let ranges = snapshot.select(&Selection { shards, prefixes }).map_err(status_of)?;
-        let (ranges, aged) = (Box::new(ranges.into_iter()), snapshot.clone());
+        let aged = snapshot.clone();
         let ages = self.read_history(move || ages.then(|| aged.ages()).transpose()).await?;
         let (rest, framed, has_ended) = Default::default();
         Ok(Dumping { snapshot, ages, ranges, rest, framed, has_ended })

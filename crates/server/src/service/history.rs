@@ -202,7 +202,7 @@ impl Service {
             let after_seq = Some(sent.seq);
             if head > feed.cursor().seq {
                 let next = move || {
-                    let changes = repeated(feed.next(CHUNK_BYTES)?);
+                    let changes = repeated(feed.advance(CHUNK_BYTES)?);
                     let cursor = feed.cursor().to_string();
                     let batch = pb::ChangeBatch { changes, cursor, after_seq };
                     Ok((frame(&batch), (!batch.changes.is_empty(), feed)))
@@ -211,8 +211,8 @@ impl Service {
                 (batch, (has_changes, feed)) = self.build(&memory, next).await?;
                 news = has_changes.then_some(batch);
             }
-            let caught_up = news.is_none();
-            if !caught_up || Instant::now() >= heartbeat {
+            let caught_up = news.is_none() && (feed.cursor().seq >= head || feed.is_caught_up());
+            if news.is_some() || Instant::now() >= heartbeat {
                 let cursor = feed.cursor().to_string();
                 let empty = pb::ChangeBatch { changes: vec![], cursor, after_seq };
                 news.unwrap_or_else(|| Parcel::of(&empty, &memory)).send(sender).await?;

@@ -6,4 +6,4 @@ mod tail;
 mod verify;
 
 pub use proof::Proof;
-pub use verify::{Damage, Report, bytes_to_verify, verify, verify_shard};
+pub use verify::{Damage, Report, bytes_to_verify, files_of, verify, verify_file, verify_shard};

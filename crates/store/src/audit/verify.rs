@@ -14,6 +14,7 @@ use crate::catalog::LogFile;
 use crate::disk::Files;
 use crate::env::Pool;
 use crate::format::Name;
+use crate::log::check_gap;
 use crate::observer::{Snapshot, Status, look_again};
 use crate::tree::{TableMeta, verify_table};
 use crate::{Error, Result, ShardId};
@@ -58,6 +59,12 @@ pub(super) struct Finding {
     pub stretch: Option<Stretch>,
 }
 
+impl From<Damage> for Error {
+    fn from(Damage { file, shard, detail }: Damage) -> Self {
+        Error::Damaged { file, shard, detail }
+    }
+}
+
 impl TryFrom<Error> for Damage {
     type Error = Error;
 
@@ -77,6 +84,7 @@ pub fn verify(
     progress: impl Fn(u64) + Send + Sync + 'static,
 ) -> Result<Report> {
     let mut damage = tail::check(snapshot)?;
+    damage.extend(damage_in(look_again(snapshot.files(), || check_gap(snapshot.files())))?);
     let mut tasks = all_tasks(snapshot)?;
     // Largest first, so that no long file is left to run alone at the end.
     tasks.sort_by_key(|task| Reverse(task.size()));
@@ -116,6 +124,19 @@ pub fn verify_shard(
         progress(task.size());
     }
     Ok(damage)
+}
+
+/// One shard's tables and logs, each with its size.
+pub fn files_of(snapshot: &Snapshot, shard: ShardId) -> Vec<(Name, u64)> {
+    shard_tasks(snapshot, shard).map(|task| (task.name(), task.size())).collect()
+}
+
+/// Checks one table or log, on this thread. One that the snapshot does not have is not damaged.
+pub fn verify_file(snapshot: &Snapshot, file: Name) -> Result<Option<Damage>> {
+    let mut tasks = file.shard().into_iter().flat_map(|shard| shard_tasks(snapshot, shard));
+    let found =
+        tasks.find(|task| task.name() == file).map(|task| task.run(snapshot)).transpose()?;
+    Ok(found.and_then(|mut found| found.damage.pop()))
 }
 
 /// How much [`verify`] would read now.

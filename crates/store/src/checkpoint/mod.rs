@@ -85,6 +85,7 @@ impl Checkpointer {
         let published = self.shared.published();
         let ledger = self.shared.ledger.lock();
         !published.is_final(ledger.version, ledger.saved().index)
+            || published.check_upgraded().is_err()
     }
 
     /// Commit-log bytes before the manifest in force that hold copies for the logs it left unsynced.

@@ -116,7 +116,8 @@ impl Run {
     fn publish(&self) -> Result<Option<Manifest>> {
         let (shared, base) = (&self.checkpointer.shared, &self.base);
         let unchanged = base.is_final(self.version, self.vouched);
-        if unchanged && (base.manifest.closed || !self.closed) {
+        let is_upgraded = base.check_upgraded().is_ok();
+        if unchanged && if self.closed { base.manifest.closed } else { is_upgraded } {
             return Ok(None);
         }
         shared.space.make_way(Room::NONE);
@@ -134,16 +135,21 @@ impl Run {
             }
         }
 
-        let spent = base.manifest.spent_files(&shared.files)?;
+        let spent =
+            base.manifest.spent_files(&shared.files, shared.space.level().is_desperate())?;
 
         // A publish that fails may still take effect, so its number is never used again.
         let mut schedule = self.checkpointer.schedule.lock();
         let generation = schedule.next_generation;
         schedule.next_generation += 1;
         drop(schedule);
-        let (mut manifest, pages) =
-            Manifest::of(&self.catalog, generation, Some((&base.manifest, &base.catalog)), spent);
-        manifest.closed = self.closed;
+        let (mut manifest, pages) = Manifest::of(
+            &self.catalog,
+            generation,
+            is_upgraded.then_some((&base.manifest, &base.catalog)),
+            spent,
+        );
+        manifest.closed = self.closed || (unchanged && base.manifest.closed);
         manifest.unsynced = self.unsynced.clone();
         manifest.vouched = self.vouched.max(base.manifest.vouched);
         manifest.next_table = shared.next_table.load(Ordering::SeqCst);

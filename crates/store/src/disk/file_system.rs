@@ -36,6 +36,7 @@ pub(super) struct FileSystem {
     /// `None` unless it is ext4 and the kernel says.
     has_journal: Option<bool>,
     skips_flushes: bool,
+    commits_fast: bool,
 }
 
 impl FileSystem {
@@ -48,7 +49,13 @@ impl FileSystem {
         };
         let has_journal = ask("/sys/fs/ext4", "journal_task").map(|task| task.trim() != "<none>");
         let options = ask("/proc/fs/ext4", "options").unwrap_or_default();
-        Ok(Self { kind, has_journal, skips_flushes: options.lines().any(|it| it == "nobarrier") })
+        let skips_flushes = options.lines().any(|it| it == "nobarrier");
+        // The feature is not among the options. Its counters stay at 0 without it.
+        let counts = ask("/proc/fs/ext4", "fc_info").unwrap_or_default();
+        let mut counts = counts.lines().filter_map(|line| line.split_once(' '));
+        let commits_fast =
+            counts.any(|(count, of)| matches!(of, "commits" | "ineligible") && count != "0");
+        Ok(Self { kind, has_journal, skips_flushes, commits_fast })
     }
 
     pub fn check_is_local(&self) -> io::Result<()> {
@@ -82,6 +89,11 @@ impl FileSystem {
                 "ext4 is mounted with nobarrier, so a sync does not flush the drive's cache",
             ),
             (
+                self.commits_fast,
+                "ext4 has fast_commit, with which a power loss has taken synced appends: turn it off \
+                 with `tune2fs -O ^fast_commit`",
+            ),
+            (
                 matches!(self.kind, TMPFS | RAMFS),
                 "the file system is in memory, so nothing survives a reboot",
             ),
@@ -99,7 +111,7 @@ mod tests {
     use super::*;
 
     fn file_system(kind: libc::c_long, has_journal: Option<bool>) -> FileSystem {
-        FileSystem { kind: kind as u32, has_journal, skips_flushes: false }
+        FileSystem { kind: kind as u32, has_journal, ..FileSystem::default() }
     }
 
     #[test]

@@ -30,6 +30,8 @@ pub struct Files {
     /// The writer's lock owns it, so that it ends when the store is closed.
     watch: OnceLock<Weak<dyn Watch>>,
     disturbance: OnceLock<Error>,
+    /// Held while the watermark's length changes.
+    pub(crate) noting: parking_lot::Mutex<()>,
 }
 
 /// An open file that knows its name.
@@ -57,8 +59,8 @@ impl Files {
             hasher,
             DefaultLifecycle::default(),
         );
-        let (relief, reads, watch, disturbance) = Default::default();
-        Self { disk, readers, relief, reads, watch, disturbance }
+        let (relief, reads, watch, disturbance, noting) = Default::default();
+        Self { disk, readers, relief, reads, watch, disturbance, noting }
     }
 
     /// The disk underneath.
@@ -218,6 +220,11 @@ impl Files {
         Ok(())
     }
 
+    /// See [`Disk::copy_permissions`].
+    pub(crate) fn copy_permissions(&self, from: Name, to: Name) -> Result<()> {
+        self.disk.copy_permissions(&from.path(), &to.path()).map_err(|error| to.failed(error))
+    }
+
     /// Removes a file if it is there.
     pub fn remove(&self, name: Name) -> Result<()> {
         name.if_present(self.disk.remove(&name.path()))?;
@@ -366,6 +373,11 @@ impl Handle {
             }
         }
         if has_written { self.sync() } else { Ok(()) }
+    }
+
+    /// Gives the space of `range` back, where nothing will read it again.
+    pub(crate) fn discard(&self, range: Range<u64>) -> Result<()> {
+        self.named(self.file.punch(range))
     }
 
     /// See [`File::allocate`].

@@ -53,6 +53,10 @@ pub trait Disk: Send + Sync {
     fn unbook(&self, _path: &Path) {}
     /// Gives a file a new name in one step, in place of any file with that name.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Lets whoever may open `from` open `to`.
+    fn copy_permissions(&self, _from: &Path, _to: &Path) -> io::Result<()> {
+        Ok(())
+    }
     /// Removes a file's name. Open handles keep working.
     fn remove(&self, path: &Path) -> io::Result<()>;
     /// Makes a directory's entries durable, unless its file system fails meanwhile. Callers use

@@ -210,6 +210,12 @@ impl Disk for OsDisk {
         })
     }
 
+    fn copy_permissions(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.check_may_change(to)?;
+        let mode = rustix::fs::Mode::from_raw_mode(self.stat(from)?.st_mode);
+        Ok(self.at(to, |dir, to| rustix::fs::chmodat(dir, to, mode, AtFlags::empty()))?)
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.change(&[path], || self.at(path, |dir, path| unlinkat(dir, path, AtFlags::empty())))
     }

@@ -46,6 +46,12 @@ pub enum Name {
         /// The length that it was made with. A shorter file is damaged.
         size: u64,
     },
+    /// Empty. Says that the segment with this number was removed on purpose, though earlier ones stayed.
+    Gap(u64),
+    /// The shard files in which damage was found, one path a line. The next open checks them again.
+    Suspects,
+    /// Where a lone store's recent runs took over, for observers.
+    Runs,
     /// The manifest of a generation.
     Manifest(u64),
     /// The pages that a generation wrote.
@@ -115,7 +121,8 @@ impl Name {
             | Name::Label
             | Name::Purged => Dir::Top,
             Name::Draft(dir) => dir,
-            Name::Segment { .. } => Dir::Commits,
+            Name::Suspects | Name::Runs => Dir::Top,
+            Name::Segment { .. } | Name::Gap(_) => Dir::Commits,
             Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
             Name::Log { .. } => Dir::Logs,
             Name::Table { .. } => Dir::Tables,
@@ -157,6 +164,9 @@ impl Name {
             Name::Purged => "purged".into(),
             Name::Draft(_) => "draft".into(),
             Name::Segment { number, size } => format!("{number:010}-{size}.commits"),
+            Name::Gap(number) => format!("{number:010}.gap"),
+            Name::Runs => "runs".into(),
+            Name::Suspects => "suspects".into(),
             Name::Manifest(generation) => format!("{generation:010}.manifest"),
             Name::Pages(generation) => format!("{generation:010}.pages"),
             Name::Log { shard, first_seq } => format!("{shard:05}-{first_seq}.log"),
@@ -174,9 +184,18 @@ impl Name {
         let name = match text.split_once('.') {
             None => [Name::Lock, Name::Watermark, Name::Reserve, Name::Replica, Name::Draft(dir)]
                 .into_iter()
-                .chain([Name::Label, Name::Purged, Name::Install, Name::Progress, Name::Dismantled])
+                .chain([
+                    Name::Label,
+                    Name::Purged,
+                    Name::Install,
+                    Name::Progress,
+                    Name::Suspects,
+                    Name::Runs,
+                    Name::Dismantled,
+                ])
                 .find(|name| name.file_name() == text)?,
             Some((stem, "manifest")) => Name::Manifest(stem.parse().ok()?),
+            Some((stem, "gap")) => Name::Gap(stem.parse().ok()?),
             Some((stem, "pages")) => Name::Pages(stem.parse().ok()?),
             Some((stem, extension)) => {
                 let (first, second) = stem.split_once('-')?;

@@ -19,7 +19,7 @@ use crate::format::manifest::Manifest;
 use crate::format::record::Place;
 use crate::format::{self, Dir, Name};
 use crate::layout::Layout;
-use crate::log::create_segments;
+use crate::log::{create_segments, mark_gap};
 use crate::space::SpaceGuard;
 use crate::{Error, Result, Root, ShardId};
 
@@ -115,7 +115,7 @@ pub(crate) fn finish_install(files: &Files) -> Result<()> {
     let first = catalog.position().end.segment;
     let segments = files.list(Dir::Commits)?;
     let mut last_old = segments.into_iter().filter(|name| name.segment_number() + 1 == first);
-    last_old.try_for_each(|name| files.remove(name))?;
+    last_old.try_for_each(|name| mark_gap(files, first - 1).and_then(|()| files.remove(name)))?;
     files.sync_dir(Dir::Commits)?;
     // The decision goes last, since nothing else would take the mark off a store that is whole.
     let mut leftovers = files.list(Dir::Staging)?.into_iter().filter(|&name| name != Name::Install);

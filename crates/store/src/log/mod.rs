@@ -5,14 +5,18 @@
 //! of the log.
 
 mod flipped_bit;
+mod gaps;
 mod reader;
 mod segments;
 mod shard;
+mod unfinished;
 mod writer;
 
+pub(crate) use gaps::{check_gap, mark_gap};
 pub use reader::{Reader, Remains, batch_of};
 pub(crate) use reader::{history_segments, list_segments};
 pub(crate) use segments::Segments;
 pub use segments::create_segments;
 pub(crate) use shard::{Allowance, Appended, ShardLogs, ShardTail, Unsent};
+pub(crate) use unfinished::Unfinished;
 pub(crate) use writer::{OpenSegment, SYNC_LANES, Writer};

@@ -238,17 +238,19 @@ impl Reader {
         if self.name(number).is_none() {
             self.relist()?;
         }
-        let name = self.name(number).ok_or_else(|| crate::Error::Damaged {
-            file: Dir::Commits.path().join(format!("{number:010}-*.commits")),
-            shard: None,
-            detail: "it is missing".into(),
-        })?;
+        let name = self.name(number).ok_or_else(|| missing(number))?;
         let file = self.files.open(name, Mode::Read)?;
         if file.size()? < name.segment_size() {
             return Err(name.damaged("it is shorter than it was made"));
         }
         Ok(self.open.insert(Arc::new(file)).clone())
     }
+}
+
+/// The error for a segment that should be there. Nothing records the rest of its name.
+pub(super) fn missing(number: u64) -> crate::Error {
+    let file = Dir::Commits.path().join(format!("{number:010}-*.commits"));
+    crate::Error::Damaged { file, shard: None, detail: "it is missing".into() }
 }
 
 /// Where the record after the one that ends at `end` may start.
@@ -282,7 +284,7 @@ pub(crate) fn history_segments(files: &Files) -> Result<Vec<Name>> {
     Ok(unbroken_end(&list_segments(files)?).to_vec())
 }
 
-/// The segments after the last gap. A crash can bring back any of the older ones that were removed.
+/// The segments after the last gap.
 pub(super) fn unbroken_end(segments: &[Name]) -> &[Name] {
     let gap = segments
         .windows(2)

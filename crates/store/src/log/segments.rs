@@ -11,11 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
+use super::gaps::{check_gap, mark_gap};
 use super::reader::{list_segments, unbroken_end};
-use crate::Result;
 use crate::disk::{Files, Mode, PAGE, STEP_BYTES};
 use crate::format::record::ALIGN;
 use crate::format::{Dir, Name};
+use crate::{Error, Result};
 
 /// The size of a quiet store's segments.
 const SMALL: u64 = 1 << 20;
@@ -79,6 +80,11 @@ impl Segments {
         let expired = listed.partition_point(|name| name.segment_number() == 0);
         listed.drain(..expired).try_for_each(|name| files.remove(name))?;
         let live = listed.split_off(listed.len() - unbroken_end(&listed).len());
+        if !listed.is_empty()
+            && let Err(error @ Error::Damaged { .. }) = check_gap(&files)
+        {
+            tracing::error!(%error, "history before this segment is lost");
+        }
         let (making, named, is_awaited) = Default::default();
         Ok((
             Self { files, largest, live: Mutex::new(live.into()), making, named, is_awaited },
@@ -178,6 +184,12 @@ impl Segments {
     pub fn expire(&self, segment: Name, reuse: bool) -> Result<()> {
         let mut reusable = self.making.lock();
         reusable.take().map_or(Ok(()), |old| self.files.remove(old))?;
+        if self.live.lock().front().is_some_and(|&oldest| oldest < segment) {
+            mark_gap(&self.files, segment.segment_number())?;
+        } else {
+            // A crash must not bring the one before it back alone.
+            self.files.sync_dir(Dir::Commits)?;
+        }
         // Its number goes now, or readers would take it for history after its shard logs are gone.
         if reuse && self.files.size(segment)?.is_some() {
             let unnumbered = Name::Segment { number: 0, size: segment.segment_size() };

@@ -5,6 +5,7 @@
 //! both an error and an eviction simply drop it. Carried bytes below that offset are written again
 //! from the commit log before their copies may go.
 
+mod cuts;
 mod unsent;
 mod window;
 
@@ -17,10 +18,11 @@ use parking_lot::Mutex;
 pub(crate) use unsent::Unsent;
 pub(crate) use window::Allowance;
 
+use self::cuts::Cuts;
 use self::window::{Deferred, Recent, Window};
 use crate::disk::{Files, Handle, Mapping, Mode};
+use crate::format::Name;
 use crate::format::record::Placed;
-use crate::format::{Dir, Name};
 use crate::prefetch::{prefetch, prefetch_counts};
 use crate::{Result, Root, Seq, ShardId};
 
@@ -33,8 +35,7 @@ pub(crate) struct ShardLogs {
     /// Each handle holds a clone, so its count is theirs.
     census: Arc<()>,
     most_handles: usize,
-    /// Files that were cut back or removed, and not durably so.
-    cuts: Mutex<BTreeSet<(ShardId, Seq)>>,
+    cuts: Cuts,
     /// The shards that may have unsent bytes, in the order of their turns.
     dirty: Mutex<VecDeque<ShardId>>,
     /// Files that may have space booked past their ends, whether or not they are open.
@@ -159,7 +160,7 @@ impl ShardLogs {
         let mut appended = Appended {
             placed: Vec::with_capacity(parts.len()),
             needs_names: false,
-            written: Ok(()),
+            written: self.free_names(batch.start),
         };
         let mut deferred = Vec::with_capacity(parts.len());
         for (shard, entries, carried) in parts {
@@ -242,34 +243,6 @@ impl ShardLogs {
             (open.handle.clone(), open.trusted_from)
         };
         work(&handle, trusted_from).inspect_err(|_| self.release(shard, first_seq))
-    }
-
-    /// Removes the bytes of a part that will not be saved, and of all after it in that file.
-    pub fn cut(&self, part: &Placed) -> Result<()> {
-        let (name, _turn) = (part.extent().file, self.slot(part.shard).syncing.lock());
-        self.narrow_unsent(part.shard, part.log, 0..part.offset);
-        if part.offset == 0 {
-            self.release(part.shard, part.log);
-            self.files.remove(name)?;
-        } else if let Some(file) = self.files.try_open(name, Mode::Write)? {
-            file.set_size(part.offset)?;
-        }
-        self.cuts.lock().insert((part.shard, part.log));
-        Ok(())
-    }
-
-    /// Makes the cuts so far durable. Recovery cuts a log again only while a manifest names it.
-    pub fn sync_cuts(&self) -> Result<()> {
-        let mut cuts = std::mem::take(&mut *self.cuts.lock());
-        if cuts.is_empty() {
-            return Ok(());
-        }
-        let sync = |&(shard, first_seq): &(ShardId, Seq)| {
-            let is_there = self.files.size(Name::Log { shard, first_seq })?.is_some();
-            if is_there { self.take_turn(shard, first_seq, |file, _| file.sync()) } else { Ok(()) }
-        };
-        let synced = cuts.iter().try_for_each(sync).and_then(|()| self.files.sync_dir(Dir::Logs));
-        synced.inspect_err(|_| self.cuts.lock().append(&mut cuts))
     }
 
     /// The length of the file that takes the shard's appends, if there is one.

@@ -1,7 +1,5 @@
 //! Appends records to the commit log, and voids them.
 
-mod voiding;
-
 use std::sync::Arc;
 
 use bytes::Bytes;

@@ -1,27 +1,24 @@
 //! The change feed: every commit, in order, from the commit log's history.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use foldhash::fast::FixedState;
-use quick_cache::Weighter;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-
+use super::batches::Stored;
 use super::pin::look_again;
-use super::source::Source;
+use super::source::{Source, unreadable};
 use super::status::{FRESH_FOR, is_recent};
 use super::{Cursor, Observer, Snapshot, Stale, Status};
-use crate::disk::Files;
 use crate::format::batch::Batch;
 use crate::format::entry::{self, LoggedOp};
-use crate::format::record::{Position, Record};
+use crate::format::record::{Place, Position, Record};
 use crate::log::{Reader, batch_of};
-use crate::{Error, Info, Op, Result, Seq, ShardId};
+use crate::{Info, Op, Result, Seq, ShardId};
 
 /// What a decoded operation takes beyond its keys and value.
-const OP_OVERHEAD: usize = 128;
+pub(super) const OP_OVERHEAD: usize = 128;
+/// [`Feed::advance`] reads about this much at most, if it finds less to give than it was asked for.
+const STEP_BYTES: u64 = 4 << 20;
 
 /// One commit, as it was applied.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,8 +32,8 @@ pub struct Change {
 }
 
 /// Reads the commits after a [`Cursor`]. It pins nothing: one that falls out of the node's history
-/// fails with [`Error::TooOld`]. One that starts beyond the store's root fails with
-/// [`Error::Invalid`], once the observer's lag can no longer explain that.
+/// fails with [`TooOld`](crate::Error::TooOld). One that starts beyond the store's root fails with
+/// [`Invalid`](crate::Error::Invalid), once the observer's lag can no longer explain that.
 pub struct Feed {
     upstream: Upstream,
     /// Sorted. Empty for all.
@@ -62,34 +59,8 @@ struct Track {
     reader: Reader,
     /// The last record read, once there is one. The cursor is in it or just after it.
     at: Option<Position>,
-    current: Option<Arc<Stored>>,
-}
-
-/// A record, with its commits decoded by the first feed that wants them.
-struct Stored {
-    record: Record,
-    copies: Bytes,
-    changes: OnceLock<Vec<Change>>,
-}
-
-/// Recent records by index, shared by an observer's feeds.
-pub(super) struct Batches(Cache<u64, Arc<Stored>, ByMemory, FixedState>);
-
-#[derive(Clone)]
-struct ByMemory;
-
-impl Weighter<u64, Arc<Stored>> for ByMemory {
-    fn weight(&self, _: &u64, stored: &Arc<Stored>) -> u64 {
-        let Record { extent, summary, parts, .. } = &stored.record;
-        let entries: u64 = parts.iter().map(|part| u64::from(part.len)).sum();
-        extent.len + entries + (summary.op_shards.len() * OP_OVERHEAD) as u64
-    }
-}
-
-impl Batches {
-    pub fn new(memory: u64) -> Self {
-        Self(Cache::with(64, memory, ByMemory, FixedState::default(), DefaultLifecycle::default()))
-    }
+    /// Where that record starts, if the cursor may be in it.
+    start: Option<Place>,
 }
 
 impl Feed {
@@ -121,6 +92,7 @@ impl Feed {
         shards.iter().try_for_each(|&shard| super::get(shard, b"").validate(info.shards))?;
         let mut shards = shards.to_vec();
         shards.sort_unstable();
+        shards.dedup();
         let (cursor, opened) = (from.within(info)?, upstream.now());
         let mut feed =
             Self { upstream, shards, cursor, status, track: None, opened, recent: VecDeque::new() };
@@ -136,11 +108,27 @@ impl Feed {
     /// has caught up. With a shard filter, commits keep only those shards' operations, and those
     /// left with none are dropped.
     pub fn next(&mut self, max_bytes: usize) -> Result<Vec<Change>> {
+        self.read(max_bytes, u64::MAX)
+    }
+
+    /// As [`next`](Self::next), but it reads only a few megabytes of history. So with a shard filter
+    /// it may give none, and not have [caught up](Self::is_caught_up).
+    pub fn advance(&mut self, max_bytes: usize) -> Result<Vec<Change>> {
+        self.read(max_bytes, STEP_BYTES)
+    }
+
+    /// Whether the cursor is at the latest root that the last call knew of.
+    pub fn is_caught_up(&self) -> bool {
+        self.cursor.seq >= self.status.head.seq
+    }
+
+    fn read(&mut self, max_bytes: usize, most_read: u64) -> Result<Vec<Change>> {
         self.step(|track, mut cursor, head, shards| {
-            let (mut changes, mut bytes) = (Vec::new(), 0);
+            let (mut changes, mut bytes, mut read) = (Vec::new(), 0, 0);
             let wanted = |shard| shards.is_empty() || shards.binary_search(&shard).is_ok();
-            while cursor < head && bytes <= max_bytes {
+            while cursor < head && bytes <= max_bytes && read <= most_read {
                 let stored = track.record_after(cursor, head)?;
+                read += stored.memory();
                 if !stored.record.parts.iter().any(|part| wanted(part.shard)) {
                     cursor = stored.record.header.seq;
                     continue;
@@ -220,7 +208,7 @@ impl Feed {
                 reader: source.reader(),
                 source,
                 at: None,
-                current: None,
+                start: None,
             });
             if track.at.is_none() && tip.head.seq == self.cursor.seq {
                 track.at = Some(tip);
@@ -281,42 +269,34 @@ impl Track {
     /// The record of the commit after `cursor`, which is below `head`.
     fn record_after(&mut self, cursor: Seq, head: Seq) -> Result<Arc<Stored>> {
         loop {
-            if let Some(current) =
-                self.current.as_ref().filter(|current| current.record.header.seq > cursor)
-            {
-                return Ok(current.clone());
+            let stored = self.next_record(cursor, head)?;
+            if stored.record.header.seq > cursor {
+                return Ok(stored);
             }
-            let stored = match self.at {
-                Some(at) => {
-                    let read = || self.reader.next_saved(&at).map(Stored::new);
-                    self.source.batches().0.get_or_insert_with(&(at.index + 1), read)?
-                }
-                None => Stored::new(self.source.record_of(cursor + 1, head)?),
-            };
-            (self.at, self.current) = (Some(stored.record.position()), Some(stored));
         }
     }
-}
 
-impl Stored {
-    fn new((record, copies): (Record, Bytes)) -> Arc<Self> {
-        Arc::new(Self { record, copies, changes: OnceLock::new() })
-    }
-
-    fn changes(&self, files: &Files) -> Result<&[Change]> {
-        if let Some(changes) = self.changes.get() {
-            return Ok(changes);
-        }
-        let changes = changes_of(&batch_of(files, &self.record, &self.copies)?);
-        let index = self.record.header.index;
-        let damaged = || -> Error {
-            self.record
-                .extent
-                .file
-                .damaged(format!("record {index} disagrees with its shards' entries"))
+    /// The same, unless a record with no commits comes first.
+    fn next_record(&mut self, cursor: Seq, head: Seq) -> Result<Arc<Stored>> {
+        let batches = self.source.batches();
+        let stored = match (self.at, self.start) {
+            (Some(at), Some(start)) if at.head.seq > cursor => {
+                let read = || {
+                    self.reader
+                        .at(start)?
+                        .filter(|it| it.0.position() == at)
+                        .ok_or_else(|| unreadable(cursor + 1))
+                };
+                return batches.get(at.index, read);
+            }
+            (Some(at), _) => batches.get(at.index + 1, || self.reader.next_saved(&at))?,
+            (None, _) => {
+                let found = self.source.record_of(cursor + 1, head)?;
+                batches.get(found.0.header.index, || Ok(found))?
+            }
         };
-        let changes = changes.ok_or_else(damaged)?;
-        Ok(self.changes.get_or_init(|| changes))
+        (self.at, self.start) = (Some(stored.record.position()), Some(stored.record.start()));
+        Ok(stored)
     }
 }
 

@@ -17,7 +17,7 @@ use crate::format::record::{Header, Place, Position};
 use crate::layout::Layout;
 use crate::log::Reader;
 use crate::watermark::{self, Mark};
-use crate::{Error, Head, Result, Seq};
+use crate::{Error, Head, Result, Seq, runs};
 
 /// From this many commits behind, a search of the commit log beats a walk along it.
 const FAR: Seq = 16_384;
@@ -42,6 +42,8 @@ pub(super) struct Follower {
     /// The directory was seen to lack the shown root, and may have taken another course since. So
     /// only finding that root in it will do, and not just a higher `seq`.
     needs_proof: bool,
+    /// The runs of the node that led to the shown root.
+    known_runs: Vec<u64>,
 }
 
 /// Who had the directory when a trail was started.
@@ -59,6 +61,8 @@ struct Trail {
     /// A root that is known to have been returned.
     at: Position,
     tie: Tie,
+    /// The runs that led to it, until they become the follower's.
+    runs: Option<Vec<u64>>,
     /// Only when there is no node.
     end: Option<End>,
 }
@@ -98,7 +102,8 @@ impl Sight {
 impl Follower {
     /// Finds the store in the directory, and shows its root.
     pub fn open(context: Context, own: Weak<Core>) -> Result<(Self, Info)> {
-        let mut follower = Self { context, own, shown: None, trail: None, needs_proof: false };
+        let (shown, trail, needs_proof, known_runs) = Default::default();
+        let mut follower = Self { context, own, shown, trail, needs_proof, known_runs };
         let info = follower.poll()?.source()?.0.overview.info;
         Ok((follower, info))
     }
@@ -148,6 +153,7 @@ impl Follower {
         let overview = &trail.source.overview;
         let sight = if trail.tie == Tie::Holds {
             (self.shown, self.needs_proof) = (Some((overview.info, trail.at.head)), false);
+            trail.runs.take().into_iter().for_each(|runs| self.known_runs = runs);
             let as_of = trail.as_of(mark, asked, self.context.env.clock.monotonic());
             Sight { head: trail.at.head, as_of, source: Ok((trail.source.clone(), trail.at)) }
         } else {
@@ -194,7 +200,11 @@ impl Follower {
         // A forced recovery may have come since the checkpoint.
         manifest.overview.info.epoch = manifest.overview.info.epoch.max(epoch);
         let source = Source::new(self.context.clone(), manifest.overview);
-        let mut trail = Trail { keeper, reader: source.reader(), source, at, tie: Tie::Holds, end };
+        // After the manifest, since a run is listed before its first.
+        let listed = runs::read(files)?;
+        let runs = Some(listed.iter().map(|run| run.id).chain(mark.map(|mark| mark.run)).collect());
+        let mut trail =
+            Trail { keeper, reader: source.reader(), source, at, tie: Tie::Holds, runs, end };
         if let Some((info, shown)) = self.shown {
             let returned = at.head.seq.max(mark.map_or(0, |mark| mark.seq));
             let is_short = returned < shown.seq;
@@ -202,7 +212,9 @@ impl Follower {
                 && if is_short {
                     trail.walk_to(shown)?
                 } else {
-                    trail.reach(shown, self.needs_proof)?
+                    let mut later = listed.iter().filter(|run| !self.known_runs.contains(&run.id));
+                    let went_back = later.any(|run| run.start < shown.seq);
+                    trail.reach(shown, self.needs_proof || went_back)?
                 };
             trail.tie = match holds {
                 true => Tie::Holds,

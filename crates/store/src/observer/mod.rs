@@ -15,6 +15,7 @@
 //! # Ok::<(), shardroot_store::Error>(())
 //! ```
 
+mod batches;
 mod cursor;
 mod feed;
 mod follower;
@@ -38,7 +39,7 @@ use parking_lot::Mutex;
 pub use cursor::{Cursor, Origin};
 pub use feed::{Change, Feed, changes_of};
 pub(crate) use pin::{look_again, pinned_through};
-pub use selection::Selection;
+pub use selection::{Selected, Selection};
 pub use snapshot::Snapshot;
 pub use status::{Observed, Stale, Status};
 pub use turns::{TURN_BYTES, give_way};

@@ -1,6 +1,6 @@
 //! The part of a store that a dump takes.
 
-use crate::{Bytes, Result, Scan, ShardId};
+use crate::{Bytes, Item, Result, Scan, ShardId};
 
 use super::Snapshot;
 
@@ -13,9 +13,23 @@ pub struct Selection {
     pub prefixes: Vec<Bytes>,
 }
 
+/// Scans that give each of a selection's keys once, by shard and key. It ends after an error.
+///
+/// There may be thousands of prefixes for each of thousands of shards, and nearly all such pairs have
+/// no key. So it reads the snapshot to go from one that has any to the next.
+pub struct Selected {
+    snapshot: Snapshot,
+    /// Those that are left, last first.
+    shards: Vec<ShardId>,
+    /// Sorted. None begins with another.
+    prefixes: Vec<Bytes>,
+    /// The first that is left for the next shard.
+    at: usize,
+}
+
 impl Snapshot {
-    /// Scans that give each of the selected keys once, by shard and key.
-    pub fn select(&self, selection: &Selection) -> Result<Vec<Scan>> {
+    /// The scans of a selection.
+    pub fn select(&self, selection: &Selection) -> Result<Selected> {
         let Selection { mut shards, mut prefixes } = selection.clone();
         shards.iter().try_for_each(|&shard| super::get(shard, b"").validate(self.info().shards))?;
         shards.sort_unstable();
@@ -24,7 +38,47 @@ impl Snapshot {
         prefixes.dedup_by(|longer, shorter| longer.starts_with(shorter));
         let mut chosen = self.written_shards();
         chosen.retain(|shard| shards.is_empty() || shards.binary_search(shard).is_ok());
-        let scans = |shard| prefixes.iter().map(move |prefix| Scan::prefix(shard, prefix.clone()));
-        Ok(chosen.into_iter().flat_map(scans).collect())
+        chosen.reverse();
+        Ok(Selected { snapshot: self.clone(), shards: chosen, prefixes, at: 0 })
+    }
+}
+
+impl Selected {
+    /// How many shards it has yet to finish.
+    pub fn shards_left(&self) -> usize {
+        self.shards.len()
+    }
+
+    /// The next prefix that has a key in `shard`. A last one may have none, as a look would save nothing.
+    fn next_in(&mut self, shard: ShardId) -> Result<Option<Bytes>> {
+        while self.at + 1 < self.prefixes.len() {
+            let start = self.prefixes[self.at].clone();
+            let first = self.snapshot.scan(Scan { start, ..Scan::all(shard) }.limit(1))?;
+            let Some(Item { key, .. }) = first.entries.first() else { return Ok(None) };
+            self.at = self.prefixes.partition_point(|it| it < key && !key.starts_with(it));
+            if self.prefixes.get(self.at).is_some_and(|prefix| key.starts_with(prefix)) {
+                break;
+            }
+        }
+        self.at += 1;
+        Ok(self.prefixes.get(self.at - 1).cloned())
+    }
+}
+
+impl Iterator for Selected {
+    type Item = Result<Scan>;
+
+    fn next(&mut self) -> Option<Result<Scan>> {
+        loop {
+            let shard = *self.shards.last()?;
+            match self.next_in(shard) {
+                Ok(Some(prefix)) => return Some(Ok(Scan::prefix(shard, prefix))),
+                Ok(None) => (_, self.at) = (self.shards.pop(), 0),
+                Err(error) => {
+                    self.shards.clear();
+                    return Some(Err(error));
+                }
+            }
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 
 use super::ObserverOptions;
-use super::feed::Batches;
+use super::batches::Batches;
 use super::trees::Trees;
 use crate::catalog::Overview;
 use crate::disk::Files;

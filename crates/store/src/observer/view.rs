@@ -59,9 +59,10 @@ impl View {
     }
 
     /// A checkpoint is seconds old when it appears, and all that it adds to the records is which
-    /// logs became tables. Taking just that saves reading those seconds again.
+    /// logs became tables, and how old commits are. Taking just that saves reading those seconds again.
     fn with_tables_of(&self, checkpointed: &Catalog) -> Catalog {
         let mut catalog = self.catalog.clone();
+        catalog.overview.ages = checkpointed.overview.ages.clone();
         for (shard, saved) in checkpointed.changed_since(&self.base.catalog) {
             let state = catalog.shard_mut(shard);
             let mut logs = std::mem::take(&mut state.logs);

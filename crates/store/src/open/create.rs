@@ -1,5 +1,6 @@
 //! Makes a new store. It exists from the moment that its first manifest does.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use crate::catalog::{Catalog, Info, Overview};
@@ -59,6 +60,21 @@ pub(super) fn create(
         Overview { info, replicated, salt: (env.random)(), position, ..Overview::default() };
     let (manifest, pages) = Manifest::first(&Catalog::new(overview), 1);
     manifest.publish(files, &pages)
+}
+
+/// Makes the shards' folders if they are missing: some tools drop an empty folder. Recovery says
+/// whether anything was in them.
+pub(super) fn remake_folders(files: &Files) -> Result<()> {
+    for dir in [Dir::Logs, Dir::Tables] {
+        if files.disk().size(dir.path()).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            match files.create_dir(dir).and_then(|()| files.sync_dir(Dir::Top)) {
+                // Reads go on without it.
+                Err(error) if error.is_disk_full() => tracing::warn!(%error, "a folder is missing"),
+                made => made?,
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Makes a lone store one copy of a partition, before it takes any record as one.

@@ -9,6 +9,7 @@ use crate::disk::{Files, Mode, PAGE};
 use crate::env::{Env, Pool};
 use crate::format::entry::MOST_PADDING;
 use crate::format::{Dir, Name};
+use crate::log::Unfinished;
 use crate::{Error, Result};
 
 /// A file, and how much of it is saved.
@@ -42,13 +43,33 @@ impl Cutter<'_> {
 
     /// Cuts each file back to its length, or removes it if that is 0. The records that could name
     /// those bytes must be durably gone.
-    pub fn cut(&self, cuts: Vec<Cut>) -> Result<()> {
-        let removes = cuts.iter().any(|&(_, len)| len == 0);
+    ///
+    /// This run may write where the last one has cut. If those cuts are not durable, it syncs all `logs`.
+    pub fn cut(&self, cuts: Vec<Cut>, logs: impl Iterator<Item = Cut>) -> Result<()> {
+        let is_unfinished = self.files.is_unfinished(Unfinished::Cuts)?;
+        if cuts.is_empty() && !is_unfinished {
+            return Ok(());
+        }
+        self.files.note(Unfinished::Cuts, true)?;
         self.each(cuts, |files, cut| match cut {
             (name, 0) => files.remove(name),
             _ => blank_and_cut(files, cut),
         })?;
-        if removes { self.files.sync_dir(Dir::Logs) } else { Ok(()) }
+        self.each(logs.filter(|_| is_unfinished).collect(), |files, (name, _)| {
+            files.try_open(name, Mode::Write)?.map_or(Ok(()), |file| file.sync())
+        })?;
+        self.files.sync_dir(Dir::Logs)?;
+        self.files.note(Unfinished::Cuts, false)
+    }
+
+    /// Hears of write-backs that failed under the last writer, so that no sync of this run fails for
+    /// them. All that it left unsynced in `logs` will be written again in any case.
+    pub fn take_old_errors(&self, logs: impl Iterator<Item = Cut>) {
+        // Nothing lies this far out, so it waits for no write.
+        const FAR: u64 = 1 << 40;
+        drop(self.each(logs.collect(), |files, (name, _)| {
+            files.open(name, Mode::Write)?.write_back(FAR..FAR + 1)
+        }));
     }
 
     /// Cuts padding off. If a crash brings it back, it is still only zeros.

@@ -73,6 +73,9 @@ pub(crate) fn open(
 
     let mut layout = Layout::open(&files)?;
     check(&files, &layout.catalog, &options, replicated)?;
+    for unmet in env.disk.unmet_assumptions() {
+        tracing::warn!("saved commits may not be safe here: {unmet}");
+    }
     let options = options.fitted(files.space()?.total);
     let space = SpaceGuard::new(files.clone())?.back_commits();
     // If the disk is full, this gives up the reserve, so that the repairs have room.
@@ -84,8 +87,14 @@ pub(crate) fn open(
         &mut layout,
         replicated.then_some(votes_alone),
     )?;
-    upgrade::upgrade(&files, &mut layout)?;
-    if replicated && !layout.catalog.overview.replicated {
+    let joins = replicated && !layout.catalog.overview.replicated;
+    match upgrade::upgrade(&files, &mut layout) {
+        Err(error) if error.is_disk_full() && !joins => {
+            tracing::warn!(%error, "commits are refused until there is room to upgrade the format");
+        }
+        upgraded => upgraded?,
+    }
+    if joins {
         create::mark_replicated(&files, &mut layout)?;
     }
     Opening { env, options, events, descriptors, files, writer_lock, space, started }
@@ -121,6 +130,7 @@ fn lock(env: &Env, files: &Arc<Files>, options: &Options, replicated: bool) -> R
     if is_missing()? {
         create::create(env, files, options, replicated)?;
     }
+    create::remake_folders(files)?;
     files.watch(&mut lock)?;
     Ok(lock)
 }

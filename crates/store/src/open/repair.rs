@@ -16,7 +16,7 @@ use crate::env::Env;
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
 use crate::layout::Layout;
-use crate::log::{Remains, batch_of};
+use crate::log::{Remains, Unfinished, batch_of};
 use crate::reclaim::Garbage;
 use crate::{Error, Result};
 
@@ -87,12 +87,16 @@ pub(super) fn repair(
     let cutter = Cutter { env, files, width: sync_width };
     let (cuts, padded) = cutter.set_padding_apart(cuts, &mut recovery)?;
     let dropped = remains.written || recovery.dropped_bytes > 0;
-    recovery.clean = layout.closed_cleanly() && !dropped && !files.is_voiding()?;
+    recovery.clean =
+        layout.closed_cleanly() && !dropped && !files.is_unfinished(Unfinished::Voiding)?;
     if !recovery.clean {
         files.voiding(|| clear(files, &remains))?;
     }
     adopt(files, layout)?;
-    cutter.cut(cuts)?;
+    if !recovery.clean {
+        cutter.take_old_errors(logs_of(&tail.durable));
+    }
+    cutter.cut(cuts, logs_of(&tail.durable))?;
     if !recovery.clean {
         cutter.trim(padded)?;
     }
@@ -135,6 +139,12 @@ fn count_written_alone(layout: &Layout, votes_alone: VotesAlone) -> usize {
         }
     }
     count
+}
+
+fn logs_of(catalog: &Catalog) -> impl Iterator<Item = Cut> {
+    let logs =
+        catalog.written().flat_map(|(shard, it)| it.logs.iter().map(move |log| log.extent(shard)));
+    logs.map(|log| (log.file, log.len))
 }
 
 /// Blanks all that follows the last whole record, so that none of it can ever come back. What

@@ -23,6 +23,7 @@ use crate::release::Releaser;
 use crate::replica::Recent;
 use crate::retention::{Expirer, Notices};
 use crate::roots::HashTree;
+use crate::runs::Run;
 use crate::shared::{Published, Shared};
 use crate::stats::Counters;
 use crate::tree::Forest;
@@ -79,14 +80,15 @@ impl Opening {
             governor,
             events: events.map_or_else(OnceLock::new, OnceLock::from),
             counters: Counters::default(),
-            damage: Mutex::default(),
+            damage: Default::default(),
             closing: AtomicBool::new(false),
             busy: AtomicUsize::new(0),
             files,
             options,
             env,
         });
-        let reclaimer = Reclaimer::new(shared.clone(), retained, tail.plant_trees(&shared));
+        let run = Run { id: watermark.run(), start: last.head.seq };
+        let reclaimer = Reclaimer::new(shared.clone(), retained, tail.plant_trees(&shared), run);
         let checkpointer = Checkpointer::new(shared.clone(), reclaimer.clone(), started);
         let maintenance = Maintenance::new(shared.clone(), checkpointer.clone(), started);
         let notices = Arc::<Notices>::default();
@@ -109,6 +111,8 @@ impl Opening {
             writer_lock: Mutex::new(Some(writer_lock)),
             closer: Mutex::default(),
         });
+        core.recheck_suspects();
+        core.reclaimer.survey_history(&tail.durable);
         core.recovery.damaged.iter().for_each(|error| core.report(error));
         core.tick();
         Ok(core)

@@ -211,9 +211,12 @@ fn need_of(condition: &Condition) -> Need {
 }
 
 fn conflict(shard: ShardId, key: &[u8], what: String) -> Stop {
+    // Thousands of verdicts are kept for retries, each with its message.
+    const QUOTED: usize = 128;
+    let more = if key.len() > QUOTED { "..." } else { "" };
     Stop::Failed(CommitError::Conflict(format!(
-        "key \"{}\" of shard {shard} {what}",
-        key.escape_ascii()
+        "key \"{}\"{more} of shard {shard} {what}",
+        key[..key.len().min(QUOTED)].escape_ascii()
     )))
 }
 

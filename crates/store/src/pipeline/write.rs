@@ -135,16 +135,19 @@ impl Pipeline {
     pub(super) fn record(self: &Arc<Self>, mut flight: Flight) -> Option<Task> {
         // Only what is saved is vouched for, since a replica may yet void the rest.
         let vouched = self.state.lock().savable();
+        let upgraded = self.shared.published().check_upgraded();
         let mut writer = self.shared.writer.lock();
         let end = writer.last().end;
-        let appended =
-            writer.append(flight.term, vouched, &flight.note, &flight.batch, &flight.placed);
+        let appended = upgraded.and_then(|()| {
+            writer.append(flight.term, vouched, &flight.note, &flight.batch, &flight.placed)
+        });
         drop(writer);
         let result = appended.map(|(record, file)| {
             if record.start().segment != end.segment {
                 self.background.reclaimer.prepare_segments(end);
             }
             self.shared.counters.recorded(&record);
+            self.background.reclaimer.note_parts(&record);
             (flight.record, flight.unsynced) = (Some(record), Some(file));
         });
         // A record that failed must not be synced. It waits here for the rollback.
@@ -159,6 +162,7 @@ impl Pipeline {
         result: Result<()>,
         next: Stage,
     ) -> Option<Task> {
+        result.as_ref().err().inspect(|error| self.shared.report(error));
         let mut state = self.state.lock();
         if let Err(error) = result {
             state.fail(&error, false);

@@ -1,7 +1,7 @@
 //! History: the commit log before the manifest, kept for the change feed, backups and peers.
 //!
 //! It expires a segment at a time. A record's uncarried parts lie only in shard logs, so those
-//! files count toward history, and stay after their flush for as long as the record does.
+//! parts count toward history, and stay after their flush for as long as the record does.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -60,13 +60,16 @@ impl Reclaimer {
         let first_index = || self.shared.first_index.load(Ordering::SeqCst);
 
         let mut kept = self.shared.segments.within(0..current.end.segment);
-        let mut kept_bytes = current.end.offset + size_of_all(&kept);
+        let mut kept_bytes = current.end.offset;
+        for &name in &kept {
+            kept_bytes += self.size_of(retained, name)?;
+        }
         // Segments that are due to expire, but that a reader pins. They remain readable as history
         // until a later segment is removed. After that gap they are kept only for their readers.
         let mut overdue = VecDeque::new();
         while let Some(&name) = kept.front().filter(|_| !relocating) {
             let next = self.start_of(retained, manifest, name.segment_number() + 1)?;
-            let fits = kept_bytes + retained.history_logs(first_index()) <= allowed.bytes;
+            let fits = kept_bytes + self.history_logs(retained) <= allowed.bytes;
             // An expiry that failed half way is finished, since its shard logs are about to go.
             let is_wanted =
                 |next: Start| !allowed.is_past(next.base_seq) && next.index > first_index();
@@ -75,7 +78,7 @@ impl Reclaimer {
                 break;
             }
             kept.pop_front();
-            kept_bytes -= name.segment_size();
+            kept_bytes -= self.size_of(retained, name)?;
             self.start_of(retained, manifest, name.segment_number())?;
             if retained.is_segment_pinned(name) {
                 overdue.push_back(name);
@@ -86,12 +89,13 @@ impl Reclaimer {
             let must_go = is_purged || retained.purges > 0 || (fits && deadline.is_some());
             self.shared.segments.expire(name, cap > 0 && is_busy && !must_go)?;
             retained.starts.remove(&name.segment_number());
+            retained.sizes = retained.sizes.split_off(&(name.segment_number() + 1));
             overdue.drain(..).for_each(|name| retained.keep_for_readers(name));
         }
 
         // Only commits fill a segment, so without them the last one would never expire. Nor can a
         // low disk wait for that, since a few records may hold large logs.
-        let logs = retained.history_logs(first_index());
+        let logs = self.history_logs(retained);
         let is_over = kept_bytes + logs > allowed.bytes || allowed.is_past(current.head.seq);
         let cannot_wait = self.shared.is_idle() || self.shared.space.level().is_low();
         // Once it has ended it waits for a checkpoint, and ending more would only take room.
@@ -110,6 +114,22 @@ impl Reclaimer {
             self.end_old_segment(retained, manifest, age / SEGMENTS_PER_AGE)?;
         }
         Ok(Held { history_bytes: kept_bytes + logs, pinned_bytes: size_of_all(&overdue), pins: 0 })
+    }
+
+    /// Bytes of flushed shard logs that history needs.
+    fn history_logs(&self, retained: &Retained) -> u64 {
+        let (stretches, first_index) =
+            (self.stretches.lock(), self.shared.first_index.load(Ordering::SeqCst));
+        retained.garbage.iter().map(|file| stretches.needed_bytes(file, first_index)).sum()
+    }
+
+    fn size_of(&self, retained: &mut Retained, segment: Name) -> Result<u64> {
+        if let Some(&size) = retained.sizes.get(&segment.segment_number()) {
+            return Ok(size);
+        }
+        let size = self.shared.files.size(segment)?.unwrap_or(0).max(segment.segment_size());
+        retained.sizes.insert(segment.segment_number(), size);
+        Ok(size)
     }
 
     /// The segments filled since `checkpoint` count against `cap` too. So old ones expire as new

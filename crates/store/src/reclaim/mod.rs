@@ -4,6 +4,7 @@ mod history;
 mod purge;
 mod removals;
 mod retained;
+mod stretches;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,12 +15,14 @@ use parking_lot::Mutex;
 pub(crate) use retained::{Garbage, Held, Retained};
 
 use self::removals::Removals;
+use self::stretches::Stretches;
 use crate::disk::STEP_BYTES;
 use crate::env::Pool;
 use crate::format::Name;
 use crate::format::manifest::Manifest;
 use crate::format::record::Place;
 use crate::governor::{Backlog, Retry};
+use crate::runs::{self, Run};
 use crate::shared::{Part, Published, Shared};
 use crate::tree::ColdLog;
 use crate::{Result, ShardId};
@@ -34,7 +37,10 @@ pub(crate) struct Reclaimer {
     retained: Mutex<Retained>,
     removals: Mutex<Removals>,
     relocations: Mutex<Relocations>,
+    stretches: Mutex<Stretches>,
     schedule: Mutex<Schedule>,
+    /// This run, until it is listed.
+    unlisted: Mutex<Option<Run>>,
 }
 
 #[derive(Default)]
@@ -50,16 +56,36 @@ impl Part for Reclaimer {
 }
 
 impl Reclaimer {
-    pub fn new(shared: Arc<Shared>, retained: Retained, relocations: Relocations) -> Arc<Self> {
+    pub fn new(
+        shared: Arc<Shared>,
+        retained: Retained,
+        relocations: Relocations,
+        run: Run,
+    ) -> Arc<Self> {
         let (retained, relocations) = (Mutex::new(retained), Mutex::new(relocations));
         let schedule = Mutex::new(Schedule { last_roll: shared.now(), ..Schedule::default() });
-        let removals = Mutex::default();
-        Arc::new(Self { shared, retained, removals, relocations, schedule })
+        let (removals, stretches) = Default::default();
+        Arc::new(Self {
+            shared,
+            retained,
+            removals,
+            relocations,
+            stretches,
+            schedule,
+            unlisted: Some(run).into(),
+        })
     }
 
     /// Hears of a manifest before it is written, since a publish that fails may still take effect.
     pub fn add_manifest(&self, manifest: &Manifest) {
         self.retained.lock().add_manifest(manifest);
+        let overview = &manifest.overview;
+        // A checkpoint that makes room must not wait for this, so a failure leaves it to the next.
+        self.unlisted.lock().take_if(|run| {
+            !overview.replicated
+                && overview.position.head.seq > run.start
+                && runs::add(&self.shared.files, *run).is_ok()
+        });
     }
 
     /// Puts a durable manifest in force, which names none of `retired`.
@@ -148,16 +174,26 @@ impl Reclaimer {
         loop {
             let manifest_bytes = retained.remove_manifests(&self.shared.files, force)?;
             let mut held = self.expire_history(&mut retained, history_cap)?;
-            let dead = retained
-                .take_dead(&self.shared.files, self.shared.first_index.load(Ordering::SeqCst))?;
+            let first_index = self.shared.first_index.load(Ordering::SeqCst);
+            let dead = retained.take_dead(&self.shared.files, first_index)?;
+            dead.iter().for_each(|file| self.stretches.lock().forget(file.name));
             self.remove(dead, hurry)?;
             held.pins = retained.manifests.range(..retained.current).count();
             let pinned = retained.garbage.iter().filter(|file| retained.is_pinned(file));
-            held.pinned_bytes += manifest_bytes + pinned.map(|file| file.size).sum::<u64>();
+            // Only what the end of the pins would free.
+            let beyond_history =
+                |file: &Garbage| file.size - self.stretches.lock().needed_bytes(file, first_index);
+            held.pinned_bytes += manifest_bytes
+                + pinned.filter(|file| !file.is_guess).map(beyond_history).sum::<u64>();
             self.shared.counters.hold(held);
             force = held.pins > 0 && held.pinned_bytes > pin_cap;
             if !force {
-                return Ok(());
+                let is_free =
+                    Vec::from_iter(retained.garbage.iter().map(|it| !retained.is_pinned(it)));
+                let files = retained.garbage.iter_mut().zip(is_free);
+                return self.trim_logs(
+                    files.filter_map(|(file, is_free)| is_free.then_some(file)).collect(),
+                );
             }
         }
     }

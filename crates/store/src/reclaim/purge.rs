@@ -36,6 +36,11 @@ impl Drop for Purging<'_> {
 }
 
 impl Store {
+    /// Whether a [`purge`](Self::purge) is running. A reader that can should let go of its pin meanwhile.
+    pub fn is_purging(&self) -> bool {
+        self.core.reclaimer.retained.lock().purges > 0
+    }
+
     /// As [`compact`](Self::compact), and then ends all shards' history, so that no file of this
     /// directory has what was deleted before the call. If `held_by` names anything, end that and
     /// purge again.
@@ -44,10 +49,10 @@ impl Store {
     /// were made keep what they have.
     pub fn purge(&self, shard: Option<ShardId>) -> Result<Compacted> {
         let (core, _hold) = (&self.core, self.core.expirer.hold());
+        let _purging = Purging::begin(&core.reclaimer);
         let compacted = self.compact(shard)?;
         // No guard is held while this waits, since closing waits for them.
         let open = || core.reclaimer.enter().ok_or_else(Error::closed);
-        let _purging = Purging::begin(&core.reclaimer);
         let first_clean = open()?.blank_ahead()?;
         if !core.poll(ROLL_WAIT, ROLL_POLL, || open()?.reach_segment(first_clean))? {
             let why = "the commit log's last root was not returned: make a commit, and purge again";

@@ -21,9 +21,11 @@ pub(crate) struct Garbage {
     /// It never reached the disk, and need not if it goes soon.
     pub is_only_cached: bool,
     /// The first generation that does not need it.
-    retired: u64,
+    pub(super) retired: u64,
     /// History needs it for as long as it has this record; 0 for never.
-    history_index: u64,
+    pub(super) history_index: u64,
+    /// The open found it, and it is not yet known which records and readers need it.
+    pub(super) is_guess: bool,
     /// What the account of space expects back from it. Nothing while a reader or history holds it.
     counted: Room,
 }
@@ -54,6 +56,8 @@ pub(crate) struct Retained {
     pub(super) garbage: Vec<Garbage>,
     /// Where history would start in each segment that has been looked at.
     pub(super) starts: BTreeMap<u64, Start>,
+    /// The lengths of full segments. One with a large record is longer than it was made.
+    pub(super) sizes: BTreeMap<u64, u64>,
     /// A purge has ended the history in the segments below this one.
     pub(super) purged_below: u64,
     /// How many purges are running.
@@ -62,7 +66,15 @@ pub(crate) struct Retained {
 
 impl Garbage {
     pub fn new(name: Name, size: u64, history_index: u64) -> Self {
-        Self { name, size, is_only_cached: false, retired: 0, history_index, counted: Room::NONE }
+        Self {
+            name,
+            size,
+            is_only_cached: false,
+            retired: 0,
+            history_index,
+            is_guess: false,
+            counted: Room::NONE,
+        }
     }
 
     /// Counts its room as on its way back, and says whether that is new.
@@ -83,7 +95,7 @@ impl Garbage {
 
 impl Retained {
     /// Takes stock of the manifests at open. `orphans` are files that only older ones may need.
-    pub fn open(files: &Files, current: &Manifest, orphans: Vec<Garbage>) -> Result<Self> {
+    pub fn open(files: &Files, current: &Manifest, mut orphans: Vec<Garbage>) -> Result<Self> {
         let mut reclaimer = Self::default();
         reclaimer.add_manifest(current);
         for name in files.list(Dir::Manifests)? {
@@ -100,6 +112,7 @@ impl Retained {
                 _ => {}
             }
         }
+        orphans.iter_mut().for_each(|file| file.is_guess = matches!(file.name, Name::Log { .. }));
         reclaimer.published(current.generation, orphans);
         Ok(reclaimer)
     }
@@ -210,14 +223,5 @@ impl Retained {
             self.starts.remove(&file.name.segment_number());
         }
         Ok(dead)
-    }
-
-    /// Bytes of flushed shard logs that history from `first_index` on still needs.
-    pub(super) fn history_logs(&self, first_index: u64) -> u64 {
-        self.garbage
-            .iter()
-            .filter(|file| file.history_index >= first_index)
-            .map(|file| file.size)
-            .sum()
     }
 }

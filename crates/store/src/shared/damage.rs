@@ -1,33 +1,107 @@
 //! The damage that an open store knows of, whoever came across it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::Shared;
+use super::{Part, Shared};
+use crate::audit::verify_file;
+use crate::core::Core;
+use crate::disk::Mode;
+use crate::env::Pool;
+use crate::format::{Dir, Name};
+use crate::observer::{Observer, ObserverOptions};
 use crate::replica::Event;
-use crate::{Error, ShardId, Store};
+use crate::{Error, Result, ShardId, Store};
 
-/// The latest finding in each shard, and under `None` the latest in the files that all share. A
-/// repair reopens the store, and so starts with none.
-pub(crate) type KnownDamage = Mutex<BTreeMap<Option<ShardId>, Error>>;
+#[derive(Default)]
+pub(crate) struct KnownDamage {
+    /// The latest finding in each shard, and under `None` the latest in the files that all share.
+    found: Mutex<BTreeMap<Option<ShardId>, Error>>,
+    /// The paths in [`Name::Suspects`]. Held while that file changes, and locked before `found`.
+    suspects: Mutex<BTreeSet<PathBuf>>,
+}
 
 impl Shared {
     /// Notes `error` if it is damage. Replication hears of it, since a peer can repair it.
     pub fn report(&self, error: &Error) {
-        let &Error::Damaged { shard, .. } = error else { return };
-        if self.damage.lock().insert(shard, error.clone()).is_none() {
+        let &Error::Damaged { shard, ref file, .. } = error else { return };
+        if self.damage.found.lock().insert(shard, error.clone()).is_none() {
             tracing::error!(%error, "found damage");
+            if shard.is_some() && !self.is_closing() {
+                // Without the note, the next run knows of it only once it comes across it.
+                drop(self.note_suspect(file));
+            }
         }
         self.emit(Event::Damaged(shard));
+    }
+
+    /// It makes no sync, since any thread may find damage.
+    fn note_suspect(&self, file: &Path) -> Result<()> {
+        let mut suspects = self.damage.suspects.lock();
+        if suspects.insert(file.into()) {
+            let list = self.files.open(Name::Suspects, Mode::Create)?;
+            list.write(format!("{}\n", file.display()).as_bytes(), list.size()?)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the list of suspects, unless some shard is known to be damaged.
+    fn clear_suspects(&self) -> Result<()> {
+        let mut suspects = self.damage.suspects.lock();
+        if !suspects.is_empty() && self.damage.found.lock().keys().all(Option::is_none) {
+            self.files.remove(Name::Suspects)?;
+            suspects.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Core {
+    /// Has the files in which an earlier run found damage checked again, so that a restart does not
+    /// pass for a repair.
+    pub fn recheck_suspects(self: &Arc<Self>) {
+        let read = self.files.try_open(Name::Suspects, Mode::Read);
+        let Ok(Some(list)) = read.and_then(|list| list.map(|it| it.read_all()).transpose()) else {
+            return;
+        };
+        let paths: BTreeSet<_> =
+            String::from_utf8_lossy(&list).lines().map(PathBuf::from).collect();
+        self.damage.suspects.lock().extend(paths.iter().cloned());
+        let name = |path: &PathBuf| {
+            let entry = path.file_name()?.to_str()?;
+            Name::parse(Dir::Logs, entry).or(Name::parse(Dir::Tables, entry))
+        };
+        let files: Vec<Name> = paths.iter().filter_map(name).collect();
+        self.spawn(Pool::Background, move |core| {
+            if let Err(error) = core.recheck(files) {
+                tracing::warn!(%error, "could not check the files that were found damaged before");
+            }
+        });
+    }
+
+    fn recheck(&self, files: Vec<Name>) -> Result<()> {
+        let observer = Observer::open_in(self.env.clone(), ObserverOptions { memory: 1 << 20 })?;
+        let snapshot = observer.snapshot()?;
+        for file in files {
+            if self.is_closing() {
+                return Ok(());
+            }
+            verify_file(&snapshot, file)?
+                .into_iter()
+                .for_each(|damage| self.report(&damage.into()));
+        }
+        self.clear_suspects()
     }
 }
 
 impl Store {
-    /// What has been found damaged since the store was opened: one [`Error::Damaged`] for each such
+    /// What has been found damaged, by this run or again after an earlier one: one [`Error::Damaged`] for each such
     /// shard, and at most one for the files that the shards share.
     pub fn damage(&self) -> Vec<Error> {
-        let mut found: Vec<Error> = self.core.damage.lock().values().cloned().collect();
+        let mut found: Vec<Error> = self.core.damage.found.lock().values().cloned().collect();
         // A shared file may expire before any repair, which a lone store never gets.
         found.retain(|error| match error {
             Error::Damaged { file, shard: None, .. } => self.env().disk.size(file).is_ok(),
@@ -43,6 +117,9 @@ impl Store {
 
     /// Takes note that all of `shard` was read, and is whole.
     pub fn report_whole(&self, shard: ShardId) {
-        self.core.damage.lock().remove(&Some(shard));
+        if self.core.damage.found.lock().remove(&Some(shard)).is_some() && !self.core.is_closing() {
+            // A list that stays costs the next open only a check.
+            drop(self.core.clear_suspects());
+        }
     }
 }

@@ -71,6 +71,14 @@ pub(super) fn seal(body: &[u8], try_lz4: bool, salt: u32, offset: u64, out: &mut
     compressed
 }
 
+/// How long `frame` says that its body is. It is not checked.
+pub(super) fn body_len(frame: &[u8]) -> u64 {
+    match frame {
+        [packed @ .., LZ4, _, _, _, _] => take_varint(&mut &*packed).unwrap_or(0),
+        plain => plain.len() as u64,
+    }
+}
+
 /// The body of `frame`, if it is intact.
 pub(super) fn open(mut frame: Bytes, salt: u32, offset: u64) -> Option<Bytes> {
     let (checked, sum) = frame.split_last_chunk::<4>()?;

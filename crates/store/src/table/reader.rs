@@ -377,6 +377,12 @@ impl Reader<'_> {
     }
 
     pub(super) fn parse<P: Part>(&self, table: &TableMeta, at: Location, frame: Bytes) -> Step<P> {
+        // Many threads may be making such reads, and a small frame can hold megabytes.
+        if matches!(self.access, Access::Memory | Access::Light)
+            && frame::body_len(&frame) > SMALL_BLOCK
+        {
+            return Err(Stop::NeedsDisk);
+        }
         let body = frame::open(frame, table.salt, at.offset).ok_or_else(|| {
             let detail = format!("the block at byte {} fails its checksum", at.offset);
             table.name(self.shard).damaged(detail)

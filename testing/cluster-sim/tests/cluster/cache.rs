@@ -290,14 +290,16 @@ fn a_leftover_log_whose_name_is_used_again_is_not_removed() {
     log.release(1);
     world.run_for(ms(5000));
     machine.disk().sync_everything();
-    // The rollback removes the log of shard 1, and the power fails before that is durable.
+    // The rollback removes the log of shard 1. Earlier releases could lose that to a power loss.
+    let leftover = Name::Log { shard: 1, first_seq: 2 }.path();
+    let bytes = machine.disk().read(&leftover).unwrap();
     let second = after_first(3, put(0, "replaced"));
     let third = propose(&world, &[first.clone(), second.clone()], 3, put(1, "replaced"));
     log.append(vec![second, third]);
     world.run_for(ms(100));
     machine.power_loss(Survival::Nothing);
     store.abandon();
-    assert!(machine.disk().names().contains(&Name::Log { shard: 1, first_seq: 2 }));
+    machine.disk().write(leftover, &bytes);
 
     // The entry that stays starts that log again. With no history, dead files soon go.
     let last = after_first(4, put(1, "saved"));

@@ -145,6 +145,14 @@ impl Disk for View {
         self.call(CallKind::Rename, to, |disk| disk.volume().rename(from, to))
     }
 
+    fn copy_permissions(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let disk = self.disk();
+        let mut volume = disk.volume();
+        let (from, to) = (volume.find(from)?, volume.find(to)?);
+        volume.node(to).private = volume.node(from).private;
+        Ok(())
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.call(CallKind::Remove, path, |disk| disk.volume().remove(path))
     }

@@ -25,7 +25,7 @@ pub(super) struct Node {
     pub unreported_error: bool,
     /// Set for a directory.
     entries: Option<BTreeMap<String, NodeId>>,
-    private: bool,
+    pub private: bool,
     linked: bool,
     handles: usize,
     durable_place: Option<Place>,

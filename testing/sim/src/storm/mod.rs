@@ -44,7 +44,6 @@ pub fn storm(seed: u64, verbose: bool) -> Tally {
     // A batch is written on several cores only if it has hundreds of shards.
     let shards = if rng.u8(..200) == 0 { 450 } else { rng.u32(3..14) };
     let mut rig = Rig::new(rng.u64(..), options(shards, &mut rng));
-    rig.had_many_faults = true;
     rig.load.long_value_bytes = 200 << rng.u8(..7);
     rig.load.keys = 3 << rng.u8(..5);
     let mut storm = Storm { watcher: None, rig, rng, tally: Arc::default(), verbose };

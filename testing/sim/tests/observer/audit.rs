@@ -1,7 +1,9 @@
 //! `verify` and proofs.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Machine, SimDisk, Survival, World};
 use shardroot_store::audit::{self, Damage, Proof};
 use shardroot_store::format::Name;
@@ -273,4 +275,35 @@ fn each_segment_that_ends_early_is_named() {
     let harmed: Vec<_> = segments.step_by(2).take(2).map(Name::path).collect();
     harmed.iter().for_each(|path| disk.flip_bit(path, 4096 + 20, 0));
     assert_eq!(damaged_files(&disk), harmed);
+}
+
+#[test]
+fn a_segment_that_is_lost_from_the_middle_of_history_is_named() {
+    let disk = closed_store(150);
+    let second = disk.names().into_iter().find(|name| name.segment_number() == 2).unwrap();
+    disk.remove(second.path());
+    assert_eq!(damaged_files(&disk), [PathBuf::from("commits/0000000002-*.commits")]);
+}
+
+#[test]
+fn a_gap_that_a_pin_has_left_is_not_damage_at_any_moment() {
+    let mut stage = Stage::new(1, tiny(150));
+    stage.save(3);
+    let snapshot = stage.seat().observer.snapshot().unwrap();
+    (0..3).for_each(|_| _ = stage.churn());
+    let numbers: Vec<_> = stage.disk().names().into_iter().map(Name::segment_number).collect();
+    assert!(numbers.contains(&1) && !numbers.contains(&2), "{numbers:?}");
+    drop(snapshot);
+    let (disk, copies) = (stage.disk(), Arc::new(Mutex::new(Vec::new())));
+    let film = copies.clone();
+    stage.process.set_hook(move |call| {
+        film.lock().extend((call.kind == CallKind::Remove).then(|| disk.copy()));
+        Fault::None
+    });
+    stage.churn();
+    stage.settle();
+    for disk in copies.lock().iter() {
+        disk.power_loss(Survival::Random);
+        assert_eq!(damaged_files(disk), [] as [PathBuf; 0]);
+    }
 }

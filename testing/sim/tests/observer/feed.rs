@@ -196,3 +196,21 @@ fn a_consumer_that_falls_behind_is_stale_though_the_directory_is_fresh() {
     stage.world.run_for(2 * SECOND);
     assert_eq!(feed.staleness_at(head.seq), Some(Stale::NoNode));
 }
+
+#[test]
+fn a_feed_of_a_quiet_shard_goes_through_a_long_history_in_steps() {
+    let stage = Stage::new(1, Options { memory: 256 << 20, ..keeping_history(1 << 20) });
+    for _ in 0..40 {
+        stage.store().commit(Commit::new().put(0, "busy", vec![1; 200_000])).unwrap();
+    }
+    stage.store().commit(Commit::new().put(1, "quiet", "value")).unwrap();
+    let observer = stage.seat().observer;
+    let mut feed = observer.feed(Cursor::after(0), &[1]).unwrap();
+    let mut cursors = vec![0];
+    while feed.advance(1 << 20).unwrap().is_empty() {
+        assert!(!feed.is_caught_up() && Some(&feed.cursor().seq) > cursors.last());
+        cursors.push(feed.cursor().seq);
+    }
+    assert!(cursors.len() > 2 && feed.is_caught_up(), "{cursors:?}");
+    assert_eq!(observer.feed(Cursor::after(0), &[1]).unwrap().next(0).unwrap().len(), 1);
+}

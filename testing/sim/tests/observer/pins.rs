@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Survival};
 use shardroot_store::audit;
 use shardroot_store::disk::{File, Lock, Mode};
-use shardroot_store::format::Name;
+use shardroot_store::format::{Dir, Name};
 use shardroot_store::observer::{Cursor, ObserverOptions, Snapshot};
 use shardroot_store::{Commit, Error, Item, Options, Result, Scan};
 
@@ -224,4 +224,48 @@ fn items_page_through_a_shard_in_either_direction() {
     );
     assert!(keys(Scan::all(0)).is_empty());
     assert!(snapshot.items(Scan::all(SHARDS)).next().unwrap().is_err());
+}
+
+#[test]
+fn a_reader_that_locks_every_new_watermark_does_not_keep_the_store_from_opening() {
+    let mut stage = Stage::new(1, tiny(150));
+    let head = stage.save(1);
+    stage.close().unwrap();
+    let (disk, held) = (stage.machine.process().read_only_env().disk, Mutex::new(Vec::new()));
+    stage.process.set_hook(move |_| {
+        for name in [Name::Watermark, Name::Draft(Dir::Top)] {
+            let Ok(file) = disk.open(&name.path(), Mode::Read) else { continue };
+            file.try_lock(Lock::Shared, 0..i64::MAX as u64).unwrap();
+            held.lock().push(file);
+        }
+        Fault::None
+    });
+    stage.open().unwrap();
+    stage.process.clear_hook();
+    stage.world.run_for(SECOND);
+    assert_eq!(stage.seat().observer.poll().unwrap(), fresh(head));
+}
+
+#[test]
+fn ages_reach_a_reader_that_is_always_ahead_of_the_checkpoint() {
+    let mut stage = Stage::new(1, keeping_history(150));
+    let observer = stage.seat().observer;
+    observer.snapshot().unwrap();
+    let old = stage.save(1).seq;
+    for _ in 0..3 {
+        stage.world.run_for(SECOND);
+        stage.save(1);
+        observer.snapshot().unwrap();
+    }
+    // The reader gets to a later root before it sees the manifest, as beside a busy node.
+    let camera = stage.machine.disk();
+    let generations =
+        move || camera.names().into_iter().filter(|it| matches!(it, Name::Manifest(_))).max();
+    let before = generations();
+    while generations() == before {
+        observer.snapshot().unwrap();
+        stage.burst(1);
+    }
+    let ages = observer.snapshot().unwrap().catalog().overview.ages.clone();
+    assert!(ages.seq_older_than(2 * SECOND) >= old);
 }

@@ -271,7 +271,6 @@ fn observers_keep_their_promise_through_random_faults() {
         println!("seed {seed}");
         let options = [tiny, keeping_history][seed as usize % 2](CARRY_LIMITS[seed as usize % 3]);
         let stage = Arc::new(Mutex::new(Stage::new(seed, options)));
-        stage.lock().had_many_faults = true;
         let mut rng = stage.lock().world.rng();
         let mut reader = Reader::new(&stage);
         for _ in 0..150 {

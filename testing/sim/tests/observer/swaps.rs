@@ -203,3 +203,14 @@ fn an_empty_directory_or_another_store_is_never_taken_for_this_one() {
     let _node = take_over(&mut stage, SimDisk::new(6), 3);
     assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced));
 }
+
+#[test]
+fn a_copy_is_noticed_though_its_history_has_passed_the_shown_root() {
+    let mut stage = Stage::new(2, tiny(150));
+    stage.save(2);
+    let older = stage.disk().copy();
+    let (head, mut seat) = (stage.save(3), stage.seat());
+    let (store, _node) = take_over(&mut stage, older, 60);
+    store.purge(None).unwrap();
+    assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced));
+}

@@ -1,6 +1,7 @@
 //! A wrong wall clock may delay a deletion, and never hastens one.
 
 use shardroot_sim::Survival;
+use shardroot_store::observer::Cursor;
 use shardroot_store::{Commit, Options, Seq};
 
 use super::node::{MINUTE, Node, YEAR};
@@ -96,5 +97,24 @@ fn history_lasts_its_hour_whatever_the_clock_says() {
         assert_eq!(node.history_start(), 0);
         node.world.run_for(55 * MINUTE - MINUTE / 2);
         assert!((3..=5).contains(&node.history_start()), "{}", node.history_start());
+    }
+}
+
+#[test]
+fn a_search_by_date_skips_no_commit_after_the_clock_went_back_a_little() {
+    let node = Node::new(Options { history: Some(1 << 30), ..roomy_options(1, 0) });
+    for (jump, commits) in [(0, 3), (60, 3), (-60, 11), (60, 10), (-60, 3), (-7, 20)] {
+        node.machine.jump_wall_clock(jump * 1_000_000);
+        for _ in 0..commits {
+            node.store.commit(Commit::new().put(0, "key", "value")).unwrap();
+            node.world.run_for(MINUTE / 20);
+        }
+    }
+    let observer = node.observer();
+    let changes = observer.feed(Cursor::after(0), &[]).unwrap().next(usize::MAX).unwrap();
+    for date in changes.iter().map(|change| change.wall_micros) {
+        let before = changes.iter().take_while(|change| change.wall_micros <= date).count() as Seq;
+        assert_eq!(observer.seq_at(date).unwrap(), before);
+        assert!(node.store.seq_at(date) <= before);
     }
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Rig, Survival};
+use shardroot_store::disk::Mode;
 use shardroot_store::env::Pool;
 use shardroot_store::format::{Dir, Name};
-use shardroot_store::{Cause, CommitError, Options};
+use shardroot_store::{Cause, Commit, CommitError, Options};
 
 use crate::{on_commit_log, on_log, put_in, roomy_options, strike_once};
 
@@ -243,4 +244,22 @@ fn a_commit_log_file_that_a_dead_writer_named_is_not_relied_on() {
     rig.save(1);
     rig.power_loss(Survival::Nothing);
     rig.recover();
+}
+
+#[test]
+fn a_write_back_that_failed_under_the_last_writer_fails_no_checkpoint() {
+    let mut rig = Rig::opened(1, roomy_options(6, 1 << 20));
+    rig.disk().sync_everything();
+    rig.store().commit(put_in([1])).unwrap();
+    // The kernel remembers the error for as long as it keeps the file in memory.
+    let log = Name::Log { shard: 1, first_seq: 1 }.path();
+    let _held = rig.machine.process().read_only_env().disk.open(&log, Mode::Read).unwrap();
+    assert_eq!(rig.disk().fail_write_back(), Some(log));
+    rig.kill();
+    rig.open().unwrap();
+    rig.store().commit(Commit::new()).unwrap();
+    rig.store().checkpoint().unwrap();
+    rig.power_loss(Survival::Nothing);
+    rig.open().unwrap();
+    assert!(rig.store().get(1, "key").unwrap().is_some());
 }

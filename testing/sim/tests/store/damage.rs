@@ -235,3 +235,26 @@ fn a_crash_with_damage_to_the_last_record_drops_it_and_says_so() {
     assert_eq!((store.head(), store.recovery().dropped_records), (before, 1));
     assert!(store.recovery().dropped_bytes > 0);
 }
+
+#[test]
+fn a_restart_forgets_damage_only_once_the_file_is_whole_again() {
+    let mut rig = lived_in(150);
+    let table = rig.disk().names().into_iter().find(|it| it.dir() == Dir::Tables).unwrap();
+    rig.close().unwrap();
+    rig.disk().flip_bit(table.path(), 20, 0);
+    rig.open().unwrap();
+    rig.store().scan(Scan::all(table.shard().unwrap())).unwrap_err();
+    let mut damage_after_a_restart = || {
+        rig.kill();
+        rig.open().unwrap();
+        rig.settle();
+        (rig.store().damage(), rig.disk())
+    };
+    damage_after_a_restart();
+    let (damage, disk) = damage_after_a_restart();
+    assert_eq!(damage.len(), 1);
+    assert_names(&damage[0], table, Harm::Flip(20, 0));
+    disk.flip_bit(table.path(), 20, 0);
+    assert!(damage_after_a_restart().0.is_empty());
+    assert_eq!(disk.size(Name::Suspects.path()), None);
+}

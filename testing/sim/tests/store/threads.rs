@@ -96,7 +96,6 @@ fn run(seed: u64) {
     for Scene { disk, ledger, before } in std::mem::take(&mut *scenes.lock()) {
         let _context = Context(format!("a power loss before {before}"));
         let mut crashed = Rig::with(seed, options.clone(), disk, ledger);
-        crashed.had_many_faults = seed % 2 == 1;
         crashed.power_loss(Survival::Random);
         crashed.recover();
     }

@@ -204,7 +204,6 @@ fn lose_pages_while_logs_wait(seed: u64) {
         ..options()
     };
     let mut rig = Rig::opened(seed, options);
-    rig.had_many_faults = true;
     rig.disk().set_page_cache(PageCache { scanned: 0, dirty: rng.u64(..2), most_dirty: 2 });
     let mut crashes_with_waiting_logs = 0;
     for _ in 0..6 {
@@ -238,7 +237,6 @@ fn lose_pages_while_logs_wait(seed: u64) {
         }
         drop(snapshot);
         let mut fork = rig.fork();
-        fork.had_many_faults = true;
         fork.recover();
         rig.open().unwrap();
     }

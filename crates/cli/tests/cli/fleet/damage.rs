@@ -46,3 +46,23 @@ fn a_lone_node_scrubs_and_shows_what_it_finds() {
     socket.read_to_string(&mut text).unwrap();
     assert!(text.contains("shardroot_damaged_shards{partition=\"0\"} 1"), "{text}");
 }
+
+#[test]
+fn a_purge_does_not_wait_for_the_scrub() {
+    let rig = Rig::blank(0, &[]);
+    let mut node = Node::start(rig.path(0), &[]);
+    node.call(["put", "--shard", "3", "k", "hello"]).run().success();
+    node.call(["put", "--shard", "4", "k", "hello"]).run().success();
+    node.process.stop(Signal::TERM);
+    damage(&rig, 0, "logs", "00003-");
+    damage(&rig, 0, "logs", "00004-");
+
+    // Once it has found one of them, it rests for as many seconds as that file has bytes.
+    let node = Node::start(rig.path(0), &["--scrub-period", "200ms", "--scrub-rate", "1B"]);
+    node.call(["put", "--shard", "5", "k", "hello"]).run().success();
+    eventually("the scrub is under way", || {
+        let status = node.call(["status"]).run().success().last();
+        status["nodes"][0]["damage"].to_string().contains("logs/").then_some(())
+    });
+    node.call(["compact", "--purge", "--shard", "5"]).run().success();
+}

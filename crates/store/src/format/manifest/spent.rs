@@ -16,11 +16,15 @@ const SLACK: u64 = 1 << 20;
 impl Manifest {
     /// The files whose current pages the next checkpoint should write again, so that they can go.
     /// There are none until the dead pages are twice the live ones, and each frees more than it costs.
-    pub(crate) fn spent_files(&self, files: &Files) -> Result<BTreeSet<u64>> {
+    /// But on a disk that `is_desperate`, no page may die in a file that stays.
+    pub(crate) fn spent_files(&self, files: &Files, is_desperate: bool) -> Result<BTreeSet<u64>> {
         let lists = self.directories.iter().flatten().flat_map(|it| it.lists());
         let mut live = BTreeMap::<u64, u64>::new();
         for page in self.pages().chain(lists) {
             *live.entry(page.generation).or_default() += page.len;
+        }
+        if is_desperate {
+            return Ok(live.into_keys().collect());
         }
         let (mut spent, mut stored) = (BTreeSet::new(), 0);
         for (&generation, &live) in &live {

@@ -1,0 +1,43 @@
+//! `watch --dir` on a directory that may be behind.
+
+use std::fs;
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::support::{Node, eventually, shardroot};
+
+/// A directory whose node was killed, and the `seq` that it shows.
+fn crashed() -> (TempDir, u64) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut node = Node::start(&dir, &[]);
+    node.call(["put", "--shard", "1", "key", "value"]).run().success();
+    node.process.stop(Signal::KILL);
+    let seq = shardroot(["observe"]).dir(&dir).run().last()["seq"].as_u64().unwrap();
+    (dir, seq)
+}
+
+#[test]
+fn a_watch_with_nothing_to_print_says_that_the_directory_is_stale() {
+    let (dir, seq) = crashed();
+    let ran = shardroot(["watch", "--no-follow", "--from", &seq.to_string()]).dir(&dir).run();
+    assert!(ran.stderr.contains("stale"), "{}", ran.stderr);
+    assert!(ran.success().lines().is_empty());
+}
+
+#[test]
+fn a_watch_since_a_date_that_the_directory_has_not_reached_prints_nothing_earlier() {
+    let (dir, _) = crashed();
+    let mut watch =
+        shardroot(["watch", "--since=2200-01-01T00:00:00Z", "--until=2"]).dir(&dir).spawn();
+    eventually("the watch has opened the directory", || {
+        let mut open = fs::read_dir(format!("/proc/{}/fd", watch.pid())).ok()?.flatten();
+        open.find(|fd| {
+            fs::read_link(fd.path()).is_ok_and(|file| file.starts_with(dir.path().join("commits")))
+        })
+    });
+    let node = Node::start(&dir, &[]);
+    node.call(["put", "--shard", "1", "key", "later"]).run().success();
+    assert!(watch.wait().success());
+    assert!(watch.last_lines().is_empty());
+}

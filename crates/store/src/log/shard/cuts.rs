@@ -1,0 +1,101 @@
+//! Takes the bytes of batches that will not be saved off the shards' logs.
+//!
+//! A rollback does not wait for its cuts to be durable, so a power loss can bring the bytes back. That
+//! does no harm while they lie past a log's end, where recovery looks for them. So a cut is made
+//! durable before anything is written in its place, in this run or the next, and before a manifest
+//! can stop naming the log.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+
+use super::ShardLogs;
+use crate::disk::Mode;
+use crate::format::manifest::LogId;
+use crate::format::record::Placed;
+use crate::format::{Dir, Name};
+use crate::log::Unfinished;
+use crate::{Result, Seq};
+
+#[derive(Default)]
+pub(super) struct Cuts {
+    /// Held while any cut is made or synced. It is locked before anything else here.
+    turn: Mutex<()>,
+    /// Those that are not durable.
+    pending: Mutex<BTreeMap<LogId, Cut>>,
+}
+
+#[derive(Clone, Copy)]
+struct Cut {
+    /// The file's new length. With 0 it is removed.
+    len: u64,
+    is_made: bool,
+}
+
+impl ShardLogs {
+    /// Removes the bytes of a part that will not be saved, and of all after it in that file. If that
+    /// fails, [`sync_cuts`](Self::sync_cuts) tries again.
+    pub fn cut(&self, part: &Placed) -> Result<()> {
+        let (log, _turn) = ((part.shard, part.log), self.cuts.turn.lock());
+        let mut pending = self.cuts.pending.lock();
+        let len = pending.get(&log).map_or(part.offset, |earlier| earlier.len.min(part.offset));
+        pending.insert(log, Cut { len, is_made: false });
+        drop(pending);
+        self.make_cut(log, len)
+    }
+
+    fn make_cut(&self, log @ (shard, first_seq): LogId, len: u64) -> Result<()> {
+        let (name, _turn) = (Name::Log { shard, first_seq }, self.slot(shard).syncing.lock());
+        self.narrow_unsent(shard, first_seq, 0..len);
+        self.files.note(Unfinished::Cuts, true)?;
+        if len == 0 {
+            self.release(shard, first_seq);
+            self.files.remove(name)?;
+        } else if let Some(file) = self.files.try_open(name, Mode::Write)? {
+            file.set_size(len)?;
+        }
+        self.cuts.pending.lock().insert(log, Cut { len, is_made: true });
+        Ok(())
+    }
+
+    /// Makes the cuts so far durable. Recovery cuts a log again only while a manifest names it.
+    pub fn sync_cuts(&self) -> Result<()> {
+        self.settle(|_, _| true)
+    }
+
+    /// Makes the removals durable of files whose names the batch that starts at `first_seq` may use.
+    pub(super) fn free_names(&self, first_seq: Seq) -> Result<()> {
+        self.settle(|(_, first), cut| first == first_seq && cut.len == 0)
+    }
+
+    fn settle(&self, is_due: impl Fn(LogId, Cut) -> bool) -> Result<()> {
+        let due = || -> Vec<(LogId, Cut)> {
+            let pending = self.cuts.pending.lock();
+            pending
+                .iter()
+                .map(|(&log, &cut)| (log, cut))
+                .filter(|&(log, cut)| is_due(log, cut))
+                .collect()
+        };
+        if due().is_empty() {
+            return Ok(());
+        }
+        let _turn = self.cuts.turn.lock();
+        let due = due();
+        for &(log @ (shard, first_seq), Cut { len, is_made }) in &due {
+            if !is_made {
+                self.make_cut(log, len)?;
+            }
+            if len > 0 && self.files.size(Name::Log { shard, first_seq })?.is_some() {
+                self.take_turn(shard, first_seq, |file, _| file.sync())?;
+            }
+        }
+        self.files.sync_dir(Dir::Logs)?;
+        if self.cuts.pending.lock().len() == due.len() {
+            self.files.note(Unfinished::Cuts, false)?;
+        }
+        let mut pending = self.cuts.pending.lock();
+        due.iter().for_each(|(log, _)| _ = pending.remove(log));
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! What reads and refusals leave in memory.
+
+use shardroot_store::env::Env;
+use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions};
+use shardroot_store::{Bytes, Commit, Expect, Op, Options, Read, Scan, Store};
+use tempfile::TempDir;
+
+fn open() -> (TempDir, Store) {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options { shards: Some(4), carry_limit: 0, ..Options::creating() };
+    let store = Store::open(dir.path(), options).unwrap();
+    (dir, store)
+}
+
+#[test]
+fn a_block_that_is_small_only_while_it_is_compressed_is_no_light_read() {
+    let (dir, store) = open();
+    store.commit(Commit::new().put(0, "large", vec![7; 400 << 10]).put(0, "small", "v")).unwrap();
+    store.compact(None).unwrap();
+    store.close().unwrap();
+    let store = Store::open(dir.path(), Options::default()).unwrap();
+    let scan = Read::Scan(Scan::all(0).limit(1));
+    for read in [scan, Read::Get { shard: 0, key: "large".into() }] {
+        assert!(store.read_light(&[read]).unwrap().is_none());
+    }
+    assert_eq!(store.scan(Scan::all(0)).unwrap().entries.len(), 2);
+}
+
+#[test]
+fn a_conflict_quotes_only_the_start_of_a_long_key() {
+    let (_dir, store) = open();
+    let commit = Commit::new().when(1, vec![0xfe; 4096], Expect::Present).put(1, "k", "v");
+    assert!(store.commit(commit).unwrap_err().to_string().len() < 1000);
+}
+
+#[test]
+fn idle_feeds_keep_no_batch() {
+    let (dir, store) = open();
+    for _ in 0..2 {
+        store.commit(Commit::new().put(0, "key", vec![7; 2 << 20])).unwrap();
+    }
+    let env = Env::os(dir.path());
+    let observer = Observer::open_in(env, ObserverOptions { memory: 1 << 20 }).unwrap();
+    let mut feeds = [(); 3].map(|()| observer.feed(Cursor::after(0), &[]).unwrap());
+    let value_of = |feed: &mut Feed| -> Bytes {
+        let Op::Put { value, .. } = feed.next(0).unwrap().remove(0).ops.remove(0) else { panic!() };
+        value
+    };
+    let first = feeds.each_mut().map(value_of);
+    assert!(first.iter().all(|value| value.as_ptr() == first[0].as_ptr()), "they share one copy");
+    value_of(&mut feeds[0]);
+    let value = first.into_iter().next().unwrap();
+    assert!(value.is_unique(), "a feed still has the first batch");
+}
