@@ -12,6 +12,8 @@ source deleted.
 line, one of its own store, and one with another shard count. Any dump that fails half way prints an error line, which `load`
 refuses too.
 
+The tester of the operator's tools then saw `scan | load` exit 0 with nothing loaded. A first line now has only a dump's fields.
+
 **Test.** `a_load_fails_if_the_keys_would_not_all_have_moved` and `a_dump_that_fails_says_so_to_its_reader`, which fail with the
 binary of 5e87bd0. `lose/load-cannot-tell-a-failed-move` exits 0.
 

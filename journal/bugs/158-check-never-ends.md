@@ -14,3 +14,5 @@ prune that sees damage beside another prune now looks again in the same way.
 `stuck/check-never-ends-beside-prunes` exits 0.
 
 **Cost.** None.
+
+The prune beside another has its own test, `a_prune_at_any_point_of_another_is_not_taken_for_damage`, which fails without the fix.

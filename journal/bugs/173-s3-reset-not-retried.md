@@ -11,6 +11,7 @@ has begun.
 **Fix.** Every request of a place is safe to repeat, and is sent again for 90 s after an error of the transport. That covers
 removals, and listings whose body is cut.
 
-**Test.** It needs a server that resets, and fails on 5e87bd0. Script in CI: promise/s3-reset-is-not-retried
+**Test.** `a_request_whose_connection_is_reset_is_made_again`, which fails without the fix. `promise/s3-reset-is-not-retried`
+exits 0.
 
 **Cost.** None.

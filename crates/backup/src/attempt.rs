@@ -115,9 +115,14 @@ impl Attempt<'_> {
         if self.scope.take_over {
             Lease::cede(place, scene.owner, scene.snapshot.info().epoch)?;
         }
-        match self.repeated(&scene)? {
-            Some(made) => Ok(Ended::Made(made)),
-            None => self.work.run_in_background(|meter| self.make(&scene, progress, meter)),
+        if let Some(made) = self.repeated(&scene)? {
+            return Ok(Ended::Made(made));
+        }
+        let is_overtaken = || Numbers::list(place).is_ok_and(|it| it.newest() >= scene.number());
+        match self.work.run_in_background(|meter| self.make(&scene, progress, meter)) {
+            // A prune then removes its packs, even one that is being written.
+            Err(Error::Place(_) | Error::Damaged { .. }) if is_overtaken() => Ok(Ended::Overtaken),
+            ended => ended,
         }
     }
 

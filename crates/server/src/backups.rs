@@ -220,6 +220,8 @@ impl Schedule {
         }
         let covered = self.news.or(lease.and_then(|lease| lease.covered));
         let since = covered.and_then(|covered| covered.until(snapshot.info()));
+        // A time that is yet to come is from a clock that was ahead, and would hold the age at 0.
+        let since = since.filter(|&since| since < SystemTime::now() + self.lapse());
         self.state.since = since.unwrap_or(self.state.since);
 
         let began = match complete_at {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -24,6 +25,8 @@ struct Hooked {
     requests: Arc<AtomicUsize>,
     unreadable: Option<Path>,
     deletes: bool,
+    /// A request that may not go ahead fails as one does whose connection is reset.
+    resets: bool,
 }
 
 /// A way to `objects` that calls `hook` first.
@@ -44,6 +47,11 @@ pub fn without_deletes(objects: &Arc<InMemory>) -> Place {
     Hooked { deletes: false, ..Hooked::new(objects, Arc::new(|_| true)) }.place()
 }
 
+/// A way to `objects` on which the connection of request `nth` is reset.
+pub fn with_reset(objects: &Arc<InMemory>, nth: usize) -> Place {
+    Hooked { resets: true, ..Hooked::new(objects, Arc::new(move |it| it != nth)) }.place()
+}
+
 pub fn plain(objects: &Arc<InMemory>) -> Place {
     hooked(objects, |_| true)
 }
@@ -56,6 +64,7 @@ impl Hooked {
             requests: Arc::default(),
             unreadable: None,
             deletes: true,
+            resets: false,
         }
     }
 
@@ -68,8 +77,13 @@ impl Hooked {
         // On a thread of its own, so that the hook may use another place.
         let admitted =
             std::thread::scope(|scope| scope.spawn(|| (self.hook)(number)).join().unwrap());
-        let cut =
-            || object_store::Error::Generic { store: "memory", source: "the line is cut".into() };
+        let source: Box<dyn std::error::Error + Send + Sync> = match self.resets {
+            true => {
+                HttpError::new(HttpErrorKind::Interrupted, std::io::Error::other("reset")).into()
+            }
+            false => "the line is cut".into(),
+        };
+        let cut = || object_store::Error::Generic { store: "memory", source };
         admitted.then_some(()).ok_or_else(cut)
     }
 }

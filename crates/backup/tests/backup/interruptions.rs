@@ -8,7 +8,7 @@ use shardroot_backup::{Place, Scope, State, Target, Work, backup, check, list, p
 use shardroot_store::Commit;
 use shardroot_store::observer::Observer;
 
-use crate::faulty::{hooked, plain};
+use crate::faulty::{hooked, plain, with_reset};
 use crate::support::{Subject, assert_holds, keep, noise};
 
 /// A store at seq 20, with backups at 5, 10 and 15. Compaction has left packs that only the older
@@ -193,5 +193,31 @@ fn a_backup_that_others_and_a_prune_overtake_does_not_publish() {
     at_each_request(&objects, meddle, |place, after| {
         let published = backup(slow.clone(), place, Scope::default(), &Work::default()).is_ok();
         assert_sound(&subject, after, if published { 20 } else { 24 });
+    });
+}
+
+#[test]
+fn a_prune_at_any_point_of_another_is_not_taken_for_damage() {
+    let (subject, objects) = scene(9);
+    let meddle = |place: &Place| drop(prune(place, keep(1), false).unwrap());
+    at_each_request(&objects, meddle, |place, after| {
+        prune(place, keep(2), false).unwrap();
+        assert_sound(&subject, after, 15);
+    });
+}
+
+#[test]
+fn a_request_whose_connection_is_reset_is_made_again() {
+    let (subject, objects) = scene(10);
+    std::thread::scope(|scope| {
+        // They are more than a backup and a prune make, and each waits before its second try.
+        for nth in 0..30 {
+            let (place, snapshot) =
+                (with_reset(&Arc::new(objects.fork()), nth), subject.snapshot());
+            scope.spawn(move || {
+                backup(snapshot, &place, Scope::default(), &Work::default()).unwrap();
+                assert_eq!(prune(&place, keep(1), false).unwrap().kept, [4]);
+            });
+        }
     });
 }

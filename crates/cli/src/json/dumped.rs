@@ -52,14 +52,24 @@ struct RawLine {
     value: Option<String>,
     value_base64: Option<String>,
     age_s: Option<u64>,
-    store: Option<String>,
-    shards: Option<u32>,
-    #[serde(default)]
-    clock: String,
     #[serde(default)]
     last: bool,
     error: Option<IgnoredAny>,
     message: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct FirstLine {
+    seq: IgnoredAny,
+    root: IgnoredAny,
+    stale: IgnoredAny,
+    reason: IgnoredAny,
+    cursor: IgnoredAny,
+    last: IgnoredAny,
+    store: Option<String>,
+    shards: Option<u32>,
+    clock: String,
 }
 
 impl DumpSource {
@@ -89,11 +99,14 @@ impl DumpLine {
             return Err(format!("the dump failed here: {}", raw.message.unwrap_or_default()));
         }
         if raw.root.is_some() && raw.shard.is_none() {
-            let source = raw.store.zip(raw.shards).map(|(store, shards)| DumpSource {
-                store,
-                shards,
-                clock: raw.clock,
-            });
+            // The results of `scan`, `get` and `status` have a root too, and would load nothing.
+            let first: FirstLine = serde_json::from_slice(text)
+                .ok()
+                .filter(|first: &FirstLine| first.store.is_some() == first.shards.is_some())
+                .ok_or("this is not the first line of a dump: give what `dump` printed")?;
+            let FirstLine { store, shards, clock, .. } = first;
+            let source =
+                store.zip(shards).map(|(store, shards)| DumpSource { store, shards, clock });
             return Ok(Self { entry: None, source, is_last: raw.last });
         }
         let entry = Dumped {

@@ -126,6 +126,10 @@ fn a_load_fails_if_the_keys_would_not_all_have_moved() {
         load(2, "--shards=16").args(["--other-shards"]).input(whole.clone()).run().success();
         load(1, "--shards=8").input(whole).run().success();
     }
+    for other in [&["scan", "--shard=1"][..], &["get", "--shard=1", "a"], &["status"]] {
+        let printed = source.call(other).run().success().stdout;
+        load(1, "--shards=8").input(printed).run().fails_with("what `dump` printed");
+    }
     let nothing = source.call(["dump", "--prefix=none"]).run().success().stdout;
     load(1, "--shards=8").input(nothing).run().success();
 }

@@ -72,3 +72,18 @@ fn a_node_records_no_seat_for_a_creation_that_it_cannot_carry_out() {
     create(&[1], Some(pb::Seed { seq: 5, ..Default::default() }));
     [&[0][..], &[1, 2], &[1, 2, 2], &[1, 2, 0]].into_iter().for_each(|ids| create(ids, None));
 }
+
+#[test]
+fn an_init_that_does_not_get_its_first_node_leaves_the_others_blank() {
+    // As when another init has got there first. This node takes a while to say so.
+    let mut rig = Rig::blank(1, &["--fsync-delay=100ms"]);
+    shardroot(["apply", "--create", "--shards=16"]).dir(rig.path(0)).input("").run().success();
+    rig.flags.clear();
+    rig.start(1);
+    drop(rig.init(2, 1));
+    let file = rig.path("topology.toml");
+    std::fs::write(&file, format!("shards = 8\n{}", std::fs::read_to_string(&file).unwrap()))
+        .unwrap();
+    shardroot(["cluster", "init"]).args([file]).run().fails_with("could not create partition 0");
+    assert!(!rig.path(1).exists());
+}
