@@ -146,8 +146,9 @@ impl Cluster {
             Kin::Stranger
         } else if origin.is_some_and(|(id, epoch)| (id, *epoch) == (&info.store_id, info.epoch)) {
             Kin::Ours
-        } else if info.members.is_empty() && origin.is_none() && self.members.is_empty() {
-            // A lone node, which has yet to be used.
+        } else if self.members.is_empty() && self.seen.values().all(|it| it.origin.get().is_none())
+        {
+            // Only a lone node has answered, and it has yet to be used.
             Kin::Ours
         } else {
             Kin::Unsure

@@ -49,7 +49,8 @@ class Cluster:
         # Every address that any node has named, the latest last.
         self.heard_of: dict[str, None] = {}
         self.failed_at: dict[str, float] = {}
-        # Each partition's members, as a node that serves it last named them.
+        # Each partition's members, as a node that serves it last named them, after the address
+        # that it answered at. Behind a proxy, only that may be in reach.
         self.members: dict[int, list[str]] = {}
         # The id and epoch of each partition's store, as its leader first gave them.
         self.origins: dict[int, tuple[str, int]] = {}
@@ -151,7 +152,7 @@ class Cluster:
                 if self._nonce and (info.cluster or not info.members):
                     if self._nonce != info.cluster:
                         return False
-                elif origin != (info.store_id, info.epoch) and (origin or self.members):
+                elif origin != (info.store_id, info.epoch) and (self.origins or self.members):
                     return None
             self._learn_from(addr, info)
             return True
@@ -179,7 +180,7 @@ class Cluster:
         if serves(info) and info.generation == self.generation(info.partition):
             self._is_pinned = True
             if info.members:
-                self.members[info.partition] = list(info.members)
+                self.members[info.partition] = list(dict.fromkeys([addr, *info.members]))
 
 
 def _ask_for_map(addr: str, patience: Patience) -> Call:

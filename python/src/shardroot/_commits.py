@@ -6,7 +6,6 @@ import random
 import secrets
 from collections import deque
 from operator import index
-from typing import Self, cast
 
 from grpc import StatusCode
 
@@ -24,6 +23,7 @@ MAX_REQUEST_BYTES, MAX_REQUEST_PARTS = 39 << 20, 200_000
 GROUP, GROUP_BYTES = 128, 512 << 10
 
 Outcome = Receipt | Error
+CANCELLED = Error("it was cancelled")
 
 
 class Identities:
@@ -78,11 +78,10 @@ class Saving:
         self._in_doubt = identity is not None
         # The term and the fence of the last try that may still be on its way.
         self._sent_under: tuple[int, int] | None = None
-        # The same when a copy of this group was last left for later commits to settle.
-        self._loose_under: tuple[int, int] | None = None
-        # The commits to send, and their places. They are copies, so that every try sends the same.
+        # The commits are copies, so that every try sends the same.
         self._batch = commit_pb2.CommitBatch()
-        self._places: list[int] = []
+        # The places of those that were sent, and whose callers have gone on without them.
+        self._withdrawn: set[int] = set()
         self._bytes = 0
         self._outcomes: list[Outcome | None] = []
 
@@ -95,49 +94,42 @@ class Saving:
         if self._outcomes and (self._bytes + size > GROUP_BYTES or len(self._outcomes) == GROUP):
             return False
         self._batch.commits.append(commit.message)
-        self._places.append(len(self._outcomes))
         self._bytes += size
         self._outcomes.append(None)
         return True
 
     def withdraw(self, at: int) -> None:
         """Leaves a commit out of all later tries, since its caller has gone on without it."""
-        if self._outcomes[at] is None:
-            self._let_loose()
-            self._outcomes[at] = self._give_up(at, Error("it was cancelled"))
+        if self._outcomes[at] is not None:
+            return
+        if self._sent_under is None:
+            self._outcomes[at] = CANCELLED
+        else:
+            self._withdrawn.add(at)
+            self._sender.loose.add(self)
 
     def run(self) -> Operation[list[Outcome]]:
         """Gives each commit's outcome, in the order that they were added."""
+        failure: Error | Closed = CANCELLED
         try:
-            try:
-                yield from self._router.ask(self._attempt, self._is_named)
-            finally:
-                self._let_loose()
+            yield from self._router.ask(self._attempt, self._is_named)
         except (Error, Closed) as error:
-            for at in self._undecided():
-                self._outcomes[at] = self._give_up(at, error)
-        outcomes = cast(list[Outcome], self._outcomes)
+            failure = error
+        finally:
+            if self._sent_under and None in self._outcomes:
+                self._sender.loose.add(self)
+        outcomes = [it or self._give_up(at, failure) for at, it in enumerate(self._outcomes)]
         if self._own_identity and self._identity and Unknown not in map(type, outcomes):
             self._identities.give_back(self._identity_of(len(outcomes) - 1))
         return outcomes
 
     def _undecided(self) -> list[int]:
-        return [at for at, outcome in enumerate(self._outcomes) if outcome is None]
+        places = (at for at, outcome in enumerate(self._outcomes) if outcome is None)
+        return [at for at in places if at not in self._withdrawn]
 
     def _identity_of(self, at: int) -> Identity:
         assert self._identity is not None, "the first try names the commits"
         return Identity(self._identity.client, self._identity.number + at, self._identity.since)
-
-    def _let_loose(self) -> None:
-        """The whole group goes, since a commit that is settled alone supersedes those before it."""
-        if self._sent_under not in (None, self._loose_under) and None in self._outcomes:
-            self._loose_under = self._sent_under
-            self._sender.loose.add(self._copy())
-
-    def _copy(self) -> Self:
-        again = copy.copy(self)
-        again._batch, again._outcomes = copy.deepcopy(self._batch), list(self._outcomes)
-        return again
 
     def _give_up(self, at: int, error: Error | Closed) -> Error:
         # The error says nothing of an earlier try, which may yet be saved.
@@ -150,31 +142,42 @@ class Saving:
     def _attempt(self, route: Route, timeout: float) -> Operation[None]:
         # Many calls may be doing this at once. By starting anywhere, they share the work.
         while loose := list(self._sender.loose):
-            yield from (earlier := random.choice(loose))._copy()._settle(route, timeout)
+            yield from (earlier := random.choice(loose))._settle(route, timeout)
             self._sender.loose.discard(earlier)
         yield from self._send(route, timeout)
 
-    def _settle(self, route: Route, timeout: float) -> Operation[None]:
-        assert self._sent_under is not None, "only a group that was sent is loose"
+    def _is_fenced_off(self, route: Route) -> bool:
+        """After an election or a restart no earlier try can run, and nobody wants a new one."""
+        if self._sent_under is None:
+            return True
         term, fence = self._sent_under
-        # After an election or a restart no earlier try can run, and nobody wants a new one.
-        if route.info.term < term or route.info.fence == fence:
-            try:
-                yield from self._send(route, timeout)
-            except Failure as failure:
-                # What is turned down for good must not hold up all that comes after it.
-                if failure.code in TRANSIENT:
-                    raise
+        return route.info.term >= term and route.info.fence != fence
+
+    def _settle(self, route: Route, timeout: float) -> Operation[None]:
+        """Sends all that has no verdict, since one commit alone would supersede those before it."""
+        if self._is_fenced_off(route) or None not in self._outcomes:
+            return
+        again = copy.copy(self)
+        again._batch, again._outcomes = copy.deepcopy(self._batch), list(self._outcomes)
+        again._withdrawn = set()
+        try:
+            yield from again._send(route, timeout)
+        except Failure as failure:
+            # What is turned down for good must not hold up all that comes after it.
+            if failure.code in TRANSIENT:
+                raise
 
     def _send(self, route: Route, timeout: float) -> Operation[None]:
+        if self._is_fenced_off(route):
+            for at in self._withdrawn:
+                self._outcomes[at] = self._outcomes[at] or CANCELLED
         if not (places := self._undecided()):
             return
-        if places != self._places:
-            sent = zip(self._batch.commits, self._places, strict=True)
-            left = [commit for commit, at in sent if self._outcomes[at] is None]
-            self._batch, self._places = commit_pb2.CommitBatch(commits=left), places
+        batch = self._batch
+        if len(places) < len(self._outcomes):
+            batch = commit_pb2.CommitBatch(commits=[batch.commits[at] for at in places])
         self._identity = first = self._identity or self._identities.take(route.info.head.seq)
-        number, batch = index(first.number), self._batch
+        number = index(first.number)
         settled_below = number if self._own_identity else 0
         named = commit_pb2.Identity(
             client=encode(first.client), settled_below=settled_below, since=first.since
@@ -187,15 +190,17 @@ class Saving:
         send = self._send_one if len(places) == 1 else self._send_many
         before, self._sent_under = self._sent_under, (route.info.term, route.info.fence)
         try:
-            yield from send(route.addr, places, timeout)
+            yield from send(route.addr, batch, places, timeout)
         except Failure as failure:
             if _was_not_run(failure):
                 self._sent_under = before
-            if None in self._outcomes:
+            if self._undecided():
                 raise
 
-    def _send_one(self, addr: str, places: list[int], timeout: float) -> Operation[None]:
-        batch, [at] = self._batch, places
+    def _send_one(
+        self, addr: str, batch: commit_pb2.CommitBatch, places: list[int], timeout: float
+    ) -> Operation[None]:
+        [at] = places
         request = commit_pb2.CommitRequest(
             header=batch.header, commit=batch.commits[0], fence=batch.fence
         )
@@ -213,14 +218,16 @@ class Saving:
         self._router.saw(receipt.root_seq)
         self._outcomes[at] = receipt
 
-    def _send_many(self, addr: str, places: list[int], timeout: float) -> Operation[None]:
+    def _send_many(
+        self, addr: str, batch: commit_pb2.CommitBatch, places: list[int], timeout: float
+    ) -> Operation[None]:
         """Ends in a `Failure` if any commit is left undecided."""
         answers = commit_pb2.OutcomeBatch
-        stream = yield Call(addr, "CommitStream", self._batch, answers, timeout, both_ways=True)
+        stream = yield Call(addr, "CommitStream", batch, answers, timeout, both_ways=True)
         while (answer := (yield Receive(stream))) is not None:
             self._in_doubt = True
             self._take(answer, places)
-        if None in self._outcomes:
+        if self._undecided():
             raise Failure("it left a commit undecided", StatusCode.UNAVAILABLE, {})
 
     def _take(self, answer: commit_pb2.OutcomeBatch, places: list[int]) -> None:

@@ -152,3 +152,13 @@ async fn a_balancer_that_gives_a_feed_to_another_partition_is_passed_over() {
     balancer.point_at(Some(second.members[0].2.addr()));
     client.watch(shardroot_client::Cursor::after(0), Vec::new()).next().await.unwrap();
 }
+
+#[tokio::test]
+async fn an_unused_client_of_a_lone_node_takes_the_cluster_that_it_founds() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    set_members(&trio, &[]);
+    let client = Client::connect([&trio.proxy(0).addr], brief()).await.unwrap();
+    set_members(&trio, &[0, 1, 2]);
+    trio.set(|standing| standing.cluster = 1);
+    client.commit(numbered(0)).await.unwrap();
+}
