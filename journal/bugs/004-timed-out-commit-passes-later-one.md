@@ -17,3 +17,5 @@ cancellation. It is dropped unsent if the leader's fence has changed, since no e
 
 **Cost.** After an outage of the network alone, an unknown commit now applies where it might have been lost. It holds its room in the queue until
 then. Speed was not measured.
+
+**What failed.** Sending a large commit again could block a Python client for good. It now shuts the commit out where it can: see 209.

@@ -13,3 +13,5 @@ this learns.
 **Test.** `a_client_that_the_store_has_forgotten_goes_on_committing` got *forgotten* without the fix. The finder's script exits 0.
 
 **Cost.** None known; not measured.
+
+**What failed.** The commit that was sent again could pass a later one: see 208.

@@ -9,12 +9,14 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
 
 import grpc
 import pytest
 
 from conftest import SHARDROOT, Cluster, Node, eventually, run, serve_proxy
-from shardroot import AsyncClient, Commit, Invalid, Tls, Unavailable, Unknown
+from shardroot import AsyncClient, Commit, Identity, Invalid, Refused, Tls, Unavailable, Unknown
 from shardroot._patience import ELECTION_SECONDS
 from shardroot._routing import ROUTE_SECONDS
 from shardroot._tls import RELOAD_SECONDS
@@ -37,7 +39,7 @@ class Meddler(grpc.GenericRpcHandler):
         def handle(request, context):
             self.peers.append((name, context.peer()))
             if self.once.get(name):
-                return self.once[name].pop(0)(lambda: forward(request), context)
+                return self.once[name].pop(0)(partial(forward, request), context)
             return forward(request)
 
         return getattr(grpc, f"{kind}_rpc_method_handler")(handle)
@@ -116,7 +118,8 @@ def test_a_commit_that_timed_out_does_not_land_behind_a_later_one(proxy, connect
         client.commit(Commit().put(0, "k", "earlier"))
     proxy.once.clear()
     client.commit(Commit().put(0, "k", "later"))
-    delayed[0]()
+    with pytest.raises(grpc.RpcError, match="superseded"):
+        delayed[0]()
     assert client.get(0, "k").value == b"later"
 
 
@@ -262,7 +265,8 @@ def test_a_cancelled_commit_is_not_tried_again_behind_a_later_one(proxy, loop):
             old.cancel()
             await client.commit(Commit().put(0, "k", "new"))
             # Neither the first try, nor the one that was due after it.
-            await asyncio.to_thread(held[0])
+            with pytest.raises(grpc.RpcError, match="superseded"):
+                await asyncio.to_thread(held[0])
             await asyncio.sleep(1.5)
             assert (await client.get(0, "k")).value == b"new"
 
@@ -282,3 +286,46 @@ def test_a_balancer_that_moves_to_another_partition_is_passed_over(processes, co
 
         balancer.once["Commit"] = [mismatch] * 100
         assert client.commit(COUNT).seq == 2
+
+
+def test_a_timed_out_commit_with_an_identity_is_settled_before_a_later_one(proxy, connect):
+    client, delayed = connect(proxy.addr, timeout=2), []
+    proxy.once["Commit"] = [lambda *call: delayed.append(call[0]) or hang(*call)] * 5
+    with pytest.raises(Unknown):
+        client.commit(earlier := Commit().put(0, "k", "earlier"), Identity("a", 1))
+    proxy.once.clear()
+    client.commit(Commit().put(0, "k", "later"), Identity("b", 1))
+    delayed[0]()
+    assert client.commit(earlier, Identity("a", 1)).seq == 1
+    assert client.get(0, "k").value == b"later"
+
+
+@pytest.mark.parametrize("identity", [None, Identity("me", 1)])
+def test_a_commit_that_is_too_large_for_its_link_holds_up_no_others(proxy, connect, identity):
+    def drop_large(forward, context):
+        return hang(forward, context) if len(forward.args[0]) > 100_000 else forward()
+
+    def is_saved():
+        with suppress(Refused):
+            return client.commit(COUNT)
+
+    client, proxy.once["Commit"] = connect(proxy.addr, timeout=2), [drop_large] * 100
+    with pytest.raises(Unknown):
+        client.commit(Commit().put(0, "k", "v" * 1_000_000), identity)
+    assert eventually(is_saved, 15).seq == 1
+
+
+def test_another_service_among_the_addresses_is_passed_over(node, proxy, connect):
+    unknown = grpc.StatusCode.UNIMPLEMENTED
+    proxy.once["Locate"] = [lambda _, context: context.abort(unknown, "no such method")] * 100
+    assert connect([proxy.addr, node.addr]).commit(COUNT).seq == 1
+
+
+def test_a_feed_keeps_its_shards_when_it_opens_again(node, connect):
+    client = connect(node.addr)
+    next(feed := client.watch(0, iter([1])))
+    node.stop()
+    node.start()
+    for shard in 0, 1:
+        client.commit(Commit().put(shard, "k", "v"))
+    assert eventually(lambda: next(feed).changes)[0].seq == 2

@@ -22,6 +22,9 @@ use crate::{Bytes, Cause, Commit, CommitError, Error, Op, Outcome, Receipt, Resu
 /// Roughly what a commit and each of its parts hold besides keys and values.
 const OVERHEAD: usize = 100;
 
+const OUTRUN: &str =
+    "so many other clients came at once that the store forgot this one; send it anew";
+
 pub(crate) struct Commits {
     name: Bytes,
     /// The index and client of the last commit sent that may end without a trace in the store.
@@ -158,8 +161,22 @@ impl Traffic for Commits {
         let mut result = Ok(());
         for unsaved in answers.unsaved {
             let position = unsaved.position;
-            let error = CommitError::from(unsaved);
-            if shardroot_wire::is_undecided(&error) || renew(window.get(position), &error) {
+            let mut error = CommitError::from(unsaved);
+            let is_last = window.is_last_sent(position);
+            if let CommitError::Unknown(Cause::Forgotten, why) = &error
+                && let Some(slot) = window.get(position)
+                && (slot.sends, slot.request.foreign) == (1, false)
+            {
+                // Only its `since` was too old, and its one attempt has not run. A new stream learns
+                // the store's `seq`. It can start afresh there, unless it would pass a later one.
+                result = result.and(Err(Error::Unavailable(why.clone())));
+                if is_last {
+                    slot.request.commit.id = None;
+                    continue;
+                }
+                error = CommitError::Refused(Cause::Forgotten, OUTRUN.into());
+            }
+            if shardroot_wire::is_undecided(&error) {
                 result = result.and(Err(Error::Unavailable(error.to_string())));
             } else if let Some(slot) = window.take(position) {
                 (slot.request.done)(Err(error));
@@ -188,15 +205,6 @@ impl Traffic for Commits {
     fn shed(Slot { request, .. }: Slot<Request>) {
         (request.done)(Err(unsaved(request.foreign, Cause::Overloaded, TOO_FAST.into())));
     }
-}
-
-/// Whether a commit was turned away only because its `since` is too old, as it is after a pause in
-/// which many other clients came. No other attempt was made, so it has not run, and may start afresh
-/// on a new stream, which learns the store's `seq`.
-fn renew(slot: Option<&mut Slot<Request>>, error: &CommitError) -> bool {
-    let is_forgotten = matches!(error, CommitError::Unknown(Cause::Forgotten, _));
-    let first = slot.filter(|slot| is_forgotten && slot.sends == 1 && !slot.request.foreign);
-    first.and_then(|slot| slot.request.commit.id.take()).is_some()
 }
 
 /// The client can say "refused" only of a commit that no one has sent.

@@ -4,12 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::TryFutureExt;
 use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use shardroot_wire::Line;
 use shardroot_wire::pb::{self, store_client::StoreClient};
 use tokio::runtime::Handle;
 use tonic::transport::Channel;
+use tonic::{Code, Status};
 
 use crate::known::{Kin, Known};
 use crate::unnamed::Unnamed;
@@ -60,7 +62,7 @@ impl Fleet {
 
     /// Addresses that lead into the cluster, and so to any partition.
     pub fn entrances(&self) -> Vec<String> {
-        [self.known.recent(), self.seeds.clone()].concat()
+        [self.seeds.clone(), self.known.recent()].concat()
     }
 
     /// Every address that was ever dialled, or is in the map.
@@ -103,7 +105,13 @@ impl Fleet {
 
     /// The same for a caller that has something to say of strangers.
     pub async fn identify(&self, addr: &str) -> Result<Located> {
-        let info = ask(addr, self.rpc(addr)?.locate(pb::LocateRequest {})).await?;
+        let has_others = self.seeds.len() > 1 || !self.known.recent().is_empty();
+        let mut rpc = self.rpc(addr)?;
+        let call = rpc.locate(pb::LocateRequest {}).map_err(|status| match status.code() {
+            Code::Unimplemented if has_others => Status::unavailable("it is some other service"),
+            _ => status,
+        });
+        let info = ask(addr, call).await?;
         self.vet(addr, info).await
     }
 

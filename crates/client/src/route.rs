@@ -171,6 +171,10 @@ impl Route {
                 return;
             }
             self.learn_members(addr, &info);
+            if self.seen.origin.get().is_some_and(|(_, epoch)| *epoch == info.epoch) {
+                // It is the `since` of new commits. The store cannot judge one that is far behind.
+                self.seen.saw(info.head.as_ref().map_or(0, |head| head.seq));
+            }
             if info.role() == pb::Role::Leader {
                 return;
             }

@@ -120,6 +120,12 @@ impl<T> Window<T> {
         Some((index, position, &mut slot.request))
     }
 
+    /// Whether no later request than the one at `position` has been sent, on any stream.
+    pub fn is_last_sent(&self, position: u64) -> bool {
+        self.offset_at(position)
+            .is_some_and(|at| self.first_index + at as u64 + 1 == self.unused_index)
+    }
+
     pub fn get(&mut self, position: u64) -> Option<&mut Slot<T>> {
         let offset = self.offset_at(position)?;
         self.slots[offset].as_mut()

@@ -96,9 +96,15 @@ class Cluster:
 
     def locate(self, addr: str, patience: Patience) -> Operation[node_pb2.NodeInfo]:
         """Asks `addr` what it is. Raises `Astray` unless it is the right node of ours."""
-        info: node_pb2.NodeInfo = yield Call(
-            addr, "Locate", node_pb2.LocateRequest(), node_pb2.NodeInfo, patience.timeout(addr)
-        )
+        try:
+            info: node_pb2.NodeInfo = yield Call(
+                addr, "Locate", node_pb2.LocateRequest(), node_pb2.NodeInfo, patience.timeout(addr)
+            )
+        except Failure as failure:
+            has_others = self._is_pinned or len(self.seeds) > 1
+            if failure.code == StatusCode.UNIMPLEMENTED and has_others:
+                raise Astray("it is some other service") from None
+            raise
         if (is_ours := self._meet(addr, info)) is None:
             is_ours = self._recognizes(addr, info, (yield _ask_for_map(addr, patience)))
         if not is_ours:

@@ -21,6 +21,8 @@ from shardroot.v1 import commit_pb2
 MAX_REQUEST_BYTES, MAX_REQUEST_PARTS = 39 << 20, 200_000
 # A group holds one commit of any size, or at most this many with this many bytes in all.
 GROUP, GROUP_BYTES = 128, 512 << 10
+# Any link carries a commit of this size within one try.
+SMALL_BYTES = 16 << 10
 
 Outcome = Receipt | Error
 CANCELLED = Error("it was cancelled")
@@ -76,8 +78,10 @@ class Saving:
         self._own_identity = identity is None
         # An identity from the caller may have been sent before.
         self._in_doubt = identity is not None
-        # The term and the fence of the last try that may still be on its way.
-        self._sent_under: tuple[int, int] | None = None
+        # Where the last try went that may still be on its way.
+        self._sent_under: Route | None = None
+        # Whether any caller still waits, and how many later tries to settle it ran out of time.
+        self._is_running, self._overruns = True, 0
         # The commits are copies, so that every try sends the same.
         self._batch = commit_pb2.CommitBatch()
         # The places of those that were sent, and whose callers have gone on without them.
@@ -116,10 +120,12 @@ class Saving:
         except (Error, Closed) as error:
             failure = error
         finally:
+            self._is_running = False
             if self._sent_under and None in self._outcomes:
                 self._sender.loose.add(self)
         outcomes = [it or self._give_up(at, failure) for at, it in enumerate(self._outcomes)]
-        if self._own_identity and self._identity and Unknown not in map(type, outcomes):
+        is_over = not self._withdrawn and Unknown not in map(type, outcomes)
+        if self._own_identity and self._identity and is_over:
             self._identities.give_back(self._identity_of(len(outcomes) - 1))
         return outcomes
 
@@ -140,32 +146,60 @@ class Saving:
         return Refused(str(error), "unreachable") if isinstance(error, Unavailable) else error
 
     def _attempt(self, route: Route, timeout: float) -> Operation[None]:
+        loose = self._sender.loose
+        covered = {it for it in list(loose) if self._covers(it)}
         # Many calls may be doing this at once. By starting anywhere, they share the work.
-        while loose := list(self._sender.loose):
-            yield from (earlier := random.choice(loose))._settle(route, timeout)
-            self._sender.loose.discard(earlier)
+        while left := list(loose - covered - {self}):
+            yield from (earlier := random.choice(left))._settle(route, timeout)
+            loose.discard(earlier)
         yield from self._send(route, timeout)
+        if all(isinstance(it, Receipt | Conflict) for it in self._outcomes):
+            loose -= covered
+
+    def _covers(self, earlier: "Saving") -> bool:
+        """Whether the store itself keeps `earlier` from running once this has been decided."""
+        if self._own_identity or not self._identity:
+            return False
+        last = earlier._identity_of(len(earlier._outcomes) - 1)
+        is_alike = encode(last.client) == encode(self._identity.client)
+        return is_alike and last.number <= self._identity.number
 
     def _is_fenced_off(self, route: Route) -> bool:
         """After an election or a restart no earlier try can run, and nobody wants a new one."""
-        if self._sent_under is None:
+        if (sent := self._sent_under) is None:
             return True
-        term, fence = self._sent_under
-        return route.info.term >= term and route.info.fence != fence
+        is_later = route.expires > sent.expires and route.info.term >= sent.info.term
+        return is_later and route.info.fence != sent.info.fence
 
     def _settle(self, route: Route, timeout: float) -> Operation[None]:
-        """Sends all that has no verdict, since one commit alone would supersede those before it."""
         if self._is_fenced_off(route) or None not in self._outcomes:
             return
-        again = copy.copy(self)
-        again._batch, again._outcomes = copy.deepcopy(self._batch), list(self._outcomes)
-        again._withdrawn = set()
         try:
-            yield from again._send(route, timeout)
+            yield from self._stand_in()._send(route, timeout)
         except Failure as failure:
+            self._overruns += failure.code == StatusCode.DEADLINE_EXCEEDED
             # What is turned down for good must not hold up all that comes after it.
             if failure.code in TRANSIENT:
                 raise
+
+    def _stand_in(self) -> "Saving":
+        """What to have decided, so that no earlier try of this group can run afterward."""
+        if self._own_identity and not (self._is_running and self._undecided()):
+            # The store runs no number below one that it has decided.
+            return self._empty(self._identity_of(len(self._outcomes)))
+        if not self._own_identity and self._overruns >= 2 and self._bytes > SMALL_BYTES:
+            # It is too large for the link, and the next number is the caller's to use.
+            return self._empty(self._identity_of(0))
+        # All that has no verdict, since one commit alone would supersede those before it.
+        again = copy.copy(self)
+        again._batch, again._outcomes = copy.deepcopy(self._batch), list(self._outcomes)
+        again._withdrawn = set()
+        return again
+
+    def _empty(self, identity: Identity) -> "Saving":
+        empty = Saving(self._sender, self._is_named, identity)
+        empty.add(Commit())
+        return empty
 
     def _send(self, route: Route, timeout: float) -> Operation[None]:
         if self._is_fenced_off(route):
@@ -188,7 +222,7 @@ class Saving:
         batch.header.CopyFrom(self._router.header())
         batch.fence = route.info.fence
         send = self._send_one if len(places) == 1 else self._send_many
-        before, self._sent_under = self._sent_under, (route.info.term, route.info.fence)
+        before, self._sent_under = self._sent_under, route
         try:
             yield from send(route.addr, batch, places, timeout)
         except Failure as failure:

@@ -20,7 +20,7 @@ class Feed:
     def __init__(self, router: Router, is_named: bool, cursor: str, shards: Sequence[int]) -> None:
         self._router, self._is_named = router, is_named
         self._cursor = cursor
-        self._shards = shards
+        self._shards = list(shards)
         self._stream: Stream | None = None
         # It grows to the time that a batch has needed, as a large one does on a slow link.
         self._silence = SILENCE_SECONDS

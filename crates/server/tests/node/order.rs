@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use shardroot_client::{Client, Commit, CommitError, Config, Expect, Identity};
 
 use crate::proxy::Flow;
-use crate::support::{Rig, SHARDS, assert_numbered, eventually, impatient, numbered};
+use crate::support::{Rig, assert_numbered, eventually, impatient, numbered};
 use crate::trio::Trio;
 
 /// Makes a commit that ends as unknown, and that the proxy of the node still holds.
@@ -115,23 +115,39 @@ async fn a_loader_waits_for_as_long_as_its_queue_moves() {
     assert_numbered(&rig.store, 160);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_client_that_the_store_has_forgotten_goes_on_committing() {
-    let rig = Rig::start().await;
-    let (client, others) = (rig.client(), rig.client());
+/// Has the store forget `client`. It blocks the test's one thread, so the client learns no `seq`.
+async fn outrun(rig: &Rig, client: &Client) {
     client.commit(numbered(0)).await.unwrap();
     for thousand in 0..140 {
         let since = Some(rig.store.head().seq);
         let commit = |at| {
             let id = Some(Identity { since, ..Identity::new(format!("{thousand}-{at}"), 1) });
-            others.commit(Commit { id, ..Commit::new().put(2, "k", "v") })
+            Commit { id, ..Commit::new().put(2, "k", "v") }
         };
-        try_join_all(Vec::from_iter((0..1000).map(commit))).await.unwrap();
-        // It keeps the stream open, and shows no `seq`.
-        client.commit(Commit::new().put(SHARDS, "k", "v")).await.unwrap_err();
+        (1..1000).for_each(|at| rig.store.submit(commit(at), drop));
+        rig.store.commit(commit(0)).unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_client_that_the_store_has_forgotten_goes_on_committing() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    outrun(&rig, &client).await;
     client.commit(numbered(1)).await.unwrap();
     assert_numbered(&rig.store, 2);
+}
+
+#[tokio::test]
+async fn a_commit_of_a_forgotten_client_does_not_land_behind_a_later_one() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    outrun(&rig, &client).await;
+    let id = Some(Identity { since: Some(rig.store.head().seq), ..Identity::new("other", 1) });
+    let old = client.commit(Commit::new().put(3, "k", "old"));
+    client.commit(Commit { id, ..Commit::new().put(3, "k", "new") }).await.unwrap();
+    assert!(!matches!(old.await, Err(CommitError::Unknown(..))));
+    assert_eq!(rig.store.get(3, b"k").unwrap().unwrap().value, "new");
 }
 
 #[tokio::test]

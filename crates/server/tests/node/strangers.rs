@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use shardroot_client::{Client, Config, Error};
 use shardroot_wire::pb::{self, Role};
+use tonic::Status;
 
 use crate::support::{assert_numbered, assert_says, eventually, numbered};
 use crate::trio::Trio;
@@ -161,4 +162,19 @@ async fn an_unused_client_of_a_lone_node_takes_the_cluster_that_it_founds() {
     set_members(&trio, &[0, 1, 2]);
     trio.set(|standing| standing.cluster = 1);
     client.commit(numbered(0)).await.unwrap();
+}
+
+#[tokio::test]
+async fn another_service_among_the_addresses_is_passed_over() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addrs = [listener.local_addr().unwrap().to_string(), trio.proxy(0).addr.clone()];
+    trio.proxy(0).set(crate::proxy::Flow::Slow);
+    tokio::spawn(async move {
+        let socket = hyper_util::rt::TokioIo::new(listener.accept().await.unwrap().0);
+        let answer = async |_| Ok::<_, Status>(Status::unimplemented("").into_http::<String>());
+        let server = hyper::server::conn::http2::Builder::new(hyper_util::rt::TokioExecutor::new());
+        server.serve_connection(socket, hyper::service::service_fn(answer)).await
+    });
+    Client::new(addrs, brief()).unwrap().commit(numbered(0)).await.unwrap();
 }
