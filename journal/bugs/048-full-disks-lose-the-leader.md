@@ -1,21 +1,22 @@
 # 48. Three copies on full disks lost their leader for good
 
-Status: partly fixed
+Status: fixed
 Found by: the review of 5e87bd0
 
-**How it showed.** With one larger disk, or after deletes, followers opened their stores again and again on one entry, and reads stopped.
+**How it showed.** With one larger disk, or after deletes, followers opened their stores again and again on one entry, and reads stopped. Another
+program that kept the disks full did the same.
 
-**Cause.** The leader admitted commits by its own disk alone, and handed over for space to followers that had none.
+**Cause.** The leader admitted commits by its own disk alone, and handed over for space to followers that had none. And an election writes, so one
+failed write on a disk with no reserve left ended the reads.
 
 **Fix.** Followers report their room with each echo. The leader refuses what neither can take, counting what it has sent since. It hands over for
-space only if both have more. A follower of 0.2.0 is taken to have room.
+space only if both have more. A follower of 0.2.0 is taken to have room. A replica also keeps a file of up to 1 MiB, `ballast`, and gives up 16 KiB of
+it in each write to a log that finds no space and no reserve. That is enough for dozens of elections, and is made whole again when there is room.
 
-**Test.** `room::one_larger_disk_takes_no_more_than_a_quorum_can`: without the fix no leader was left. `one_smaller_disk_does_not_stop_puts` guards
-the other side. `stuck/one-larger-disk` and `stuck/deletes-stop-a-full-partition` hold.
-`stuck/full-disks-stop-reads` still fails at times.
+**Test.** `room::one_larger_disk_takes_no_more_than_a_quorum_can` and `a_partition_elects_and_reads_on_disks_that_another_program_keeps_full`: without
+the fixes no leader was left. `one_smaller_disk_does_not_stop_puts` guards the other side. The three reproductions hold, `stuck/full-disks-stop-reads`
+five times in a row.
 
-**What failed.** Nothing was tried before this.
+**What failed.** The reports alone did not do against another program, which took the reserve between a delete's admission and its write.
 
-**Cost.** One `statvfs` on each follower every 50 ms at most, and about 60 bytes in each echo.
-
-Known issue: if another program keeps the disks of a partition full, and takes the reserve as it is given up, a failed write can leave the partition with no leader, and so with no reads, until there is room. Give the store a volume of its own.
+**Cost.** One `statvfs` on each follower every 50 ms at most, about 60 bytes in each echo, and one more file.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardroot_store::{LogEntry, ShardId};
 
 use crate::promise::Pledge;
-use crate::{Member, Message, NodeId, Status};
+use crate::{Member, Message, NodeId, Process, Status};
 
 /// Who a replica is. Its peers come from its log, or introduce themselves.
 #[derive(Clone, Debug)]
@@ -17,8 +17,8 @@ pub struct Config {
     pub partition: u32,
     /// This node.
     pub me: Member,
-    /// A random name for the process, which may open its replica many times.
-    pub process: u64,
+    /// Its process.
+    pub process: Process,
     /// Its timers.
     pub timing: Timing,
     /// The most bytes of entries a second by which a follower that is fed from history catches up.

@@ -11,19 +11,6 @@ use std::time::Duration;
 use crate::message::{Envelope, Hello, Report};
 use crate::{Member, NodeId};
 
-/// The bits of an incarnation that all the starts in one process share.
-const PROCESS_BITS: u64 = !0 << 44;
-
-/// A new incarnation in the process with the random name `process`.
-pub(crate) fn incarnation(process: u64, random: u64) -> u64 {
-    process & PROCESS_BITS | random & !PROCESS_BITS
-}
-
-/// What an incarnation says about its process.
-pub(crate) fn process_of(incarnation: u64) -> u64 {
-    incarnation & PROCESS_BITS
-}
-
 pub(crate) struct Peer {
     pub member: Member,
     pub incarnation: Option<u64>,

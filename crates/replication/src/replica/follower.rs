@@ -183,6 +183,11 @@ impl Replica {
         }
     }
 
+    /// Whether it has been sent for an image though its own copy is sound.
+    pub(super) fn is_only_behind(&self) -> bool {
+        self.follower.dismissed_at.is_some() && !self.is_stand_in() && !self.damage.needs_repair()
+    }
+
     fn obey(&mut self, leader: NodeId, &Beat { verdict, returned, commit, .. }: &Beat) {
         let reason = match verdict {
             Verdict::Pending | Verdict::Diverged => return,
@@ -202,9 +207,8 @@ impl Replica {
         if let Some(peer) = self.peers.get(leader).filter(|_| due) {
             self.follower.image_asked = Some(self.now);
             let damaged = self.damage.shards();
-            let is_only_behind = !self.is_stand_in() && !self.damage.needs_repair();
             let (from, past) =
-                (peer.member.clone(), is_only_behind.then(|| self.committed().index));
+                (peer.member.clone(), self.is_only_behind().then(|| self.committed().index));
             self.outbox.push(Output::FetchImage { from, reason, damaged, past });
         }
     }

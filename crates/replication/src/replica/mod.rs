@@ -54,7 +54,7 @@ use self::steps::{new_raft, read_membership};
 use crate::driver::News;
 use crate::log::{self, Log, Position};
 use crate::membership::Membership;
-use crate::peers::{self, Peers};
+use crate::peers::Peers;
 use crate::promise::{Claim, Promise};
 use crate::{Config, Input, Internal, NodeId, Output, Refusal, Status};
 
@@ -113,7 +113,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Opens the store, and starts untrusted. An empty directory gets a blank store, which waits to
+    /// Opens the store, and starts untrusted unless it has only been away to fetch what it lacked. An empty directory gets a blank store, which waits to
     /// be filled and never starts a partition by itself. So does one whose store cannot be
     /// opened without a peer's help: see [`is_stand_in`](Self::is_stand_in).
     ///
@@ -138,7 +138,7 @@ impl Replica {
         post: impl Fn(Input) + Send + Sync + 'static,
         open: impl FnOnce(&Inbox) -> Result<(Opened, Promise)>,
     ) -> Result<Self> {
-        let incarnation = peers::incarnation(config.process, (env.random)());
+        let incarnation = config.process.incarnation((env.random)());
         let inbox = Inbox::new(incarnation, post);
         let ((store, log, stand_in), promise) = open(&inbox)?;
         let saved_index = log.store.bounds().saved_index;
@@ -182,6 +182,7 @@ impl Replica {
             now,
             wake_at: now,
         };
+        replica.trusted |= replica.config.process.claim_trust(replica.raft.term, replica.last());
         replica.seat_voters();
         replica.campaign_after(Duration::ZERO);
         Ok(replica)
@@ -254,6 +255,9 @@ impl Replica {
 
     /// Fails what is waiting, and closes the store. It blocks.
     pub fn close(mut self) -> Result<()> {
+        if self.trusted && self.failure.is_none() && self.is_only_behind() {
+            self.config.process.leave_trust(self.raft.term, self.last());
+        }
         self.refuse_everything("the node is closing");
         self.store.close()
     }

@@ -10,7 +10,7 @@ use super::Replica;
 use super::requests::{Progress, done_if};
 use crate::NodeId;
 use crate::membership::{Health, Membership, Reservation};
-use crate::peers::process_of;
+use crate::process::name_in;
 
 /// How long a leader honours a reservation whose node has not restarted.
 const LIFETIME: Duration = Duration::from_secs(600);
@@ -59,7 +59,7 @@ impl Replica {
         let (_, since) = *leader.reserved.get_or_insert((held, self.now));
         // A repair or a disk error makes a new start too, and the operator has yet to stop the node.
         let is_back = self.health(held.node) == Health::Good
-            && self.incarnation_of(held.node).map(process_of) != held.incarnation.map(process_of);
+            && self.incarnation_of(held.node).map(name_in) != held.incarnation.map(name_in);
         if is_back || self.membership.seat(held.node).is_none() || self.now >= since + LIFETIME {
             self.propose_reservation(None);
         }

@@ -94,7 +94,8 @@ impl Driver {
         let cluster = seat.cluster.clone().unwrap_or_default().name;
         let me = Member { id: seat.id, address: seat.addr.clone(), zone: seat.zone.clone() };
         let (timing, replay_rate) = (Default::default(), shared.settings.fetch_rate / REPLAY_COST);
-        let (partition, process, message_bytes) = (seat.partition, shared.process, MESSAGE_BYTES);
+        let (partition, process, message_bytes) =
+            (seat.partition, shared.process.clone(), MESSAGE_BYTES);
         let config = Config { cluster, partition, me, process, timing, replay_rate, message_bytes };
         let (sender, events) = mpsc::unbounded_channel();
         let inbox = Inbox(sender);

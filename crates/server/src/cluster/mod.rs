@@ -38,7 +38,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use shardroot_replication::NodeId;
+use shardroot_replication::{NodeId, Process};
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::{Error, Head, Options, Result, ShardId, Store, watermark};
@@ -82,8 +82,7 @@ struct Shared {
     settings: Settings,
     env: Env,
     options: Options,
-    /// Names this process.
-    process: u64,
+    process: Process,
     /// Empty while the node is blank.
     seat: SetOnce<Seat>,
     /// Held while a seat is being taken, or a lone store enrolled.
@@ -130,7 +129,7 @@ impl Member {
             seating: Mutex::default(),
             enrolled: SetOnce::new(),
             outgrown: SetOnce::new(),
-            process: (env.random)(),
+            process: Process::new((env.random)()),
             restoring: restore::Restoring::default(),
             map: MapFile::open(env.disk.clone())?,
             view: watch::Sender::default(),

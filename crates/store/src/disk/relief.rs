@@ -3,30 +3,37 @@
 use std::sync::OnceLock;
 
 use super::Files;
-use crate::Result;
 use crate::format::Name;
+use crate::{Error, Result};
 
 /// What makes room when a commit's own write finds the disk full.
 #[derive(Default)]
-pub(super) struct Relief(OnceLock<Box<dyn Fn() + Send + Sync>>);
+pub(super) struct Relief(OnceLock<Box<dyn Fn() -> bool + Send + Sync>>);
+
+/// How often one write has room made for it. Another program may take some first.
+const TRIES: usize = 4;
 
 impl Relief {
     /// Runs `call`, which must be safe to repeat: a sync is not.
     pub fn retry<T>(&self, name: Name, call: impl Fn() -> Result<T>) -> Result<T> {
         let is_commits = matches!(name, Name::Log { .. } | Name::Segment { .. });
-        match (call(), self.0.get()) {
-            (Err(error), Some(make_room)) if is_commits && error.is_disk_full() => {
-                make_room();
-                call()
+        let mut result = call();
+        let Some(make_room) = self.0.get().filter(|_| is_commits) else { return result };
+        for tries in 0..TRIES {
+            // Another write may just have had the reserve given up, so it tries again once anyway.
+            if !result.as_ref().is_err_and(Error::is_disk_full) || !(make_room() || tries == 0) {
+                break;
             }
-            (result, _) => result,
+            result = call();
         }
+        result
     }
 }
 
 impl Files {
-    /// From now on, a write to a log that finds no space calls `make_room`, and tries once more.
-    pub(crate) fn when_full(&self, make_room: impl Fn() + Send + Sync + 'static) {
+    /// From now on, a write to a log that finds no space calls `make_room`, which says whether it
+    /// made any, and tries again.
+    pub(crate) fn when_full(&self, make_room: impl Fn() -> bool + Send + Sync + 'static) {
         self.relief.0.get_or_init(|| Box::new(make_room));
     }
 }

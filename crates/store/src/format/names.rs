@@ -31,6 +31,8 @@ pub enum Name {
     Watermark,
     /// Space that is given up when the disk fills, so that deletes still work.
     Reserve,
+    /// A replica's last space, for the entries that keep its partition led.
+    Ballast,
     /// A replica's own state, which the store does not read.
     Replica,
     /// The partition that the data belongs to. See [`Label`](super::Label).
@@ -117,6 +119,7 @@ impl Name {
             Name::Lock
             | Name::Watermark
             | Name::Reserve
+            | Name::Ballast
             | Name::Replica
             | Name::Label
             | Name::Purged => Dir::Top,
@@ -159,6 +162,7 @@ impl Name {
             Name::Lock => "lock".into(),
             Name::Watermark => "watermark".into(),
             Name::Reserve => "reserve".into(),
+            Name::Ballast => "ballast".into(),
             Name::Replica => "replica".into(),
             Name::Label => "label".into(),
             Name::Purged => "purged".into(),
@@ -182,18 +186,25 @@ impl Name {
     /// The file that `text` names in `dir`, if it is spelled exactly as the store spells it.
     pub fn parse(dir: Dir, text: &str) -> Option<Name> {
         let name = match text.split_once('.') {
-            None => [Name::Lock, Name::Watermark, Name::Reserve, Name::Replica, Name::Draft(dir)]
-                .into_iter()
-                .chain([
-                    Name::Label,
-                    Name::Purged,
-                    Name::Install,
-                    Name::Progress,
-                    Name::Suspects,
-                    Name::Runs,
-                    Name::Dismantled,
-                ])
-                .find(|name| name.file_name() == text)?,
+            None => [
+                Name::Lock,
+                Name::Watermark,
+                Name::Reserve,
+                Name::Ballast,
+                Name::Replica,
+                Name::Draft(dir),
+            ]
+            .into_iter()
+            .chain([
+                Name::Label,
+                Name::Purged,
+                Name::Install,
+                Name::Progress,
+                Name::Suspects,
+                Name::Runs,
+                Name::Dismantled,
+            ])
+            .find(|name| name.file_name() == text)?,
             Some((stem, "manifest")) => Name::Manifest(stem.parse().ok()?),
             Some((stem, "gap")) => Name::Gap(stem.parse().ok()?),
             Some((stem, "pages")) => Name::Pages(stem.parse().ok()?),

@@ -77,7 +77,7 @@ pub(crate) fn open(
         tracing::warn!("saved commits may not be safe here: {unmet}");
     }
     let options = options.fitted(files.space()?.total);
-    let space = SpaceGuard::new(files.clone())?.back_commits();
+    let space = SpaceGuard::new(files.clone())?.back_commits(replicated)?;
     // If the disk is full, this gives up the reserve, so that the repairs have room.
     space.make_way(Room::NONE);
     let repaired = repair::repair(

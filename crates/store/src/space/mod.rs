@@ -5,6 +5,7 @@
 //! else fills the disk, a reserve file holds some room, and is given up when a write needs it. It
 //! is made again before any commit may add data.
 
+mod ballast;
 mod headroom;
 mod level;
 mod reserve;
@@ -22,6 +23,7 @@ pub(crate) use headroom::Purpose;
 pub(crate) use level::Level;
 pub(crate) use room::Room;
 
+use self::ballast::Ballast;
 use self::level::Answer;
 use self::reserve::Reserve;
 use crate::disk::{Files, Space};
@@ -33,6 +35,8 @@ const TRY_GAP: Duration = Duration::from_secs(1);
 pub(crate) struct SpaceGuard {
     files: Arc<Files>,
     reserve: Reserve,
+    /// Only an open replica has one.
+    ballast: Option<Ballast>,
     /// The claims as they are now, and the disk as it was last seen.
     level: Arc<Mutex<Level>>,
     /// Reclaiming has not made a short disk good, so puts need not wait for it.
@@ -89,16 +93,42 @@ impl SpaceGuard {
         let reserve = Reserve::open(files.clone())?;
         let level = Arc::new(Mutex::new(Level { space: Level::UNKNOWN, ..Level::default() }));
         let (is_capped, next_try) = Default::default();
-        Ok(Self { files, reserve, level, is_exhausted: true.into(), is_capped, next_try })
+        Ok(Self {
+            files,
+            reserve,
+            ballast: None,
+            level,
+            is_exhausted: true.into(),
+            is_capped,
+            next_try,
+        })
     }
 
     /// Makes a write to a log use the reserve rather than fail. The disk may fill between a delete's
     /// admission and its write.
-    pub fn back_commits(self) -> Arc<Self> {
-        let this = Arc::new(self);
+    pub fn back_commits(self, replicated: bool) -> Result<Arc<Self>> {
+        let ballast = replicated.then(|| Ballast::open(self.files.clone())).transpose()?;
+        let this = Arc::new(Self { ballast, ..self });
         let weak = Arc::downgrade(&this);
-        this.files.when_full(move || weak.upgrade().iter().for_each(|it| it.give_up_reserve()));
-        this
+        this.files.when_full(move || weak.upgrade().is_some_and(|it| it.relieve()));
+        this.mend_ballast();
+        Ok(this)
+    }
+
+    /// Frees some space for a write that has found none, and says whether it could.
+    fn relieve(&self) -> bool {
+        if self.reserve.size() == 0 {
+            return self.ballast.as_ref().is_some_and(Ballast::shave);
+        }
+        self.give_up_reserve();
+        true
+    }
+
+    fn mend_ballast(&self) {
+        let Some(ballast) = self.ballast.as_ref().filter(|_| !self.is_full()) else { return };
+        if let Err(error) = ballast.mend(self.level().space.total) {
+            tracing::warn!(%error, "the replica has no ballast");
+        }
     }
 
     /// Looks at the disk.
@@ -255,7 +285,10 @@ impl SpaceGuard {
             return;
         }
         match self.make_reserve(|level| level.reserve().bytes.min(level.floor().bytes / 8)) {
-            Ok(()) => self.is_capped.store(false, Ordering::Relaxed),
+            Ok(()) => {
+                self.is_capped.store(false, Ordering::Relaxed);
+                self.mend_ballast();
+            }
             Err(error) => {
                 if !self.is_capped.swap(error.is_disk_full(), Ordering::Relaxed) {
                     tracing::warn!(%error, "the store has no reserve");

@@ -60,3 +60,39 @@ fn a_fetch_gains_on_logs_that_grow_faster_than_its_rate() {
     }
     panic!("it has installed {} images, and is still behind", installs(&cluster));
 }
+
+/// A live follower is sent for an image, and the other follower dies meanwhile.
+fn lose_a_follower_during_a_fetch(seed: u64) -> (Cluster, usize) {
+    let mut cluster = Cluster::new(seed);
+    (cluster.options.history, cluster.fetching.request_bytes) = (Some(0), 256 << 10);
+    cluster.create();
+    let leader = cluster.await_health();
+    let (behind, dead) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.network.starved.insert(behind);
+    for key in 0..40 {
+        let commit = Commit::new().put(0, key.to_string(), vec![7; 400 << 10]);
+        cluster.nodes[leader].store().unwrap().submit(commit, drop);
+        cluster.run_for(ms(50));
+    }
+    cluster.network.heal();
+    cluster.wait_for("a fetch", |it| it.nodes[behind].status().is_none());
+    assert!(cluster.status().unwrap().members.iter().all(|it| it.voter));
+    cluster.kill(dead);
+    (cluster, behind)
+}
+
+#[test]
+fn a_node_that_only_fetched_what_it_lacked_is_still_trusted() {
+    let (mut cluster, _) = lose_a_follower_during_a_fetch(3);
+    cluster.wait_for("an image", |it| it.counts.contains_key("images installed"));
+    cluster.commit_nothing();
+}
+
+#[test]
+fn one_whose_process_ended_meanwhile_is_not() {
+    let (mut cluster, behind) = lose_a_follower_during_a_fetch(4);
+    cluster.kill(behind);
+    cluster.start(behind);
+    cluster.run_for(ms(10_000));
+    assert!(!cluster.nodes[behind].status().unwrap().trusted && cluster.leader().is_none());
+}

@@ -4,6 +4,8 @@ use std::sync::mpsc::channel;
 
 use shardroot_cluster_sim::{Cluster, SHARDS, ms};
 use shardroot_replication::Input;
+use shardroot_store::disk::Files;
+use shardroot_store::format::Name;
 use shardroot_store::{Cause, Commit, CommitError, Outcome};
 
 /// Sends `commit` to the leader until that decides it.
@@ -70,4 +72,22 @@ fn one_larger_disk_takes_no_more_than_a_quorum_can() {
 #[test]
 fn one_smaller_disk_does_not_stop_puts() {
     assert!(fill([16, 32, 32], &mut Cluster::new(3)) > 20);
+}
+
+/// It has taken the reserves too, and goes on taking whatever is freed.
+#[test]
+fn a_partition_elects_and_reads_on_disks_that_another_program_keeps_full() {
+    let mut cluster = Cluster::created(4);
+    decide(&mut cluster, &Commit::new().put(0, "k", "v")).unwrap();
+    for _ in 0..5 {
+        for node in 0..3 {
+            cluster.kill(node);
+            let files = Files::new(cluster.nodes[node].machine.process().env().disk, 1);
+            files.remove(Name::Reserve).unwrap();
+            cluster.nodes[node].machine.disk().set_free(0);
+            cluster.start(node);
+        }
+        let leader = cluster.await_health();
+        assert_eq!(cluster.ask(leader, Input::Read), Ok(()));
+    }
 }

@@ -1,10 +1,13 @@
 //! A directory with no seat or a damaged one, and a node that holds the only seat.
 
+use std::collections::BTreeSet;
 use std::fs;
+
+use shardroot_server::cluster::seat_of;
 
 use super::growth::add_replicas;
 use super::rig::{Rig, copy_dir};
-use crate::support::{Signal, eventually};
+use crate::support::{Call, Signal, eventually};
 
 #[test]
 fn a_grown_node_serves_neither_an_old_directory_nor_a_new_one_with_the_command_that_it_had() {
@@ -63,4 +66,16 @@ fn a_sole_voter_answers_the_commit_that_it_has_taken_before_it_stops() {
     });
     rig.signal(0, Signal::TERM);
     assert!(put.wait().success());
+}
+
+#[test]
+fn two_inits_at_once_make_one_cluster() {
+    for _ in 0..3 {
+        let rig = Rig::blank(4, &[]);
+        let inits = [(); 2].map(|()| rig.init(4, 1));
+        let ends = inits.map(Call::spawn).map(|mut init| init.wait());
+        assert!(ends.iter().any(|end| end.success()));
+        let clusters = (0..4).map(|machine| seat_of(&rig.path(machine)).unwrap().cluster.unwrap());
+        assert_eq!(BTreeSet::from_iter(clusters.map(|it| it.nonce)).len(), 1);
+    }
 }

@@ -1,0 +1,46 @@
+//! What outlives one opening of a replica, and not its process.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::log::Position;
+
+/// The bits of an incarnation that all the starts in one process share.
+const NAME_BITS: u64 = !0 << 44;
+
+/// A process, which may open its replica many times. Give each opening a clone.
+#[derive(Clone, Debug)]
+pub struct Process {
+    name: u64,
+    /// The term and the end of the log, when a trusted replica last closed to fetch what it lacked.
+    left: Arc<Mutex<Option<(u64, Position)>>>,
+}
+
+impl Process {
+    /// A process that has just begun, with a `random` name.
+    pub fn new(random: u64) -> Self {
+        Self { name: name_in(random), left: Arc::default() }
+    }
+
+    /// A new incarnation.
+    pub(crate) fn incarnation(&self, random: u64) -> u64 {
+        self.name | random & !NAME_BITS
+    }
+
+    /// Notes all that a trusted replica has promised and acknowledged, as it closes.
+    pub(crate) fn leave_trust(&self, term: u64, last: Position) {
+        *self.left.lock() = Some((term, last));
+    }
+
+    /// Whether a replica that opens with `term` and `last` has forgotten none of that, and so is
+    /// as trusted as it was. Only the next opening can claim it.
+    pub(crate) fn claim_trust(&self, term: u64, last: Position) -> bool {
+        self.left.lock().take().is_some_and(|left| left.0 <= term && left.1 <= last)
+    }
+}
+
+/// What an incarnation says about its process.
+pub(crate) fn name_in(incarnation: u64) -> u64 {
+    incarnation & NAME_BITS
+}
