@@ -6,7 +6,7 @@ its users are in. A commit stays within one partition, so the others are reached
     c/CHAT/m/N            a message, in the chat's shard
     c/CHAT/id/AUTHOR/ID   empty; that message has been sent
     unread/USER/CHAT      a counter, in the user's shard
-    outbox/TO/N           an event that partition TO has yet to apply
+    outbox/TO/N           an event that partition TO has yet to apply; empty once it has
     inbox/FROM@ORIGIN     the last outbox key applied here, of those that FROM made under ORIGIN
     undelivered/FROM/N    an event that this partition could not take
 
@@ -156,10 +156,14 @@ class Lanternpost:
         """Empties one outbox, in order. It may be killed at any point, or run twice at once."""
         outbox = f"outbox/{target}/"
         client, shard = self.partitions[source], self.shard(outbox)
-        while entries := client.scan(Scan.prefix(shard, outbox, limit=100)).entries:
+        scan = Scan.prefix(shard, outbox, limit=100)
+        while entries := [entry for entry in client.scan(scan).entries if entry.value]:
             for entry in entries:
                 self.deliver(source, target, entry)
-            client.commit(Commit().delete_range(shard, outbox, entries[-1].key + b"\0"))
+            # The last key stays, emptied. It may have been moved here with a number above this
+            # partition's `seq`, and `append` goes on from it only while it exists.
+            last = entries[-1].key
+            client.commit(Commit().delete_range(shard, outbox, last).put(shard, last, ""))
 
     def deliver(self, source: int, target: int, entry: shardroot.Entry) -> None:
         """Applies an outbox entry once: the same commit moves the inbox mark past it."""

@@ -9,7 +9,7 @@ import pytest
 
 from conftest import SHARDROOT, Cluster, Node, eventually, example, run
 from lanternpost import Event, Lanternpost
-from shardroot import Client, Commit, Scan
+from shardroot import Client, Commit, Scan, appended_key
 
 TOUR = """\
 sent: max has 3 unread
@@ -64,7 +64,7 @@ def test_each_message_is_delivered_once_while_nodes_and_relays_die(processes, tm
 
     for source, client in enumerate(service.partitions):
         outbox = Scan.prefix(service.shard(f"outbox/{1 - source}/"), "outbox/")
-        eventually(lambda client=client, outbox=outbox: not client.scan(outbox).entries)
+        eventually(lambda at=client, of=outbox: not any(it.value for it in at.scan(of).entries))
     for reader, writer in [("ada", "max"), ("max", "ada")]:
         messages, _ = service.history(reader, chat, limit=1_000_000)
         for author, ids in sent.items():
@@ -143,6 +143,18 @@ def test_a_moved_chat_is_edited_and_expires_by_age(cluster, service):
     assert service.post(Event("edit", chat, "2", "ann", "edited"))
     assert not service.post(Event("delete", chat, "0", "bob"))
     assert texts(service, "ann", chat) == ["m0", "edited"]
+
+
+def test_mail_arrives_after_an_outbox_was_loaded_with_a_high_number(service):
+    source, target = service.home("ada"), service.home("max")
+    outbox, moved = f"outbox/{target}/", Event("send", "ada+max", "moved", "ada", "moved")
+    service.partitions[source].commit(
+        Commit().put(service.shard(outbox), appended_key(outbox, 1000), moved.encode(origin="old"))
+    )
+    for text in ["first", "second", "third"]:
+        service.post(Event("send", "ada+max", text, "ada", text))
+        service.relay(source, target)
+    assert texts(service, "max") == ["moved", "first", "second", "third"]
 
 
 def test_two_authors_may_use_one_id(service):
