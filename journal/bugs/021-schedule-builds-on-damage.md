@@ -8,9 +8,9 @@ showed health.
 
 **Cause.** A backup looked only at the packs' names and lengths.
 
-**Fix.** Each round reads back the packs whose turn has come. A pack's random number gives its turn in a cycle of `--backup-keep`,
-so no state is kept, and a restart or another holder goes on where the last finished round ended. A damaged pack is a counted
-failure, and that round's backup copies its contents again.
+**Fix.** The lease's holder reads back the packs whose turn has come. A pack's random number gives its turn in a cycle of
+`--backup-keep`, so no state is kept across restarts or holders. A damaged pack is a counted failure, and the next backup copies
+its contents again. At first each round did this reading itself: see 211.
 
 **Test.** `a_damaged_pack_is_found_counted_and_copied_again`. With the binary of 5e87bd0 no failure is ever counted.
 `lose/schedule-builds-on-damage` exits 0.

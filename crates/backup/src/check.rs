@@ -153,7 +153,15 @@ pub fn read_back(
     let found: Vec<Vec<Damage>> = work.run_in_background(|meter| {
         packs.filter(has_turn).map(|&pack| check_pack(place, pack, &no_uses, meter)).collect()
     })?;
-    Ok(found.into_iter().filter_map(|damage| damage.into_iter().next()).collect())
+    let mut found =
+        Vec::from_iter(found.into_iter().filter_map(|damage| damage.into_iter().next()));
+    if !found.is_empty() {
+        // A later backup and a prune may have done away with a pack meanwhile.
+        let needs = newest_readable(place, &Numbers::list(place)?)?.unwrap_or(newest).needs;
+        found
+            .retain(|it| PackId::parse(&it.object).is_some_and(|pack| needs.0.contains_key(&pack)));
+    }
+    Ok(found)
 }
 
 /// Checks the packs that are not known to be `sound`, and adds to those.

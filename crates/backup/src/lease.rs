@@ -128,9 +128,18 @@ impl Covered {
 
     /// Fails if the lease knows of a later backup than `newest`, the last that `place` has.
     pub(crate) fn expect_none_after(place: &Place, newest: &Record) -> Result<()> {
-        let covered = Lease::newest_whole(place)?.and_then(|lease| lease.covered);
-        let later = covered.filter(|it| {
-            it.info == newest.info && it.head.seq > newest.head.seq && it.until > newest.current_at
+        let Some(Lease { holder, covered, .. }) = Lease::newest_whole(place)? else {
+            return Ok(());
+        };
+        let is_superseded =
+            |owner| holder.recency(&Holder::new("", owner, newest.info.epoch)).is_lt();
+        let later = covered.filter(|it| match it.info == newest.info {
+            true => it.head.seq > newest.head.seq && it.until > newest.current_at,
+            // A new holder passes on what the last one covered until it has made a backup itself.
+            false => {
+                let is_own = holder.epoch.is_none_or(|epoch| epoch == it.info.epoch);
+                is_own && it.until > newest.time && !newest.owner.is_some_and(is_superseded)
+            }
         });
         match later {
             // It may have been made since the records were listed.

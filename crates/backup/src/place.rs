@@ -166,10 +166,21 @@ impl Place {
     /// The partitions that have a place under `all`, in order.
     pub fn partitions_under(all: &str) -> Result<Vec<u32>> {
         let place = Self::open(all)?;
-        let listed = place.request(async || place.objects.list_with_delimiter(None).await);
-        let folders = listed.map_err(failure(all))?.common_prefixes;
-        let number = |name: &str| name.strip_prefix(PARTITION)?.parse().ok();
-        let mut numbers = Vec::from_iter(folders.iter().filter_map(|it| number(it.filename()?)));
+        let names: Vec<String> = match place.folder {
+            // object_store fails at any name that it cannot spell, and other files may lie here.
+            Some(_) => {
+                let entries = fs::read_dir(all).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+                let entries = entries.map_err(failure(all))?.into_iter();
+                entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
+            }
+            None => {
+                let listed = place.request(async || place.objects.list_with_delimiter(None).await);
+                let folders = listed.map_err(failure(all))?.common_prefixes;
+                folders.iter().filter_map(|it| it.filename().map(String::from)).collect()
+            }
+        };
+        let number = |name: &String| name.strip_prefix(PARTITION)?.parse().ok();
+        let mut numbers = Vec::from_iter(names.iter().filter_map(number));
         numbers.sort_unstable();
         Ok(numbers)
     }

@@ -9,6 +9,7 @@
 //!
 //! All that is remembered is in the place, but for the fact that it exists: see [`opening`].
 
+mod audit;
 mod opening;
 mod round;
 mod saved;
@@ -22,13 +23,14 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prost::Message;
-use shardroot_backup::{Covered, Error, Holder, Lease, Result};
+use shardroot_backup::{Covered, Damage, Error, Holder, Lease, Place, Result};
 use shardroot_store::observer::Snapshot;
 use shardroot_wire::pb;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::service::Service;
+use audit::Audit;
 use round::{Done, Plan, Round};
 use saved::{Pinned, Saved};
 
@@ -79,6 +81,9 @@ struct Schedule {
     /// The lease's number, and when that was first seen.
     seen: (u64, Instant),
     running: Option<Round>,
+    audit: Audit,
+    /// The packs that the audit has found damaged, until a backup does without them.
+    damaged: Vec<Damage>,
     /// What this node's last backup covers, until the lease says so.
     news: Option<Covered>,
     failures_in_a_row: u32,
@@ -100,6 +105,8 @@ impl Backups {
         let now = Instant::now();
         let schedule = Schedule {
             state: State { period: self.period, since: SystemTime::now(), holds_lease: false },
+            audit: Audit::new(&self),
+            damaged: Vec::new(),
             settings: self,
             saved: Saved { service: service.clone(), runtime: Handle::current() },
             service,
@@ -132,6 +139,10 @@ impl Schedule {
             if let Err(error) = self.beat() {
                 self.service.metrics.backups.failures.inc();
                 tracing::warn!("cannot back up: {error}");
+            }
+            if let Err(error) = self.audit() {
+                self.service.metrics.backups.failures.inc();
+                tracing::warn!("cannot read the backups back: {error}");
             }
             // An election takes far less than a beat.
             let longest = self.cut_off_since.map_or(Duration::MAX, |_| SHORTEST_LAPSE);
@@ -177,7 +188,8 @@ impl Schedule {
     fn collect(&mut self) -> bool {
         let Some(round) = self.running.take_if(|round| round.has_ended()) else { return false };
         match round.result() {
-            Ok(Done { covered, has_gap }) => {
+            Ok(Done { covered, has_gap, avoided }) => {
+                self.damaged.retain(|damage| !avoided.contains(damage));
                 (self.news, self.left_gap, self.failures_in_a_row) = (Some(covered), has_gap, 0);
             }
             Err(error) => {
@@ -190,6 +202,23 @@ impl Schedule {
             }
         }
         self.failures_in_a_row == 0
+    }
+
+    /// Takes what the audit has found, and lets it go on.
+    fn audit(&mut self) -> Result<()> {
+        for damage in self.audit.collect(&self.settings)? {
+            let Damage { object, detail, .. } = &damage;
+            tracing::warn!("{object} is damaged ({detail}), so backups so far may not restore");
+            self.service.metrics.backups.failures.inc();
+            self.damaged.push(damage);
+        }
+        if !self.state.holds_lease {
+            self.audit.stand_by(&self.settings);
+            return Ok(());
+        }
+        let (to, partition) = (&self.settings.to, self.service.replica.standing().partition);
+        let gone = || Error::Invalid(format!("{to} no longer has partition {partition}'s place"));
+        self.audit.go_on(&self.settings, || Place::of_partition(to, partition)?.ok_or_else(gone))
     }
 
     /// Reads the lease, renews or takes it if this node may, and starts a backup if one is due.
@@ -249,14 +278,16 @@ impl Schedule {
         // Beats do not fall exactly on a period's end. A time in the future came from a wrong clock.
         let Backups { period, keep, .. } = self.settings;
         let age = since.and_then(|since| began.duration_since(since).ok());
-        if self.running.is_none() && age.is_none_or(|age| age + period / BEATS / 2 >= period) {
+        let is_due = age.is_none_or(|age| age + period / BEATS / 2 >= period);
+        if self.running.is_none() && (is_due || !self.damaged.is_empty()) {
             // A prune reads the record of every backup that it keeps, so few rounds have one.
             let prunes = self.next_prune <= Instant::now();
             if prunes {
                 self.next_prune = Instant::now() + keep / 8;
             }
             let (settings, saved) = (self.settings.clone(), self.saved.clone());
-            let plan = Plan { settings, saved, snapshot, began, last_began: since, prunes };
+            let damaged = self.damaged.clone();
+            let plan = Plan { settings, saved, snapshot, began, damaged, prunes };
             self.running = Some(Round::start(plan, place));
         }
         Ok(())

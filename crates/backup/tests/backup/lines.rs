@@ -185,7 +185,7 @@ fn a_folder_that_goes_away_is_not_made_again() {
 #[test]
 fn a_directory_that_was_rolled_back_is_refused_once_its_history_is_gone_too() {
     // By a shard that has not changed since, and by its dates when every shard has.
-    for lost_shard in [1, 0] {
+    for (lost_shard, is_replica) in [(1, false), (0, false), (0, true)] {
         let (subject, place) = scene();
         let [real, old] = ["store", "old"].map(|name| subject.path(name));
         copy(&real, &old);
@@ -201,6 +201,11 @@ fn a_directory_that_was_rolled_back_is_refused_once_its_history_is_gone_too() {
         std::thread::sleep(Duration::from_millis(1100 * u64::from(lost_shard == 0)));
         ["two", "three"].into_iter().for_each(|key| put(&real, key));
         end_history(&real);
+        if is_replica {
+            let (replica, _log) =
+                Store::open_replica(Env::os(&real), Options::default(), drop).unwrap();
+            replica.close().unwrap();
+        }
         assert_invalid(back_up(&real, &place, false), "other commits up to seq 5");
     }
 }

@@ -10,8 +10,10 @@ use shardroot_backup::{
     restore,
 };
 use shardroot_store::Commit;
+use shardroot_store::observer::{Observer, Snapshot};
 
 use crate::faulty::without_deletes;
+use crate::lines::{back_up, scene};
 use crate::support::{Subject, keep, noise};
 
 const NO_HISTORY: Scope = Scope { skip_history: true, full: false, take_over: false };
@@ -112,8 +114,7 @@ fn a_check_that_a_prune_overtakes_reads_no_pack_twice() {
     assert!(read.load(Ordering::SeqCst) <= packs + 1);
 }
 
-fn lease(subject: &Subject, place: &Place) {
-    let snapshot = subject.snapshot();
+fn lease(snapshot: Snapshot, place: &Place) {
     let holder = Holder::admitted(place, "node", &snapshot).unwrap();
     let covered = Some(Covered::new(snapshot.info(), snapshot.head(), SystemTime::now()));
     assert!(Lease { holder, covered, map: Vec::new() }.succeed(place, 0).unwrap());
@@ -127,7 +128,7 @@ fn a_newest_record_that_has_gone_missing_is_damage() {
         subject.work(3);
         subject.backup(&place);
     }
-    lease(&subject, &place);
+    lease(subject.snapshot(), &place);
     let record = "backups/0000000002.backup";
     std::fs::remove_file(subject.path("place").join(record)).unwrap();
     let refused = subject.try_restore(&place, None);
@@ -146,4 +147,18 @@ fn a_lease_is_renewed_with_keys_that_may_not_delete() {
     let holder = Holder::admitted(&place, "node", &subject.snapshot()).unwrap();
     let lease = Lease { holder, covered: None, map: Vec::new() };
     (0..4).for_each(|last| assert!(lease.succeed(&place, last).unwrap()));
+}
+
+#[test]
+fn a_new_epoch_s_first_record_that_has_gone_missing_is_damage() {
+    let ((subject, place), work) = (scene(), Work::default());
+    let next = subject.path("next");
+    restore(&place, Target::default(), &next, &work).unwrap();
+    back_up(&next, &place, true).unwrap();
+    lease(Observer::open(&next).unwrap().snapshot().unwrap(), &place);
+    assert_eq!(check(&place, &work).unwrap().damage, []);
+    let record = "backups/0000000002.backup";
+    std::fs::remove_file(subject.path("place").join(record)).unwrap();
+    assert_eq!(check(&place, &work).unwrap().damage[0].object, record);
+    subject.try_restore(&place, None).unwrap_err();
 }

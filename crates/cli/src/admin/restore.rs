@@ -155,11 +155,20 @@ impl Restore<'_> {
         let mut restores = Vec::new();
         for (&number, found) in roots {
             let group = self.group(nodes, number);
+            // A partition that has been created is an earlier drill's, which was finished.
             if self.takes_earlier_roots()
+                && !is_seated(group)
                 && let Some(head) = group.iter().find_map(|node| node.head.as_ref())
-                && found.is_some_and(|found| found.head.seq > head.seq)
+                && let Some(newest) = found.filter(|found| found.head.seq > head.seq)
+                && let Some(earlier) = self.archive.covering(number, head)?
             {
-                *found = self.archive.covering(number, head)?.or(*found);
+                tracing::warn!(
+                    "partition {number} keeps seq {}, which an earlier run restored. For the newest \
+                     backup, at seq {}, run this again on empty directories",
+                    head.seq,
+                    newest.head.seq
+                );
+                *found = Some(earlier);
             }
             if !holds(number, group, found.as_ref())? {
                 restores.extend(found.map(|found| (number, group[0].addr.clone(), found)));

@@ -1,4 +1,4 @@
-//! One scheduled backup: the look at earlier packs before it, and the prune after it.
+//! One scheduled backup, and the prune after it.
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -7,7 +7,6 @@ use std::time::SystemTime;
 
 use shardroot_backup::{
     Covered, Damage, Error, Keep, Latest, Place, Result, Scope, Work, backup_latest, prune,
-    read_back,
 };
 use shardroot_store::observer::{Snapshot, give_way};
 
@@ -16,8 +15,6 @@ use super::saved::{Pinned, Saved};
 
 /// Packs in flight. They take memory beyond the store's budget.
 const JOBS: usize = 2;
-/// A round reads back the share of at most this many periods, so that a late one is not slow too.
-const READ_BACK_PERIODS: u32 = 3;
 
 /// What a round is to do.
 pub(super) struct Plan {
@@ -26,8 +23,8 @@ pub(super) struct Plan {
     pub snapshot: Snapshot,
     /// `snapshot` has all that was saved before this time.
     pub began: SystemTime,
-    /// When the last round that was finished began, on any copy.
-    pub last_began: Option<SystemTime>,
+    /// Packs that it must not rely on.
+    pub damaged: Vec<Damage>,
     pub prunes: bool,
 }
 
@@ -36,6 +33,8 @@ pub(super) struct Done {
     pub covered: Covered,
     /// Some roots before it cannot be restored.
     pub has_gap: bool,
+    /// It relies on none of these.
+    pub avoided: Vec<Damage>,
 }
 
 /// It runs on a thread of its own, so that the lease is renewed meanwhile. Dropping it ends it.
@@ -74,19 +73,9 @@ impl Round {
 
 impl Plan {
     fn back_up(self, place: &Place) -> Result<Done> {
-        let Self { settings, saved, snapshot, began, last_began, .. } = self;
+        let Self { settings, saved, snapshot, began, damaged, .. } = self;
         let work = Work { rate: settings.rate, jobs: JOBS, ..Work::default() };
         let failures = &saved.service.metrics.backups.failures;
-
-        let earliest = began.checked_sub(READ_BACK_PERIODS * settings.period).unwrap_or(began);
-        let since = last_began.unwrap_or(earliest).max(earliest);
-        let damaged = read_back(place, since..began, settings.keep, &work)?;
-        for Damage { object, detail, .. } in &damaged {
-            failures.inc();
-            tracing::warn!(
-                "{place}/{object} is damaged ({detail}): earlier backups may not restore"
-            );
-        }
 
         let (info, look) = (snapshot.info(), || Ok(saved.pin()?.and_then(Pinned::latest)));
         let latest = Latest::saved_by(snapshot, began);
@@ -104,7 +93,7 @@ impl Plan {
             let took = began.elapsed().unwrap_or_default();
             tracing::info!(made.number, made.head.seq, made.bytes_copied, ?took, "backed up");
         }
-        Ok(Done { covered: Covered::new(info, made.head, began), has_gap })
+        Ok(Done { covered: Covered::new(info, made.head, began), has_gap, avoided: damaged })
     }
 }
 

@@ -33,11 +33,11 @@ impl Image {
             theirs.last_seq() <= at.head.seq && theirs.root != own.shard(shard).root
         });
         // A store that was rolled back made some of these commits again, and later than this one
-        // made its last. Copies of a partition cannot be rolled back, and may date commits apart.
+        // made its last. Dates come from the records, so all copies of a partition have the same.
         let last_date = at.time.max(own.overview.timeline.points.last().0);
         let mut dates = later.overview.timeline.points.all().iter();
         let has_other_dates = dates.any(|&(date, seq)| seq < at.head.seq && date > last_date);
-        has_other_shard || (has_other_dates && !later.overview.replicated)
+        has_other_shard || has_other_dates
     }
 }
 

@@ -1,6 +1,8 @@
 //! `cluster restore` brings back all that the places have, and nothing else.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use super::{put_and_back_up, restore, scheduled, two_backed_up};
@@ -91,7 +93,16 @@ fn a_drill_that_is_run_again_keeps_the_root_that_it_had_restored() {
     drop(drill.init(2, 1));
     let file = drill.path("topology.toml");
     fs::write(&file, fs::read_to_string(&file).unwrap().replace("'test'", "'drill'")).unwrap();
-    let ran = shardroot(["cluster", "restore", "--from"]).args([all.path(), &file]).run();
-    assert_eq!(ran.success().lines()[0]["seq"], 1);
+    let restore = || shardroot(["cluster", "restore", "--from"]).args([all.path(), &file]).run();
+    assert_eq!(restore().success().lines()[0]["seq"], 1);
     assert_eq!([drill.get(0, 0), drill.get(0, 1)], ["zero", "one"]);
+    // Once it has ended, the next drill is another.
+    restore().fails_with("holds other data");
+}
+
+#[test]
+fn a_stray_file_beside_the_places_is_passed_over() {
+    let (all, _rig) = two_backed_up();
+    fs::write(all.path().join(OsStr::from_bytes(b"caf\xe9\r")), "").unwrap();
+    assert_eq!(plan(all.path()).run().success().lines().len(), 2);
 }

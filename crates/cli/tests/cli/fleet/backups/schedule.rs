@@ -148,3 +148,24 @@ fn backups_do_not_go_under_a_volume_that_is_not_mounted() {
     fs::rename(&volume, &mount_point).expect("nothing was made beneath");
     put_and_back_up(&rig, 0, 0, "second", &mount_point);
 }
+
+#[test]
+fn backups_do_not_wait_for_the_old_packs_to_be_read_back() {
+    let (all, mut rig) = (TempDir::new().unwrap(), Rig::blank(0, &[]));
+    let noise = Vec::from_iter((0..60_000).map(|_| rand::random::<u64>().to_string())).concat();
+    shardroot(["put", "--create", "--shards=8", "--shard=2", "k"])
+        .dir(rig.path(0))
+        .input(noise)
+        .run()
+        .success();
+    shardroot(["compact"]).dir(rig.path(0)).run().success();
+    let by_hand = shardroot(["backup", "--to"]).args([all.path().join("partition-0")]);
+    by_hand.dir(rig.path(0)).run().success();
+    // All packs have their turn in each period, and to read them takes several minutes.
+    schedule(&mut rig, all.path());
+    rig.flags.extend(["--backup-keep=1s", "--backup-rate=2KiB"].map(Into::into));
+    rig.start_alone(0);
+    ["one", "two"]
+        .into_iter()
+        .for_each(|value| drop(put_and_back_up(&rig, 0, 0, value, all.path())));
+}
