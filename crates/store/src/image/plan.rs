@@ -72,7 +72,7 @@ impl Plan {
         let plan = Plan { catalog: image.catalog.clone(), next_table, wants, places, behind };
         let needed: u64 = image.blobs().map(|blob| blob.len).sum();
         // The other half is for the merges that remove the old versions.
-        let slack = (spare + stock.bytes(image)).saturating_sub(needed) / 2;
+        let slack = (spare + stock.bytes(files)?).saturating_sub(needed) / 2;
         let mut planner = Planner { files, stock, slack, plan };
         for (shard, theirs) in image.catalog.written() {
             let (base, wants_before) = (stock.base(shard), planner.plan.wants.len());

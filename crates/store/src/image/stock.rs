@@ -101,11 +101,9 @@ impl<'a> Stock<'a> {
         blobs.map(|blob| staged_name(&blob))
     }
 
-    /// Bytes in the files of all the bases.
-    pub fn bytes(&self, image: &Image) -> u64 {
-        let bases =
-            image.catalog.written().filter_map(|(shard, _)| Some((shard, self.base(shard)?)));
-        bases.flat_map(|(shard, base)| shard_blobs(shard, base.state)).map(|blob| blob.len).sum()
+    /// Bytes in all its files. Those that an image does not use are free once that is installed.
+    pub fn bytes(&self, files: &Files) -> Result<u64> {
+        self.names.iter().map(|&name| Ok(files.size(name)?.unwrap_or(0))).sum()
     }
 
     fn own_state(&self, shard: ShardId) -> Option<&ShardState> {
