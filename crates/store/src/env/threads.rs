@@ -1,5 +1,8 @@
 //! Thread pools that grow with the work and shrink to nothing, so an idle store costs little.
 //!
+//! The system may refuse a thread at any time. So while timers run, as they do in an open store,
+//! each pool keeps one. No job waits for another, so one is enough.
+//!
 //! No thread spins, and the one that slept last is woken first, while its caches are warm.
 
 #![expect(clippy::disallowed_methods, reason = "this is where real threads and timers live")]
@@ -36,6 +39,10 @@ struct WorkersState {
     jobs: VecDeque<Job>,
     asleep: Vec<Thread>,
     threads: usize,
+    /// Its last thread must stay.
+    is_kept: bool,
+    /// After the system has refused a thread: the most that it may have, until it is idle.
+    most: Option<usize>,
 }
 
 #[derive(Default)]
@@ -78,8 +85,9 @@ impl Scheduler for Threads {
         let key = (Instant::now() + delay, state.arrivals);
         state.due.insert(key, (self.pools[pool as usize].clone(), job));
         if !std::mem::replace(&mut state.running, true) {
-            let timer = self.timer.clone();
-            start("timer", move || timer.run()).expect(NO_THREAD);
+            self.pools.iter().for_each(Workers::keep);
+            let (timer, pools) = (self.timer.clone(), self.pools.clone());
+            start("timer", move || timer.run(&pools)).expect(NO_THREAD);
         } else if state.due.first_key_value().is_some_and(|(first, _)| *first == key) {
             self.timer.changed.notify_one();
         }
@@ -105,16 +113,29 @@ impl Workers {
         if let Some(sleeper) = state.asleep.pop() {
             drop(state);
             sleeper.unpark();
-        } else if state.threads < self.most {
-            state.threads += 1;
-            drop(state);
-            let workers = self.clone();
-            if start(self.name, move || workers.run()).is_err() {
-                // A container may allow few threads. No job waits for another, so one is enough.
-                let mut state = self.state.lock();
-                state.threads -= 1;
-                assert!(state.threads > 0 || state.jobs.is_empty(), "{NO_THREAD}");
-            }
+        } else if state.threads < state.most.unwrap_or(self.most) {
+            self.grow(state);
+        }
+    }
+
+    fn keep(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        state.is_kept = true;
+        if state.threads == 0 {
+            self.grow(state);
+        }
+    }
+
+    fn grow(self: &Arc<Self>, mut state: MutexGuard<'_, WorkersState>) {
+        state.threads += 1;
+        drop(state);
+        let workers = self.clone();
+        if start(self.name, move || workers.run()).is_err() {
+            let mut state = self.state.lock();
+            state.threads -= 1;
+            // It gives half back, since the rest of the process needs threads too.
+            state.most = Some((state.threads / 2).max(1));
+            assert!(state.threads > 0, "{NO_THREAD}");
         }
     }
 
@@ -130,20 +151,27 @@ impl Workers {
                     std::process::abort();
                 }
             }
+            if state.most.is_some_and(|most| state.threads > most) {
+                state.threads -= 1;
+                return;
+            }
             state.asleep.push(me.clone());
             let slept = Instant::now();
             MutexGuard::unlocked(&mut state, || thread::park_timeout(LINGER));
             state.asleep.retain(|sleeper| sleeper.id() != me.id());
             if state.jobs.is_empty() && slept.elapsed() >= LINGER {
-                state.threads -= 1;
-                return;
+                state.most = None;
+                if state.threads > 1 || !state.is_kept {
+                    state.threads -= 1;
+                    return;
+                }
             }
         }
     }
 }
 
 impl Timer {
-    fn run(&self) {
+    fn run(&self, pools: &[Arc<Workers>]) {
         let mut state = self.state.lock();
         loop {
             let deadline = state.due.first_key_value().map(|(&(deadline, _), _)| deadline);
@@ -159,6 +187,7 @@ impl Timer {
                     if self.changed.wait_for(&mut state, LINGER).timed_out() && state.due.is_empty()
                     {
                         state.running = false;
+                        pools.iter().for_each(|pool| pool.state.lock().is_kept = false);
                         return;
                     }
                 }
