@@ -1,7 +1,7 @@
 //! Requests about a whole store or its nodes.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::TryFutureExt;
 use futures_util::future::join_all;
@@ -119,17 +119,19 @@ impl Client {
 
     /// The `seq` that the store had reached at a time, in microseconds since 1970.
     pub async fn seq_at(&self, time_micros: u64) -> Result<Seq> {
-        self.find_seq(time_micros, None).await
+        // With the age, the node need not believe a date from a clock that is ahead.
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        self.find_seq(time_micros, now.saturating_sub(time_micros)).await
     }
 
     /// A `seq` whose commits are all at least `age` old. Expire by this: no clock that is wrong,
     /// this machine's included, makes it later.
     pub async fn seq_older_than(&self, age: Duration) -> Result<Seq> {
-        self.find_seq(0, Some(age.as_micros().try_into().unwrap_or(u64::MAX))).await
+        self.find_seq(0, age.as_micros().try_into().unwrap_or(u64::MAX)).await
     }
 
-    async fn find_seq(&self, time_micros: u64, age_micros: Option<u64>) -> Result<Seq> {
-        let route = self.route();
+    async fn find_seq(&self, time_micros: u64, age_micros: u64) -> Result<Seq> {
+        let (route, age_micros) = (self.route(), Some(age_micros));
         let call = |node: Node| async move {
             let request = pb::SeqAtRequest { header: route.header(), time_micros, age_micros };
             let seq = node.rpc().seq_at(request).await?.into_inner().seq;

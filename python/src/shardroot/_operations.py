@@ -1,6 +1,7 @@
 """Everything that a client can ask of a partition, as steps for a driver to perform."""
 
 import copy
+import time as clock
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from operator import index
@@ -89,14 +90,16 @@ class Partition:
     def seq_at(self, time: float) -> Operation[int]:
         if time > LATEST_TIME:
             raise ValueError(f"{time} is not a time: give seconds since 1970, not milliseconds")
-        return self._find_seq(max(0, round(time * 1e6)), None)
+        # With the age, the node need not believe a date from a clock that is ahead.
+        age = max(0, clock.time() - max(0, time))
+        return self._find_seq(max(0, round(time * 1e6)), round(age * 1e6))
 
     def seq_older_than(self, seconds: float) -> Operation[int]:
         if not 0 <= seconds <= LATEST_TIME:
             raise ValueError(f"{seconds} is not an age: give seconds, from 0 up")
         return self._find_seq(0, round(seconds * 1e6))
 
-    def _find_seq(self, time_micros: int, age_micros: int | None) -> Operation[int]:
+    def _find_seq(self, time_micros: int, age_micros: int) -> Operation[int]:
         response = yield from self._call(
             "SeqAt",
             lambda: store_pb2.SeqAtRequest(

@@ -81,9 +81,11 @@ impl store_server::Store for Rpc {
     ) -> Result<Response<pb::SeqAtResponse>> {
         let pb::SeqAtRequest { header, time_micros, age_micros } = request.into_inner();
         let store = self.0.for_reads(&header.unwrap_or_default()).await?;
-        let seq = match age_micros {
-            Some(age) => store.seq_older_than(Duration::from_micros(age)),
-            None => store.seq_at(time_micros),
+        let seq = match (time_micros, age_micros.map(Duration::from_micros)) {
+            (0, Some(age)) => store.seq_older_than(age),
+            (time, age) => store
+                .seq_at_remote(time, age)
+                .map_err(|error| Status::invalid_argument(error.to_string()))?,
         };
         Ok(Response::new(pb::SeqAtResponse { seq }))
     }

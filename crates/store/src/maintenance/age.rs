@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use crate::shared::Shared;
-use crate::{Seq, Store};
+use crate::{Error, Result, Seq, Store};
 
 /// A commit's age is noted up to this long after its date.
 const LAG: Duration = Duration::from_secs(1);
+/// A date that is further ahead than this comes from a wrong clock.
+const MOST_AHEAD: Duration = Duration::from_secs(60);
 
 impl Shared {
     /// A `seq` whose commits were made by a date, by their own dates and also by their ages.
@@ -18,6 +20,20 @@ impl Shared {
 }
 
 impl Store {
+    /// As [`seq_at`](Self::seq_at), for a caller on another machine, by whose clock that time is
+    /// `age` ago. If that clock is ahead, the date is too late, and the age is still right.
+    pub fn seq_at_remote(&self, wall_micros: u64, age: Option<Duration>) -> Result<Seq> {
+        let ahead = wall_micros.saturating_sub(self.core.env.clock.wall_micros());
+        if age.is_none() && Duration::from_micros(ahead) > MOST_AHEAD {
+            return Err(Error::Invalid(format!(
+                "that time is {} s ahead of this node's clock: check both clocks, or ask by age",
+                ahead / 1_000_000
+            )));
+        }
+        let by_age = age.and_then(|age| Some(self.seq_older_than(age.checked_sub(LAG)?)));
+        Ok(self.seq_at(wall_micros).min(by_age.unwrap_or(Seq::MAX)))
+    }
+
     /// A `seq` whose commits are all at least `age` old, whatever any wall clock says or said. It
     /// may be early by a second or 2% of `age`, and by any time that the machine was down.
     pub fn seq_older_than(&self, age: Duration) -> Seq {

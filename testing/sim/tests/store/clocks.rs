@@ -118,3 +118,18 @@ fn a_search_by_date_skips_no_commit_after_the_clock_went_back_a_little() {
         assert!(node.store.seq_at(date) <= before);
     }
 }
+
+#[test]
+fn a_date_from_a_clock_that_is_ahead_reaches_no_young_commit() {
+    let node = Node::new(roomy_options(4, 0));
+    node.commit_each_minute(10);
+    let age = 5 * MINUTE + MINUTE / 2;
+    let date = node.machine.wall_micros() - age.as_micros() as u64;
+    let right = node.store.seq_at(date);
+    assert!((1..9).contains(&right));
+    for ahead in [0, 4 * MINUTE.as_micros() as u64, YEAR as u64] {
+        assert_eq!(node.store.seq_at_remote(date + ahead, Some(age)).unwrap(), right);
+    }
+    assert_eq!(node.store.seq_at_remote(date, None).unwrap(), right);
+    assert!(node.store.seq_at_remote(date + YEAR as u64, None).is_err());
+}

@@ -1,0 +1,18 @@
+# 14. A caller's clock that was ahead deleted today's messages through `seq_at`
+
+Status: fixed
+Found by: the review of 5e87bd0
+
+**How it showed.** With a clock a year ahead, "30 days ago" mapped to the head, and a range delete took messages that were 3 s
+old.
+
+**Cause.** The node had only the date, and believed it.
+
+**Fix.** Both clients send the date's age by their own clock too, which an error of that clock does not change. The node answers
+by the earlier of the two. A date with no age is invalid if it is over a minute ahead of the node.
+
+**Test.** `clocks::a_date_from_a_clock_that_is_ahead_reaches_no_young_commit` uses the new call, so it could not run on the old
+code. `lose/future-date-deletes-today` showed the fault there, and holds. Script in CI: lose/future-date-deletes-today
+
+**Cost.** A node of 0.2.0 answers a new client by the age alone, which may be a second or 2% earlier. An earlier client whose
+clock is ahead by less than the age that it asks for still cannot be told from one that means it.
