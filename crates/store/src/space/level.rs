@@ -36,6 +36,8 @@ pub(crate) struct Level {
     pub(super) dead: Room,
     /// What the next checkpoint may write.
     pub(super) checkpoint: Room,
+    /// What was above that, with the reserve, when reclaiming last had nothing more to give.
+    pub(super) at_rest: Option<u64>,
     /// The store's own tables and logs. The disk may hold much else.
     pub(super) data: Room,
 }
@@ -76,11 +78,17 @@ impl Level {
         Room { bytes: wanted.min(self.space.total / 16), files: 1 }
     }
 
-    /// The step between the last marks: a quarter of what a checkpoint leaves of the reserve.
+    /// The step between the last marks: a quarter of what a checkpoint leaves of the reserve. If less
+    /// than that has come back, it is a quarter of what has, or deletes would be refused for good.
     fn quarter(&self) -> Room {
         let whole = self.reserve().bytes;
-        let bytes = (whole.saturating_sub(self.checkpoint.bytes) / 4).max(whole / 16);
-        Room { bytes, files: self.floor().files / 32 }
+        let left = whole.saturating_sub(self.checkpoint.bytes).max(whole / 4);
+        Room { bytes: left.min(self.at_rest.unwrap_or(left)) / 4, files: self.floor().files / 32 }
+    }
+
+    /// What a checkpoint would leave, with the reserve.
+    pub(super) fn above_checkpoint(&self) -> Room {
+        self.free() + self.reserved - self.checkpoint
     }
 
     /// Free space, less what it would take to make the reserve again.
@@ -127,7 +135,7 @@ impl Level {
 
     /// The room for each [`Purpose`](super::Purpose), if puts are not refused for another reason.
     pub(super) fn rooms(&self) -> [Room; 5] {
-        let (quarter, above) = (self.quarter(), self.free() + self.reserved - self.checkpoint);
+        let (quarter, above) = (self.quarter(), self.above_checkpoint());
         let loans = above.min(above + self.dead + self.unfinished - quarter * 3 / 2);
         let expiries = loans - quarter * 3 / 2;
         let puts = self.own() - self.put_limit();

@@ -141,6 +141,8 @@ impl SpaceGuard {
             space.free = space.free.min(level.floor().bytes - 1);
             level.space = space;
         }
+        let above = level.above_checkpoint().bytes;
+        level.at_rest = level.at_rest.map(|before| before.max(above));
         if !level.is_short() {
             self.is_exhausted.store(false, Ordering::Relaxed);
         }
@@ -213,9 +215,9 @@ impl SpaceGuard {
         level.dead = level.dead - room;
     }
 
-    /// Keeps room for a checkpoint of a catalog whose pages take `page_bytes`, or twice that.
+    /// Keeps room for a checkpoint of a catalog whose pages take `page_bytes`, or a quarter more.
     pub fn keep_for_checkpoint(&self, page_bytes: u64) {
-        self.level.lock().checkpoint = Room::file(2 * page_bytes) + Room::file(1);
+        self.level.lock().checkpoint = Room::file(page_bytes + page_bytes / 4) + Room::file(1);
     }
 
     /// Says how much the store's tables and logs take.
@@ -226,6 +228,12 @@ impl SpaceGuard {
     /// Says that reclaiming cannot lift the disk above the floor. It holds until the disk is.
     pub fn note_exhausted(&self) {
         self.is_exhausted.store(true, Ordering::Relaxed);
+    }
+
+    /// Says that all commits are returned, and that reclaiming has done what it can for them.
+    pub fn note_rest(&self) {
+        let mut level = self.level.lock();
+        level.at_rest = Some(level.above_checkpoint().bytes);
     }
 
     pub fn is_exhausted(&self) -> bool {
