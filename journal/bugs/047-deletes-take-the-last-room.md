@@ -21,5 +21,8 @@ refused for good, and pages stayed. `stuck/deletes-take-the-last-room` and `stuc
 **What failed.** Marks at fixed quarters of the reserve refused all deletes where a checkpoint's room was most of the reserve, on
 a disk of 32 MiB with keys of 1 KiB. They now divide what the checkpoint leaves.
 
+That still failed for most seeds: small tables cost more than their merges freed, and the marks stayed above what had come back.
+Tables now shrink less, and the marks follow the room that is left at rest. Twelve seeds of twelve pass.
+
 **Cost.** A nearly full disk refuses a wide delete that it used to take. On a disk with room, a commit costs a walk over its
 shards. Not measured.

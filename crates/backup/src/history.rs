@@ -133,12 +133,12 @@ impl History {
         )))
     }
 
-    /// Takes the closed store in `env` from the base to `head`.
+    /// Takes the closed store in `env` from the base to `head`, whose commits have `ages`.
     pub fn replay(
         &self,
         place: &Place,
         env: &Env,
-        head: Head,
+        (head, ages): (Head, &[u8]),
         meter: &Meter,
         options: Options,
     ) -> Result<()> {
@@ -168,6 +168,7 @@ impl History {
             meter.count(chunk.len);
         }
         settle(index)?;
+        log.adopt_ages(ages);
         Ok(store.close()?)
     }
 }

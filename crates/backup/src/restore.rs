@@ -129,7 +129,10 @@ impl Route {
             let runs = history.iter().flat_map(|history| history.runs_to(head.seq));
             meter.expect(runs.map(|(_, chunk)| chunk.len).sum());
             install(place, &contents, &env, meter)?;
-            history.iter().try_for_each(|it| it.replay(place, &env, head, meter, options.clone()))
+            let Some(history) = history else { return Ok(()) };
+            // Without that image the replayed commits count as new, which only delays their expiry.
+            let ages = covering.contents(place, stock).map(|it| it.image.ages(&*env.clock));
+            history.replay(place, &env, (head, &ages.unwrap_or_default()), meter, options.clone())
         })?;
         image::start_epoch(&env)?;
 

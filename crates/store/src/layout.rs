@@ -84,11 +84,27 @@ impl Copies {
         }
         let segment = self.segments.len() as u64 - 1;
         for (part, source) in record.sources().filter(|(part, _)| part.carried && is_needed(part)) {
-            let packed = self.shards.entry(part.shard).or_default();
-            for number in [part.log, part.offset, segment, source.offset, source.len] {
-                put_varint(packed, number);
+            self.push(part.shard, [part.log, part.offset, segment, source.offset, source.len]);
+        }
+    }
+
+    /// Those that are not in segments below `first`. `None` if that is all of them.
+    pub fn without(&self, first: u64) -> Option<Self> {
+        let gone = self.segments.partition_point(|name| name.segment_number() < first);
+        let mut rest = Self { segments: self.segments[gone..].to_vec(), ..Self::default() };
+        for &shard in self.shards.keys().filter(|_| gone > 0) {
+            for Copy { log, offset, source } in self.of(shard) {
+                if let Ok(segment) = rest.segments.binary_search(&source.file) {
+                    rest.push(shard, [log, offset, segment as u64, source.offset, source.len]);
+                }
             }
         }
+        (gone > 0).then_some(rest)
+    }
+
+    fn push(&mut self, shard: ShardId, numbers: [u64; 5]) {
+        let packed = self.shards.entry(shard).or_default();
+        numbers.into_iter().for_each(|number| put_varint(packed, number));
     }
 
     /// A shard's copies, in log order.

@@ -1,12 +1,13 @@
 //! What the open store has saved, and how much of that it has returned.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::catalog::{Ages, Catalog};
 use crate::env::Clock;
+use crate::format::batch::ClientCommits;
 use crate::format::record::{Place, Position, Record};
 use crate::format::{Digest, Name};
 use crate::reclaim::Garbage;
@@ -38,12 +39,17 @@ pub(crate) struct Ledger {
     pub retired_bytes: u64,
     /// Counts the catalog's changes.
     pub version: u64,
+    /// Pages that were written before this `version` must not be used again.
+    pub pages_outdated: u64,
     /// Commit-log bytes that the catalog has taken in during this run or its recovery.
     pub log_bytes: u64,
     /// How recent commits that saved nothing ended. They are not on disk, so the fence stands in
     /// for them after a restart.
     verdicts: HashMap<(Bytes, u64), (Outcome, Digest)>,
     verdict_order: VecDeque<(Bytes, u64)>,
+    /// Each client's last number, if that was answered, changed nothing, and is in no record yet.
+    /// With it: whether the commit had a `since` that proves anything.
+    unrecorded: BTreeMap<Bytes, (u64, bool)>,
 }
 
 impl Ledger {
@@ -58,9 +64,11 @@ impl Ledger {
             retired: Vec::new(),
             retired_bytes: 0,
             version: log_bytes.min(1),
+            pages_outdated: 0,
             log_bytes,
             verdicts: HashMap::new(),
             verdict_order: VecDeque::new(),
+            unrecorded: BTreeMap::new(),
         }
     }
 
@@ -122,6 +130,12 @@ impl Ledger {
         let saved = self.saved().head.seq;
         self.catalog.overview.ages.advance(clock, saved);
         &self.catalog.overview.ages
+    }
+
+    /// Takes in the ages that another copy has exported.
+    pub fn adopt_ages(&mut self, clock: &dyn Clock, exported: &[u8]) {
+        self.age(clock);
+        self.version += u64::from(self.catalog.overview.ages.adopt(exported));
     }
 
     /// The catalog as a manifest may have it.
@@ -208,12 +222,11 @@ impl Ledger {
         self.version += 1;
     }
 
-    /// The highest number that `client` has saved, if it is remembered.
+    /// The highest number that a record says `client` has used, if it is remembered.
     pub fn highest(&self, client: &[u8]) -> Option<u64> {
-        let saved = self.unreturned.iter().rev().flat_map(|record| &record.summary.clients);
-        let latest =
-            saved.filter(|saved| saved.name == client).find_map(|saved| saved.commits.last());
-        latest.map(|commit| commit.number).or_else(|| self.catalog.clients.highest(client))
+        let mut listed = self.unreturned.iter().flat_map(|record| &record.summary.clients);
+        let latest = listed.rfind(|listed| listed.name == client);
+        latest.map(ClientCommits::highest).or_else(|| self.catalog.clients.highest(client))
     }
 
     /// Remembers how a commit that saved nothing ended.
@@ -231,6 +244,22 @@ impl Ledger {
     pub fn forget_verdicts(&mut self) {
         self.verdicts = HashMap::new();
         self.verdict_order = VecDeque::new();
+        self.unrecorded.clear();
+    }
+
+    /// Notes that `id` was answered and changed nothing, as the store was then. It may write nothing
+    /// itself, so the next record says that its number is used, before any change can let it run.
+    pub fn note_unrecorded(&mut self, id: &Identity) {
+        if self.unrecorded.len() < VERDICTS_KEPT {
+            let is_dated = id.since.is_some_and(|since| since <= self.saved().head.seq);
+            self.unrecorded.insert(Bytes::copy_from_slice(&id.client), (id.number, is_dated));
+        }
+    }
+
+    /// What the next record should say of those.
+    pub fn take_unrecorded(&mut self) -> impl Iterator<Item = ClientCommits> + use<> {
+        let used = |(name, (number, transient))| ClientCommits::used(name, number, transient);
+        std::mem::take(&mut self.unrecorded).into_iter().map(used)
     }
 
     /// The answer to a commit with `digest` under `id`. Its client has had that number or a higher

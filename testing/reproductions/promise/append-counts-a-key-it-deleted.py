@@ -1,9 +1,8 @@
-"""A commit's operations apply in order, so an `append` should be numbered by the keys that are
-there after the operations before it.
+"""An `append` should get the number that format.md gives it.
 
-One commit empties a moved conversation and appends to it. The key should then be the commit's
-`seq`, as format.md says, and as it is when the delete and the append are two commits. With
-`control` they are two commits.
+One commit empties a moved conversation and appends to it. The deleted key still counts, so the
+append goes after it, or is a conflict if no number is left. With `control` they are two commits,
+and the key is the commit's `seq`.
 """
 
 import sys
@@ -32,10 +31,12 @@ for prefix, number in (("c/1/m/", 5000), ("c/2/m/", 10**20 - 1)):
         e["key"]
         for e in run("scan", "--addr", addr, "--shard", 1, "--prefix", prefix)[0]["entries"]
     ]
-    if "error" in last:
-        found.append(f"after deleting number {number}, the append ends as {last['error']}")
-    elif keys != [f"{prefix}{last['seq']:020}"]:
-        found.append(
-            f"after deleting number {number}, the append of seq {last['seq']} wrote {keys}"
-        )
-verdict(not found, "; ".join(found) or "each append took its commit's seq")
+    if control:
+        is_right = keys == [f"{prefix}{last.get('seq', 0):020}"]
+    elif number == 10**20 - 1:
+        is_right = last.get("error") == "conflict" and keys == [key]
+    else:
+        is_right = keys == [f"{prefix}{number + 1:020}"]
+    if not is_right:
+        found.append(f"after deleting number {number}, the append gave {last} and left {keys}")
+verdict(not found, "; ".join(found) or "each append took the number that format.md gives")

@@ -25,7 +25,7 @@ pub struct StoreArgs {
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     pub memory: Option<Size>,
     /// History for the change feed, backups and lagging peers: a duration, a size, or both as in
-    /// 6h,20GiB [default: an hour, at most 2% of the disk]
+    /// 6h,20GiB. With no size it takes at most 2% of the disk [default: an hour]
     #[arg(long, value_name = "LIMIT")]
     pub history: Option<History>,
     /// A shard's part of a batch up to this size is copied into the commit record instead of being

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Stopwatch;
@@ -12,8 +13,8 @@ use crate::env::Clock;
 /// Maps an age to a `seq`. Whatever the store deletes for its age is judged by this, and never by
 /// a date, so no setting of any wall clock makes a commit look older than it is.
 ///
-/// Each copy of a partition keeps its own, from when it sees each commit. So a change of leader
-/// loses no time, and no copy relies on another's clock.
+/// Each copy of a partition keeps its own, from when it sees each commit, or from the age that its
+/// leader gives one that it replays. So a change of leader loses no time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ages {
     stopwatch: Stopwatch,
@@ -55,6 +56,49 @@ impl Ages {
             }
             self.points.push(now, seq);
         }
+    }
+
+    /// Its ages now, in a form that another copy of the same history can adopt.
+    pub fn export(&self, clock: &dyn Clock) -> Bytes {
+        let now = self.stopwatch.resume(clock).micros();
+        let mut ages: Vec<(u64, Seq)> = Vec::new();
+        for &(time, seq) in self.points.all().iter().rev() {
+            let age = now.saturating_sub(time);
+            if ages.last().is_none_or(|&(younger, _)| age - younger > age / (2 * SPACING)) {
+                ages.push((age, seq));
+            }
+        }
+        postcard::to_stdvec(&ages).expect("numbers can be encoded").into()
+    }
+
+    /// Raises the ages of the commits that it knows to those `exported`, and says whether that adds
+    /// much. A copy that replays commits sees them long after they were made.
+    pub(crate) fn adopt(&mut self, exported: &[u8]) -> bool {
+        let Ok(mut theirs) = postcard::from_bytes::<Vec<(u64, Seq)>>(exported) else {
+            return false;
+        };
+        // A later commit's age holds for the earlier ones too.
+        let known = self.points.last().1;
+        theirs.iter_mut().for_each(|(_, seq)| *seq = known.min(*seq));
+        let adds = |&(age, seq): &(u64, Seq)| {
+            seq > 0
+                && self.of(seq)
+                    < Duration::from_micros((age - age / SPACING).saturating_sub(SECOND))
+        };
+        if !theirs.iter().any(adds) {
+            return false;
+        }
+        let now = self.stopwatch.micros();
+        theirs.extend(self.points.all().iter().map(|&(time, seq)| (now.saturating_sub(time), seq)));
+        theirs.sort_unstable_by(|left, right| right.cmp(left));
+        let now = now.max(theirs[0].0);
+        (self.stopwatch, self.points) = (self.stopwatch.set_to(now), Points::default());
+        for (age, seq) in theirs {
+            if seq > self.points.last().1 {
+                self.points.push(now - age, seq);
+            }
+        }
+        true
     }
 
     /// Forgets the commits after `seq`.

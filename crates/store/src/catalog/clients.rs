@@ -38,7 +38,7 @@ pub struct Clients {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Client {
     pub(crate) transient: bool,
-    /// The first and last numbers saved since the store came to know the client.
+    /// The first and last numbers used since the store came to know the client.
     pub(crate) first: u64,
     pub(crate) highest: u64,
     pub(crate) last_seq: Seq,
@@ -110,10 +110,9 @@ impl Clients {
 
     pub(super) fn apply(&mut self, summary: &Summary, forgotten: &mut Forgotten) {
         for saved in &summary.clients {
-            let (Some(first), Some(last)) = (saved.commits.first(), saved.commits.last()) else {
-                continue;
-            };
-            let (first, highest) = (first.number, last.number);
+            let highest = saved.highest();
+            let first = saved.commits.first().map_or(highest, |commit| commit.number);
+            let settled_below = if saved.commits.is_empty() { 0 } else { saved.settled_below };
             let page = Arc::make_mut(self.pages[page_of(&saved.name)].get_or_insert_default());
             let client = Arc::make_mut(page.entry(saved.name.clone()).or_insert_with(|| {
                 self.counts[usize::from(saved.transient)] += 1;
@@ -136,8 +135,7 @@ impl Clients {
             client.receipts.extend(
                 saved.commits.iter().map(|it| (it.number, summary.receipt(it.place), it.digest)),
             );
-            let settled =
-                client.receipts.partition_point(|&(number, ..)| number < saved.settled_below);
+            let settled = client.receipts.partition_point(|&(number, ..)| number < settled_below);
             let dropped = settled.max(client.receipts.len().saturating_sub(CLIENT_RECEIPTS));
             client.drop_receipts(dropped);
             self.receipts = self.receipts + saved.commits.len() - dropped;

@@ -54,6 +54,11 @@ impl Stopwatch {
         Duration::from_micros(self.elapsed.saturating_sub(earlier.elapsed))
     }
 
+    /// The same reading, counted from another start.
+    pub(super) fn set_to(self, elapsed: u64) -> Self {
+        Self { elapsed, ..self }
+    }
+
     pub(super) fn micros(self) -> u64 {
         self.elapsed
     }

@@ -28,6 +28,9 @@ const LONGEST_RUN: Duration = Duration::from_secs(10);
 /// When checkpoints are forced sooner than that gap, each syncs only a share of the logs, and at
 /// least one part in this many. A restart may have to read the records of that many checkpoints.
 const MOST_TURNS: u64 = 4;
+/// After a crash, the commits that were replayed age only once a checkpoint has them. So the first
+/// comes this soon, in case the next crash does too.
+const AFTER_REPLAY: Duration = Duration::from_millis(500);
 /// How often pins and history are looked at.
 const RECLAIM_GAP: Duration = Duration::from_secs(1);
 
@@ -50,6 +53,8 @@ struct Schedule {
     requests: Vec<Done>,
     next_generation: u64,
     last_start: Duration,
+    /// The open replayed commits, and no checkpoint has begun since.
+    has_replayed: bool,
     /// Commits were going on when the last checkpoint started by itself.
     was_busy: bool,
     /// That checkpoint left logs to later ones.
@@ -67,7 +72,9 @@ impl Part for Checkpointer {
 impl Checkpointer {
     pub fn new(shared: Arc<Shared>, reclaimer: Arc<Reclaimer>, now: Duration) -> Arc<Self> {
         let next_generation = shared.published().manifest.generation + 1;
-        let schedule = Mutex::new(Schedule { next_generation, last_start: now, ..<_>::default() });
+        let (last_start, has_replayed) = (now, shared.replay_bytes() > 0);
+        let schedule =
+            Mutex::new(Schedule { next_generation, last_start, has_replayed, ..<_>::default() });
         Arc::new(Self { shared, reclaimer, schedule, on_room: OnceLock::new() })
     }
 
@@ -141,7 +148,7 @@ impl Checkpointer {
                 bytes >= enough.max(1)
                     || self.shared.needs_checkpoint_for_room()
                     || (gap >= idle && quiet >= idle)
-                    || gap >= LONGEST_GAP
+                    || gap >= if schedule.has_replayed { AFTER_REPLAY } else { LONGEST_GAP }
             }
         };
         if !schedule.requests.is_empty() || (due && self.is_needed()) {
@@ -170,6 +177,13 @@ impl Checkpointer {
         self.tick();
     }
 
+    /// Has the next checkpoint write every page anew, so that no file keeps an outdated one.
+    pub fn renew_pages(&self) {
+        let mut ledger = self.shared.ledger.lock();
+        ledger.version += 1;
+        ledger.pages_outdated = ledger.version;
+    }
+
     /// The checkpoint that closes the store. Nothing else may be running.
     pub fn last(self: &Arc<Self>, clean: bool, done: Done) {
         self.schedule.lock().requests.push(done);
@@ -181,6 +195,7 @@ impl Checkpointer {
         let mut schedule = self.schedule.lock();
         let requests = std::mem::take(&mut schedule.requests);
         let gap = now.saturating_sub(std::mem::replace(&mut schedule.last_start, now));
+        schedule.has_replayed = false;
         schedule.was_busy = requests.is_empty() && !self.shared.is_idle();
         // It should end well before the next one is due.
         let deadline = schedule.was_busy.then(|| now + gap.mul_f64(0.7).min(LONGEST_RUN));

@@ -143,12 +143,9 @@ impl Run {
         let generation = schedule.next_generation;
         schedule.next_generation += 1;
         drop(schedule);
-        let (mut manifest, pages) = Manifest::of(
-            &self.catalog,
-            generation,
-            is_upgraded.then_some((&base.manifest, &base.catalog)),
-            spent,
-        );
+        let shares_pages = is_upgraded && base.version >= shared.ledger.lock().pages_outdated;
+        let shared_with = shares_pages.then_some((&base.manifest, &base.catalog));
+        let (mut manifest, pages) = Manifest::of(&self.catalog, generation, shared_with, spent);
         manifest.closed = self.closed || (unchanged && base.manifest.closed);
         manifest.unsynced = self.unsynced.clone();
         manifest.vouched = self.vouched.max(base.manifest.vouched);

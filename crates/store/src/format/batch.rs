@@ -53,6 +53,19 @@ pub struct Identified {
     pub digest: Digest,
 }
 
+impl ClientCommits {
+    /// Says only that the client has used `number`, for a commit that changed nothing. Such a
+    /// listing has no commits, and the number in place of `settled_below`.
+    pub(crate) fn used(name: Bytes, number: u64, transient: bool) -> Self {
+        Self { name, transient, settled_below: number, commits: Vec::new() }
+    }
+
+    /// The last number that it says the client has used.
+    pub(crate) fn highest(&self) -> u64 {
+        self.commits.last().map_or(self.settled_below, |commit| commit.number)
+    }
+}
+
 /// What is stored after a client's name: `settled_below`, and its commits. Format 1 had a `bool`
 /// for `transient` where the variant's tag is, so its records and batches read as the first two.
 #[derive(Serialize, Deserialize)]

@@ -86,6 +86,11 @@ impl Image {
         self.catalog.seq_at(wall_micros)
     }
 
+    /// How old its commits are now, for [`adopt_ages`](crate::ReplicaLog::adopt_ages).
+    pub fn ages(&self, clock: &dyn crate::env::Clock) -> Bytes {
+        self.catalog.overview.ages.export(clock)
+    }
+
     /// A `seq` whose commits were all at least `age` old when the image was taken, whatever any
     /// wall clock said. See [`Ages`](crate::catalog::Ages).
     pub fn seq_older_than(&self, age: Duration) -> Seq {

@@ -13,6 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 pub(crate) use unsent::Unsent;
@@ -22,6 +23,7 @@ use self::cuts::Cuts;
 use self::window::{Deferred, Recent, Window};
 use crate::disk::{Files, Handle, Mapping, Mode};
 use crate::format::Name;
+use crate::format::manifest::LogId;
 use crate::format::record::Placed;
 use crate::prefetch::{prefetch, prefetch_counts};
 use crate::{Result, Root, Seq, ShardId};
@@ -216,14 +218,15 @@ impl ShardLogs {
         Ok(mapping)
     }
 
-    /// Writes an uncarried part in its place, and syncs it.
-    pub fn write_synced(&self, part: &Placed, entries: &[u8]) -> Result<()> {
-        let log = &self.slot(part.shard).log;
-        self.take_turn(part.shard, part.log, |file, _| {
-            let known_len = log.lock().known_len(part.log);
+    /// Writes uncarried parts at their offsets in one log file, and syncs it.
+    pub fn write_synced(&self, (shard, first_seq): LogId, parts: &[(u64, Bytes)]) -> Result<()> {
+        let log = &self.slot(shard).log;
+        let end = parts.last().map_or(0, |(offset, entries)| offset + entries.len() as u64);
+        self.take_turn(shard, first_seq, |file, _| {
+            let known_len = log.lock().known_len(first_seq);
             self.files.check_not_shortened(file, known_len)?;
-            file.write(entries, part.offset)?;
-            file.sync().map(|()| log.lock().note_synced(part.log, part.end()))
+            parts.iter().try_for_each(|(offset, entries)| file.write(entries, *offset))?;
+            file.sync().map(|()| log.lock().note_synced(first_seq, end))
         })
     }
 

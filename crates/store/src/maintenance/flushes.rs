@@ -79,6 +79,10 @@ impl Flushes {
         grown
     }
 
+    pub fn is_chosen(&self, shard: ShardId) -> bool {
+        self.stage(shard) == Stage::Chosen
+    }
+
     pub fn weight(&self, shard: ShardId) -> u64 {
         self.logs.get(&shard).map_or(0, |log| log.weight)
     }

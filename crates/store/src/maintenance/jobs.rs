@@ -151,7 +151,13 @@ impl Maintenance {
     }
 
     /// The tree goes first: once the catalog has the new set, the old files may be removed.
-    fn install(&self, planner: &mut Planner, shard: ShardId, tables: TableSet, flushed: Seq) {
+    pub(super) fn install(
+        &self,
+        planner: &mut Planner,
+        shard: ShardId,
+        tables: TableSet,
+        flushed: Seq,
+    ) {
         let tree = self.shared.tree(shard);
         if tree.tables() != (tables.clone(), flushed) {
             tree.install(&self.shared.forest, tables.clone(), flushed);
@@ -174,7 +180,8 @@ impl Maintenance {
         let usual = budget.table(self.shared.tree(shard).tables().0.bytes(), level);
         let usual = usual.min(self.shared.options.largest_table.max(SMALLEST_TABLE));
         // On a disk that is nearly full, small steps free space where one large one would fail.
-        let room = level.for_tables().bytes / 8;
+        // But each table has a cost of its own, which must not outweigh the garbage.
+        let room = level.for_tables().bytes / 2;
         let booking = RefCell::new(booking);
         let wrote = |size| {
             let is_over = self.shared.space.look().has_too_many_tables();

@@ -9,6 +9,7 @@ mod age;
 mod compact;
 mod flushes;
 mod jobs;
+mod loads;
 mod merges;
 mod planner;
 mod policy;
@@ -221,6 +222,9 @@ impl Maintenance {
         let may_make_room = planner.is_busy(now) || needs_checkpoint || level.has_dead_files();
         if level.is_short() && (!may_make_room || planner.is_long_short(now)) {
             self.shared.space.note_exhausted();
+        }
+        if level.is_short() && !may_make_room && self.shared.ledger.lock().all_returned() {
+            self.shared.space.note_rest();
         }
         if may_make_room { level.pressure() } else { 0.0 }
     }

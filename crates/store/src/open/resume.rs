@@ -17,7 +17,7 @@ use crate::log::{ShardLogs, ShardTail, batch_of};
 use crate::pipeline::Flight;
 use crate::reclaim::Relocations;
 use crate::shared::Shared;
-use crate::tree::{ColdLog, Tree};
+use crate::tree::Tree;
 use crate::{Error, Result};
 
 /// The end of the commit log, parted into what is saved and what is only durable.
@@ -74,26 +74,18 @@ impl Tail {
 
     /// Gives each written shard its tree. None reads anything until it is first used.
     pub fn plant_trees(&self, shared: &Shared) -> Relocations {
-        let mut relocations = Vec::new();
+        let mut relocations = Relocations::new(self.copies.clone(), self.saved.position().index);
         for (shard, state) in self.saved.written() {
-            let cold_in = |copies: Arc<Copies>| {
-                let logs = state.logs.clone();
-                let ends = logs.iter().map(|log| (log.extent(shard), log.root)).collect();
-                ColdLog::new(state.flushed_root, ends, move || copies.extents(shard, &logs))
-            };
-            let cold_log = cold_in(self.copies.clone());
+            let cold_log = relocations.place(shard, state.flushed_root, state.logs.clone());
             let tree = Tree::new(shard, state.tables.clone(), state.flushed_seq, cold_log);
             shared.trees[shard as usize].get_or_init(|| Box::new(tree));
-            if self.copies.of(shard).next().is_some() {
-                relocations.push((shard, cold_in(Arc::default())));
-            }
         }
         for (batch, _) in &self.unsaved {
             for part in &batch.parts {
                 shared.tree(part.shard).append(&shared.forest, batch.entries(part));
             }
         }
-        (!relocations.is_empty()).then(|| (self.saved.position().index, relocations))
+        relocations
     }
 
     /// Tells each shard's log where its next part goes.

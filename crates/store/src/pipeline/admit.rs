@@ -61,6 +61,8 @@ pub(crate) struct Reply {
     pub id: Option<Identity>,
     /// Taken only of a commit that has an identity.
     pub digest: Digest,
+    /// Whether it could change anything, if the store were otherwise.
+    pub has_ops: bool,
     pub lane: Option<Arc<Lane>>,
     pub callback: Callback,
     /// Only retention's own commits have one.
@@ -210,7 +212,8 @@ impl Pipeline {
         let valid = commit.validate(self.shared.info.shards);
         let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(commit));
         let _load = self.background.retention.note_load(commit);
-        let reply = Reply { id: commit.id.take(), digest, lane, callback, expiry: None, _load };
+        let (id, has_ops) = (commit.id.take(), !commit.ops.is_empty());
+        let reply = Reply { id, digest, has_ops, lane, callback, expiry: None, _load };
         if let Err(error) = valid {
             reply.send(Err(error));
             return None;

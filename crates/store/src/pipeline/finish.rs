@@ -170,6 +170,11 @@ fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: Verdict) -> 
         Verdict::Unchanged => Ok(receipt(head.seq)),
         Verdict::Failed(error) => Err(error),
     };
-    reply.id.iter().for_each(|id| ledger.decide(id, reply.digest, &unsaved));
+    if let Some(id) = &reply.id {
+        ledger.decide(id, reply.digest, &unsaved);
+        if reply.has_ops && matches!(unsaved, Ok(_) | Err(CommitError::Conflict(_))) {
+            ledger.note_unrecorded(id);
+        }
+    }
     unsaved
 }

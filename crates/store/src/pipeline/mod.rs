@@ -4,7 +4,7 @@
 //! |---|---|
 //! | order | Judges commits, gives each its `seq`, and cuts them into per-shard parts |
 //! | write | Computes the roots and appends the parts to the shard logs, on several cores. A leader sends the batch as soon as it has the root |
-//! | settle | Writes and syncs the parts that are too large to carry |
+//! | settle | Writes the parts that are too large to carry, of every batch that is waiting, and syncs each log once |
 //! | record | Appends the commit record |
 //! | sync | Syncs every record that is waiting, without waiting for the sync before |
 //! | finish | Makes saved batches readable, answers, and then releases them to observers |
@@ -174,7 +174,7 @@ impl Pipeline {
             next = match task {
                 Task::Order => self.order(),
                 Task::Write(flight) => self.write(flight),
-                Task::Settle(flight) => self.settle(flight),
+                Task::Settle(flights) => self.settle(flights),
                 Task::Record(flight) => self.record(flight),
                 Task::Sync(turn) => self.sync(turn),
                 Task::Finish => self.finish(),

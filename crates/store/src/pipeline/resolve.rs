@@ -5,7 +5,7 @@ use std::io::Write;
 
 use super::encoded::{Asked, Encoded};
 use super::own_writes::OwnWrites;
-use crate::commit::{NUMBER_DIGITS, Number, numbered_key, split_number};
+use crate::commit::{LAST_NUMBER, Number, numbered_key, split_number};
 use crate::format::entry::LoggedOp;
 use crate::table::Moment;
 use crate::{Cause, CommitError, Condition, Error, Expect, Seq, ShardId};
@@ -170,7 +170,9 @@ impl<'a> Resolving<'a> {
             Asked::Append { prefix, value } => {
                 let own_last = self.numbers.get(prefix).copied();
                 let last = earlier.last_number(shard, prefix, seq)?.max(own_last);
-                *numbered = next_key(shard, prefix, seq, last)?;
+                let number = next_number(shard, prefix, seq, last)?;
+                self.numbers.insert(prefix, number);
+                *numbered = numbered_key(prefix, number);
                 LoggedOp::Put { key: numbered, value }
             }
         };
@@ -239,19 +241,19 @@ fn check(at: usize, condition: &Condition, found: Option<Stored<'_>>) -> Result<
     ))
 }
 
-/// The key for an append of commit `seq`, which must go after the number `last`.
-fn next_key(
+/// The number for an append of commit `seq`, which must go after the number `last`.
+fn next_number(
     shard: ShardId,
     prefix: &[u8],
     seq: Seq,
     last: Option<Number>,
-) -> Result<Vec<u8>, Stop> {
+) -> Result<Number, Stop> {
     let number = last.map_or(seq.into(), |last| last + 1);
-    if number == Number::pow(10, NUMBER_DIGITS as u32) {
+    if number > LAST_NUMBER {
         let why = "has the highest number there is, so append cannot go after it".into();
         return Err(conflict(shard, &numbered_key(prefix, number - 1), why));
     }
-    Ok(numbered_key(prefix, number))
+    Ok(number)
 }
 
 fn add(shard: ShardId, key: &[u8], counter: Option<&[u8]>, by: i64) -> Result<i64, Stop> {

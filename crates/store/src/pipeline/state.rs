@@ -31,7 +31,7 @@ pub(super) enum Stage {
 pub(super) enum Task {
     Order,
     Write(Flight),
-    Settle(Flight),
+    Settle(Vec<Flight>),
     Record(Flight),
     Sync(Turn),
     Finish,
@@ -170,14 +170,14 @@ impl State {
             return Some(Task::Sync(turn));
         }
         if self.failure.is_none() {
-            let stages = [
-                (Stage::Record, Task::Record as fn(Flight) -> Task),
-                (Stage::Settle, Task::Settle),
-                (Stage::Write, Task::Write),
-            ];
-            for (stage, task) in stages {
+            for stage in [Stage::Record, Stage::Settle, Stage::Write] {
                 if !self.waiting(stage).is_empty() && self.claim(stage) {
-                    return self.waiting(stage).pop_front().map(task);
+                    let waiting = self.waiting(stage);
+                    return match stage {
+                        Stage::Record => waiting.pop_front().map(Task::Record),
+                        Stage::Settle => Some(Task::Settle(waiting.drain(..).collect())),
+                        _ => waiting.pop_front().map(Task::Write),
+                    };
                 }
             }
         }
@@ -337,11 +337,13 @@ impl State {
         if has_commits && self.turns_away().is_some() {
             return true;
         }
-        if self.failure.is_some() || self.held || !self.waiting[Stage::Write as usize].is_empty() {
+        if self.failure.is_some() || !self.waiting[Stage::Write as usize].is_empty() {
             return false;
         }
+        // Nothing is read until a new leader's first entry is saved, so that waits for no background
+        // work, and nor do the entries before it, which are in memory anyway.
         if !self.appends.is_empty() {
-            return true;
+            return !self.held || self.appends.iter().any(|entry| entry.batch.is_empty());
         }
         if self.is_catching_up() || self.is_winding_down {
             return false;
@@ -352,6 +354,6 @@ impl State {
             unconfirmed: self.durable_index.saturating_sub(self.commit_index) as usize,
         };
         !self.notes.is_empty()
-            || (has_commits && self.batching.is_due(self.queue.len(), under_way, now))
+            || (has_commits && !self.held && self.batching.is_due(self.queue.len(), under_way, now))
     }
 }

@@ -1,5 +1,6 @@
 //! The stages that put a batch on disk: write, settle and record.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -110,24 +111,27 @@ impl Pipeline {
         let sealed = batch.map(|batch| flight.batch = Arc::new(batch));
         let all_carried = flight.placed.iter().all(|part| part.carried);
         let next = if all_carried { Stage::Record } else { Stage::Settle };
-        self.pass(Stage::Write, flight, result.and(sealed), next)
+        self.pass(Stage::Write, [flight], result.and(sealed), next)
     }
 
-    pub(super) fn settle(self: &Arc<Self>, flight: Flight) -> Option<Task> {
-        let batch = flight.batch.clone();
-        let parts = flight.placed.iter().zip(&batch.parts).filter(|(placed, _)| !placed.carried);
-        let parts: Vec<_> = parts.map(|(placed, part)| (*placed, part.clone())).collect();
-        let count = parts.len();
+    /// The batches share their syncs, or a follower could never go faster than its leader did.
+    pub(super) fn settle(self: &Arc<Self>, flights: Vec<Flight>) -> Option<Task> {
+        let mut logs: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for Flight { placed, batch, .. } in &flights {
+            for (placed, part) in placed.iter().zip(&batch.parts).filter(|(it, _)| !it.carried) {
+                let entries = batch.data.slice(part.range.clone());
+                logs.entry((placed.shard, placed.log)).or_default().push((placed.offset, entries));
+            }
+        }
+        let (count, logs) = (logs.len(), Vec::from_iter(logs));
         let (worker, pipeline) = (self.clone(), self.clone());
-        let work = move |at: usize| {
-            worker.shared.logs.write_synced(&parts[at].0, batch.entries(&parts[at].1))
-        };
+        let work = move |at: usize| worker.shared.logs.write_synced(logs[at].0, &logs[at].1);
         self.shared.env.fan_out(Pool::Wait, self.shared.sync_width, count, work, move |results| {
             let mut result = results.into_iter().collect::<Result<()>>();
-            if flight.needs_names {
+            if flights.iter().any(|flight| flight.needs_names) {
                 result = result.and_then(|()| pipeline.shared.files.sync_dir(Dir::Logs));
             }
-            pipeline.spawn_task(pipeline.pass(Stage::Settle, flight, result, Stage::Record));
+            pipeline.spawn_task(pipeline.pass(Stage::Settle, flights, result, Stage::Record));
         });
         None
     }
@@ -152,13 +156,13 @@ impl Pipeline {
         });
         // A record that failed must not be synced. It waits here for the rollback.
         let next = if result.is_ok() { Stage::Sync } else { Stage::Record };
-        self.pass(Stage::Record, flight, result, next)
+        self.pass(Stage::Record, [flight], result, next)
     }
 
     fn pass(
         self: &Arc<Self>,
         stage: Stage,
-        flight: Flight,
+        flights: impl IntoIterator<Item = Flight>,
         result: Result<()>,
         next: Stage,
     ) -> Option<Task> {
@@ -169,7 +173,7 @@ impl Pipeline {
         }
         // A batch may skip the settle stage, but not pass one that is in it.
         let next = if stage == Stage::Write && state.is_settling() { Stage::Settle } else { next };
-        state.leave(stage, [flight], next);
+        state.leave(stage, flights, next);
         self.proceed(state)
     }
 }

@@ -55,8 +55,6 @@ impl Reclaimer {
         let allowed = self.allowance(cap, current.end);
         let deadline = self.shared.options.history_age;
         let is_busy = !self.shared.is_idle() && !self.shared.is_closing();
-        // Until recovery's trees have been relocated, they read copies in these segments.
-        let relocating = self.relocations.lock().is_some();
         let first_index = || self.shared.first_index.load(Ordering::SeqCst);
 
         let mut kept = self.shared.segments.within(0..current.end.segment);
@@ -67,7 +65,7 @@ impl Reclaimer {
         // Segments that are due to expire, but that a reader pins. They remain readable as history
         // until a later segment is removed. After that gap they are kept only for their readers.
         let mut overdue = VecDeque::new();
-        while let Some(&name) = kept.front().filter(|_| !relocating) {
+        while let Some(&name) = kept.front() {
             let next = self.start_of(retained, manifest, name.segment_number() + 1)?;
             let fits = kept_bytes + self.history_logs(retained) <= allowed.bytes;
             // An expiry that failed half way is finished, since its shard logs are about to go.
@@ -76,6 +74,11 @@ impl Reclaimer {
             let is_purged = name.segment_number() < retained.purged_below;
             if fits && !is_purged && next.is_none_or(is_wanted) {
                 break;
+            }
+            if let Some(age) = deadline.filter(|_| !is_purged && next.is_some_and(is_wanted)) {
+                self.cut_short.call_once(|| {
+                    tracing::warn!(?age, cap, "history ends at its size in bytes, before its age");
+                });
             }
             kept.pop_front();
             kept_bytes -= self.size_of(retained, name)?;

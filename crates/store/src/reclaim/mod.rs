@@ -2,20 +2,23 @@
 
 mod history;
 mod purge;
+mod relocation;
 mod removals;
 mod retained;
 mod stretches;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
+pub(crate) use relocation::Relocations;
 pub(crate) use retained::{Garbage, Held, Retained};
 
 use self::removals::Removals;
 use self::stretches::Stretches;
+use crate::Result;
 use crate::disk::STEP_BYTES;
 use crate::env::Pool;
 use crate::format::Name;
@@ -24,12 +27,6 @@ use crate::format::record::Place;
 use crate::governor::{Backlog, Retry};
 use crate::runs::{self, Run};
 use crate::shared::{Part, Published, Shared};
-use crate::tree::ColdLog;
-use crate::{Result, ShardId};
-
-/// Trees that recovery pointed at copies in the commit log, and where the same bytes are once
-/// checkpoints have synced up to the index given.
-pub(crate) type Relocations = Option<(u64, Vec<(ShardId, Option<ColdLog>)>)>;
 
 pub(crate) struct Reclaimer {
     shared: Arc<Shared>,
@@ -41,6 +38,8 @@ pub(crate) struct Reclaimer {
     schedule: Mutex<Schedule>,
     /// This run, until it is listed.
     unlisted: Mutex<Option<Run>>,
+    /// For the warning that history is shorter than its stated age.
+    cut_short: Once,
 }
 
 #[derive(Default)]
@@ -72,6 +71,7 @@ impl Reclaimer {
             relocations,
             stretches,
             schedule,
+            cut_short: Once::new(),
             unlisted: Some(run).into(),
         })
     }
@@ -90,15 +90,12 @@ impl Reclaimer {
 
     /// Puts a durable manifest in force, which names none of `retired`.
     pub fn publish(&self, published: Published, retired: Vec<Garbage>) {
-        let index = published.manifest.synced().index;
+        let synced = published.manifest.synced();
         // Held to the end, so that no segment expires while a tree still points into it.
         let mut retained = self.retained.lock();
         retained.published(published.manifest.generation, retired);
         *self.shared.published.lock() = Arc::new(published);
-        let moved = self.relocations.lock().take_if(|(needed, _)| *needed <= index);
-        for (shard, log) in moved.into_iter().flat_map(|(_, shards)| shards) {
-            self.shared.tree(shard).relocate(log);
-        }
+        self.relocations.lock().advance(&self.shared, &synced);
     }
 
     /// Whether a run that failed has waited long enough, if the last one did.

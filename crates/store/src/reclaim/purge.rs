@@ -51,6 +51,8 @@ impl Store {
         let (core, _hold) = (&self.core, self.core.expirer.hold());
         let _purging = Purging::begin(&core.reclaimer);
         let compacted = self.compact(shard)?;
+        self.forget_deleted_loads(shard)?;
+        core.checkpointer.renew_pages();
         // No guard is held while this waits, since closing waits for them.
         let open = || core.reclaimer.enter().ok_or_else(Error::closed);
         let first_clean = open()?.blank_ahead()?;

@@ -193,6 +193,17 @@ impl ReplicaLog {
         self.0.state.lock().peers = Peers { reports, needed };
     }
 
+    /// How old the saved commits are, for [`adopt_ages`](Self::adopt_ages). It is a few kilobytes.
+    pub fn ages(&self) -> Bytes {
+        self.0.shared.ages().export(&*self.0.shared.env.clock)
+    }
+
+    /// Makes the commits that are saved here at least as old as they were in `ages`, which must be
+    /// of the same history. Otherwise a commit that was replayed counts as new.
+    pub fn adopt_ages(&self, ages: &[u8]) {
+        self.0.shared.ledger.lock().adopt_ages(&*self.0.shared.env.clock, ages);
+    }
+
     /// Orders nothing more until [`follow`](Self::follow). Says whether every commit that was
     /// ordered has its answer, or is being given it.
     pub fn wind_down(&self) -> bool {

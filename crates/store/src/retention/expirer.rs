@@ -15,7 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::loads::{LoadPasses, Loads};
+use super::load_passes::LoadPasses;
+use super::loads::Loads;
 use super::notices::{Basis, Hold, Notices};
 use super::pass::{Passes, Saved};
 use super::{RULES_SHARD, Retention};

@@ -1,86 +1,236 @@
 //! Keys that were moved here from another store, and so are older than their versions say.
 //!
 //! A floor cannot expire them, since older versions around them must stay. So the store lists the
-//! commits that loaded them and the ranges that they lie in, and retention deletes them one by one.
+//! commits that loaded them and the ranges that they lie in. A key is backdated only if its own
+//! commit named a range that has it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::pass::{PAGE_BYTES, PAGE_KEYS, gap};
-use super::{Retention, pattern};
 use crate::catalog::Ages;
-use crate::shared::Shared;
-use crate::tree::{Lookup, Reach};
-use crate::{Commit, Expect, Item, Result, Scan, Seq, ShardId};
+use crate::format::{self, checksum};
+use crate::{Error, Item, Result, Scan, Seq, ShardId, Store};
 
 /// The lists lie in the manifest, so the earliest loads are forgotten beyond these. Their keys
 /// then count their age from the load, which only delays them.
 const MOST_COMMITS: usize = 1 << 16;
-const MOST_RANGES: usize = 1 << 16;
-const MOST_RANGE_BYTES: usize = 4 << 20;
+const MOST_RANGES: usize = 1 << 14;
+const MOST_RANGE_BYTES: usize = 8 << 20;
 
-/// A shard with its first and last key, and the first commit of a stretch that named them.
-type Range = (ShardId, [Bytes; 2], Seq);
+/// A shard, with a first and a last key.
+pub(super) type Range = (ShardId, [Bytes; 2]);
+
+/// Ranges, each with the last commit that named it, and its new ends.
+type Narrowings = Vec<(Range, Seq, Option<[Bytes; 2]>)>;
 
 /// What [`Op::Backdate`](crate::Op::Backdate)s have said.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub(crate) struct Loads {
-    /// The age in microseconds that each commit's keys came with.
-    ages: BTreeMap<Seq, u64>,
-    /// The last commit of each range's stretch. Every commit of `ages` in the stretch named it.
-    ranges: BTreeMap<Range, Seq>,
+    /// Each commit in order, with the age in microseconds that its keys came with.
+    ages: VecDeque<(Seq, u64)>,
+    pub(super) ranges: BTreeMap<Range, Named>,
+}
+
+/// The commits that have named a range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Named {
+    from: Seq,
+    through: Seq,
+    skips: Skips,
+}
+
+/// A bit for each load from the first that did not name a range to the last that did, which is set
+/// if that one did not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Skips {
+    count: usize,
+    bits: Vec<u8>,
+}
+
+impl Skips {
+    fn push(&mut self, is_skipped: bool) {
+        if is_skipped || self.count > 0 {
+            self.bits.resize(self.count / 8 + 1, 0);
+            self.bits[self.count / 8] |= u8::from(is_skipped) << (self.count % 8);
+            self.count += 1;
+        }
+    }
+
+    /// Whether the load so many `back` from the last was skipped.
+    fn has(&self, back: usize) -> bool {
+        let is_set =
+            |at: usize| self.bits.get(at / 8).is_some_and(|bits| bits >> (at % 8) & 1 == 1);
+        self.count.checked_sub(back + 1).is_some_and(is_set)
+    }
+}
+
+/// The manifest's form has no place for skips. So they are listed as one more range, which is empty
+/// since it has no last key. Its first key is the true range's checksum, and then the skips.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    ages: VecDeque<(Seq, u64)>,
+    ranges: Vec<(Range, (Seq, Seq))>,
+}
+
+fn tag((_, keys): &Range) -> [u8; 4] {
+    checksum(&keys.concat()).to_le_bytes()
+}
+
+impl From<Loads> for Stored {
+    fn from(Loads { ages, ranges: all }: Loads) -> Self {
+        let mut ranges = Vec::new();
+        for (range, Named { from, through, skips }) in all {
+            if skips.count > 0 {
+                let mut first = tag(&range).to_vec();
+                format::serialize(&skips, &mut first);
+                ranges.push(((range.0, [first.into(), Bytes::new()]), (from, through)));
+            }
+            ranges.push((range, (from, through)));
+        }
+        Self { ages, ranges }
+    }
+}
+
+impl From<Stored> for Loads {
+    fn from(Stored { ages, mut ranges }: Stored) -> Self {
+        let mut skips = BTreeMap::new();
+        for ((shard, [first, _]), seqs) in ranges.extract_if(.., |((_, [a, b]), _)| a > b) {
+            if let Some((&tag, rest)) = first.split_first_chunk() {
+                skips.insert((shard, tag, seqs), postcard::from_bytes(rest).unwrap_or_default());
+            }
+        }
+        let named = |(range, (from, through)): (Range, _)| {
+            let skips = skips.remove(&(range.0, tag(&range), (from, through))).unwrap_or_default();
+            (range, Named { from, through, skips })
+        };
+        Self { ages, ranges: ranges.into_iter().map(named).collect() }
+    }
+}
+
+pub(super) fn scan_of((shard, [first, last]): &Range) -> Scan {
+    Scan::range(*shard, first.clone(), [last, &b"\0"[..]].concat())
 }
 
 impl Loads {
     pub fn add(&mut self, seq: Seq, shard: ShardId, keys: [&[u8]; 2], age_micros: u64) {
-        let previous = self.ages.range(..seq).next_back().map_or(seq, |(&seq, _)| seq);
-        let age = self.ages.entry(seq).or_insert(age_micros);
-        *age = age_micros.min(*age);
-        if self.ages.len() > MOST_COMMITS {
-            self.ages.pop_first();
-        }
-        let range = (shard, keys.map(Bytes::copy_from_slice), seq);
-        match self.ranges.range_mut((shard, range.1.clone(), 0)..=range.clone()).next_back() {
-            Some((_, through)) if *through >= previous => *through = seq,
+        match self.ages.back_mut() {
+            Some((last, age)) if *last == seq => *age = age_micros.min(*age),
             _ => {
-                self.ranges.insert(range, seq);
-                // Only now and then, since it visits them all.
-                if self.ranges.len().is_multiple_of(256) {
+                self.ages.drain(..self.ages.len().saturating_sub(MOST_COMMITS - 1));
+                self.ages.push_back((seq, age_micros));
+                // Only now and then, since it visits all ranges.
+                if seq.is_multiple_of(64) {
                     self.trim();
                 }
             }
+        }
+        let count = self.ranges.len();
+        self.name((shard, keys.map(Bytes::copy_from_slice)), seq);
+        if self.ranges.len() > count && self.ranges.len() % 256 == 1 {
+            self.trim();
+        }
+    }
+
+    /// Notes that `seq` named `range`, as no later commit has.
+    fn name(&mut self, range: Range, seq: Seq) {
+        let new = Named { from: seq, through: seq, skips: Skips::default() };
+        let named = self.ranges.entry(range).or_insert(new);
+        let place = |seq| self.ages.partition_point(|load| load.0 <= seq);
+        if named.through < seq {
+            (place(named.through) + 1..place(seq)).for_each(|_| named.skips.push(true));
+            named.skips.push(false);
+            named.through = seq;
         }
     }
 
     /// Drops the earliest ranges if they are over a limit, and an eighth more.
     fn trim(&mut self) {
-        let size = |(_, [first, last], _): &Range| first.len() + last.len();
-        let mut bytes: usize = self.ranges.keys().map(size).sum();
+        let size = |((_, [first, last]), named): (&Range, &Named)| {
+            first.len() + last.len() + named.skips.bits.len()
+        };
+        let mut bytes: usize = self.ranges.iter().map(size).sum();
         if self.ranges.len() <= MOST_RANGES && bytes <= MOST_RANGE_BYTES {
             return;
         }
-        let mut by_age =
-            Vec::from_iter(self.ranges.iter().map(|(range, &seq)| (seq, range.clone())));
+        let by_age = self.ranges.iter().map(|it| (it.1.through, size(it), it.0.clone()));
+        let mut by_age = Vec::from_iter(by_age);
         by_age.sort_unstable();
-        for (_, range) in by_age {
+        for (_, size, range) in by_age {
             if self.ranges.len() > MOST_RANGES / 8 * 7 || bytes > MOST_RANGE_BYTES / 8 * 7 {
                 self.ranges.remove(&range);
-                bytes -= size(&range);
+                bytes -= size;
             }
         }
     }
 
+    /// The age that the keys of commit `seq` came with, if it was a load.
+    pub(super) fn age(&self, seq: Seq) -> Option<Duration> {
+        let at = self.ages.binary_search_by_key(&seq, |load| load.0).ok()?;
+        Some(Duration::from_micros(self.ages[at].1))
+    }
+
+    /// The loads from `first` on that named a range, with their ages.
+    pub(super) fn commits(
+        &self,
+        named: &Named,
+        first: Seq,
+    ) -> impl Iterator<Item = (Seq, Duration)> {
+        let start = self.ages.partition_point(|load| load.0 < first.max(named.from));
+        let end = self.ages.partition_point(|load| load.0 <= named.through);
+        let places = (start..end).filter(move |at| !named.skips.has(end - 1 - at));
+        places.map(|at| (self.ages[at].0, Duration::from_micros(self.ages[at].1)))
+    }
+
     /// Whether the commit `version` named a range that has `key`.
-    fn has(&self, shard: ShardId, key: &[u8], version: Seq) -> bool {
-        let start = |first: Bytes| (shard, [first, Bytes::new()], 0);
+    pub(super) fn has(&self, shard: ShardId, key: &[u8], version: Seq) -> bool {
+        let start = |first: Bytes| (shard, [first, Bytes::new()]);
         let begun = self.ranges.range(start(Bytes::new())..start([key, b"\0"].concat().into()));
-        begun.rev().any(|((_, [_, last], from), through)| {
-            (from..=through).contains(&&version) && key <= last
+        begun.rev().any(|((_, [_, last]), named)| {
+            key <= last && self.commits(named, version).next().is_some_and(|it| it.0 == version)
         })
+    }
+
+    /// The shard of each range.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.ranges.keys().map(|range| range.0)
+    }
+
+    /// For each range of the chosen shards: the first and last key that `store` has in it, if any.
+    pub fn narrowings(
+        &self,
+        store: &Store,
+        is_chosen: impl Fn(ShardId) -> bool,
+    ) -> Result<Narrowings> {
+        let narrowing = |(range, named): (&Range, &Named)| {
+            let all = scan_of(range).limit(1);
+            let end = |scan| Ok::<_, Error>(store.scan(scan)?.entries.pop());
+            let ends = end(all.clone())?.zip(end(all.reverse())?);
+            let ends = ends.map(|ends| <[Item; 2]>::from(ends).map(|it| it.key.to_vec().into()));
+            Ok((range.clone(), named.through, ends))
+        };
+        self.ranges.iter().filter(|(range, _)| is_chosen(range.0)).map(narrowing).collect()
+    }
+
+    /// Narrows the ranges that no commit has named since their `narrowings` were found.
+    pub fn narrow(&mut self, narrowings: &Narrowings) {
+        for (range, through, ends) in narrowings {
+            if self.ranges.get(range).is_none_or(|named| named.through != *through) {
+                continue;
+            }
+            let wide = self.ranges.remove(range);
+            let Some(ends) = ends.clone().filter(|[first, last]| first <= last) else { continue };
+            let narrow = (range.0, ends);
+            let both = [wide, self.ranges.remove(&narrow)];
+            let both = both.iter().flatten().flat_map(|named| self.commits(named, 0));
+            let mut seqs = Vec::from_iter(both.map(|(seq, _)| seq));
+            seqs.sort_unstable();
+            seqs.into_iter().for_each(|seq| self.name(narrow.clone(), seq));
+        }
     }
 }
 
@@ -99,106 +249,33 @@ impl KeyAges {
 
     /// The least age of an entry of `shard`, with any that it had before it was moved here.
     pub fn of_entry(&self, shard: ShardId, item: &Item) -> Duration {
-        let earlier = self.loads.ages.get(&item.version);
+        let earlier = self.loads.age(item.version);
         let earlier = earlier.filter(|_| self.loads.has(shard, &item.key, item.version));
-        self.of(item.version) + Duration::from_micros(earlier.copied().unwrap_or(0))
+        self.of(item.version) + earlier.unwrap_or_default()
     }
 }
 
-/// One rule, and how far it has been carried out on loaded keys.
-pub(super) struct LoadPasses {
-    rule: Retention,
-    loads: Arc<Loads>,
-    /// The commits whose keys have come of age.
-    due: BTreeSet<Seq>,
-    /// What the running pass has yet to read.
-    scans: Vec<Scan>,
-    next_pass: Duration,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl LoadPasses {
-    pub fn new(rule: Retention, loads: Arc<Loads>) -> Self {
-        Self { rule, loads, due: BTreeSet::new(), scans: Vec::new(), next_pass: Duration::ZERO }
+    /// How release 0.2.0 reads and writes the list.
+    type Released = (BTreeMap<Seq, u64>, BTreeMap<Range, (Seq, Seq)>);
+
+    fn recoded<T: serde::de::DeserializeOwned>(value: &impl Serialize) -> T {
+        postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
     }
 
-    /// New loads need not wait for the next pass, since some of their keys may be due already.
-    pub fn set_loads(&mut self, loads: Arc<Loads>) {
-        self.due.retain(|seq| loads.ages.contains_key(seq));
-        (self.loads, self.next_pass) = (loads, Duration::ZERO);
-    }
-
-    pub fn is_running(&self) -> bool {
-        !self.scans.is_empty()
-    }
-
-    /// Forgets what it has found, since some deletes were not saved.
-    pub fn start_over(&mut self) {
-        *self = Self::new(self.rule.clone(), self.loads.clone());
-    }
-
-    /// Starts a pass over the ranges of the commits that have come of age since the last.
-    pub fn start_if_due(&mut self, commits: &Ages, now: Duration) {
-        if self.is_running() || now < self.next_pass || self.loads.ages.is_empty() {
-            return;
+    #[test]
+    fn a_load_of_many_shards_and_ages_is_kept_exactly_also_by_way_of_an_earlier_release() {
+        let is_named =
+            |seq: Seq, shard: ShardId| checksum(&[seq as u8, shard as u8]).is_multiple_of(4);
+        let pairs = || (1..200).flat_map(|at| (0..4096).map(move |shard| (3 * at, shard)));
+        let mut loads = Loads::default();
+        for (seq, shard) in pairs().filter(|&(seq, shard)| is_named(seq, shard)) {
+            loads.add(seq, shard, [b"a", b"m"], 1);
         }
-        self.next_pass = now + gap(&self.rule);
-        // The keys of earlier commits are due by their versions alone.
-        let later = commits.seq_older_than(self.rule.after) + 1;
-        let prefix = pattern::prefix(&self.rule.pattern);
-        let (mut new, mut ranges) = (BTreeSet::new(), BTreeSet::new());
-        for ((shard, keys @ [first, last], from), &through) in &self.loads.ranges {
-            if through < later || last < prefix || (first > prefix && !first.starts_with(prefix)) {
-                continue;
-            }
-            for (&seq, &earlier) in self.loads.ages.range(later.max(*from)..=through) {
-                let age = commits.of(seq) + Duration::from_micros(earlier);
-                if age >= self.rule.after && !self.due.contains(&seq) {
-                    new.insert(seq);
-                    ranges.insert((*shard, keys));
-                }
-            }
-        }
-        self.due.append(&mut new);
-        self.scans.extend(ranges.into_iter().map(|(shard, [first, last])| {
-            let range = Scan::range(shard, first.clone(), [last, &b"\0"[..]].concat());
-            Scan { limit: PAGE_KEYS, max_bytes: PAGE_BYTES, ..range }
-        }));
-    }
-
-    /// Reads one page, and adds the deletes that it calls for. The caller must save them, or else
-    /// start over. Their conditions spare a key that is written meanwhile.
-    pub fn step(&mut self, shared: &Shared, commit: &mut Commit) {
-        let Some(scan) = self.scans.pop() else { return };
-        if let Err(error) = self.delete_page(shared, scan, commit) {
-            tracing::warn!(%error, "retention passed over loaded keys, and will try again");
-            shared.report(&error);
-            self.scans.clear();
-            self.due.clear();
-        }
-    }
-
-    fn delete_page(&mut self, shared: &Shared, scan: Scan, commit: &mut Commit) -> Result<()> {
-        let (shard, head) = (scan.shard, shared.visible.load().seq);
-        let Lookup::Found(page) =
-            shared.tree(shard).scan(&shared.forest, &scan, head, Reach::Disk)?
-        else {
-            self.scans.push(scan);
-            return Ok(());
-        };
-        self.scans.extend(page.cursor.map(|cursor| scan.resume(cursor)));
-        for item in page.entries {
-            if self.due.contains(&item.version)
-                && pattern::matched(&self.rule.pattern, &item.key).is_some()
-                && self.loads.has(shard, &item.key, item.version)
-            {
-                let unchanged = std::mem::take(commit).when(
-                    shard,
-                    item.key.clone(),
-                    Expect::Version(item.version),
-                );
-                *commit = unchanged.delete(shard, item.key);
-            }
-        }
-        Ok(())
+        assert!(pairs().all(|(seq, shard)| loads.has(shard, b"c", seq) == is_named(seq, shard)));
+        assert!(recoded::<Loads>(&recoded::<Released>(&loads)) == loads);
     }
 }

@@ -5,6 +5,7 @@
 //! due. No copy deletes anything on its own, so roots and feeds agree on what went.
 
 mod expirer;
+mod load_passes;
 mod loads;
 mod notices;
 mod pass;

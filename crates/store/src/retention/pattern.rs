@@ -4,10 +4,18 @@
 //! that stand beside its `*`, and may hold others, so `c/*/m/` matches `c/ann+bob/m/1` and not
 //! `c/1/draft/m/1`. That leaves one way to match, which is found without going back.
 
-const STAR: u8 = b'*';
+pub const STAR: u8 = b'*';
+
+#[cfg(test)]
+thread_local! {
+    /// How many patterns this thread has tried.
+    pub static TRIED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
 
 /// The start of `key` that `pattern` stands for, if any. Every key with that start matches too.
 pub fn matched<'a>(pattern: &[u8], key: &'a [u8]) -> Option<&'a [u8]> {
+    #[cfg(test)]
+    TRIED.set(TRIED.get() + 1);
     let mut rest = key;
     for (at, &byte) in pattern.iter().enumerate() {
         if byte == STAR {

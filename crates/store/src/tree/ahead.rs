@@ -5,12 +5,17 @@
 //! log and each table note the highest number that was ahead when its key was put. While those
 //! bounds are below a commit's `seq`, its appends need not look at any key.
 
+use std::ops::RangeInclusive;
+
 use super::read::View;
 use super::run::Run;
 use super::{Forest, Lookup, Reach, Tree};
 use crate::commit::{NUMBER_DIGITS, Number, numbered_key, split_number};
-use crate::table::{Cursor, Direction, Edge, Span, Step, overlapping};
+use crate::table::{Access, Cursor, Direction, Edge, Span, Step, Stop, overlapping};
 use crate::{Result, Scan, Seq};
+
+/// A search that must be quick passes at most this many keys of other forms.
+const QUICK_STEPS: usize = 16;
 
 /// The byte that follows the digits.
 const ABOVE_DIGITS: &[u8] = b":";
@@ -29,21 +34,26 @@ impl Tree {
         })
     }
 
-    /// The highest number that follows `prefix` in a live key, if it is `seq` or more.
+    /// The highest number that follows `prefix` in a live key, of those in `numbers`, which start at
+    /// the next `seq`.
     pub(crate) fn last_number(
         &self,
         forest: &Forest,
         prefix: &[u8],
-        seq: Seq,
+        numbers: RangeInclusive<Number>,
         reach: Reach,
     ) -> Result<Lookup<Option<Number>>> {
-        self.read(forest, Seq::MAX, reach, |view| view.last_number(prefix, seq))
+        self.read(forest, Seq::MAX, reach, |view| view.last_number(prefix, numbers.clone()))
     }
 }
 
 impl View<'_> {
-    fn last_number(&self, prefix: &[u8], seq: Seq) -> Step<Option<Number>> {
-        let (start, end) = (numbered_key(prefix, seq.into()), [prefix, ABOVE_DIGITS].concat());
+    fn last_number(&self, prefix: &[u8], numbers: RangeInclusive<Number>) -> Step<Option<Number>> {
+        if numbers.is_empty() {
+            return Ok(None);
+        }
+        let (start, seq) = (numbered_key(prefix, *numbers.start()), *numbers.start() as Seq);
+        let end = [&numbered_key(prefix, *numbers.end())[..], b"\0"].concat();
         let mut scan = Scan::range(self.reader.shard, start, end).reverse().limit(1);
         let memtable = self.memtable.read();
         let (at, mut possible) = (memtable.log.last_seq(), memtable.log.ahead() >= seq);
@@ -51,11 +61,13 @@ impl View<'_> {
         for run in self.tables.runs() {
             possible = possible || self.may_hold(run, &scan, seq)?;
         }
+        let mut steps = if self.reader.access == Access::Memory { QUICK_STEPS } else { usize::MAX };
         while possible && let Some(found) = self.page(&scan, at.max(self.flushed))?.entries.pop() {
             match split_number(&found.key) {
                 Some((before, number)) if before == prefix => return Ok(Some(number)),
                 _ => scan.end = Some(end_below(&found.key, prefix.len()).into()),
             }
+            steps = steps.checked_sub(1).ok_or(Stop::NeedsDisk)?;
         }
         Ok(None)
     }

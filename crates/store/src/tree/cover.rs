@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::expiry::Expiry;
+use super::expiry::Floors;
 use super::run::Run;
 use crate::table::{Moment, Ranges, Reader, Span, Step, overlapping};
 
@@ -11,7 +11,7 @@ pub(super) struct Cover<'a> {
     layers: Vec<Layer<'a>>,
     /// The answer for the last key, and where it holds.
     last: Option<Piece>,
-    expiry: Expiry,
+    floors: Floors,
     /// The stretch of the last key that had expired.
     expired: Option<Piece>,
 }
@@ -38,12 +38,12 @@ impl<'a> Cover<'a> {
     }
 
     fn of(reader: Reader<'a>, layers: Vec<Layer<'a>>) -> Self {
-        Self { reader, layers, last: None, expiry: Expiry::default(), expired: None }
+        Self { reader, layers, last: None, floors: Floors::default(), expired: None }
     }
 
     /// The same, with floors that [`hiding`](Self::hiding) tests too.
-    pub fn with(self, expiry: Expiry) -> Self {
-        Self { expiry, ..self }
+    pub fn with(self, floors: impl Into<Floors>) -> Self {
+        Self { floors: floors.into(), ..self }
     }
 
     /// As [`new`](Self::new), but right only for keys in `span`. Most layers say nothing of those.
@@ -70,7 +70,7 @@ impl<'a> Cover<'a> {
     pub fn hiding(&mut self, key: &[u8], moment: Moment) -> Step<Option<&Piece>> {
         let hides = |piece: &Piece| moment < piece.below && piece.span.contains(key);
         if !self.expired.as_ref().is_some_and(hides) {
-            let Some((below, span)) = self.expiry.hiding(key, moment.seq) else {
+            let Some((below, span)) = self.floors.hiding(key, moment.seq) else {
                 return Ok(Some(self.at(key)?).filter(|piece| moment < piece.below));
             };
             self.expired = Some(Piece { below: Moment::of(below), reach: span.clone(), span });

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Forest, Tree};
+use super::{Forest, Tree, patterns};
 use crate::format::entry::LoggedOp;
 use crate::retention::{Loads, pattern};
 use crate::table::{Edge, Span};
@@ -40,14 +40,12 @@ struct Floor {
 impl Expiry {
     /// Versions of `key` below this have expired.
     pub fn below(&self, key: &[u8]) -> Seq {
-        highest(self.floors().map(|(pattern, floor)| (pattern, floor.below)), key)
+        self.highest(key).map_or(0, |(below, _)| below)
     }
 
-    /// A floor above `version` of `key`, and the keys around it that are under the same floor.
-    pub(super) fn hiding(&self, key: &[u8], version: Seq) -> Option<(Seq, Span)> {
-        self.floors().filter(|(_, floor)| version < floor.below).find_map(|(pattern, floor)| {
-            Some((floor.below, beginning_with(pattern::matched(pattern, key)?)))
-        })
+    /// The highest floor over `key`, and the start of `key` that its pattern stands for.
+    fn highest<'a>(&'a self, key: &'a [u8]) -> Option<(Seq, &'a [u8])> {
+        highest(&self.0.as_ref()?.floors, key, |floor| floor.below)
     }
 
     /// Whether a floor may hide a key in `span`.
@@ -66,6 +64,13 @@ impl Expiry {
 
     pub fn loads(&self) -> Arc<Loads> {
         self.0.as_ref().map(|all| all.loads.clone()).unwrap_or_default()
+    }
+
+    pub fn with_loads(&self, loads: Loads) -> Self {
+        let mut changed = self.clone();
+        changed.change().loads = Arc::new(loads);
+        changed.0.take_if(|all| **all == Contents::default());
+        changed
     }
 
     /// Takes in an operation of commit `seq`. Puts and deletes change nothing.
@@ -133,10 +138,10 @@ impl Floor {
 }
 
 /// The floors of a log, readable as of any `seq`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct LogFloors {
-    /// Each pattern's floors, rising.
-    rises: BTreeMap<Bytes, Vec<Floor>>,
+    /// Each pattern's floors, rising. Scans share it.
+    rises: Option<Arc<BTreeMap<Bytes, Vec<Floor>>>>,
     memory: usize,
 }
 
@@ -147,7 +152,8 @@ impl LogFloors {
 
     /// Adds the expiry that commit `seq` logged.
     pub fn push(&mut self, pattern: &[u8], before_seq: Seq, seq: Seq) {
-        let rises = self.rises.entry(Bytes::copy_from_slice(pattern)).or_default();
+        let all = Arc::make_mut(self.rises.get_or_insert_default());
+        let rises = all.entry(Bytes::copy_from_slice(pattern)).or_default();
         let floor = Floor::new(before_seq, seq);
         if rises.last().is_none_or(|last| last.below < floor.below) {
             self.memory +=
@@ -158,18 +164,37 @@ impl LogFloors {
 
     /// As of `at`, versions of `key` below this have expired.
     pub fn below(&self, key: &[u8], at: Seq) -> Seq {
-        highest(self.as_of(at).map(|(pattern, floor)| (pattern, floor.below)), key)
+        self.highest(key, at).map_or(0, |(below, _)| below)
     }
 
-    /// Raises the floors of `earlier` to these, as of `at`.
-    pub(super) fn raise(&self, earlier: &mut Expiry, at: Seq) {
-        self.as_of(at).for_each(|(pattern, floor)| earlier.raise(pattern.clone(), floor));
-    }
-
-    fn as_of(&self, at: Seq) -> impl Iterator<Item = (&Bytes, Floor)> {
-        self.rises.iter().filter_map(move |(pattern, rises)| {
-            Some((pattern, *rises[..rises.partition_point(|floor| floor.since <= at)].last()?))
+    fn highest<'a>(&'a self, key: &'a [u8], at: Seq) -> Option<(Seq, &'a [u8])> {
+        highest(self.rises.as_ref()?, key, |rises| {
+            let raised = &rises[..rises.partition_point(|floor| floor.since <= at)];
+            raised.last().map_or(0, |floor| floor.below)
         })
+    }
+}
+
+/// The floors that a walk over keys must honour.
+#[derive(Default)]
+pub(super) struct Floors {
+    pub flushed: Expiry,
+    /// The log's, and the `seq` that they are read at.
+    pub logged: (LogFloors, Seq),
+}
+
+impl From<Expiry> for Floors {
+    fn from(flushed: Expiry) -> Self {
+        Self { flushed, ..Self::default() }
+    }
+}
+
+impl Floors {
+    /// A floor above `version` of `key`, and the keys around it that are under the same floor.
+    pub fn hiding(&self, key: &[u8], version: Seq) -> Option<(Seq, Span)> {
+        let (log, at) = &self.logged;
+        let (below, start) = self.flushed.highest(key).max(log.highest(key, *at))?;
+        (version < below).then(|| (below, beginning_with(start)))
     }
 }
 
@@ -177,9 +202,16 @@ fn beginning_with(prefix: &[u8]) -> Span {
     Span { start: Edge::before(prefix), end: Edge::after_prefix(prefix.to_vec()) }
 }
 
-fn highest<'a>(floors: impl Iterator<Item = (&'a Bytes, Seq)>, key: &[u8]) -> Seq {
-    let matching = floors.filter(|(pattern, _)| pattern::matched(pattern, key).is_some());
-    matching.map(|(_, below)| below).max().unwrap_or(0)
+fn highest<'a, T>(
+    floors: &'a BTreeMap<Bytes, T>,
+    key: &'a [u8],
+    below: impl Fn(&T) -> Seq,
+) -> Option<(Seq, &'a [u8])> {
+    let mut highest = None;
+    patterns::matching(floors, key, |floor, start| {
+        highest = highest.max(Some((below(floor), start)))
+    });
+    highest
 }
 
 impl Tree {

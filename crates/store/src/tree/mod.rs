@@ -22,6 +22,7 @@ mod merged;
 mod node;
 mod order;
 mod output;
+mod patterns;
 mod prefetch;
 mod read;
 mod recall;

@@ -2,14 +2,18 @@
 
 use super::copies::Copies;
 use super::cover::Cover;
+use super::expiry::Floors;
 use super::gaps::{self, Gap, WORTH_A_JUMP};
 use super::merged::Merged;
 use super::prefetch::prefetched_tables;
 use super::read::View;
 use super::recall::Question;
 use super::run::Run;
-use crate::table::{Direction, Edge, Excerpt, Span, Step};
+use crate::table::{Access, Direction, Edge, Excerpt, Span, Step, Stop};
 use crate::{Item, Page, Scan, Seq};
+
+/// A walk that must be quick gives up at this many deleted keys in a row.
+const QUICK_DEAD_KEYS: u64 = 2048;
 
 /// What a walk over some of the runs found.
 #[derive(Default)]
@@ -104,16 +108,18 @@ impl View<'_> {
         let memtable = self.indexed(at)?;
         let layers = memtable.index().map_or(Vec::new(), |index| index.deletes.touching(&span, at));
         let known = memtable.index().and_then(|index| index.gaps.list());
-        let mut expiry = self.tables.expiry.clone();
-        memtable.index().inspect(|index| index.floors.raise(&mut expiry, at));
+        let logged = memtable.index().map(|index| index.floors.clone()).unwrap_or_default();
+        let floors = Floors { flushed: self.tables.expiry.clone(), logged: (logged, at) };
         drop(memtable);
 
         direction.entry(&span).key().inspect(|key| drop(prefetched_tables(runs, key)));
-        let cover = Cover::within(self.reader, layers, runs, &span)?.with(expiry);
+        let cover = Cover::within(self.reader, layers, runs, &span)?.with(floors);
         let log = vec![self.log_cursor(at, &span, direction, scan.limit)];
         let mut keys = Merged::new(log, self.reader, runs, &span, direction, scan.limit)?;
         under.inspect(|excerpt| keys.lay_over(excerpt.cursor(direction)));
-        let dead = DeadKeys { direction, at, streak: None, found: Vec::new() };
+        let is_quick = self.reader.access == Access::Memory;
+        let most = if is_quick { QUICK_DEAD_KEYS } else { u64::MAX };
+        let dead = DeadKeys { direction, at, most, streak: None, found: Vec::new() };
         take_page(keys, cover, dead, known.as_deref().map_or(&[], Vec::as_slice), scan)
     }
 }
@@ -150,7 +156,7 @@ fn take_page(
         } else if let Some(gap) = dead.gap_at(known, key) {
             keys.skip_to(dead.direction.exit(&gap.span))?;
         } else {
-            dead.walk(key);
+            dead.walk(key)?;
             keys.advance(piece)?;
         }
     }
@@ -162,6 +168,8 @@ fn take_page(
 struct DeadKeys {
     direction: Direction,
     at: Seq,
+    /// The longest streak that it may walk.
+    most: u64,
     streak: Option<Streak>,
     found: Vec<Gap>,
 }
@@ -184,7 +192,7 @@ impl DeadKeys {
         Some(gap)
     }
 
-    fn walk(&mut self, key: &[u8]) {
+    fn walk(&mut self, key: &[u8]) -> Step<()> {
         let streak = self.streak.get_or_insert_with(|| Streak {
             entry: self.direction.opposite().past(key),
             last: Vec::new(),
@@ -192,6 +200,7 @@ impl DeadKeys {
         });
         key.clone_into(&mut streak.last);
         streak.count += 1;
+        if streak.count > self.most { Err(Stop::NeedsDisk) } else { Ok(()) }
     }
 
     fn end_streak(&mut self) {

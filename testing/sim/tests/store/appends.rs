@@ -139,3 +139,42 @@ fn an_append_reads_no_table_unless_one_has_a_key_that_is_ahead() {
         assert_eq!(calls.iter().any(|call| call.kind == CallKind::Read), reads);
     }
 }
+
+#[test]
+fn appends_of_one_commit_to_one_prefix_follow_each_other() {
+    let rig = rig();
+    let two = Commit::new().append(0, "m/", "photo").append(0, "m/", "caption");
+    assert_eq!(rig.store().commit(two).unwrap().seq, 1);
+    assert_eq!(append(rig.store()), key(3));
+    let entries = rig.store().scan(Scan::all(0)).unwrap().entries;
+    assert!(entries.iter().map(|item| &item.value).eq(["photo", "caption", "appended"]));
+}
+
+#[test]
+fn an_append_that_must_walk_many_keys_lets_others_pass_and_misses_no_key_that_they_put() {
+    let other_form = |all: Commit, at| all.put(0, format!("m/18000000{at:05}-ann"), "");
+    let moved = |all: Commit, at: u128| all.put(0, key(1_000_000 + at), "");
+    let drain = Commit::new().delete_range(0, "m/", "m0");
+    let drained = (0..3000).fold(Commit::new(), |all, at| all.delete(0, key(1_000_000 + at)));
+    let rig = rig();
+    let unrelated = Commit::new().put(0, format!("id/{}", u64::MAX), "");
+    for commits in [
+        vec![(0..100).fold(unrelated, other_form)],
+        vec![drain, (0..3000).fold(Commit::new(), moved), drained],
+    ] {
+        commits.into_iter().for_each(|commit| _ = rig.store().commit(commit).unwrap());
+        rig.store().scan(Scan::all(0).limit(0)).unwrap();
+        let last = rig.store().head().seq;
+        rig.store().submit(Commit::new().append(0, "m/", "waited"), drop);
+        // The walk is done before this put is ordered, or after it, as the jobs fall.
+        let passer = rig.store().commit(import(5000)).unwrap();
+        rig.world.run_for(std::time::Duration::from_secs(1));
+        assert_eq!(passer.seq, last + 1);
+        assert_eq!(rig.store().get(0, key(5001)).unwrap().unwrap().value, "waited");
+
+        // The next has no walk to wait for.
+        rig.store().submit(Commit::new().append(0, "m/", "at once"), drop);
+        assert_eq!(rig.store().commit(import(7000)).unwrap().seq, last + 4);
+        assert_eq!(append(rig.store()), key(7001));
+    }
+}

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use shardroot_sim::{Rig, Survival};
-use shardroot_store::{Cause, Commit, CommitError, Options, Store};
+use shardroot_store::format::Name;
+use shardroot_store::{Cause, Commit, CommitError, Options, Scan, Store};
 
 use crate::node::{MINUTE, Node};
 use crate::roomy_options;
@@ -85,4 +86,30 @@ fn a_leader_tells_followers_of_no_last_root_while_a_later_one_waits() {
     assert_eq!(log.last_returned(), None);
     store.delivery().returned(1);
     assert_eq!(log.last_returned(), Some(1));
+}
+
+#[test]
+fn history_expires_after_a_crash_with_no_commit_after_it() {
+    let options = Options { history_age: Some(MINUTE), ..roomy_options(3, 1 << 20) };
+    let options = Options { history: Some(1 << 30), ..options };
+    let node = Node::new(options.clone());
+    node.store.commit(Commit::new().put(0, "key", "a secret")).unwrap();
+    node.store.commit(Commit::new().put(0, "key", "replaced")).unwrap();
+    for at in 0..20 {
+        node.store.commit(Commit::new().put(1, format!("{at}"), vec![at; 300_000])).unwrap();
+    }
+    let node = Node::on(node.machine.disk().copy(), options, Some(Survival::Nothing));
+    let disk = node.machine.disk();
+    let has_secret = || {
+        let segments = disk.names().into_iter().filter(|it| matches!(it, Name::Segment { .. }));
+        segments
+            .flat_map(|it| disk.read(it.path()))
+            .any(|it| it.windows(8).any(|it| it == b"a secret"))
+    };
+    assert!(has_secret());
+    node.world.run_for(3 * MINUTE);
+    assert!(!has_secret());
+    // Its log is first read now, from its own file and from the last segment.
+    let all = node.store.scan(Scan { max_bytes: usize::MAX, ..Scan::all(1) }).unwrap();
+    assert_eq!(all.entries.len(), 20);
 }

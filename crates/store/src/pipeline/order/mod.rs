@@ -3,6 +3,7 @@
 //! Nothing is answered here. Even a conflict waits until the commits that it was judged against
 //! are saved, so that no answer reveals state that may yet be rolled back.
 
+mod ceilings;
 mod gate;
 mod key_cache;
 mod reads;
@@ -17,6 +18,7 @@ use parking_lot::MutexGuard;
 
 pub(crate) use self::gate::Peers;
 
+use self::ceilings::Ceilings;
 use self::gate::Gate;
 use self::key_cache::KeyCache;
 use self::round::Round;
@@ -49,7 +51,7 @@ pub(super) struct Sequencer {
     unsealed: VecDeque<Weak<Batch>>,
     /// Counts the drafts.
     round: u64,
-    /// What `clients`, `keys` and `level` are true for.
+    /// What `clients`, `keys`, `level`, `ceilings` and `rules` are true for.
     role: Option<Role>,
     clients: HashMap<Bytes, Decided, foldhash::fast::RandomState>,
     prune_at: usize,
@@ -57,6 +59,7 @@ pub(super) struct Sequencer {
     /// For each shard, whether it is known to have no key with a number above `seq`. Its appends
     /// then take their commit's `seq`, without a look at its tree.
     level: Vec<bool>,
+    ceilings: Ceilings,
     parked: Parked,
     gate: Gate,
     rules: Rules,
@@ -95,6 +98,7 @@ impl Sequencer {
             prune_at: CLIENTS_KEPT,
             keys: KeyCache::new(memory),
             level: vec![false; shards as usize],
+            ceilings: Ceilings::default(),
             parked: Parked::default(),
             gate: Gate::new(shards),
             rules: Rules::default(),
@@ -108,6 +112,7 @@ impl Sequencer {
         self.gate.rewind(last.index);
         self.rules.rewind(last.head.seq);
         self.level.fill(false);
+        self.ceilings = Ceilings::default();
         self.keys.clear();
         for client in self.clients.values_mut() {
             client.saved_by.take_if(|index| *index > last.index);
@@ -223,6 +228,7 @@ impl Pipeline {
                 sequencer.clients.clear();
                 sequencer.rules = Rules::default();
                 sequencer.level.fill(false);
+                sequencer.ceilings = Ceilings::default();
                 sequencer.keys.clear();
             } else if sequencer.prune(state.saved_index) {
                 state.fence = state.fence.wrapping_add(1);
@@ -233,9 +239,13 @@ impl Pipeline {
             drop(state);
             ordered.verdicts = Round::new(self, sequencer, fence, disks).run(queued);
             if !sequencer.draft.is_empty() {
-                let batch = sequencer
-                    .draft
-                    .finish(date_after(sequencer.time, self.shared.env.clock.wall_micros()));
+                let date = date_after(sequencer.time, self.shared.env.clock.wall_micros());
+                let mut batch = sequencer.draft.finish(date);
+                let unrecorded = self.shared.ledger.lock().take_unrecorded();
+                batch.summary.clients.extend(unrecorded.filter(|used| {
+                    let last = sequencer.clients.get(&used.name);
+                    last.is_some_and(|last| last.number == used.highest())
+                }));
                 ordered.flight = Some(sequencer.flight(term, None, batch, true));
             }
         }

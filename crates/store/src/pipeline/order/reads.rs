@@ -1,5 +1,7 @@
 //! Reads keys as every ordered commit leaves them, saved or not.
 
+use std::ops::RangeInclusive;
+
 use super::Sequencer;
 use super::key_cache::Known;
 use crate::commit::Number;
@@ -56,7 +58,8 @@ impl Earlier for CommitReads<'_> {
         if !self.sequencer.level[shard as usize] {
             self.sequencer.show(self.pipeline, shard);
             if self.trees.may_reach(shard, seq)? {
-                return self.trees.last_number(shard, prefix, seq);
+                let ceiling = self.sequencer.ceilings.get(shard, prefix);
+                return self.trees.last_number(shard, prefix, seq.into()..=ceiling);
             }
             self.sequencer.level[shard as usize] = true;
         }
@@ -89,19 +92,15 @@ impl<'a> TreeReader<'a> {
         Ok(())
     }
 
-    /// The highest number under `prefix`, if it is `seq` or more.
+    /// The highest of `numbers` under `prefix`.
     pub fn last_number(
         &self,
         shard: ShardId,
         prefix: &[u8],
-        seq: Seq,
+        numbers: RangeInclusive<Number>,
     ) -> Result<Option<Number>, Stop> {
-        self.found(self.shared.tree(shard).last_number(
-            &self.shared.forest,
-            prefix,
-            seq,
-            self.reach,
-        ))
+        let tree = self.shared.tree(shard);
+        self.found(tree.last_number(&self.shared.forest, prefix, numbers, self.reach))
     }
 
     fn may_reach(&self, shard: ShardId, seq: Seq) -> Result<bool, Stop> {

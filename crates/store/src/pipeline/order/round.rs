@@ -12,6 +12,7 @@ use super::{BATCH, Decided, Sequencer};
 use crate::catalog::Catalog;
 use crate::env::Pool;
 use crate::format::Digest;
+use crate::format::entry::LoggedOp;
 use crate::pipeline::Pipeline;
 use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
 use crate::pipeline::encoded::Asked;
@@ -247,7 +248,13 @@ impl<'a> Round<'a> {
             pipeline.background.retention.note_rule_change(seq);
         }
         if encoded.highest_number > seq {
+            let has_ceilings = !sequencer.ceilings.is_empty();
             encoded.shards().for_each(|shard| sequencer.level[shard as usize] = false);
+            for (shard, op) in encoded.ops().take_while(|_| has_ceilings) {
+                if let Asked::Logged(LoggedOp::Put { key, .. }) = op {
+                    sequencer.ceilings.raise(shard, key);
+                }
+            }
         }
         if !sequencer.keys.is_empty() {
             for (shard, op) in encoded.ops() {
@@ -259,27 +266,30 @@ impl<'a> Round<'a> {
     }
 
     /// Reads what a commit needs into memory on another thread, and gives a flag that says when.
-    fn warm(&self, request: Option<&Request>) -> Arc<AtomicBool> {
+    fn warm(&mut self, request: Option<&Request>) -> Arc<AtomicBool> {
         let Some(request) = request else { return Arc::new(true.into()) };
-        let Sequencer { keys: cache, level, .. } = &*self.sequencer;
+        let (seq, sequencer) = (self.sequencer.draft.seq() + 1, &mut *self.sequencer);
+        let cache = &sequencer.keys;
         let missed = request.keys_read().filter(|&(shard, key, need)| !cache.has(shard, key, need));
         let keys: Vec<_> = missed.map(|(shard, key, _)| (shard, key.to_vec())).collect();
-        let unsure = request.appends().filter(|&(shard, _)| !level[shard as usize]);
-        let prefixes: Vec<_> = unsure.map(|(shard, prefix)| (shard, prefix.to_vec())).collect();
+        let mut searches = Vec::new();
+        for (shard, prefix) in request.appends() {
+            if !sequencer.level[shard as usize] {
+                sequencer.show(self.pipeline, shard);
+                searches.push(sequencer.ceilings.search(shard, prefix, seq));
+            }
+        }
         let has_rules = request.ops.has_rules;
-        if keys.is_empty() && prefixes.is_empty() && !has_rules {
+        if keys.is_empty() && searches.is_empty() && !has_rules {
             return Arc::new(true.into());
         }
         let is_warm = Arc::new(AtomicBool::new(false));
-        let (pipeline, done, seq) =
-            (self.pipeline.clone(), is_warm.clone(), self.sequencer.draft.seq() + 1);
+        let (pipeline, done) = (self.pipeline.clone(), is_warm.clone());
         self.pipeline.shared.env.spawn(Pool::Wait, move || {
             // The order stage meets any error again, and answers with it.
             let mut trees = TreeReader::new(&pipeline.shared, Reach::Disk);
             let _ = keys.iter().try_for_each(|(shard, key)| trees.get(*shard, key).map(drop));
-            let _ = prefixes
-                .iter()
-                .try_for_each(|(shard, prefix)| trees.last_number(*shard, prefix, seq).map(drop));
+            searches.iter().for_each(|search| search.run(&trees));
             if has_rules {
                 let _ = trees.get(RULES_SHARD, &[]);
             }

@@ -227,3 +227,34 @@ fn conversations_read_right_whether_or_not_their_ids_rise() {
         }
     }
 }
+
+#[test]
+fn a_key_is_not_tried_against_floors_that_cannot_match_it() {
+    const COUNT: u64 = 2000;
+    let rig = Rig::new(1 << 22, 1 << 20);
+    for seq in [1, 2] {
+        let mut log = Vec::new();
+        entry::begin(&mut log, seq);
+        for at in 0..COUNT {
+            let (key, pattern) = (format!("c/{at}/m/{at}/1"), format!("c/*/m/{}/", 2 * at));
+            match seq {
+                1 => LoggedOp::Put { key: key.as_bytes(), value: b"" },
+                _ => LoggedOp::Expire { pattern: pattern.as_bytes(), before_seq: 2 },
+            }
+            .encode(&mut log);
+        }
+        entry::finish(&mut log, SHARD);
+        rig.tree.append(&rig.forest, &log);
+        if seq == 1 {
+            rig.flush(1);
+        }
+    }
+    for _ in ["in the log", "flushed"] {
+        crate::retention::pattern::TRIED.set(0);
+        let all = Scan::all(SHARD).limit(usize::MAX);
+        let found = rig.tree.scan(&rig.forest, &all, 2, Reach::Disk).unwrap();
+        assert!(matches!(found, Lookup::Found(page) if page.entries.len() as u64 == COUNT / 2));
+        assert!(crate::retention::pattern::TRIED.get() < 20 * COUNT);
+        rig.flush(2);
+    }
+}

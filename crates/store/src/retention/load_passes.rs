@@ -1,0 +1,109 @@
+//! Deletes the [loaded](super::loads) keys that one rule finds due, one by one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::loads::{Loads, scan_of};
+use super::pass::{PAGE_BYTES, PAGE_KEYS, gap};
+use super::{Retention, pattern};
+use crate::catalog::Ages;
+use crate::shared::Shared;
+use crate::tree::{Lookup, Reach};
+use crate::{Commit, Expect, Result, Scan, Seq};
+
+/// One rule, and how far it has been carried out on loaded keys.
+pub(super) struct LoadPasses {
+    rule: Retention,
+    loads: Arc<Loads>,
+    /// The commits whose keys have come of age.
+    due: BTreeSet<Seq>,
+    /// What the running pass has yet to read.
+    scans: Vec<Scan>,
+    next_pass: Duration,
+}
+
+impl LoadPasses {
+    pub fn new(rule: Retention, loads: Arc<Loads>) -> Self {
+        Self { rule, loads, due: BTreeSet::new(), scans: Vec::new(), next_pass: Duration::ZERO }
+    }
+
+    /// New loads need not wait for the next pass, since some of their keys may be due already.
+    pub fn set_loads(&mut self, loads: Arc<Loads>) {
+        self.due.retain(|seq| loads.age(*seq).is_some());
+        (self.loads, self.next_pass) = (loads, Duration::ZERO);
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.scans.is_empty()
+    }
+
+    /// Forgets what it has found, since some deletes were not saved.
+    pub fn start_over(&mut self) {
+        *self = Self::new(self.rule.clone(), self.loads.clone());
+    }
+
+    /// Starts a pass over the ranges of the commits that have come of age since the last.
+    pub fn start_if_due(&mut self, commits: &Ages, now: Duration) {
+        if self.is_running() || now < self.next_pass {
+            return;
+        }
+        self.next_pass = now + gap(&self.rule);
+        // The keys of earlier commits are due by their versions alone.
+        let later = commits.seq_older_than(self.rule.after) + 1;
+        let prefix = pattern::prefix(&self.rule.pattern);
+        let mut new = BTreeSet::new();
+        for (range @ (_, [first, last]), named) in &self.loads.ranges {
+            if last < prefix || (first > prefix && !first.starts_with(prefix)) {
+                continue;
+            }
+            let mut is_due = false;
+            for (seq, earlier) in self.loads.commits(named, later) {
+                if !self.due.contains(&seq) && commits.of(seq) + earlier >= self.rule.after {
+                    new.insert(seq);
+                    is_due = true;
+                }
+            }
+            let page = || Scan { limit: PAGE_KEYS, max_bytes: PAGE_BYTES, ..scan_of(range) };
+            self.scans.extend(is_due.then(page));
+        }
+        self.due.append(&mut new);
+    }
+
+    /// Reads one page, and adds the deletes that it calls for. The caller must save them, or else
+    /// start over. Their conditions spare a key that is written meanwhile.
+    pub fn step(&mut self, shared: &Shared, commit: &mut Commit) {
+        let Some(scan) = self.scans.pop() else { return };
+        if let Err(error) = self.delete_page(shared, scan, commit) {
+            tracing::warn!(%error, "retention passed over loaded keys, and will try again");
+            shared.report(&error);
+            self.scans.clear();
+            self.due.clear();
+        }
+    }
+
+    fn delete_page(&mut self, shared: &Shared, scan: Scan, commit: &mut Commit) -> Result<()> {
+        let (shard, head) = (scan.shard, shared.visible.load().seq);
+        let Lookup::Found(page) =
+            shared.tree(shard).scan(&shared.forest, &scan, head, Reach::Disk)?
+        else {
+            self.scans.push(scan);
+            return Ok(());
+        };
+        self.scans.extend(page.cursor.map(|cursor| scan.resume(cursor)));
+        for item in page.entries {
+            if self.due.contains(&item.version)
+                && pattern::matched(&self.rule.pattern, &item.key).is_some()
+                && self.loads.has(shard, &item.key, item.version)
+            {
+                let unchanged = std::mem::take(commit).when(
+                    shard,
+                    item.key.clone(),
+                    Expect::Version(item.version),
+                );
+                *commit = unchanged.delete(shard, item.key);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,18 @@
+# 80. An empty commit can set off a checkpoint
+
+Status: open
+Found by: the review of 5e87bd0
+
+**How it showed.** 40 s after a caller hung up, an empty commit was followed by writes on all three copies.
+
+**Cause.** The writes belong to the earlier commit. Its checkpoint waits for its root to be returned, since observers must be able
+to read the last returned one, and the empty commit returns it.
+
+**Fix.** None. Checkpointing earlier needs a new format, since released observers take a manifest as proof of a return. Even then,
+dropping the old root once the new one is returned changes the disk. Never doing so would keep a full disk full.
+
+**Test.** `promise/empty-commit-writes` still shows it.
+
+**Cost.** None.
+
+Known issue: an empty commit that is the first to return a root, after an expiry, a crash or a hang-up, is followed by the checkpoint and merges that the earlier commit owed. The commit itself writes nothing.

@@ -1,0 +1,48 @@
+//! After a purge, no file has a key that was deleted before it.
+
+use std::time::Duration;
+
+use shardroot_store::format::Name;
+use shardroot_store::{Commit, Op, Scan};
+
+use crate::node::{MINUTE, Node};
+use crate::roomy_options;
+
+const KEY: &str = "user/ann@example.org";
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn purge_key(node: &Node, shard: u32) -> Vec<Name> {
+    node.store.commit(Commit::new().delete(shard, KEY)).unwrap();
+    assert_eq!(node.store.purge(Some(shard)).unwrap().held_by, [""; 0]);
+    let disk = node.machine.disk();
+    let has_key = |name: &Name| {
+        disk.read(name.path()).unwrap().windows(KEY.len()).any(|it| it == KEY.as_bytes())
+    };
+    disk.names().into_iter().filter(has_key).collect()
+}
+
+#[test]
+fn an_outdated_page_does_not_keep_the_last_key_of_a_table() {
+    let node = Node::new(roomy_options(4096, 1 << 20));
+    let others =
+        [3, 1000, 2000].into_iter().fold(Commit::new(), |all, at| all.put(at, "other", ""));
+    node.store.commit(others.put(3, KEY, "")).unwrap();
+    node.store.compact(None).unwrap();
+    assert_eq!(purge_key(&node, 3), []);
+}
+
+#[test]
+fn the_list_of_loads_does_not_keep_the_end_of_a_range_and_the_rest_keep_their_age() {
+    for others in [&[][..], &["a", "b"]] {
+        let node = Node::new(roomy_options(4, 1 << 20));
+        let first = others.first().copied().unwrap_or(KEY).into();
+        let old = Op::Backdate { of_shard: 2, first, last: KEY.into(), age: 40 * DAY };
+        let load = others.iter().chain(&[KEY]).fold(Commit::new(), |all, &key| all.put(2, key, ""));
+        node.store.commit(load.op(old)).unwrap();
+        assert_eq!(purge_key(&node, 2), []);
+
+        node.store.commit(Commit::new().set_retention("*", 30 * DAY)).unwrap();
+        node.world.run_for(MINUTE);
+        assert_eq!(node.store.scan(Scan::all(2)).unwrap().entries, []);
+    }
+}
