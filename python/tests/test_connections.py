@@ -1,6 +1,7 @@
 """What a client believes, when a connection loses data or leads to the wrong node."""
 
 import asyncio
+import base64
 import codecs
 import select
 import shutil
@@ -329,3 +330,30 @@ def test_a_feed_keeps_its_shards_when_it_opens_again(node, connect):
     for shard in 0, 1:
         client.commit(Commit().put(shard, "k", "v"))
     assert eventually(lambda: next(feed).changes)[0].seq == 2
+
+
+def test_the_only_node_of_an_older_release_is_no_stranger(proxy, connect):
+    def as_of_old(is_open):
+        def answer(forward, _):
+            info = node_pb2.NodeInfo.FromString(forward()) if is_open else node_pb2.NodeInfo()
+            info.addr = proxy.addr
+            info.members.append(proxy.addr)
+            return info.SerializeToString()
+
+        return answer
+
+    client, proxy.once["Locate"] = connect(proxy.addr, timeout=10), [as_of_old(True)] * 100
+    client.commit(COUNT)
+    # It restarts.
+    proxy.once["Locate"][:0] = [as_of_old(False)] * 3
+    proxy.once["Commit"] = [lambda _, context: context.abort(grpc.StatusCode.UNAVAILABLE, "gone")]
+    assert client.commit(COUNT).seq == 2
+
+
+def test_a_key_that_grpc_cannot_use_is_refused(connect, tmp_path):
+    run(SHARDROOT, "certs", "--dir", tmp_path)
+    ed25519 = base64.b64encode(bytes.fromhex("302e020100300506032b657004220420") + bytes(32))
+    key = tmp_path / "write.key"
+    key.write_bytes(b"-----BEGIN PRIVATE KEY-----\n%s\n-----END PRIVATE KEY-----\n" % ed25519)
+    with pytest.raises(ValueError, match="Ed25519"):
+        connect("127.0.0.1:1", tls=Tls(tmp_path / "ca.pem", tmp_path / "write.pem", key))

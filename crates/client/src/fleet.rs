@@ -130,13 +130,13 @@ impl Fleet {
             self.connections.lock().insert(addr.to_owned(), line);
         }
         if !is_ours {
-            let pb::NodeInfo { store_id, epoch, .. } = &info;
-            let holds = match store_id.is_empty() {
-                true => "belongs to another cluster".into(),
-                false => format!("holds store {store_id} at epoch {epoch}"),
-            };
+            let pb::NodeInfo { store_id, epoch, detail, .. } = &info;
+            if store_id.is_empty() {
+                // With no nonce, one of ours looks the same until it has opened its store.
+                return Err(Error::Unavailable(format!("{addr} has no store open: {detail}")));
+            }
             return Ok(Located::Stranger(format!(
-                "{addr} {holds}, which this client was not using"
+                "{addr} holds store {store_id} at epoch {epoch}, which this client was not using"
             )));
         }
         if is_misdirected {

@@ -27,6 +27,8 @@ struct Cluster {
     generations: HashMap<u32, u64>,
     /// Each partition's members, as a node that serves it last named them.
     members: HashMap<u32, Vec<String>>,
+    /// The id and epoch of each partition's store, by the same word.
+    stores: HashMap<u32, (String, u64)>,
     /// The partition that was last heard from. Its members outlive the seeds.
     recent: u32,
     seen: HashMap<u32, Arc<Seen>>,
@@ -137,14 +139,14 @@ impl Known {
 impl Cluster {
     fn judge(&self, info: &pb::NodeInfo) -> Kin {
         let is_blank = info.cluster == 0 && info.head.is_none() && info.members.is_empty();
-        let origin = self.seen.get(&info.partition).and_then(|seen| seen.origin.get());
+        let store = self.stores.get(&info.partition);
         if !self.is_pinned || is_blank {
             Kin::Ours
         } else if self.nonce != 0 && info.cluster != 0 {
             if self.nonce == info.cluster { Kin::Ours } else { Kin::Stranger }
         } else if self.nonce != 0 && info.members.is_empty() {
             Kin::Stranger
-        } else if origin.is_some_and(|(id, epoch)| (id, *epoch) == (&info.store_id, info.epoch)) {
+        } else if store.is_some_and(|(id, epoch)| (id, *epoch) == (&info.store_id, info.epoch)) {
             Kin::Ours
         } else if self.members.is_empty() && self.seen.values().all(|it| it.origin.get().is_none())
         {
@@ -167,6 +169,7 @@ impl Cluster {
         // One that does not serve may be left over from a cluster that was restored elsewhere.
         if serves(info) && info.generation == self.generations[&info.partition] {
             self.is_pinned = true;
+            self.stores.insert(info.partition, (info.store_id.clone(), info.epoch));
             if !info.members.is_empty() {
                 self.recent = info.partition;
                 self.members.insert(info.partition, info.members.clone());

@@ -54,6 +54,8 @@ class Cluster:
         self.members: dict[int, list[str]] = {}
         # The id and epoch of each partition's store, as its leader first gave them.
         self.origins: dict[int, tuple[str, int]] = {}
+        # The same, by the latest word of any node that serves it.
+        self._stores: dict[int, tuple[str, int]] = {}
         self.map: dict[int, node_pb2.Partition] = {}
         # Whether a seed is known to belong to partition 0.
         self._has_default = False
@@ -107,9 +109,14 @@ class Cluster:
             raise
         if (is_ours := self._meet(addr, info)) is None:
             is_ours = self._recognizes(addr, info, (yield _ask_for_map(addr, patience)))
+        if not is_ours and not info.store_id:
+            # With no nonce, one of ours looks the same until it has opened its store.
+            raise Astray(f"it has no store open: {info.detail}")
         if not is_ours:
-            holds = f"store {info.store_id} at epoch {info.epoch}" if info.store_id else "a seat"
-            raise Stranger(f"it holds {holds}, which this client was not using")
+            raise Stranger(
+                f"it holds store {info.store_id} at epoch {info.epoch}, "
+                "which this client was not using"
+            )
         # A proxy's address is no node's own name.
         if info.members and info.addr != addr and addr in self.heard_of:
             raise Astray(f"it leads to the node {info.addr}")
@@ -153,12 +160,12 @@ class Cluster:
     def _meet(self, addr: str, info: node_pb2.NodeInfo) -> bool | None:
         """Whether a node is ours, by what it says of itself. With None, its map must tell."""
         with self._lock:
-            origin = self.origins.get(info.partition)
+            store = self._stores.get(info.partition)
             if self._is_pinned and not is_blank(info):
                 if self._nonce and (info.cluster or not info.members):
                     if self._nonce != info.cluster:
                         return False
-                elif origin != (info.store_id, info.epoch) and (self.origins or self.members):
+                elif store != (info.store_id, info.epoch) and (self.origins or self.members):
                     return None
             self._learn_from(addr, info)
             return True
@@ -185,6 +192,7 @@ class Cluster:
         # One that does not serve may be left over from a cluster that was restored elsewhere.
         if serves(info) and info.generation == self.generation(info.partition):
             self._is_pinned = True
+            self._stores[info.partition] = info.store_id, info.epoch
             if info.members:
                 self.members[info.partition] = list(dict.fromkeys([addr, *info.members]))
 

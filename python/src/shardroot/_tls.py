@@ -1,6 +1,8 @@
 """The client's certificates, which follow their files."""
 
+import base64
 import codecs
+import re
 import ssl
 import time
 from contextlib import suppress
@@ -10,6 +12,9 @@ from pathlib import Path
 
 # How often the certificate files are read again.
 RELOAD_SECONDS = 1.0
+
+# Kinds of key that OpenSSL loads and gRPC cannot connect with, by their object identifiers in DER.
+UNUSABLE_KEYS = {"Ed25519": "06032b6570", "Ed448": "06032b6571", "P-521": "06052b81040023"}
 
 
 @dataclass(frozen=True)
@@ -41,7 +46,7 @@ class Certificates:
             return False
         self._read_at = time.monotonic()
         # While the files are half replaced they are missing or do not match, and the old ones stay.
-        with suppress(OSError):
+        with suppress(OSError, ValueError):
             if (pems := self._read()) != self.pems:
                 # A set that never passed is no measure: the nodes may trust other authorities.
                 is_verified = _verifies(self._load())
@@ -52,7 +57,12 @@ class Certificates:
 
     def _read(self) -> list[bytes]:
         paths = self._tls.ca, self._tls.key, self._tls.cert
-        return [Path(path).read_bytes().removeprefix(codecs.BOM_UTF8) for path in paths]
+        pems = [Path(path).read_bytes().removeprefix(codecs.BOM_UTF8) for path in paths]
+        keys = re.findall(rb"PRIVATE KEY-----([\sA-Za-z0-9+/=]+)-----END", pems[1])
+        for kind, identifier in UNUSABLE_KEYS.items():
+            if any(bytes.fromhex(identifier) in base64.b64decode(key) for key in keys):
+                raise ValueError(f"{self._tls.key} is of kind {kind}: use RSA, P-256 or P-384")
+        return pems
 
     def _load(self) -> tuple[ssl.SSLContext, ssl.SSLContext]:
         client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

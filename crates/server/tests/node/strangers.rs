@@ -178,3 +178,12 @@ async fn another_service_among_the_addresses_is_passed_over() {
     });
     Client::new(addrs, brief()).unwrap().commit(numbered(0)).await.unwrap();
 }
+
+#[tokio::test]
+async fn the_only_node_of_an_older_release_is_no_stranger() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    set_members(&trio, &[0]);
+    trio.members[0].0.map.lock().partitions[0].members.truncate(1);
+    let client = Client::connect([&trio.proxy(0).addr], brief()).await.unwrap();
+    client.commit(numbered(0)).await.unwrap();
+}
