@@ -1,6 +1,6 @@
 # 168. Replayed commits counted as new, so keys outlived their rule
 
-Status: partly fixed
+Status: fixed
 Found by: the testers of replication and of backups, and a tester who followed other testers' leads
 
 **How it showed.** After a rebuild, a restore to a `seq` between backups, or crashes 1.5 s apart, keys went late or never.
@@ -14,6 +14,7 @@ covering backup, and a follower from its leader. After a crash's replay, the fir
 `replay::keys_age_on_a_node_that_keeps_crashing` failed without the fix. `promise/restore-to-a-seq-forgets-ages` and
 `promise/quick-restarts-stop-retention` hold. Script in CI: promise/restore-to-a-seq-forgets-ages
 
-**Cost.** A restore that replays reads one more image. Not measured.
+A follower asks for the ages when it has first caught up, and whenever it has been over 2 s behind. They come with a heartbeat.
+`clocks::a_node_that_saves_commits_late_takes_their_ages_from_its_leader` failed without that, and `promise/rebuilt-leader-expires-late` holds.
 
-Known issue: replication does not yet pass a leader's ages on, so keys expire late under a leader that was rebuilt by replay (`promise/rebuilt-leader-expires-late`).
+**Cost.** A restore that replays reads one more image. Not measured.

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
-use shardroot_store::{Bytes, Charge, LogEntry, ReplicaLog, Result, Use};
+use shardroot_store::{Bounds, Bytes, Charge, LogEntry, ReplicaLog, Result, Use};
 
 /// How much of the saved log stays in memory, for followers that are a little behind. A small
 /// budget keeps less.
@@ -103,11 +103,11 @@ impl Log {
         self.recent.extend(entries.iter().cloned());
     }
 
-    /// Lets go of the oldest saved entries.
-    pub fn trim(&mut self, saved_index: u64, history_start: u64) {
-        self.history_start = history_start;
+    /// Lets go of the oldest saved entries, and of all that were purged.
+    pub fn trim(&mut self, Bounds { first_index, purged_below, saved_index, .. }: Bounds) {
+        self.history_start = first_index;
         let most = RECENT_BYTES.min(self.store.memory().limit(Use::Peers) as usize);
-        while self.recent_bytes > most
+        while (self.recent_bytes > most || self.base.index + 1 < purged_below)
             && let Some(entry) = self.recent.pop_front_if(|entry| entry.index <= saved_index)
         {
             self.recent_bytes -= weight(&entry);

@@ -91,6 +91,10 @@ pub(crate) struct Trailer {
     pub room: Option<Headroom>,
     /// With an echo: a read of the follower's disk has hung.
     pub is_hung: bool,
+    /// With an echo: the follower has saved commits late, and would take them for newer than they are.
+    pub wants_ages: bool,
+    /// With a beat: how old the leader's commits are.
+    pub ages: Option<Bytes>,
 }
 
 /// Introduces a node. It alone is accepted from an incarnation that is not yet known.

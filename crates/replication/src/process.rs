@@ -1,6 +1,7 @@
 //! What outlives one opening of a replica, and not its process.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
@@ -13,6 +14,7 @@ const NAME_BITS: u64 = !0 << 44;
 #[derive(Clone, Debug)]
 pub struct Process {
     name: u64,
+    has_led: Arc<AtomicBool>,
     /// The term and the end of the log, when a trusted replica last closed to fetch what it lacked.
     left: Arc<Mutex<Option<(u64, Position)>>>,
 }
@@ -20,12 +22,21 @@ pub struct Process {
 impl Process {
     /// A process that has just begun, with a `random` name.
     pub fn new(random: u64) -> Self {
-        Self { name: name_in(random), left: Arc::default() }
+        Self { name: name_in(random), has_led: Arc::default(), left: Arc::default() }
     }
 
     /// A new incarnation.
     pub(crate) fn incarnation(&self, random: u64) -> u64 {
         self.name | random & !NAME_BITS
+    }
+
+    /// Whether an earlier opening has led, and so has given any peers the time to call.
+    pub(crate) fn has_led(&self) -> bool {
+        self.has_led.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_leading(&self) {
+        self.has_led.store(true, Ordering::Relaxed);
     }
 
     /// Notes all that a trusted replica has promised and acknowledged, as it closes.

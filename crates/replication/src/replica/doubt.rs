@@ -81,7 +81,11 @@ impl Replica {
         if self.votes_alone() {
             // A blank learner may be a spare too, and one of another epoch cannot know of this one's commits.
             let knows = |id| self.peers_in_epoch().any(|it| it.member.id == id && it.holds_a_log());
-            let has_heard_all = learners.all(|seat| knows(seat.id()));
+            let has_heard_all = match self.membership.seats.len() {
+                // It may have grown since. But not while this process has led it.
+                1 => self.config.process.has_led(),
+                _ => learners.all(|seat| knows(seat.id())),
+            };
             (!has_listened && !has_heard_all).then_some(Objection::Listening)
         } else if !has_listened {
             Some(Objection::Listening)

@@ -52,6 +52,8 @@ pub(super) struct Tracked {
     pub verdict: Verdict,
     pub feed: Feed,
     pub flow: Flow,
+    /// It is sent no ages before this.
+    pub ages_due: Duration,
     /// An answer that waits for the next heartbeat.
     pub answer: Option<Answer>,
 }
@@ -70,6 +72,7 @@ impl Replica {
         // Until then it would send each new commit index in a message of its own.
         self.raft.pending_conf_index = 0;
         self.trusted = true;
+        self.config.process.note_leading();
         self.disk_watch.reset();
         self.leader = Some(Leader {
             first_index,

@@ -58,7 +58,10 @@ impl Replica {
                 self.receive_ask(Ask { node: from, ticket, urgent: true })
             }
             (Body::Beat(_), true) => self.yield_to(from),
-            (Body::Beat(beat), false) => self.receive_beat(from, &beat),
+            (Body::Beat(beat), false) => {
+                trailer.and_then(|it| it.ages).inspect(|ages| self.adopt_ages(ages));
+                self.receive_beat(from, &beat);
+            }
             (Body::Append { previous, commit, entries }, false) => {
                 self.receive_append(from, Append { previous, commit, heads: entries, batches });
             }
@@ -160,7 +163,13 @@ impl Replica {
         let (from, from_incarnation, trusted) = (self.me(), self.incarnation, self.trusted);
         let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };
         let address = peer.member.address.clone();
-        let trailer = matches!(body, Body::Echo(_)).then(|| self.echo_trailer());
+        let trailer = match body {
+            Body::Echo(_) => Some(self.echo_trailer()),
+            Body::Beat(_) => {
+                self.ages_for(to).map(|ages| Trailer { ages: Some(ages), ..<_>::default() })
+            }
+            _ => None,
+        };
         let message = Message::encode(envelope, &body, trailer, batches);
         let output = Output::Send { to, address, message };
         self.outbox.hold(if is_hello { 0 } else { self.raft.term }, output);

@@ -3,6 +3,7 @@
 //! The Raft library matches logs, paces entries, counts acknowledgements and judges votes. All
 //! timers are here, and so is everything that decides whom Raft gets to hear.
 
+mod ages;
 mod allowance;
 mod damage;
 mod doubt;
@@ -38,6 +39,7 @@ use shardroot_store::{Event, Options, ReplicaLog, Result, Store};
 pub use self::feed::MESSAGE_BYTES;
 pub use self::gear::{FIRST_GEAR, TOP_GEAR};
 
+use self::ages::Ages;
 use self::damage::Damage;
 use self::doubt::Doubt;
 use self::election::Election;
@@ -100,6 +102,7 @@ pub struct Replica {
     election: Election,
     doubt: Doubt,
     reads: Reads,
+    ages: Ages,
     requests: Vec<Pending>,
     disk_watch: DiskWatch,
     vitals: Vitals,
@@ -173,6 +176,7 @@ impl Replica {
             election: Election::default(),
             doubt: Doubt { listening_since: Some(now), ..Doubt::default() },
             reads: Reads::default(),
+            ages: Ages::default(),
             requests: Vec::new(),
             disk_watch: DiskWatch::default(),
             vitals: Vitals::default(),
@@ -331,7 +335,7 @@ impl Replica {
         if let Some(Position { term, index }) = self.position(durable) {
             self.raft.on_persist_entries(index, term);
         }
-        self.raft.mut_store().trim(bounds.saved_index, bounds.first_index);
+        self.raft.mut_store().trim(bounds);
         if let Some(leader) = &mut self.leader {
             leader.gearbox.saved(bounds.saved_index, self.now);
         }

@@ -68,6 +68,8 @@ impl Replica {
             received: self.vitals.received,
             room: self.room_to_report(),
             is_hung: self.has_a_hung_read(),
+            wants_ages: self.ages.are_wanted,
+            ages: None,
         }
     }
 

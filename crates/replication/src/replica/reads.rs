@@ -141,6 +141,7 @@ impl Replica {
             self.reads.answers.pop_front_if(|(answer, _)| answer.commit <= saved_index)
         {
             self.reads.served_through = self.reads.served_through.max(sent);
+            self.ages.catch_up(sent, self.now);
             if let Some(returned) = answer.returned {
                 self.log().release(returned);
                 self.reads.fresh.truncate(ASKS_KEPT - 1);

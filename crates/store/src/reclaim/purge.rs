@@ -5,6 +5,7 @@
 //! on to one of them. All that is before that segment can then go.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::Reclaimer;
@@ -67,6 +68,8 @@ impl Store {
             held_by = open()?.remove_before(first_clean, generation)?;
             Ok(held_by.is_empty())
         })?;
+        let first_index = open()?.shared.first_index.load(Ordering::SeqCst);
+        core.pipeline.state.lock().recent.purge(first_index);
         if held_by.is_empty() {
             let shared = &open()?.shared;
             purge_mark::write(&shared.files, (shared.env.random)())?;

@@ -68,6 +68,8 @@ pub struct Bounds {
     pub first_index: u64,
     /// The first entry that can be read without the disk.
     pub memory_index: u64,
+    /// A purge has ended the history before this entry, and no earlier one may go to a peer.
+    pub purged_below: u64,
     /// The last entry, durable or not.
     pub last_index: u64,
     /// The last durable entry.
@@ -109,6 +111,7 @@ impl ReplicaLog {
                 .min(memory_index)
                 .max(state.recent.known_from + 1),
             memory_index,
+            purged_below: state.recent.purged_below,
             last_index: state.recent.last_index,
             durable_index: state.durable_index.min(state.truncate_to.unwrap_or(u64::MAX)),
             saved_index: state.saved_index,

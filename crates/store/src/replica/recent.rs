@@ -20,6 +20,8 @@ pub(crate) struct Recent {
     pub(super) terms: Vec<(u64, u64)>,
     /// Terms are known from this index on.
     pub(super) known_from: u64,
+    /// A purge has ended the history before this entry.
+    pub(super) purged_below: u64,
     /// The last saved record that was read from history. The next read usually follows it, and
     /// finding its place anew would take a read of every header before it in its segment.
     pub(super) last_read: Option<Position>,
@@ -35,6 +37,7 @@ impl Recent {
             bytes: 0,
             terms,
             known_from,
+            purged_below: 0,
             last_read: None,
         };
         later.for_each(|record| recent.extend_terms(record.header.term));
@@ -57,6 +60,14 @@ impl Recent {
         while self.bytes > RECENT_BYTES
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.index <= saved_index)
         {
+            self.bytes -= entry.size();
+        }
+    }
+
+    /// Lets go of the entries before `index`, which a purge has taken off the disk.
+    pub fn purge(&mut self, index: u64) {
+        self.purged_below = self.purged_below.max(index);
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.index < index) {
             self.bytes -= entry.size();
         }
     }

@@ -1,7 +1,8 @@
-//! One machine's wrong date does not spread to what the others saved.
+//! One machine's wrong date does not spread to what the others saved, and its delay does not either.
 
-use shardroot_cluster_sim::ms;
+use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::Request;
+use shardroot_store::Commit;
 
 use crate::{id, loaded};
 
@@ -19,4 +20,30 @@ fn a_leader_with_a_wrong_clock_does_not_redate_what_others_saved() {
     let month_ago = cluster.nodes[leader].machine.wall_micros() - 30 * DAY as u64;
     let found = [0, 1, 2].map(|node| cluster.nodes[node].store().unwrap().seq_at(month_ago));
     assert_eq!(found, [0; 3], "the partition is seven seconds old");
+}
+
+#[test]
+fn a_node_that_saves_commits_late_takes_their_ages_from_its_leader() {
+    let faults: [fn(&mut Cluster, usize); 2] =
+        [Cluster::empty_disk, |cluster, node| cluster.network.isolate(node)];
+    for (seed, fault) in (2..).zip(faults) {
+        let mut cluster = Cluster::created(seed);
+        let leader = cluster.await_health();
+        let late = (leader + 1) % 3;
+        cluster.run_for(ms(2000));
+        fault(&mut cluster, late);
+        cluster.nodes[leader].store().unwrap().submit(Commit::new().put(0, "k", "v"), drop);
+        cluster.run_for(ms(60_000));
+        cluster.network.heal();
+        cluster.start(late);
+        cluster.await_health();
+        cluster.run_for(ms(2000));
+        let store = cluster.nodes[late].store().unwrap();
+        assert_eq!(
+            [50_000, 70_000].map(|age| store.seq_older_than(ms(age))),
+            [1, 0],
+            "seed {seed}"
+        );
+        assert_eq!(cluster.counts.get("images installed"), None);
+    }
 }

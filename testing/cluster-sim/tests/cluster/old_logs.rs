@@ -156,6 +156,28 @@ fn an_old_disk_of_a_sole_voter_hears_its_peers_before_it_leads() {
 }
 
 #[test]
+fn so_does_one_that_names_no_learner() {
+    let mut cluster = Cluster::new(8);
+    cluster.create_alone();
+    assert!(cluster.enrol());
+    cluster.wait_for("a leader", |it| it.leader().is_some());
+    assert_eq!(cluster.request(0, Request::AbandonGrowth), Ok(()));
+    let old = cluster.nodes[0].machine.disk().copy();
+    let new = [(); 2].map(|()| cluster.add_node());
+    new.into_iter().for_each(|node| cluster.start(node));
+    let new = new.map(|node| cluster.nodes[node].config.me.clone());
+    assert_eq!(cluster.request(0, Request::Grow(new.into())), Ok(()));
+    cluster.add_client(ms(20));
+    cluster.await_health();
+    await_commit(&mut cluster);
+    cluster.network.isolate(0);
+    cluster.swap_disk(0, old);
+    assert_none_leads(&mut cluster, &[0], 2500);
+    cluster.network.heal();
+    cluster.finish();
+}
+
+#[test]
 fn one_that_hears_them_too_late_stops_and_the_others_go_on() {
     for seed in 0..4 {
         let (mut cluster, old) = grown(seed);

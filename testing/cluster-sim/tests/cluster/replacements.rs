@@ -1,7 +1,8 @@
-//! The leader judges a replacement, since only it knows of the others that are under way.
+//! What a replacement is refused for, and what its new node is sent.
 
 use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::{Member, Request};
+use shardroot_store::Commit;
 
 use crate::id;
 
@@ -37,4 +38,19 @@ fn a_node_that_replays_an_old_membership_leaves_its_machines_alone() {
     cluster.await_health();
     assert_eq!(cluster.counts.get("images installed"), None);
     assert!(cluster.network.tape.iter().all(|&(to, _)| to != 2));
+}
+
+#[test]
+fn a_new_node_is_not_sent_what_was_purged() {
+    let mut cluster = Cluster::created(3);
+    let leader = cluster.await_health();
+    for commit in [Commit::new().put(0, "k", "to be erased"), Commit::new().delete(0, "k")] {
+        cluster.nodes[leader].store().unwrap().submit(commit, drop);
+        cluster.run_for(ms(300));
+    }
+    assert!(cluster.nodes[leader].store().unwrap().purge(None).unwrap().held_by.is_empty());
+    cluster.network.tape.clear();
+    cluster.replace((leader + 1) % 3);
+    let mut batches = cluster.network.tape.iter().flat_map(|(_, message)| &message.batches);
+    assert!(!batches.any(|batch| batch.windows(12).any(|bytes| bytes == b"to be erased")));
 }
