@@ -14,3 +14,5 @@ needs neither.
 **Test.** `test_a_commit_that_is_too_large_for_its_link_holds_up_no_others` failed both ways without the fix. The finder's script exits 0.
 
 **Cost.** A commit that was shut out and had not arrived answers its retry as refused, or as invalid where its number was taken.
+
+**What failed.** Taking a caller's own number made its retry invalid. That part was replaced: see 229.

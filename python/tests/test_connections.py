@@ -12,18 +12,22 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from unittest.mock import Mock
 
 import grpc
 import pytest
 
 from conftest import SHARDROOT, Cluster, Node, eventually, run, serve_proxy
 from shardroot import AsyncClient, Commit, Identity, Invalid, Refused, Tls, Unavailable, Unknown
+from shardroot._channels import Channels
 from shardroot._patience import ELECTION_SECONDS
 from shardroot._routing import ROUTE_SECONDS
 from shardroot._tls import RELOAD_SECONDS
+from shardroot._transport import Call
 from shardroot.v1 import node_pb2
 
 COUNT = Commit().add(0, "n", 1)
+LARGE = Commit().put(0, "k", "v" * 1_000_000)
 
 
 class Meddler(grpc.GenericRpcHandler):
@@ -49,6 +53,11 @@ class Meddler(grpc.GenericRpcHandler):
 @pytest.fixture
 def proxy(node):
     yield from serve_proxy(Meddler, node, threads=8)
+
+
+def try_to_count(client):
+    with suppress(Refused, Unknown):
+        return client.commit(COUNT)
 
 
 def hang(_, context):
@@ -301,19 +310,51 @@ def test_a_timed_out_commit_with_an_identity_is_settled_before_a_later_one(proxy
     assert client.get(0, "k").value == b"later"
 
 
-@pytest.mark.parametrize("identity", [None, Identity("me", 1)])
-def test_a_commit_that_is_too_large_for_its_link_holds_up_no_others(proxy, connect, identity):
+def test_a_commit_that_is_too_large_for_its_link_holds_up_no_others(proxy, connect):
     def drop_large(forward, context):
         return hang(forward, context) if len(forward.args[0]) > 100_000 else forward()
 
-    def is_saved():
-        with suppress(Refused):
-            return client.commit(COUNT)
-
     client, proxy.once["Commit"] = connect(proxy.addr, timeout=2), [drop_large] * 100
     with pytest.raises(Unknown):
-        client.commit(Commit().put(0, "k", "v" * 1_000_000), identity)
-    assert eventually(is_saved, 15).seq == 1
+        client.commit(LARGE)
+    assert eventually(partial(try_to_count, client), 15)
+    assert client.get(0, "k") is None
+
+
+def test_a_large_commit_with_an_identity_is_sent_again_once_and_for_as_long_as_it_takes(
+    proxy, connect
+):
+    client, arrive, uploads = connect(proxy.addr, timeout=2), threading.Event(), []
+
+    def hold_large(forward, _):
+        if len(forward.args[0]) > 100_000:
+            uploads.append(forward)
+            arrive.wait(60)
+        return forward()
+
+    proxy.once["Commit"] = [hang] * 9
+    with pytest.raises(Unknown):
+        client.commit(LARGE, Identity("me", 1))
+    proxy.once["Commit"] = [hold_large] * 100
+    with ThreadPoolExecutor(4) as pool:
+        assert not any(pool.map(try_to_count, [client] * 8))
+    arrive.set()
+    assert eventually(partial(try_to_count, client)).seq >= 2
+    assert len(uploads) == 1
+    assert client.commit(LARGE, Identity("me", 1)).seq == 1
+
+
+def test_a_connection_that_was_given_up_stays_open_for_its_calls(node, monkeypatch):
+    channels = Channels(grpc, None)
+    channels.start(Call(node.addr, "Locate", node_pb2.LocateRequest(), node_pb2.NodeInfo, 100))
+    now = time.monotonic()
+    with monkeypatch.context() as patch:
+        for later, closed in (2, 0), (90, 0), (200, 1):
+            patch.setattr(
+                "shardroot._channels.time", Mock(monotonic=Mock(return_value=now + later))
+            )
+            channels.redial(node.addr)
+            assert len(channels.unused()) == closed
 
 
 def test_another_service_among_the_addresses_is_passed_over(node, proxy, connect):

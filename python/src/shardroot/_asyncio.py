@@ -19,6 +19,7 @@ from shardroot._tls import Tls
 from shardroot._transport import (
     Call,
     Closed,
+    Collect,
     Done,
     Failure,
     Operation,
@@ -150,7 +151,7 @@ async def _run(operation: Operation[T], channels: Channels[grpc.aio.Channel]) ->
                 # A channel that closes cancels its calls, and that is not the caller's doing.
                 if task.cancelling() > cancels:
                     raise
-                outcome = Failure("its connection was closed", grpc.StatusCode.CANCELLED, {})
+                outcome = Failure.cut_off()
     return step.value
 
 
@@ -166,6 +167,8 @@ async def _perform(step: Step, channels: Channels[grpc.aio.Channel]) -> Any:
             except TimeoutError:
                 raise Failure.silence(timeout or 0) from None
             return None if reply is grpc.aio.EOF else reply
+        case Collect():
+            return whole(await step.stream.call)
         case Redial():
             return channels.redial(step.addr)
         case Sleep():

@@ -19,6 +19,7 @@ from shardroot._tls import Tls
 from shardroot._transport import (
     Call,
     Closed,
+    Collect,
     Done,
     Failure,
     Operation,
@@ -140,6 +141,8 @@ def _run(operation: Operation[T], channels: Channels[grpc.Channel]) -> T:
                 outcome = _perform(step, channels)
             except grpc.RpcError as error:
                 outcome = Failure.of(error)
+            except grpc.FutureCancelledError:
+                outcome = Failure.cut_off()
             except (Failure, ValueError) as error:
                 outcome = Closed() if channels.closed else error
     return step.value
@@ -151,6 +154,8 @@ def _perform(step: Step, channels: Channels[grpc.Channel]) -> Any:
             return whole(channels.start(step))
         case Receive(stream, timeout):
             return next(stream.call, None) if timeout is None else _receive(stream.call, timeout)
+        case Collect():
+            return whole(step.stream.call.result())
         case Redial():
             return channels.redial(step.addr)
         case Sleep():

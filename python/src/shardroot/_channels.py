@@ -1,8 +1,10 @@
 """The connections of one client and its siblings."""
 
+import math
 import threading
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 from typing import Any, Generic, TypeVar
 
@@ -15,8 +17,6 @@ Channel = TypeVar("Channel")
 
 # A connection is not given up for a failure until it is this old, since many calls fail together.
 REDIAL_SECONDS = 1.0
-# How long the calls on one that was given up have to end. Later ones are cut off, and tried again.
-LINGER_SECONDS = 30.0
 
 OPTIONS = [
     ("grpc.max_receive_message_length", -1),
@@ -33,14 +33,23 @@ OPTIONS = [
 ]
 
 
+@dataclass
+class _Shared(Generic[Channel]):
+    """The channel that short calls to one node share."""
+
+    channel: Channel
+    made_at: float
+    # The latest deadline of any of its calls.
+    busy_until: float = 0
+
+
 class Channels(Generic[Channel]):
     """Made on first use by `module`, which is `grpc` or `grpc.aio`."""
 
     def __init__(self, module: Any, tls: Tls | None) -> None:
         self._module = module
         self._certificates = Certificates(tls) if tls else None
-        # The one that short calls to each node share, and when it was made.
-        self._shared: dict[str, tuple[Channel, float]] = {}
+        self._shared: dict[str, _Shared[Channel]] = {}
         # All that are open, each with the time from which it may be closed.
         self._open: dict[Channel, float] = {}
         self._lock = threading.Lock()
@@ -55,24 +64,29 @@ class Channels(Generic[Channel]):
                 raise Closed
             # A channel keeps the certificates that it was made with.
             if self._certificates and self._certificates.reload():
+                # Those that are apart may last for good, so they are cut off, and start again.
+                apart = {it for it, end in self._open.copy().items() if end == math.inf}
+                self._open.update(dict.fromkeys(apart, 0.0))
                 for addr in list(self._shared):
                     self._outdate(addr)
             release: Callable[[], None] = _keep
-            if call.timeout is None:
-                # A node allows each connection only so many calls, and a feed never ends.
+            if call.is_apart:
                 channel = self._dial(call.addr)
                 # This takes no lock, since the garbage collector may call it.
                 release = partial(self._open.__setitem__, channel, 0.0)
             else:
-                if call.addr not in self._shared:
-                    self._shared[call.addr] = self._dial(call.addr), time.monotonic()
-                channel, _ = self._shared[call.addr]
+                now = time.monotonic()
+                if (shared := self._shared.get(call.addr)) is None:
+                    shared = self._shared[call.addr] = _Shared(self._dial(call.addr), now)
+                shared.busy_until = max(shared.busy_until, now + (call.timeout or 0))
+                channel = shared.channel
         started = call.start(channel)
         return Stream(started, release) if call.gives_stream else started
 
     def redial(self, addr: str) -> None:
         with self._lock:
-            if addr in self._shared and time.monotonic() >= self._shared[addr][1] + REDIAL_SECONDS:
+            shared = self._shared.get(addr)
+            if shared and time.monotonic() >= shared.made_at + REDIAL_SECONDS:
                 self._outdate(addr)
 
     def unused(self) -> list[Channel]:
@@ -91,8 +105,8 @@ class Channels(Generic[Channel]):
             return list(self._open)
 
     def _outdate(self, addr: str) -> None:
-        channel, _ = self._shared.pop(addr)
-        self._open[channel] = time.monotonic() + LINGER_SECONDS
+        shared = self._shared.pop(addr)
+        self._open[shared.channel] = shared.busy_until
 
     def _dial(self, addr: str) -> Any:
         if self._certificates is None:
@@ -100,7 +114,7 @@ class Channels(Generic[Channel]):
         else:
             credentials = grpc.ssl_channel_credentials(*self._certificates.pems)
             channel = self._module.secure_channel(addr, credentials, OPTIONS)
-        self._open[channel] = float("inf")
+        self._open[channel] = math.inf
         return channel
 
 

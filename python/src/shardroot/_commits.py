@@ -4,6 +4,8 @@ import copy
 import os
 import random
 import secrets
+import threading
+import time
 from collections import deque
 from operator import index
 
@@ -14,15 +16,16 @@ from shardroot._patience import TRANSIENT
 from shardroot._requests import Commit, Identity, encode
 from shardroot._results import ROOT_BYTES, Receipt
 from shardroot._routing import Route, Router
-from shardroot._transport import Call, Closed, Failure, Operation, Receive
+from shardroot._transport import Call, Closed, Collect, Failure, Operation, Receive, Sleep, Stream
 from shardroot.v1 import commit_pb2
 
 # What surely fits in one request. A commit's limits are lower, and a node checks those itself.
 MAX_REQUEST_BYTES, MAX_REQUEST_PARTS = 39 << 20, 200_000
 # A group holds one commit of any size, or at most this many with this many bytes in all.
 GROUP, GROUP_BYTES = 128, 512 << 10
-# Any link carries a commit of this size within one try.
-SMALL_BYTES = 16 << 10
+# What the slowest link is taken to carry in a second, and how long its node may take besides.
+SLOWEST_BYTES, SLOWEST_SECONDS = 16 << 10, 5
+POLL_SECONDS = 0.01
 
 Outcome = Receipt | Error
 CANCELLED = Error("it was cancelled")
@@ -80,8 +83,11 @@ class Saving:
         self._in_doubt = identity is not None
         # Where the last try went that may still be on its way.
         self._sent_under: Route | None = None
-        # Whether any caller still waits, and how many later tries to settle it ran out of time.
-        self._is_running, self._overruns = True, 0
+        # Whether any caller still waits.
+        self._is_running = True
+        # The try that settles it after that, which one later commit at a time looks after.
+        self._upload: Stream | None = None
+        self._turn = threading.Lock()
         # The commits are copies, so that every try sends the same.
         self._batch = commit_pb2.CommitBatch()
         # The places of those that were sent, and whose callers have gone on without them.
@@ -151,10 +157,16 @@ class Saving:
         # Many calls may be doing this at once. By starting anywhere, they share the work.
         while left := list(loose - covered - {self}):
             yield from (earlier := random.choice(left))._settle(route, timeout)
-            loose.discard(earlier)
+            earlier._forget()
         yield from self._send(route, timeout)
         if all(isinstance(it, Receipt | Conflict) for it in self._outcomes):
-            loose -= covered
+            for earlier in covered:
+                earlier._forget()
+
+    def _forget(self) -> None:
+        self._sender.loose.discard(self)
+        if upload := self._upload:
+            upload.cancel()
 
     def _covers(self, earlier: "Saving") -> bool:
         """Whether the store itself keeps `earlier` from running once this has been decided."""
@@ -175,31 +187,55 @@ class Saving:
         if self._is_fenced_off(route) or None not in self._outcomes:
             return
         try:
-            yield from self._stand_in()._send(route, timeout)
+            if self._own_identity:
+                yield from self._stand_in()._send(route, timeout)
+            else:
+                yield from self._wait_for_upload(route, timeout)
         except Failure as failure:
-            self._overruns += failure.code == StatusCode.DEADLINE_EXCEEDED
             # What is turned down for good must not hold up all that comes after it.
             if failure.code in TRANSIENT:
                 raise
 
     def _stand_in(self) -> "Saving":
         """What to have decided, so that no earlier try of this group can run afterward."""
-        if self._own_identity and not (self._is_running and self._undecided()):
-            # The store runs no number below one that it has decided.
-            return self._empty(self._identity_of(len(self._outcomes)))
-        if not self._own_identity and self._overruns >= 2 and self._bytes > SMALL_BYTES:
-            # It is too large for the link, and the next number is the caller's to use.
-            return self._empty(self._identity_of(0))
-        # All that has no verdict, since one commit alone would supersede those before it.
-        again = copy.copy(self)
-        again._batch, again._outcomes = copy.deepcopy(self._batch), list(self._outcomes)
-        again._withdrawn = set()
-        return again
-
-    def _empty(self, identity: Identity) -> "Saving":
-        empty = Saving(self._sender, self._is_named, identity)
+        if self._is_running and self._undecided():
+            # All that has no verdict, since one commit alone would supersede those before it.
+            again = copy.copy(self)
+            again._batch, again._outcomes = copy.deepcopy(self._batch), list(self._outcomes)
+            again._withdrawn = set()
+            return again
+        # The store runs no number below one that it has decided.
+        empty = Saving(self._sender, self._is_named, self._identity_of(len(self._outcomes)))
         empty.add(Commit())
         return empty
+
+    def _wait_for_upload(self, route: Route, timeout: float) -> Operation[None]:
+        """A caller's numbers are not ours to use, so its commit itself must be decided. That may
+        take longer than any one caller waits, so it is sent once, in the background."""
+        end = time.monotonic() + timeout
+        while self._outcomes == [None]:
+            if time.monotonic() > end:
+                raise Failure("an unknown commit must be settled first", StatusCode.UNAVAILABLE, {})
+            yield Sleep(POLL_SECONDS)
+            if self._turn.acquire(blocking=False):
+                try:
+                    yield from self._tend_upload(route)
+                finally:
+                    self._turn.release()
+
+    def _tend_upload(self, route: Route) -> Operation[None]:
+        if self._upload is None and self._outcomes == [None]:
+            request = commit_pb2.CommitRequest(
+                header=self._router.header(), commit=self._batch.commits[0], fence=route.info.fence
+            )
+            seconds = SLOWEST_SECONDS + self._bytes / SLOWEST_BYTES
+            self._upload = yield Call(
+                route.addr, "Commit", request, commit_pb2.Receipt, seconds, in_background=True
+            )
+        elif (upload := self._upload) and upload.call.done():
+            self._upload = None
+            upload.release()
+            yield from self._hear(0, Collect(upload))
 
     def _send(self, route: Route, timeout: float) -> Operation[None]:
         if self._is_fenced_off(route):
@@ -238,8 +274,11 @@ class Saving:
         request = commit_pb2.CommitRequest(
             header=batch.header, commit=batch.commits[0], fence=batch.fence
         )
+        yield from self._hear(at, Call(addr, "Commit", request, commit_pb2.Receipt, timeout))
+
+    def _hear(self, at: int, step: Call | Collect) -> Operation[None]:
         try:
-            receipt = yield Call(addr, "Commit", request, commit_pb2.Receipt, timeout)
+            receipt = yield step
         except Failure as failure:
             said = failure.trailers.get
             self._judge(at, said("shardroot-error", ""), said("shardroot-cause", ""), str(failure))

@@ -25,10 +25,17 @@ class Call:
     timeout: float | None
     both_ways: bool = False
     """The method takes and gives streams. `request` is all that is sent."""
+    in_background: bool = False
+    """It gives a `Stream` at once, to `Collect` from when its call is done."""
 
     @property
     def gives_stream(self) -> bool:
-        return self.both_ways or self.timeout is None
+        return self.both_ways or self.is_apart
+
+    @property
+    def is_apart(self) -> bool:
+        """Whether it may last, and so needs a connection of its own."""
+        return self.in_background or self.timeout is None
 
     def start(self, channel: Any) -> Any:
         """Works with both kinds of channel; an asyncio one gives something to await."""
@@ -36,6 +43,8 @@ class Call:
         kind = channel.stream_stream if self.both_ways else one_request
         path = f"/shardroot.v1.Store/{self.method}"
         method = kind(path, type(self.request).SerializeToString, self.reply.FromString)
+        if self.in_background and hasattr(method, "future"):
+            method = method.future
         return method(
             iter([self.request]) if self.both_ways else self.request, timeout=self.timeout
         )
@@ -43,7 +52,7 @@ class Call:
 
 @dataclass(frozen=True)
 class Stream:
-    """A call that gives many replies."""
+    """A call that is under way."""
 
     call: Any
     release: Callable[[], None]
@@ -62,6 +71,13 @@ class Receive:
 
 
 @dataclass(frozen=True)
+class Collect:
+    """Gives the reply of a call in the background."""
+
+    stream: Stream
+
+
+@dataclass(frozen=True)
 class Redial:
     """Has later calls to `addr` use a new connection."""
 
@@ -73,7 +89,7 @@ class Sleep:
     seconds: float
 
 
-Step = Call | Receive | Redial | Sleep
+Step = Call | Receive | Collect | Redial | Sleep
 Operation = Generator[Step, Any, T]
 
 
@@ -98,6 +114,10 @@ class Failure(Exception):
     def garbled(cls, what: str) -> Self:
         """For a reply that no node gives. A forked child may read some of a connection's bytes."""
         return cls(f"{what}, so the connection has lost data", grpc.StatusCode.INTERNAL, {})
+
+    @classmethod
+    def cut_off(cls) -> Self:
+        return cls("its connection was closed", grpc.StatusCode.CANCELLED, {})
 
     @classmethod
     def silence(cls, seconds: float) -> Self:

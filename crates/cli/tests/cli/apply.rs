@@ -202,8 +202,8 @@ fn lines_keep_their_order_around_forgotten_identities() {
 }
 
 /// Gives `apply` the lines of `first`, and then `count` of `line` while its node is paused, so that
-/// it has every chance to fill its client's queue.
-fn assert_waits_for_a_paused_node(first: Vec<Value>, line: Value, count: usize) {
+/// it has every chance to fill its client's queue. Gives the `seq` of each of those.
+fn seqs_across_a_pause(first: Vec<Value>, line: Value, count: usize) -> Vec<Value> {
     let dir = tempdir().unwrap();
     let node = Node::start(&dir, &["--shards=32", "--fsync-delay=100ms"]);
     let mut apply = node.call(["apply"]).spawn();
@@ -216,19 +216,20 @@ fn assert_waits_for_a_paused_node(first: Vec<Value>, line: Value, count: usize) 
     let writing = std::thread::spawn(move || input.write_all(text.as_bytes()).unwrap());
     std::thread::sleep(std::time::Duration::from_secs(2));
     signal(node.process.pid(), Signal::CONT);
-    assert!((0..count).all(|_| apply.line()["error"].is_null()));
+    let seqs = (0..count).map(|_| apply.line()["seq"].take()).collect();
     writing.join().unwrap();
+    seqs
 }
 
 #[test]
 fn lines_with_many_conditions_wait_for_a_slow_node() {
     let absent = vec![json!({"shard": 1, "key": "a", "absent": true}); 300];
     let line = json!({"if": absent, "ops": put(0, "k", "v")["ops"]});
-    assert_waits_for_a_paused_node(vec![line.clone()], line, 2500);
+    assert!(seqs_across_a_pause(vec![line.clone()], line, 2500).into_iter().eq(2..=2501));
 }
 
 #[test]
 fn wide_reads_after_narrow_ones_wait_for_a_slow_node() {
     let line = json!({"reads": vec![get(1, &"k".repeat(4000)); 20]});
-    assert_waits_for_a_paused_node(vec![get(1, "k"); 100], line, 1000);
+    assert!(seqs_across_a_pause(vec![get(1, "k"); 100], line, 1000).iter().all(|seq| seq == 0));
 }

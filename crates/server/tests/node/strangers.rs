@@ -172,7 +172,8 @@ async fn another_service_among_the_addresses_is_passed_over() {
     trio.proxy(0).set(crate::proxy::Flow::Slow);
     tokio::spawn(async move {
         let socket = hyper_util::rt::TokioIo::new(listener.accept().await.unwrap().0);
-        let answer = async |_| Ok::<_, Status>(Status::unimplemented("").into_http::<String>());
+        let unknown = || Ok::<_, Status>(Status::unimplemented("").into_http::<String>());
+        let answer = move |_| std::future::ready(unknown());
         let server = hyper::server::conn::http2::Builder::new(hyper_util::rt::TokioExecutor::new());
         server.serve_connection(socket, hyper::service::service_fn(answer)).await
     });
