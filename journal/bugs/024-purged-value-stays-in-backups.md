@@ -16,5 +16,9 @@ which go when the table does. The schedule gets this too.
 **Test.** `the_first_backup_after_a_purge_needs_nothing_that_has_the_value`. Without the fix the place still has the bytes.
 `promise/purged-value-stays-in-backups` exits 0.
 
-**Cost.** The first backup after a purge copies all logs, and tables under 2 MiB, again. A copy that is rebuilt between a purge
-and that backup has no mark: if no earlier purge left one in the records either, only `--full` sheds the packs.
+**What failed.** The mark alone missed a copy that was rebuilt between a purge and the next backup. Another copy whose history
+does not reach back past the last backup now counts as purged too:
+`a_copy_that_was_rebuilt_after_a_purge_needs_nothing_that_has_the_value_either` fails without that.
+
+**Cost.** The first backup after a purge copies all logs, and tables under 2 MiB, again. So may the first from another copy, even
+of an unchanged store.

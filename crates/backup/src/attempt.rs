@@ -65,6 +65,9 @@ struct Scene {
     /// The line that this backup continues.
     line: Option<u64>,
     purge: Option<u64>,
+    copy: u64,
+    /// The place may have values that the store has been purged of since.
+    was_purged: bool,
 }
 
 impl Progress {
@@ -91,11 +94,6 @@ impl Scene {
 
     fn last_full(&self) -> u64 {
         self.last.as_ref().map_or(0, Record::last_full)
-    }
-
-    /// Whether the place may have values that the directory has been purged of since.
-    fn was_purged(&self) -> bool {
-        self.purge != self.last.as_ref().and_then(|last| last.trailer?.purge)
     }
 }
 
@@ -139,7 +137,17 @@ impl Attempt<'_> {
         let line = last.as_ref().map(continued).transpose()?.flatten();
         // A purge ends only once no pin is older, so the snapshot is from after the one that it marks.
         let purge = purge_mark::read(&Files::new(snapshot.env().disk.clone(), 0))?;
-        Ok(Scene { snapshot, owner, numbers, stock, last, contents, line, purge })
+        let copy = line::short_hash(&snapshot.catalog().overview.salt.to_le_bytes());
+        let was_purged = match last.as_ref().map(|last| (last, last.trailer)) {
+            None => false,
+            Some((_, noted)) if noted.and_then(|it| it.purge) != purge => true,
+            // A copy that was rebuilt has lost its mark. A purge would have ended its history too.
+            Some((last, Some(noted))) if noted.copy != copy && last.info == snapshot.info() => {
+                history::start(&snapshot)? >= last.head.seq.max(1)
+            }
+            Some(_) => false,
+        };
+        Ok(Scene { snapshot, owner, numbers, stock, last, contents, line, purge, copy, was_purged })
     }
 
     /// The newest backup, if it is all that a new one would be.
@@ -147,7 +155,7 @@ impl Attempt<'_> {
         let Scene { snapshot, owner, stock, .. } = scene;
         let is_repeat = |base: &&Record| {
             let same_owner = base.owner == Some(*owner) || !self.scope.take_over;
-            let is_wanted_anew = self.scope.full || scene.was_purged();
+            let is_wanted_anew = self.scope.full || scene.was_purged;
             (base.head, base.label()) == (snapshot.head(), owner.label)
                 && same_owner
                 && !is_wanted_anew
@@ -242,13 +250,20 @@ impl Attempt<'_> {
             }
             None => (line::start(snapshot, owner, None)?, 0),
         };
-        let last_full = match (self.scope.full, scene.was_purged()) {
+        let last_full = match (self.scope.full, scene.was_purged) {
             (true, _) => named_for,
             // What an interrupted full backup left may have the purged values too.
             (false, true) => pack::FULL + scene.number(),
             (false, false) => scene.last_full(),
         };
-        Ok(Trailer { start, earlier_until, last_full, purge: *purge, volume: owner.volume() })
+        Ok(Trailer {
+            start,
+            earlier_until,
+            last_full,
+            purge: *purge,
+            volume: owner.volume(),
+            copy: scene.copy,
+        })
     }
 
     /// What need not be copied.
@@ -263,7 +278,7 @@ impl Attempt<'_> {
             false => pack.backup == newest + 1,
         };
         held.add_lists(progress.unfinished.read(self.place, stock, ours, full)?);
-        if scene.was_purged() {
+        if scene.was_purged {
             progress.before_purge.take_if(|(mark, _)| *mark != scene.purge);
             let all = || (scene.purge, stock.0.keys().copied().collect());
             let (_, old) = progress.before_purge.get_or_insert_with(all);

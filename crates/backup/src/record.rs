@@ -66,6 +66,8 @@ pub struct Trailer {
     /// The mark of its directory's last purge.
     pub purge: Option<u64>,
     pub volume: Option<Volume>,
+    /// Tells the copies of a store apart, and one that was rebuilt from what it was before.
+    pub copy: u64,
 }
 
 /// How a line began. Its commits up to `seq` may come from another line, which had later ones, so

@@ -9,8 +9,9 @@ use shardroot_backup::{
     Covered, Error, Holder, Lease, Place, Scope, State, Target, Work, backup, check, list, prune,
     restore,
 };
-use shardroot_store::Commit;
+use shardroot_store::env::Env;
 use shardroot_store::observer::{Observer, Snapshot};
+use shardroot_store::{Commit, image};
 
 use crate::faulty::without_deletes;
 use crate::lines::{back_up, scene};
@@ -161,4 +162,19 @@ fn a_new_epoch_s_first_record_that_has_gone_missing_is_damage() {
     std::fs::remove_file(subject.path("place").join(record)).unwrap();
     assert_eq!(check(&place, &work).unwrap().damage[0].object, record);
     subject.try_restore(&place, None).unwrap_err();
+}
+
+#[test]
+fn a_copy_that_was_rebuilt_after_a_purge_needs_nothing_that_has_the_value_either() {
+    let (mut subject, secret) = (Subject::new(1, 2), noise(7, 600));
+    let (place, rebuilt) = (subject.folder(), subject.path("rebuilt"));
+    subject.commit(Commit::new().put(0, "secret", secret.clone()).put(1, "other", "v"));
+    subject.backup(&place);
+    subject.commit(Commit::new().delete(0, "secret"));
+    assert!(subject.store.purge(Some(0)).unwrap().held_by.is_empty());
+    image::copy(&image::Source::new(subject.snapshot()), &Env::os(&rebuilt), &[]).unwrap();
+    let snapshot = Observer::open(&rebuilt).unwrap().snapshot().unwrap();
+    backup(snapshot, &place, Scope { take_over: true, ..NO_HISTORY }, &Work::default()).unwrap();
+    prune(&place, keep(1), false).unwrap();
+    assert!(!holds(&subject.path("place"), &secret));
 }
