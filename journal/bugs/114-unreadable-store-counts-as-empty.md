@@ -16,4 +16,7 @@ gives both `seq`s.
 `an_old_node_that_cannot_say_how_much_it_has_stops_a_recreation_and_a_recovery`, which fail with the binary of 5e87bd0.
 `lose/init-overlooks-its-seed`, `lose/recreate-overlooks-an-opening-node` and `lose/recovery-passes-over-an-opening-node` exit 0.
 
+**What failed.** The first fix called a restore that was killed while it moved its store up unreadable, and so blocked its rerun.
+`a_node_that_was_killed_as_it_moved_its_store_up_restores_again` showed that.
+
 **Cost.** A node that can never open its store must be stopped before a forced recovery.

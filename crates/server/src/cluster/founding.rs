@@ -1,9 +1,11 @@
 //! The store that a partition starts from: finding it in a blank node's directory, and readying it.
 
+use std::path::Path;
+
 use shardroot_backup::origin_of;
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
-use shardroot_store::format::Label;
+use shardroot_store::format::{Dir, Label};
 use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{Commit, Error, Head, Info, Options, Result, Store, image};
 use shardroot_wire::pb::{Expected, Seed};
@@ -13,6 +15,10 @@ use super::seat;
 /// A store in a blank node's directory, such as a restored backup, and its root. One that is locked
 /// or damaged is an error, since it may be the only copy of its data.
 pub(super) fn find(env: &Env) -> Result<Option<(Head, Seed)>> {
+    // A restore moves its store up in parts, the manifests last. Until then no store can be made here.
+    if env.disk.list(&Path::new(image::WORKSHOP).join(Dir::Manifests.path())).is_ok() {
+        return Ok(None);
+    }
     let durable = match Snapshot::durable(env.clone(), Default::default()) {
         Err(Error::NoStore(_)) => return Ok(None),
         durable => durable?,

@@ -106,3 +106,16 @@ fn a_stray_file_beside_the_places_is_passed_over() {
     fs::write(all.path().join(OsStr::from_bytes(b"caf\xe9\r")), "").unwrap();
     assert_eq!(plan(all.path()).run().success().lines().len(), 2);
 }
+
+#[test]
+fn a_node_that_was_killed_as_it_moved_its_store_up_restores_again() {
+    let (all, old) = two_backed_up();
+    drop(old);
+    let new = Rig::blank(2, &[]);
+    let by_hand = shardroot(["restore", "--from"]).args([all.path().join("partition-0")]);
+    by_hand.dir(new.path(0)).run().success();
+    fs::create_dir(new.path(0).join("restoring")).unwrap();
+    fs::rename(new.path(0).join("manifests"), new.path(0).join("restoring/manifests")).unwrap();
+    restore(&new, 2, 1, all.path()).run().success();
+    assert_eq!(new.get(0, 0), "zero");
+}
