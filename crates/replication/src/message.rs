@@ -93,6 +93,10 @@ pub(crate) struct Trailer {
     pub is_hung: bool,
     /// With an echo: the follower has saved commits late, and would take them for newer than they are.
     pub wants_ages: bool,
+    /// With a hello: by the sender's log, only the sender votes.
+    pub votes_alone: bool,
+    /// With a hello: the sender has led from an old disk, and its report counts for nothing.
+    pub is_disproved: bool,
     /// With a beat: how old the leader's commits are.
     pub ages: Option<Bytes>,
 }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::message::{Envelope, Hello, Report};
+use crate::message::{Envelope, Hello, Report, Trailer};
 use crate::{Member, NodeId};
 
 pub(crate) struct Peer {
@@ -23,6 +23,9 @@ pub(crate) struct Peer {
     pub fetched: Option<Duration>,
     pub trusted: bool,
     pub report: Report,
+    /// These came with the report: see [`Trailer`].
+    pub votes_alone: bool,
+    pub is_disproved: bool,
 }
 
 impl Peer {
@@ -74,10 +77,18 @@ impl Peers {
             fetched: None,
             trusted: false,
             report: Report::default(),
+            votes_alone: false,
+            is_disproved: false,
         })
     }
 
-    pub fn meet(&mut self, envelope: &Envelope, hello: &Hello, random: &dyn Fn() -> u64) -> Met {
+    pub fn meet(
+        &mut self,
+        envelope: &Envelope,
+        hello: &Hello,
+        trailer: &Trailer,
+        random: &dyn Fn() -> u64,
+    ) -> Met {
         let peer = self.add(&hello.member, random);
         let met = if peer.incarnation == Some(envelope.from_incarnation) {
             Met::Again
@@ -89,7 +100,8 @@ impl Peers {
         } else {
             return Met::Unproven;
         };
-        peer.report = hello.report;
+        (peer.report, peer.votes_alone) = (hello.report, trailer.votes_alone);
+        peer.is_disproved = trailer.is_disproved;
         met
     }
 
@@ -98,7 +110,7 @@ impl Peers {
         let present = |peer: &&mut Peer| peer.incarnation == Some(envelope.from_incarnation);
         let Some(peer) = self.known.get_mut(&envelope.from).filter(present) else { return false };
         peer.heard = Some(now);
-        peer.trusted |= envelope.trusted;
+        peer.trusted = (peer.trusted || envelope.trusted) && !peer.is_disproved;
         true
     }
 

@@ -4,6 +4,9 @@
 //! and has taken its old seat again. In both cases an untrusted candidate has only its own log's word
 //! on who votes, and that log may be old. The real voters would be calling it, so it listens before
 //! it wins, and gives up as soon as it hears of a commit that it lacks.
+//!
+//! If it has won by then, its log may outrank the true one. It is then *disproved*: it counts as the
+//! partition's one lost disk, so that the others can elect a leader, and keeps what it has saved.
 
 use std::time::Duration;
 
@@ -45,14 +48,28 @@ impl Replica {
     /// The peers, members or not, whose commits are of this log's store and epoch.
     pub(super) fn peers_in_epoch(&self) -> impl Iterator<Item = &Peer> {
         let ours = (self.store.info().id, self.log_epoch());
-        self.peers.iter().filter(move |Peer { report: Report { store, .. }, .. }| {
-            (store.id, store.epoch) == ours
-        })
+        self.peers.iter().filter(
+            move |Peer { report: Report { store, .. }, is_disproved, .. }| {
+                (store.id, store.epoch) == ours && !is_disproved
+            },
+        )
     }
 
     /// It asks whether a commit is held, not which is later: an old disk may have led a higher term.
-    fn rival(&self) -> Option<&Peer> {
-        self.peers_in_epoch().find(|peer| self.lacks(peer.report.committed))
+    pub(super) fn rival(&self) -> Option<&Peer> {
+        // Within an epoch, voters never fall to one. So beside several, a sole voter is the old disk.
+        let has_grown = self.membership.voters().count() > 1;
+        let mut peers = self.peers_in_epoch().filter(|peer| !(peer.votes_alone && has_grown));
+        peers.find(|peer| self.lacks(peer.report.committed))
+    }
+
+    pub(super) fn is_disproved(&self) -> bool {
+        self.doubt.disproved_by.is_some()
+    }
+
+    /// Whether it may have won such an election, in this start or, as its log shows, an earlier one.
+    fn may_have_won(&self) -> bool {
+        self.doubt.has_won || self.votes_alone()
     }
 
     /// Whether a win with the votes of all, `blank` ones among them or not, would rest on this disk alone.
@@ -64,7 +81,9 @@ impl Replica {
     /// What stands against such a win, or against any bid after one.
     pub(super) fn objection(&self, blank: bool) -> Option<Objection<'_>> {
         let is_doubtful = self.is_doubtful(blank);
-        if self.election.charter.is_some() || !(is_doubtful || self.doubt.has_won) {
+        if self.election.charter.is_some()
+            || !(is_doubtful || self.doubt.has_won || self.is_disproved())
+        {
             return None;
         }
         let rival = self.doubt.disproved_by.as_ref().or(self.rival().map(|peer| &peer.member));
@@ -106,7 +125,7 @@ impl Replica {
 
     /// Acts on the peers' reports, after such a win.
     pub(super) fn heed_rivals(&mut self) {
-        let Some(rival) = self.rival().filter(|_| self.doubt.has_won) else { return };
+        let Some(rival) = self.rival().filter(|_| self.may_have_won()) else { return };
         // A commit of a later term may be a true successor's, which this node has yet to get.
         if rival.report.committed <= self.committed() {
             self.yield_to(rival.member.id);
@@ -117,10 +136,11 @@ impl Replica {
 
     /// After such a win, takes no more part in a history that has parted from `rival`'s.
     pub(super) fn yield_to(&mut self, rival: NodeId) {
-        if self.doubt.has_won && self.doubt.disproved_by.is_none() {
+        if self.may_have_won() && !self.is_disproved() {
             tracing::error!(rival, "this node has led from an old disk, and stops");
             self.doubt.disproved_by = self.peers.get(rival).map(|peer| peer.member.clone());
             self.stand_down(self.raft.term);
+            self.trusted = false;
         }
     }
 }

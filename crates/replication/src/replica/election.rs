@@ -146,15 +146,15 @@ impl Replica {
             // Raft would vote again. But the candidate may have led this term, and forgotten.
             return;
         }
-        if !is_forced(term, last)
-            && (last < self.known_commit() || self.doubt.disproved_by.is_some())
-        {
+        // A disproved log is no measure of another, and its own branch must not go on.
+        let is_of_false_branch = self.is_disproved() && !self.lacks(last);
+        if !is_forced(term, last) && (last < self.known_commit() || is_of_false_branch) {
             return;
         }
         // A learner is asked only by those that have not heard of its demotion. It cannot lead, so
         // it asks no more of them than that entry: whatever came later was saved without it.
         let learner = self.membership.seat(self.me()).filter(|seat| !seat.votes());
-        let enough = learner.is_some_and(|seat| last >= seat.demoted_at);
+        let enough = learner.is_some_and(|seat| last >= seat.demoted_at) || self.is_disproved();
         let last = if enough { last.max(self.last()) } else { last };
 
         let kind = match round {

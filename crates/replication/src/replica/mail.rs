@@ -19,7 +19,7 @@ impl Replica {
             Err(stranger) => return self.peers.refuse(stranger, self.now),
         };
         if let Body::Hello(hello) = body {
-            return self.receive_hello(&envelope, &hello);
+            return self.receive_hello(&envelope, &hello, &trailer.unwrap_or_default());
         }
         if envelope.to_incarnation != self.incarnation || !self.peers.hear(&envelope, self.now) {
             return self.greet(envelope.from);
@@ -74,7 +74,7 @@ impl Replica {
         }
     }
 
-    fn receive_hello(&mut self, envelope: &Envelope, hello: &Hello) {
+    fn receive_hello(&mut self, envelope: &Envelope, hello: &Hello, trailer: &Trailer) {
         let (config, from) = (&self.config, envelope.from);
         let ours = (&hello.cluster, hello.partition) == (&config.cluster, config.partition);
         if !ours || envelope.to != self.me() || from == self.me() || from != hello.member.id {
@@ -85,7 +85,7 @@ impl Replica {
             );
             return self.peers.refuse(stranger, self.now);
         }
-        let met = self.peers.meet(envelope, hello, &*self.env.random);
+        let met = self.peers.meet(envelope, hello, trailer, &*self.env.random);
         if self.peers.hear(envelope, self.now) {
             self.removed |= hello.removed;
         }
@@ -164,6 +164,10 @@ impl Replica {
         let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };
         let address = peer.member.address.clone();
         let trailer = match body {
+            Body::Hello(_) => {
+                let (votes_alone, is_disproved) = (self.votes_alone(), self.is_disproved());
+                Some(Trailer { votes_alone, is_disproved, ..Trailer::default() })
+            }
             Body::Echo(_) => Some(self.echo_trailer()),
             Body::Beat(_) => {
                 self.ages_for(to).map(|ages| Trailer { ages: Some(ages), ..<_>::default() })

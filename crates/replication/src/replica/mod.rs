@@ -87,7 +87,7 @@ pub struct Replica {
     membership_index: u64,
 
     // How this node stands.
-    /// Whether it has caught up since this start. It never goes back to false.
+    /// Whether it has caught up since this start. Only being disproved takes that back.
     trusted: bool,
     removed: bool,
     damage: Damage,

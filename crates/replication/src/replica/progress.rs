@@ -69,7 +69,7 @@ impl Replica {
             room: self.room_to_report(),
             is_hung: self.has_a_hung_read(),
             wants_ages: self.ages.are_wanted,
-            ages: None,
+            ..Trailer::default()
         }
     }
 

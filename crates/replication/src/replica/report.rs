@@ -193,6 +193,11 @@ impl Replica {
             format!(
                 "this node has only the start of its partition's log. Start its peers; if they are gone for good, {force}"
             )
+        } else if let Some(rival) = &self.doubt.disproved_by {
+            format!(
+                "this node has led from an old disk, and {rival} holds saved commits that it lacks. \
+                 The others go on without it: copy out what you need, then empty its directory"
+            )
         } else if let Some(Objection::Rival(rival)) = self.objection(false) {
             format!(
                 "{rival} holds saved commits that this node lacks, so this node's disk may be an old \

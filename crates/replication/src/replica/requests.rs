@@ -254,13 +254,25 @@ impl Replica {
             // Its peers have not had the time to answer.
             return done_if(false);
         }
+        if let Some(rival) = &self.doubt.disproved_by {
+            return Err(Refusal::Invalid(format!(
+                "this node has led from an old disk, and lacks commits that {rival} has: run this there"
+            )));
+        }
         // This log may be too old to name the node that has the most.
         let answering = self.peers.iter().filter_map(|peer| self.reachable(peer.member.id));
-        let best = answering.max_by_key(|peer| peer.report.last);
+        let best = answering.filter(|peer| !peer.is_disproved).max_by_key(|peer| peer.report.last);
         if let Some(peer) = best.filter(|peer| peer.report.last > self.last()) {
             let member = &peer.member;
             return Err(Refusal::Invalid(format!(
                 "{member} holds more of the log: run this there"
+            )));
+        }
+        if let Some(rival) = self.rival().and_then(|rival| self.reachable(rival.member.id)) {
+            return Err(Refusal::Invalid(format!(
+                "{} has saved commits that this node lacks, though its log ends in an earlier \
+                 term. One of the two has an old disk: stop that node, and run this again",
+                rival.member
             )));
         }
         // A node with commits that this log lacks would vote, and never take an entry.

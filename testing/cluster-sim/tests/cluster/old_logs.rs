@@ -199,6 +199,41 @@ fn one_that_hears_them_too_late_stops_and_the_others_go_on() {
     }
 }
 
+/// Its one entry has a higher term than any of theirs, and they need its vote.
+#[test]
+fn one_that_has_led_does_not_outrank_members_that_start_after_it() {
+    for seed in 0..8 {
+        let (mut cluster, old) = grown(seed);
+        cluster.stop_clients();
+        cluster.run_for(ms(1000));
+        let head = cluster.nodes[1].store().unwrap().head();
+        (1..3).for_each(|node| cluster.kill(node));
+        cluster.swap_disk(0, old);
+        cluster.start(0);
+        cluster.wait_for("it to lead", |it| it.leader() == Some(0));
+        cluster.run_for(ms(1000));
+        if seed % 2 == 0 {
+            cluster.stop(0);
+        }
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.run_for(ms(500));
+        let refusal = cluster.request(0, Request::ForceRecover).unwrap_err().to_string();
+        assert!(refusal.contains("old disk"), "seed {seed}: {refusal}");
+
+        cluster.wait_for("a member to lead", |it| it.leader().is_some_and(|node| node != 0));
+        let leader = cluster.leader().unwrap();
+        assert_eq!(cluster.nodes[leader].store().unwrap().head(), head, "seed {seed}");
+        // That one has won by a blank vote, and must not take the old disk for the true one.
+        cluster.kill(0);
+        cluster.start(0);
+        cluster.run_for(ms(10_000));
+        assert_eq!(cluster.leader(), Some(leader), "seed {seed}");
+        cluster.empty_disk(0);
+        cluster.start(0);
+        cluster.finish();
+    }
+}
+
 /// A recovery was forced on node 0, which had missed `missed` commits. Node 1 has them, and has come
 /// back. Node 3 has taken the place of node 2.
 fn forced_once(seed: u64, missed: usize) -> Cluster {
