@@ -14,5 +14,4 @@ who waits gets a receipt. What one crash or one lost caller leaves does not coun
 **Test.** `unreturned::commits_that_nobody_waits_for_stay_within_the_budget_and_a_caller_who_waits_gets_through`. On the old code
 the logs passed half of the budget. `promise/callers-that-time-out` holds, at 68 MiB.
 
-**Cost.** A program that drops all its futures is refused. After a long spell of that, a caller who only puts may wait as long
-again; an empty commit ends the wait at once.
+**Cost.** A program that drops all its futures is refused. Bug 225 says how long the refusals last afterward.

@@ -7,7 +7,7 @@ Found by: the review of 5e87bd0
 
 **Cause.** Receipts were shed from the longest silent clients first.
 
-**Fix.** They are shed from those who hold the most, down to an equal share.
+**Fix.** The oldest receipts go first, and each client keeps its last. Equal shares were tried first, and caused bug 224.
 
 **Test.** `catalog::clients::tests::busy_clients_do_not_push_out_a_quiet_ones_receipt`. On the old code the receipt was gone.
 `promise/last-receipt-is-forgotten` holds.

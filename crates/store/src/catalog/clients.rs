@@ -23,6 +23,8 @@ const ALL_RECEIPTS: usize = 1 << 19;
 /// Clients that do not send `since`, and clients that do. The second kind comes and goes with
 /// every process, and must not push out the first.
 const CLIENTS: [usize; 2] = [1 << 17, 1 << 15];
+const _: () =
+    assert!(CLIENTS[0] + CLIENTS[1] <= ALL_RECEIPTS / 2, "each can keep its last receipt");
 
 /// All remembered clients.
 #[derive(Clone)]
@@ -171,21 +173,21 @@ impl Clients {
         self.traces.add(traces);
     }
 
-    /// Frees an eighth of the receipts' limit. Those who hold the most lose their oldest, so that
-    /// busy clients cannot push out a quiet one's.
+    /// Frees an eighth of the receipts' limit, the oldest first. Each client keeps its last, so that
+    /// busy ones cannot push out a quiet one's.
     fn shed_receipts(&mut self) {
-        let mut holders =
-            Vec::from_iter(self.all().map(|(name, it)| (it.receipts.len(), name.clone())));
-        holders.sort_unstable();
-        let (mut room, count) = (ALL_RECEIPTS / 8 * 7, holders.len());
-        for (at, (held, name)) in holders.into_iter().enumerate() {
-            let kept = held.min(room / (count - at));
-            room -= kept;
-            if kept < held {
-                let client = self.page_mut(&name).get_mut(&name).expect("it was just listed");
-                Arc::make_mut(client).drop_receipts(held - kept);
-                self.receipts -= held - kept;
-            }
+        let earlier = |client: &Client| client.receipts.len().saturating_sub(1);
+        let spare = self.all().flat_map(|(_, client)| client.receipts.range(..earlier(client)));
+        let mut seqs = Vec::from_iter(spare.map(|(_, receipt, _)| receipt.seq));
+        let (_, &mut last, _) = seqs.select_nth_unstable(self.receipts - ALL_RECEIPTS / 8 * 7 - 1);
+        let shed = |(name, client): (&Bytes, &Arc<Client>)| {
+            let old = client.receipts.partition_point(|(_, receipt, _)| receipt.seq <= last);
+            Some((name.clone(), old.min(earlier(client)))).filter(|&(_, count)| count > 0)
+        };
+        for (name, count) in Vec::from_iter(self.all().filter_map(shed)) {
+            let client = self.page_mut(&name).get_mut(&name).expect("it was just listed");
+            Arc::make_mut(client).drop_receipts(count);
+            self.receipts -= count;
         }
     }
 
@@ -297,6 +299,18 @@ mod tests {
             save(&mut clients, &mut forgotten, seq, &Identity::new(format!("c{}", seq % 2), seq));
         }
         assert_eq!(clients.receipt(&quiet).map(|(receipt, _)| receipt.seq), Some(1));
+    }
+
+    #[test]
+    fn silent_clients_do_not_push_out_a_busy_ones_latest_receipts() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let (silent, last) = (ALL_RECEIPTS as Seq - 500, ALL_RECEIPTS as Seq + 500);
+        let id = |seq: Seq| match seq <= silent {
+            true => Identity::new(format!("c{}", seq / 25), seq),
+            false => Identity::new("busy", seq),
+        };
+        (1..last).for_each(|seq| save(&mut clients, &mut forgotten, seq, &id(seq)));
+        assert!((silent..last).all(|seq| clients.receipt(&id(seq)).is_some()));
     }
 
     #[test]

@@ -212,7 +212,7 @@ impl Checkpointer {
     ) {
         let covered = base.manifest.synced().end.segment..published.manifest.synced().end.segment;
         self.shared.counters.checkpointed();
-        self.shared.space.keep_for_checkpoint(published.manifest.page_bytes());
+        self.shared.space.keep_for_checkpoint(&published.catalog, published.manifest.page_bytes());
         // A flushed log keeps its handle until now, since the checkpoint before this one may have
         // had to sync it, and through a new handle that would mean writing it again.
         for file in &mut retired {

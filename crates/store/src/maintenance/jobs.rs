@@ -115,9 +115,14 @@ impl Maintenance {
     }
 
     fn review(&self, shard: ShardId, flushed: Unreviewed) -> Locked<'_> {
-        let (started, least) =
-            (self.shared.now(), Budget(self.shared.options.memory).least_garbage());
-        let tolerance = Tolerance::of(self.shared.space.level());
+        let (started, level) = (self.shared.now(), self.shared.space.level());
+        let tolerance = Tolerance::of(level);
+        // On a full disk, thousands of shards with little garbage each may be all there is to free.
+        let least = if level.stays_short() {
+            0
+        } else {
+            Budget(self.shared.options.memory).least_garbage()
+        };
         let enough = |bytes: u64| least.max(tolerance.unnoticed(bytes));
         let pacer = self.shared.pacer(Backlog::Space);
         let survey = self.attempt(shard, || {
@@ -139,7 +144,13 @@ impl Maintenance {
         let tables = self.shared.tree(shard).tables().0;
         // The shard's log counts as one file, which no merge saves.
         let spare_files = tables.depth().saturating_sub(1) as f64 / (tables.count() + 1) as f64;
-        let findings = Findings { survey: survey.unwrap_or(None), spare_files, tolerance };
+        let mut survey = survey.unwrap_or(None);
+        if let Some(survey) = survey.as_mut().filter(|_| level.is_desperate()) {
+            // However little a log or a newer run holds, it takes a block, which a merge saves.
+            let files = (tables.depth() + usize::from(survey.has_log)).saturating_sub(1);
+            survey.garbage += (Room::file(1) * files as u64).bytes;
+        }
+        let findings = Findings { survey, spare_files, tolerance, least };
         planner.reviewed(
             shard,
             findings,

@@ -379,7 +379,7 @@ impl Planner {
         is_idle: bool,
     ) {
         self.next_review = now + now.saturating_sub(started) * REVIEW_REST;
-        let verdict = self.reviews.judge(shard, findings, self.budget.least_garbage(), is_idle);
+        let verdict = self.reviews.judge(shard, findings, is_idle);
         // A sweep frees space at far less cost, so the verdict waits to see what it leaves.
         if let Some(runs) = expired {
             self.reviews.suspect(shard);

@@ -69,6 +69,8 @@ pub(super) struct Findings {
     /// The share of the shard's files that a merge of all its runs would save.
     pub spare_files: f64,
     pub tolerance: Tolerance,
+    /// No more garbage than this is worth a write.
+    pub least: u64,
 }
 
 #[derive(Default)]
@@ -197,8 +199,7 @@ impl Reviews {
     pub fn judge(
         &mut self,
         shard: ShardId,
-        Findings { survey, spare_files, tolerance }: Findings,
-        least: u64,
+        Findings { survey, spare_files, tolerance, least }: Findings,
         is_idle: bool,
     ) -> Verdict {
         let state = self.shards.entry(shard).or_default();

@@ -55,7 +55,7 @@ impl Opening {
                 state.logs.iter().for_each(|log| logs.note_booked(shard, log.first_seq));
             }
         }
-        space.keep_for_checkpoint(manifest.page_bytes());
+        space.keep_for_checkpoint(&checkpointed, manifest.page_bytes());
         let retained = Retained::open(&files, &manifest, orphans)?;
         let watermark = Watermark::take(&files, ledger.returned(), info.epoch, (env.random)())?;
         recovery.took = env.clock.monotonic() - started;

@@ -38,6 +38,8 @@ pub(crate) struct Level {
     pub(super) checkpoint: Room,
     /// What was above that, with the reserve, when reclaiming last had nothing more to give.
     pub(super) at_rest: Option<u64>,
+    /// How many shards have been written. A delete may need a block for each.
+    pub(super) shards: u64,
     /// The store's own tables and logs. The disk may hold much else.
     pub(super) data: Room,
 }
@@ -72,9 +74,10 @@ impl Level {
         Room { bytes, files: (total.files / 8).min(1 << 16) } + self.checkpoint
     }
 
-    /// What the reserve should hold. A checkpoint must leave most of it.
+    /// What the reserve should hold. A checkpoint must leave most of it, and deletes get half.
     pub(super) fn reserve(&self) -> Room {
-        let wanted = (4 * self.checkpoint.bytes).next_power_of_two().max(16 << 20);
+        let wanted = 4 * self.checkpoint.bytes.max(Room::file(1).bytes * self.shards);
+        let wanted = wanted.next_power_of_two().max(16 << 20);
         Room { bytes: wanted.min(self.space.total / 16), files: 1 }
     }
 

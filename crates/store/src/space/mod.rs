@@ -26,6 +26,7 @@ pub(crate) use room::Room;
 use self::ballast::Ballast;
 use self::level::Answer;
 use self::reserve::Reserve;
+use crate::catalog::Catalog;
 use crate::disk::{Files, Space};
 use crate::{Error, Result};
 
@@ -215,9 +216,11 @@ impl SpaceGuard {
         level.dead = level.dead - room;
     }
 
-    /// Keeps room for a checkpoint of a catalog whose pages take `page_bytes`, or a quarter more.
-    pub fn keep_for_checkpoint(&self, page_bytes: u64) {
-        self.level.lock().checkpoint = Room::file(page_bytes + page_bytes / 4) + Room::file(1);
+    /// Keeps room for a checkpoint of a `catalog` whose pages take `page_bytes`, or a quarter more.
+    pub fn keep_for_checkpoint(&self, catalog: &Catalog, page_bytes: u64) {
+        let (shards, mut level) = (catalog.written().count() as u64, self.level.lock());
+        level.checkpoint = Room::file(page_bytes + page_bytes / 4) + Room::file(1);
+        level.shards = shards;
     }
 
     /// Says how much the store's tables and logs take.

@@ -16,7 +16,7 @@ fn commits_that_nobody_waits_for_stay_within_the_budget_and_a_caller_who_waits_g
     const MEMORY: u64 = 16 << 20;
     let node = Node::new(Options { memory: MEMORY, ..roomy_options(8, 1 << 20) });
     let put = |at: u32| Commit::new().put(at % 8, "key", vec![7; 20_000]);
-    for at in 0..3000 {
+    for at in 0..7000 {
         drop(node.store.commit_async(put(at)));
         node.world.run_for(SECOND / 100);
     }
@@ -24,12 +24,10 @@ fn commits_that_nobody_waits_for_stay_within_the_budget_and_a_caller_who_waits_g
 
     let refused = |_: &u32| {
         node.world.run_for(SECOND);
-        matches!(node.store.commit(put(0)), Err(CommitError::Refused(Cause::Overloaded, _)))
+        let small = Commit::new().put(0, "key", "small");
+        matches!(node.store.commit(small), Err(CommitError::Refused(Cause::Overloaded, _)))
     };
-    assert!(
-        (0..100).take_while(refused).count() <= 30,
-        "it waits no longer than the trouble lasted"
-    );
+    assert!((0..100).take_while(refused).count() < 2, "refusals outlast the trouble");
     (0..100).for_each(|at| _ = node.store.commit(put(at)).unwrap());
 }
 

@@ -15,6 +15,9 @@ use crate::{Cause, CommitError, Seq};
 
 /// The first loan comes once a root has waited this long. The gaps between loans double from it.
 const LOAN_WAIT: Duration = Duration::from_secs(1);
+/// Where the disk has room, a loan waits only for its price at this many bytes a second. That rate
+/// falls steeply as loans add to what is stranded.
+const LOAN_RATE: f64 = 16e3;
 /// What a record needs at most for a commit's identity, and for each of its parts.
 const COMMIT_BYTES: u64 = 192;
 const PART_BYTES: u64 = 64;
@@ -47,6 +50,8 @@ struct Loan {
     /// The last returned root and the disk's room, just before it.
     returned: Seq,
     room: u64,
+    /// What was stranded before the first loan of its series.
+    first_stranded: u64,
 }
 
 /// What one draft is judged by.
@@ -139,13 +144,16 @@ impl Gate {
         let price = self.price(shared, limits, commit);
         // Retention stops halfway, so that no caller is refused on its account.
         let most_stranded = (shared.options.memory / 8).max(1 << 20) >> u8::from(is_expiry);
-        let refusal = if !limits.fits(purpose, price) {
+        let fits = limits.fits(purpose, price);
+        let refusal = if !fits {
             Some(no_room(limits, purpose))
         } else {
             (limits.stranded_bytes > most_stranded).then(stranded)
         };
         match refusal {
-            Some(refusal) if is_expiry || !self.lend(shared, limits, price) => return Err(refusal),
+            Some(refusal) if is_expiry || !self.lend(shared, limits, price, fits) => {
+                return Err(refusal);
+            }
             None if purpose == Purpose::Put => self.loan = None,
             _ => {}
         }
@@ -175,18 +183,28 @@ impl Gate {
     }
 
     /// Whether to take a commit that would be refused, so that its caller is returned a root.
-    fn lend(&mut self, shared: &Shared, limits: &Limits, price: Room) -> bool {
-        let Limits { now, returned, .. } = *limits;
+    fn lend(&mut self, shared: &Shared, limits: &Limits, price: Room, fits: bool) -> bool {
+        let Limits { now, returned, stranded_bytes, .. } = *limits;
         let room = limits.own.room(Purpose::Loan).bytes;
         // Loans that free nothing must not use up the room that deletes need.
         let last = self.loan.filter(|last| returned == last.returned || room <= last.room);
+        let first_stranded = last.map_or(stranded_bytes, |last| last.first_stranded);
+        let growth = stranded_bytes as f64 / first_stranded.max(1) as f64;
+        let earned = (price.bytes as f64 / LOAN_RATE).max(1.0) * growth.powi(4);
+        let is_due = |last: Loan| {
+            let waited = now.saturating_sub(last.at);
+            waited >= last.gap || (fits && waited.as_secs_f64() >= earned.max(1.0))
+        };
         let is_small = price.bytes <= shared.space.level().small_loan();
         let lends = limits.waiting_since.is_some_and(|since| now >= since + LOAN_WAIT)
-            && last.is_none_or(|last| now >= last.at + last.gap)
+            && last.is_none_or(is_due)
             && limits.fits(if is_small { Purpose::Loan } else { Purpose::Expiry }, price);
         if lends {
-            let gap = last.map_or(LOAN_WAIT, |last| 2 * last.gap);
-            self.loan = Some(Loan { at: now, gap, returned, room });
+            // Only a gap that has passed doubles.
+            let gap = last.map_or(LOAN_WAIT, |last| {
+                if now >= last.at + last.gap { 2 * last.gap } else { last.gap }
+            });
+            self.loan = Some(Loan { at: now, gap, returned, room, first_stranded });
         }
         lends
     }
@@ -211,7 +229,7 @@ fn no_room(limits: &Limits, purpose: Purpose) -> CommitError {
 }
 
 fn stranded() -> CommitError {
-    let message = "too many saved commits have had no caller waiting for their answer; allow a \
-                   longer timeout, and commits resume once any is answered, even an empty one";
+    let message = "too many saved commits have had no caller waiting for their answer; commits \
+                   resume once one is answered, and an empty one is taken at once";
     CommitError::Refused(Cause::Overloaded, message.into())
 }

@@ -80,6 +80,26 @@ fn deletes_of_many_shards_stop_short_of_the_room_that_frees_their_space() {
 }
 
 #[test]
+fn small_deletes_in_many_shards_leave_room_for_those_that_free_space() {
+    // The first disk is too small for a reserve with a block for each shard.
+    for (shards, disk, bytes) in [(600, DISK, 30_000), (4096, 2 << 30, 100)] {
+        let rig = opened(shards, disk);
+        (0..shards).for_each(|at| _ = put(&rig, at, bytes).unwrap());
+        rig.store().purge(None).unwrap();
+        rig.settle();
+        rig.disk().set_free(0);
+        let is_saved = |commit: &dyn Fn() -> Outcome| {
+            (0..10).any(|_| commit().inspect_err(|_| rig.world.run_for(SECOND)).is_ok())
+        };
+        for shard in 0..shards {
+            let delete = || rig.store().commit(Commit::new().delete(shard, "absent"));
+            assert!(is_saved(&delete), "shard {shard} of {shards} takes no delete");
+        }
+        assert!(is_saved(&|| empty(rig.store(), 0..8)));
+    }
+}
+
+#[test]
 fn retention_does_not_fill_a_disk_that_has_less_than_a_block_for_each_shard() {
     let rig = opened(2000, DISK);
     (0..2000).for_each(|at| _ = put(&rig, at, 7000).unwrap());
