@@ -10,6 +10,6 @@ caused it, and no release had it.
 
 **Fix.** The oldest receipts go first, and each client keeps its last.
 
-**Test.** `catalog::clients::tests::silent_clients_do_not_push_out_a_busy_ones_latest_receipts` failed without the fix. RR_224
+**Test.** `catalog::clients::tests::silent_clients_do_not_push_out_a_busy_ones_latest_receipts` failed without the fix. The tester's script holds.
 
 **Cost.** None measured.

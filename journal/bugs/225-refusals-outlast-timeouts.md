@@ -9,10 +9,12 @@ had it.
 **Cause.** The gaps between loans doubled without a limit, and only a loan could return a root.
 
 **Fix.** Where the disk has room, a loan waits only for its price at 16 kB a second, and at least a second. That wait grows with
-the fourth power of what loans have added to the stranded bytes, so those still grow ever more slowly.
+the fourth power of what such early loans have added, so the stranded bytes still grow ever more slowly.
 
 **Test.** `unreturned::commits_that_nobody_waits_for_stay_within_the_budget_and_a_caller_who_waits_gets_through` now requires a
-small put to pass within two tries, and failed without the fix. RR_225
+small put to pass within two tries, and failed without the fix. The tester's script holds.
+
+**What failed.** Counting all loans in that power left the tester's script at 13 s, since its large ones tripled the sum.
 
 **Cost.** A caller who sends only large commits still waits longer: about two minutes for each MiB, and never longer than the
 spell.

@@ -11,6 +11,6 @@ each of 4,096 shards.
 **Fix.** On a full disk any garbage counts, and under half a floor so does the block of each log and newer run. The reserve holds
 four blocks for each written shard, since a large shard is not rewritten for one block.
 
-**Test.** `full_disk::last_room::small_deletes_in_many_shards_leave_room_for_those_that_free_space` failed without the fix. RR_226
+**Test.** `full_disk::last_room::small_deletes_in_many_shards_leave_room_for_those_that_free_space` failed without the fix. The tester's script holds.
 
 **Cost.** The reserve of a store with 4,096 written shards is 64 MiB, where it was 16.

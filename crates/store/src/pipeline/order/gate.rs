@@ -16,7 +16,7 @@ use crate::{Cause, CommitError, Seq};
 /// The first loan comes once a root has waited this long. The gaps between loans double from it.
 const LOAN_WAIT: Duration = Duration::from_secs(1);
 /// Where the disk has room, a loan waits only for its price at this many bytes a second. That rate
-/// falls steeply as loans add to what is stranded.
+/// falls steeply as such loans add up.
 const LOAN_RATE: f64 = 16e3;
 /// What a record needs at most for a commit's identity, and for each of its parts.
 const COMMIT_BYTES: u64 = 192;
@@ -50,8 +50,8 @@ struct Loan {
     /// The last returned root and the disk's room, just before it.
     returned: Seq,
     room: u64,
-    /// What was stranded before the first loan of its series.
-    first_stranded: u64,
+    /// The bytes of the loans of its series that came before their gaps had passed.
+    early_bytes: u64,
 }
 
 /// What one draft is judged by.
@@ -143,7 +143,7 @@ impl Gate {
         };
         let price = self.price(shared, limits, commit);
         // Retention stops halfway, so that no caller is refused on its account.
-        let most_stranded = (shared.options.memory / 8).max(1 << 20) >> u8::from(is_expiry);
+        let most_stranded = most_stranded(shared) >> u8::from(is_expiry);
         let fits = limits.fits(purpose, price);
         let refusal = if !fits {
             Some(no_room(limits, purpose))
@@ -184,27 +184,28 @@ impl Gate {
 
     /// Whether to take a commit that would be refused, so that its caller is returned a root.
     fn lend(&mut self, shared: &Shared, limits: &Limits, price: Room, fits: bool) -> bool {
-        let Limits { now, returned, stranded_bytes, .. } = *limits;
+        let Limits { now, returned, .. } = *limits;
         let room = limits.own.room(Purpose::Loan).bytes;
         // Loans that free nothing must not use up the room that deletes need.
         let last = self.loan.filter(|last| returned == last.returned || room <= last.room);
-        let first_stranded = last.map_or(stranded_bytes, |last| last.first_stranded);
-        let growth = stranded_bytes as f64 / first_stranded.max(1) as f64;
-        let earned = (price.bytes as f64 / LOAN_RATE).max(1.0) * growth.powi(4);
-        let is_due = |last: Loan| {
-            let waited = now.saturating_sub(last.at);
-            waited >= last.gap || (fits && waited.as_secs_f64() >= earned.max(1.0))
+        let (gap, early_bytes) = match last {
+            None => (LOAN_WAIT, 0),
+            Some(last) if now >= last.at + last.gap => (2 * last.gap, last.early_bytes),
+            Some(last) => {
+                let bytes = Room::file(price.bytes).bytes;
+                let growth = 1.0 + last.early_bytes as f64 / most_stranded(shared) as f64;
+                let wait = (bytes as f64 / LOAN_RATE).max(1.0) * growth.powi(4);
+                if !fits || now.saturating_sub(last.at).as_secs_f64() < wait {
+                    return false;
+                }
+                (last.gap, last.early_bytes + bytes)
+            }
         };
         let is_small = price.bytes <= shared.space.level().small_loan();
         let lends = limits.waiting_since.is_some_and(|since| now >= since + LOAN_WAIT)
-            && last.is_none_or(is_due)
             && limits.fits(if is_small { Purpose::Loan } else { Purpose::Expiry }, price);
         if lends {
-            // Only a gap that has passed doubles.
-            let gap = last.map_or(LOAN_WAIT, |last| {
-                if now >= last.at + last.gap { 2 * last.gap } else { last.gap }
-            });
-            self.loan = Some(Loan { at: now, gap, returned, room, first_stranded });
+            self.loan = Some(Loan { at: now, gap, returned, room, early_bytes });
         }
         lends
     }
@@ -215,6 +216,10 @@ impl Gate {
         self.batches.push_back((limits.index, self.total));
         self.total = self.total + limits.spent;
     }
+}
+
+fn most_stranded(shared: &Shared) -> u64 {
+    (shared.options.memory / 8).max(1 << 20)
 }
 
 fn no_room(limits: &Limits, purpose: Purpose) -> CommitError {
