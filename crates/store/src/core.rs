@@ -53,7 +53,10 @@ impl Core {
         if !self.is_replica() {
             self.pipeline.releaser.publish_time(self.now());
         }
-        self.space.tick(self.now());
+        // A lone store tries when a commit comes. A follower is sent none while it reports no room.
+        if self.space.tick(self.now()) && self.is_replica() {
+            self.spawn(Pool::Background, |core| core.space.mend_reserve());
+        }
         self.pipeline.tick();
         self.checkpointer.tick();
         self.maintenance.tick();

@@ -277,12 +277,14 @@ impl SpaceGuard {
         self.reserve.give_up();
     }
 
-    /// Lets time pass for [`mend_reserve`](Self::mend_reserve).
-    pub fn tick(&self, now: Duration) {
+    /// Lets time pass for [`mend_reserve`](Self::mend_reserve). Says whether puts wait for that.
+    pub fn tick(&self, now: Duration) -> bool {
         let mut next_try = self.next_try.lock();
-        if now >= next_try.0 + TRY_GAP {
+        let is_due = now >= next_try.0 + TRY_GAP;
+        if is_due {
             *next_try = (now, true);
         }
+        is_due && self.is_capped.load(Ordering::Relaxed)
     }
 
     /// Makes the reserve, if it is missing or too small and the disk shows room for puts. The disk

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shardroot_sim::{CallKind, Fault, Rig, SimDisk, Survival};
 use shardroot_store::format::Name;
-use shardroot_store::{Cause, Commit, CommitError, Op, Options, Outcome, ShardId, Store};
+use shardroot_store::{Cause, Commit, CommitError, LogEntry, Op, Options, Outcome, ShardId, Store};
 
 const DISK: u64 = 32 << 20;
 const SECOND: Duration = Duration::from_secs(1);
@@ -229,4 +229,21 @@ fn a_leader_refuses_what_too_few_followers_have_room_for() {
     log.heed_room(vec![full.headroom(), small.headroom()], 1);
     let taken = (0..100).take_while(|_| is_taken(put())).count() as u64;
     assert!((DISK / 4..DISK / 2).contains(&(taken << 20)), "{taken} puts were taken");
+}
+
+#[test]
+fn a_follower_that_gets_no_entries_finds_out_that_its_quota_was_raised() {
+    let rig = Rig::new(1, Options { shards: Some(4), ..Options::creating() });
+    let open = || Store::open_replica(rig.process.env(), rig.options.clone(), drop).unwrap();
+    open().0.close().unwrap();
+    rig.disk().remove(Name::Reserve.path());
+    let (_store, log) = open();
+    rig.process
+        .set_hook(|call| if call.kind == CallKind::Allocate { Fault::Full } else { Fault::None });
+    log.append(vec![LogEntry { index: 1, term: 1, ..LogEntry::default() }]);
+    rig.world.run_for(60 * SECOND);
+    assert!(!log.headroom().takes_puts());
+    rig.process.clear_hook();
+    rig.world.run_for(3 * SECOND);
+    assert!(log.headroom().takes_puts());
 }
