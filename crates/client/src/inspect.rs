@@ -119,21 +119,31 @@ impl Client {
 
     /// The `seq` that the store had reached at a time, in microseconds since 1970.
     pub async fn seq_at(&self, time_micros: u64) -> Result<Seq> {
+        self.find_date(time_micros, false).await
+    }
+
+    /// The same for the start of a feed: exact, if history reaches that far. Do not expire by it.
+    pub async fn seq_in_history_at(&self, time_micros: u64) -> Result<Seq> {
+        self.find_date(time_micros, true).await
+    }
+
+    async fn find_date(&self, time_micros: u64, from_history: bool) -> Result<Seq> {
         // With the age, the node need not believe a date from a clock that is ahead.
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        self.find_seq(time_micros, now.saturating_sub(time_micros)).await
+        self.find_seq(time_micros, now.saturating_sub(time_micros), from_history).await
     }
 
     /// A `seq` whose commits are all at least `age` old. Expire by this: no clock that is wrong,
     /// this machine's included, makes it later.
     pub async fn seq_older_than(&self, age: Duration) -> Result<Seq> {
-        self.find_seq(0, age.as_micros().try_into().unwrap_or(u64::MAX)).await
+        self.find_seq(0, age.as_micros().try_into().unwrap_or(u64::MAX), false).await
     }
 
-    async fn find_seq(&self, time_micros: u64, age_micros: u64) -> Result<Seq> {
+    async fn find_seq(&self, time_micros: u64, age_micros: u64, from_history: bool) -> Result<Seq> {
         let (route, age_micros) = (self.route(), Some(age_micros));
         let call = |node: Node| async move {
-            let request = pb::SeqAtRequest { header: route.header(), time_micros, age_micros };
+            let request =
+                pb::SeqAtRequest { header: route.header(), time_micros, age_micros, from_history };
             let seq = node.rpc().seq_at(request).await?.into_inner().seq;
             route.seen.saw(seq);
             Ok(seq)

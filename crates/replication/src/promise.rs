@@ -89,7 +89,11 @@ impl Claim {
         };
         let files = Files::new(env.disk.clone(), 1);
         let file = files.try_open(Name::Replica, Mode::Read)?;
-        let bytes = file.map(|file| file.read_all()).transpose()?.unwrap_or_default();
+        let bytes = match file.map(|file| file.read_all()).transpose() {
+            // As with wrong bytes, it counts as missing.
+            Err(Error::Damaged { .. }) => Vec::new(),
+            read => read?.unwrap_or_default(),
+        };
         let slots = bytes.chunks(SLOT).enumerate();
         let slots = slots.filter_map(|(slot, bytes)| Some((slot, Owner::from_slot(bytes)?)));
         match slots.max_by_key(|(_, (_, pledge))| *pledge) {

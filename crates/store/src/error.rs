@@ -9,6 +9,9 @@ use crate::{Seq, ShardId};
 /// The result of anything but a commit.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// How the detail of damage begins if the disk gave an error, and not wrong bytes.
+pub(crate) const UNREADABLE: &str = "it cannot be read";
+
 /// Why a store could not be opened or read.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -70,6 +73,11 @@ pub enum Error {
 impl Error {
     pub(crate) fn closed() -> Self {
         Error::Unavailable("the store is closed".into())
+    }
+
+    /// Whether it is damage that the disk reported. Unlike wrong bytes, that may pass.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Error::Damaged { detail, .. } if detail.starts_with(UNREADABLE))
     }
 
     /// Whether the disk or the user's quota is full.

@@ -15,14 +15,14 @@ fn open() -> (TempDir, Store) {
 #[test]
 fn a_block_that_is_small_only_while_it_is_compressed_is_no_light_read() {
     let (dir, store) = open();
-    store.commit(Commit::new().put(0, "large", vec![7; 400 << 10]).put(0, "small", "v")).unwrap();
+    let put = |commit: Commit, key| commit.put(0, key, vec![7; 400 << 10]);
+    store.commit(["k1", "k3"].into_iter().fold(Commit::new(), put)).unwrap();
     store.compact(None).unwrap();
     store.close().unwrap();
     let store = Store::open(dir.path(), Options::default()).unwrap();
-    let scan = Read::Scan(Scan::all(0).limit(1));
-    for read in [scan, Read::Get { shard: 0, key: "large".into() }] {
-        assert!(store.read_light(&[read]).unwrap().is_none());
-    }
+    // The answer is tiny, but only such a block can give it.
+    let between = Scan { start: "k1+".into(), end: Some("k2".into()), ..Scan::all(0) };
+    assert!(store.read_light(&[Read::Scan(between)]).unwrap().is_none());
     assert_eq!(store.scan(Scan::all(0)).unwrap().entries.len(), 2);
 }
 

@@ -44,7 +44,8 @@ tracer = subprocess.Popen(
 )
 cleanup.callback(kill, tracer)
 time.sleep(2)
-need(tracer.poll() is None and cluster.leader() == node, "the leader could not be traced")
+# It may have found the damage by now, and handed over.
+need(tracer.poll() is None, "the leader could not be traced")
 
 
 def gets():

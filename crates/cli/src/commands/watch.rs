@@ -125,7 +125,7 @@ async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result
     let mut cursor = match args.from {
         Some(from) => from,
         None => {
-            let seq = client.seq_at(args.since_micros()).await?;
+            let seq = client.seq_in_history_at(args.since_micros()).await?;
             client.cursor(seq).expect("the client has had an answer")
         }
     };
@@ -133,6 +133,10 @@ async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result
     cursor.check_reached(head)?;
     let until = args.last_seq(head);
     let mut watch = client.watch(cursor, args.shard.clone());
+    if cursor.seq >= until {
+        // There is nothing to print, but only the node can tell whose cursor this is.
+        return Ok(watch.next().await.map(drop)?);
+    }
     let mut early = args.early();
     while cursor.seq < until {
         let mut changes;

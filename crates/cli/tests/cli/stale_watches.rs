@@ -1,4 +1,4 @@
-//! `watch --dir` on a directory that may be behind.
+//! `watch` at the edges: a directory that may be behind, nothing to print, and the start of history.
 
 use std::fs;
 
@@ -40,4 +40,32 @@ fn a_watch_since_a_date_that_the_directory_has_not_reached_prints_nothing_earlie
     node.call(["put", "--shard", "1", "key", "later"]).run().success();
     assert!(watch.wait().success());
     assert!(watch.last_lines().is_empty());
+}
+
+#[test]
+fn a_watch_with_nothing_to_print_refuses_another_stores_cursor() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let nodes = dirs.each_ref().map(|dir| Node::start(dir, &[]));
+    for node in &nodes {
+        node.call(["put", "--shard", "1", "key", "value"]).run().success();
+    }
+    let line = nodes[0].call(["watch", "--no-follow", "--from=0"]).run().success().last();
+    let watch = ["watch", "--no-follow", "--from", line["cursor"].as_str().unwrap()];
+    nodes[0].call(watch).run().success();
+    nodes[1].call(watch).run().fails_with("another store");
+}
+
+#[test]
+fn a_watch_since_the_last_commit_that_history_has_lost_gives_the_later_ones() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Node::start(&dir, &[]);
+    for _ in 0..3 {
+        node.call(["put", "--shard", "1", "key", "value"]).run().success();
+    }
+    let last = node.call(["watch", "--no-follow", "--from=0"]).run().success().last();
+    node.call(["compact", "--purge"]).run().success();
+    node.call(["put", "--shard", "1", "key", "later"]).run().success();
+    let since = ["watch", "--no-follow", "--since", last["time"].as_str().unwrap()];
+    let lines = node.call(since).run().success().lines();
+    assert_eq!((lines.len(), &lines[0]["seq"]), (1, &4.into()));
 }

@@ -222,6 +222,7 @@ impl Replica {
     /// Acts on the inputs so far and on the time, and says what to do.
     pub fn poll(&mut self) -> Vec<Output> {
         self.read_clock();
+        self.retry_own_store();
         if self.failure.is_none() {
             self.follow_the_disk();
             self.watch_reads();

@@ -8,6 +8,7 @@
 //! Terms are promised in the directory's `replica` file as usual.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use shardroot_store::disk::{Files, Handle};
 use shardroot_store::env::Env;
@@ -18,6 +19,9 @@ use super::memory_disk::MemoryDisk;
 use crate::NodeId;
 use crate::log::Log;
 use crate::membership::Membership;
+
+/// Long enough for peers that can elect a leader to do so.
+const RETRY: Duration = Duration::from_secs(10);
 
 /// A store, its log, and why it only stands in for the directory's, if it does.
 pub(super) type Opened = (Store, Log, Option<StandIn>);
@@ -30,6 +34,8 @@ pub(super) struct StandIn {
     pub shard: Option<ShardId>,
     /// The store was not damaged: it gave its files up, and held nothing that its peers lack.
     pub is_dismantled: bool,
+    /// When to try the store again, if the disk's error may pass and there is still no leader.
+    retry_at: Option<Duration>,
     /// Keeps out other writers, as the directory's store would.
     _lock: Handle,
 }
@@ -37,7 +43,10 @@ pub(super) struct StandIn {
 /// Opens the store in `env`, or a stand-in if only a peer's image can mend that store.
 pub(super) fn open_store(env: &Env, options: Options, me: NodeId, inbox: &Inbox) -> Result<Opened> {
     let options = Options { create: true, ..options };
-    let (why, shard, is_dismantled) = match open_with_log(env.clone(), options, me, inbox) {
+    let opened = open_with_log(env.clone(), options, me, inbox);
+    let retry_at =
+        opened.as_ref().is_err_and(Error::is_unreadable).then(|| env.clock.monotonic() + RETRY);
+    let (why, shard, is_dismantled) = match opened {
         Ok((store, log)) => return Ok((store, log, None)),
         Err(Error::Damaged { file, shard, detail }) => {
             (format!("{} is damaged: {detail}", file.display()), shard, false)
@@ -52,7 +61,7 @@ pub(super) fn open_store(env: &Env, options: Options, me: NodeId, inbox: &Inbox)
     let memory = Env { disk: Arc::new(MemoryDisk::default()), ..env.clone() };
     let blank = Options { shards: Some(1), descriptors: Some(64), ..Options::creating() };
     let (store, log) = open_with_log(memory, blank, me, inbox)?;
-    Ok((store, log, Some(StandIn { why, shard, is_dismantled, _lock: lock })))
+    Ok((store, log, Some(StandIn { why, shard, is_dismantled, retry_at, _lock: lock })))
 }
 
 /// Finding the unsaved entries by index passes over records that recovery did not read. Damage
@@ -65,6 +74,14 @@ fn open_with_log(env: Env, options: Options, me: NodeId, inbox: &Inbox) -> Resul
 }
 
 impl super::Replica {
+    /// Starts again if the directory's store may be readable by now, and nobody else can mend it.
+    pub(super) fn retry_own_store(&mut self) {
+        let retry_at = self.damage.stand_in.as_ref().and_then(|it| it.retry_at);
+        if retry_at.is_some_and(|due| due <= self.now) && self.known_leader().is_none() {
+            self.fail("no leader can repair its store, so it tries to read that again".into());
+        }
+    }
+
     /// Whether [`store`](Self::store) is only a blank stand-in for one that cannot be opened. It
     /// must then be shown to nobody.
     pub fn is_stand_in(&self) -> bool {

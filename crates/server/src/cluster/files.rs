@@ -16,7 +16,7 @@ pub fn read<M: Message + Default>(disk: &dyn Disk, path: &Path) -> io::Result<Op
         file => file?,
     };
     let (mut bytes, mut chunk) = (Vec::new(), [0; 16 << 10]);
-    while let count @ 1.. = file.read_at(&mut chunk, bytes.len() as u64)? {
+    while let count @ 1.. = file.read_checked(&mut chunk, bytes.len() as u64)? {
         bytes.extend(&chunk[..count]);
     }
     match bytes.split_first_chunk::<32>() {

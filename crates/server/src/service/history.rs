@@ -96,6 +96,16 @@ impl Service {
         }
     }
 
+    /// The last commit that is dated at or before `wall_micros`, if history shows which that is.
+    pub(super) async fn seq_in_history(
+        &self,
+        header: &pb::Header,
+        wall_micros: u64,
+    ) -> Result<Seq, Status> {
+        let (view, _) = self.view(header).await?;
+        self.read_history(move || view.observer.seq_at(wall_micros)).await
+    }
+
     pub async fn watch(
         self: &Arc<Self>,
         pb::WatchRequest { header, cursor, shards }: pb::WatchRequest,

@@ -79,8 +79,13 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::SeqAtRequest>,
     ) -> Result<Response<pb::SeqAtResponse>> {
-        let pb::SeqAtRequest { header, time_micros, age_micros } = request.into_inner();
-        let store = self.0.for_reads(&header.unwrap_or_default()).await?;
+        let pb::SeqAtRequest { header, time_micros, age_micros, from_history } =
+            request.into_inner();
+        let header = header.unwrap_or_default();
+        if from_history && let Ok(seq) = self.0.seq_in_history(&header, time_micros).await {
+            return Ok(Response::new(pb::SeqAtResponse { seq }));
+        }
+        let store = self.0.for_reads(&header).await?;
         let seq = match (time_micros, age_micros.map(Duration::from_micros)) {
             (0, Some(age)) => store.seq_older_than(age),
             (time, age) => store

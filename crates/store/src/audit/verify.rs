@@ -13,7 +13,8 @@ use super::tail;
 use crate::catalog::LogFile;
 use crate::disk::Files;
 use crate::env::Pool;
-use crate::format::Name;
+use crate::error::UNREADABLE;
+use crate::format::{Label, Name};
 use crate::log::check_gap;
 use crate::observer::{Snapshot, Status, look_again};
 use crate::tree::{TableMeta, verify_table};
@@ -85,6 +86,7 @@ pub fn verify(
 ) -> Result<Report> {
     let mut damage = tail::check(snapshot)?;
     damage.extend(damage_in(look_again(snapshot.files(), || check_gap(snapshot.files())))?);
+    damage.extend(damage_in(Label::read(snapshot.files()).map(drop))?);
     let mut tasks = all_tasks(snapshot)?;
     // Largest first, so that no long file is left to run alone at the end.
     tasks.sort_by_key(|task| Reverse(task.size()));
@@ -191,7 +193,7 @@ impl Task {
             let error = match snapshot.checked(Ok(error))? {
                 // A bad sector is damage too, and must not end the search for more.
                 Error::Io { source, .. } if source.raw_os_error() == Some(libc::EIO) => {
-                    self.name().damaged(format!("it cannot be read: {source}"))
+                    self.name().damaged(format!("{UNREADABLE}: {source}"))
                 }
                 error => error,
             };

@@ -13,6 +13,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 use super::reads::ReadWatch;
 use super::relief::Relief;
 use super::{Disk, File, Lock, MappedWrite, Mapping, Mode, Space, Watch};
+use crate::error::UNREADABLE;
 use crate::format::{Dir, Extent, Name};
 use crate::{Error, Result, watermark};
 
@@ -291,10 +292,14 @@ impl Handle {
     pub fn read_some(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
         let mut filled = 0;
         while filled < buffer.len() {
-            let read = || self.file.read_at(&mut buffer[filled..], offset + filled as u64);
-            match self.named(self.reads.during(read))? {
-                0 => break,
-                count => filled += count,
+            let read = || self.file.read_checked(&mut buffer[filled..], offset + filled as u64);
+            match self.reads.during(read) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    return Err(self.name.damaged(format!("{UNREADABLE}: {error}")));
+                }
+                Err(error) => return Err(self.name.failed(error)),
             }
         }
         Ok(filled)

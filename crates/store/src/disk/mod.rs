@@ -11,6 +11,7 @@ mod os;
 mod page_cache;
 mod reads;
 mod relief;
+mod unreadable;
 mod watch;
 
 use std::any::Any;

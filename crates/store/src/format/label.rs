@@ -26,7 +26,9 @@ impl Label {
     pub fn read(files: &Files) -> Result<Option<Self>> {
         let Some(file) = files.try_open(Name::Label, Mode::Read)? else { return Ok(None) };
         let label = unseal(&file.read_all()?);
-        label.map(Some).ok_or_else(|| Name::Label.damaged("it is not whole"))
+        label.map(Some).ok_or_else(|| {
+            Name::Label.damaged("it is not whole, and a restart of its node writes it again")
+        })
     }
 
     /// Gives the directory this label, durably. The caller holds the writer's lock.

@@ -120,6 +120,8 @@ fn first_unreadable(files: &Files, layout: &Layout) -> Result<Option<(usize, Err
         .filter(|(_, (record, _))| record.header.index > vouched)
     {
         match batch_of(files, record, copies) {
+            // What cannot be read now may have been acknowledged, and may be read later.
+            Err(error) if error.is_unreadable() => return Err(error),
             Err(damage @ Error::Damaged { .. }) => return Ok(Some((at, damage))),
             read => drop(read?),
         }

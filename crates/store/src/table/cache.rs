@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
+use parking_lot::ReentrantMutex;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 
@@ -23,6 +24,8 @@ pub(crate) struct Cache {
     pub misses: AtomicU64,
     /// Threads that are waiting for a block from a file.
     pub waiting: AtomicU32,
+    /// Held by the one thread whose scan has large blocks.
+    pub(super) large_turn: ReentrantMutex<()>,
 }
 
 /// How much a new item deserves to stay.
@@ -64,6 +67,7 @@ impl Cache {
             pins: Allowance::new(capacity / 8),
             misses: 0.into(),
             waiting: 0.into(),
+            large_turn: Default::default(),
         }
     }
 

@@ -6,13 +6,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::ReentrantMutexGuard;
 
 use super::block::Block;
 use super::cache::Rank;
 use super::ceilings::ceiling;
 use super::frame::Location;
 use super::parts::Top;
-use super::{Access, Direction, Edge, Reader, Record, Span, Step, TableMeta, overlapping};
+use super::{Access, Direction, Edge, Reader, Record, Span, Step, Stop, TableMeta, overlapping};
 use crate::Seq;
 
 /// How much a merge reads of each input at a time.
@@ -27,6 +28,9 @@ const SCAN_AHEAD: u64 = 256 << 10;
 
 /// The most entries of a cached block that a scan asks of memory at a time.
 const TOUCH_AHEAD: u64 = 48;
+
+/// A walk holds a block of each run, outside the budget. Reads that hold larger ones take turns.
+const LARGE_BLOCK: usize = 2 << 20;
 
 /// A position in tables that are sorted and disjoint.
 pub(crate) struct Cursor<'a> {
@@ -51,6 +55,8 @@ pub(crate) struct Cursor<'a> {
     next: Vec<u8>,
     /// Bytes of the current table that were read ahead, and their offset.
     ahead: (u64, Bytes),
+    /// Held while its data block is a large one.
+    turn: Option<ReentrantMutexGuard<'a, ()>>,
 }
 
 /// A position in a block. One that is too high has run off either end.
@@ -91,6 +97,7 @@ impl<'a> Cursor<'a> {
             is_at_ceiling: false,
             next: Vec::with_capacity(64),
             ahead: Default::default(),
+            turn: None,
         };
         match cursor.ceiling()?.filter(|edge| *edge < span.end).as_ref().and_then(Edge::key) {
             Some(key) => {
@@ -291,6 +298,14 @@ impl<'a> Cursor<'a> {
                 .part_among(table, location, Rank::Data, || self.coming(table, location))?,
         };
         self.data = self.level(block);
+        if self.data.block.bytes().len() <= LARGE_BLOCK || self.reader.access == Access::Once {
+            self.turn = None;
+        } else if matches!(self.reader.access, Access::Memory | Access::Light) {
+            // It was cached, but this read may not wait.
+            return Err(Stop::NeedsDisk);
+        } else if self.turn.is_none() {
+            self.turn = Some(self.reader.cache.large_turn.lock());
+        }
         Ok(true)
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Machine, SimDisk, Survival, World};
 use shardroot_store::audit::{self, Damage, Proof};
-use shardroot_store::format::Name;
+use shardroot_store::format::{Label, Name, seal};
 use shardroot_store::observer::{Change, Cursor, Observer, ObserverOptions};
 use shardroot_store::{Commit, Error, Options, Result, Root};
 
@@ -306,4 +306,14 @@ fn a_gap_that_a_pin_has_left_is_not_damage_at_any_moment() {
         disk.power_loss(Survival::Random);
         assert_eq!(damaged_files(disk), [] as [PathBuf; 0]);
     }
+}
+
+#[test]
+fn a_damaged_label_is_named() {
+    let disk = closed_store(150);
+    let label = Label { cluster: 1, partition: 2, generation: 3, origin: 4 };
+    disk.write(Name::Label.path(), &seal(&label));
+    assert_eq!(damaged_files(&disk), [] as [PathBuf; 0]);
+    disk.flip_bit(Name::Label.path(), 1, 0);
+    assert_eq!(damaged_files(&disk), [Name::Label.path()]);
 }

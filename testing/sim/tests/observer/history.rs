@@ -70,6 +70,7 @@ fn history_fills_its_cap_and_no_more_though_its_values_lie_in_long_logs() {
 fn a_restart_beside_a_large_pin_keeps_history() {
     let mut stage = Stage::new(1, options(1 << 20));
     write(&stage, 3 * CAP, VALUE);
+    stage.store().checkpoint().unwrap();
     let snapshot = stage.seat().observer.snapshot().unwrap();
     flush(&stage);
     let before = reach(&stage);

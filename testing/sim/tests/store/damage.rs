@@ -2,11 +2,13 @@
 //! wrong value or a panic.
 
 use rayon::prelude::*;
-use shardroot_sim::{CARRY_LIMITS, CallKind, Model, Rig, Rng, SimDisk, Survival, tiny_options};
+use shardroot_sim::{
+    CARRY_LIMITS, Call, CallKind, Fault, Model, Rig, Rng, SimDisk, Survival, tiny_options,
+};
 use shardroot_store::format::{Dir, Name};
 use shardroot_store::{Commit, Error, Options, Scan, Store};
 
-use crate::{Context, on_commit_log, put_in, roomy_options};
+use crate::{Context, on_commit_log, put_in, roomy_options, strike_once};
 
 #[derive(Clone, Copy, Debug)]
 enum Harm {
@@ -257,4 +259,23 @@ fn a_restart_forgets_damage_only_once_the_file_is_whole_again() {
     disk.flip_bit(table.path(), 20, 0);
     assert!(damage_after_a_restart().0.is_empty());
     assert_eq!(disk.size(Name::Suspects.path()), None);
+}
+
+#[test]
+fn a_read_that_fails_once_is_repeated_and_one_that_goes_on_failing_is_damage() {
+    let mut rig = lived_in(150);
+    let table = rig.disk().names().into_iter().find(|it| it.dir() == Dir::Tables).unwrap();
+    let is_its_read = move |call: &Call| call.kind == CallKind::Read && call.name() == Some(table);
+    let all = Scan::all(table.shard().unwrap());
+    rig.close().and_then(|()| rig.open()).unwrap();
+    let has_struck = strike_once(&rig.process, Fault::Fail, is_its_read);
+    rig.store().scan(all.clone()).unwrap();
+    assert!(has_struck());
+
+    rig.close().and_then(|()| rig.open()).unwrap();
+    rig.process.set_hook(move |call| if is_its_read(call) { Fault::Fail } else { Fault::None });
+    assert_names(&rig.store().scan(all.clone()).unwrap_err(), table, Harm::ZeroSector(0));
+    assert_eq!(rig.store().damage().len(), 1);
+    rig.process.clear_hook();
+    rig.store().scan(all).unwrap();
 }

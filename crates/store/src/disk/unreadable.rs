@@ -1,0 +1,37 @@
+//! Tells bytes that the disk cannot give from a disk that is failing for a while.
+//!
+//! A bad sector does not heal, and btrfs reports every flipped bit as one, so that is damage. But
+//! damage makes a replica give up its copy, which a passing fault must not.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use super::File;
+
+/// A read is repeated this often, unless that takes long: a drive may spend seconds on each try.
+const TRIES: usize = 32;
+const PATIENCE: Duration = Duration::from_secs(2);
+
+impl dyn File + '_ {
+    /// [`read_at`](File::read_at). If that keeps failing while the file answers other calls, the error
+    /// is [`InvalidData`](io::ErrorKind::InvalidData).
+    #[expect(clippy::disallowed_methods, reason = "only a real drive is slow to fail")]
+    pub fn read_checked(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let (mut tries, mut first_failure) = (0, None::<Instant>);
+        loop {
+            let error = match self.read_at(buffer, offset) {
+                Err(error) if is_of_the_medium(&error) && self.size().is_ok() => error,
+                read => return read,
+            };
+            tries += 1;
+            if tries == TRIES || first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE
+            {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, error));
+            }
+        }
+    }
+}
+
+fn is_of_the_medium(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN))
+}
