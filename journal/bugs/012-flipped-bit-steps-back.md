@@ -9,7 +9,7 @@ Found by: the review of 5e87bd0
 
 **Fix.** Where the log seems to end in a tear, `log/flipped_bit.rs` asks whether one flip makes the next record whole, in its header or its
 body. If so the record is kept, and the open writes it again. Keeping a whole record is safe even if it was never saved. A chance match is
-ruled out by the carried entries' own checksums; outside them, only a bit in the body's first 4 KiB is mended. `verify` names the segment.
+ruled out by the carried entries' own checksums; for the rest see bug 232. `verify` names the segment.
 
 **Test.** `flipped_bits::a_flipped_bit_in_the_last_record_is_mended_for_good` fails without the fix. `lose/flipped-bit-steps-back` holds.
 `damage::a_crash_with_damage_to_the_last_record_drops_it_and_says_so` flipped one bit to show the limit, and now flips two.
@@ -42,3 +42,5 @@ Four ways out were tried against it, on paper.
 So damage of more than one bit to those records is still taken for a tear, garbage included, since a reused segment can hold any bytes there.
 
 Known issue: if a lone node crashes within 2 s of a commit, and the disk then blanks or garbles the end of its commit log, it opens at an earlier root. Run three copies.
+
+Expected to fail: testing/sim/tests/store/flipped_bits.rs::a_last_record_that_the_disk_has_blanked_is_not_lost

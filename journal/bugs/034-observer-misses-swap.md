@@ -21,3 +21,5 @@ would close the hole below, but an open of a clean store may write nothing, and 
 **Cost.** One small file, written and synced once in each run that commits. Earlier releases ignore it.
 
 Known issue: an observer can still miss a swap if, with no call of its own meanwhile, the copy's node passes the shown `seq`, crashes before its first checkpoint, and later drops that `seq` from history. Open observers again after putting a directory back.
+
+Expected to fail: testing/sim/tests/observer/swaps.rs::a_copy_is_noticed_though_its_first_run_made_no_checkpoint

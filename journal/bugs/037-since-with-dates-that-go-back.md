@@ -18,3 +18,5 @@ order must read every record of history, since nothing indexes them. Neither was
 **Cost.** After a clock goes back, commits keep the last date until it has caught up. `restore --at` within that stretch is early by up to the step.
 
 Known issue: around a step back of over five minutes in the leader's clock, `watch --since` may skip commits. Resume by cursor.
+
+Expected to fail: testing/sim/tests/store/clocks.rs::a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour

@@ -17,3 +17,5 @@ was weighed and not built. It would stop nodes that run today, replicas whose pe
 **Cost.** None.
 
 Known issue: on ext4 with no journal, or with `fast_commit`, a power loss can take saved commits. The node warns and runs. Use `tune2fs -O has_journal,^fast_commit`.
+
+Expected to fail: lose/saves-on-ext4-with-no-journal

@@ -17,3 +17,5 @@ without `exec` keeps a dead writer's lock. The manual did not say that `cp -al` 
 **Cost.** An open and one call for each log, after a crash. Not measured.
 
 Known issue: if a program forks without `exec` while it has a store open, and is then killed, the directory stays locked until the child ends.
+
+Expected to fail: crates/store/src/disk/os.rs::a_lock_ends_with_a_killed_process_even_if_a_child_has_the_descriptor

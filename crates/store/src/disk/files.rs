@@ -351,6 +351,11 @@ impl Handle {
         self.named(self.file.size())
     }
 
+    /// See [`File::allocated`].
+    pub(crate) fn allocated(&self) -> Result<u64> {
+        self.named(self.file.allocated())
+    }
+
     /// See [`File::set_size`].
     pub fn set_size(&self, size: u64) -> Result<()> {
         self.named(self.file.set_size(size))

@@ -138,6 +138,10 @@ pub trait File: Send + Sync {
     }
     /// The length.
     fn size(&self) -> io::Result<u64>;
+    /// The space that it takes, which holes do not.
+    fn allocated(&self) -> io::Result<u64> {
+        self.size()
+    }
     /// Cuts the file, or extends it with a hole.
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Turns a range into a hole, which reads as zeros. It keeps the length and needs no space.

@@ -176,8 +176,10 @@ impl Disk for OsDisk {
         fs::create_dir_all(&dir)?;
         if path.as_os_str().is_empty() {
             for parent in dir.ancestors().skip(1).take(missing.max(1)) {
-                liveness::sync_all(&fs::File::open(parent)?)?;
+                fs::File::open(parent)?.sync_all()?;
             }
+            // Not of a parent, which may be a read-only tree that the directory is mounted on.
+            liveness::check(fs::File::open(&dir)?)?;
         }
         Ok(())
     }
@@ -331,6 +333,10 @@ impl File for OsFile {
         Ok(statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::SIZE)?.stx_size)
     }
 
+    fn allocated(&self) -> io::Result<u64> {
+        Ok(statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::BLOCKS)?.stx_blocks * 512)
+    }
+
     fn set_size(&self, size: u64) -> io::Result<()> {
         self.check_may_change()?;
         self.file.set_len(size)
@@ -471,5 +477,19 @@ mod tests {
         assert!(!second.try_lock(Lock::Exclusive, 0..1).unwrap());
         drop(first);
         assert!(second.try_lock(Lock::Exclusive, 0..1).unwrap());
+    }
+
+    #[test]
+    #[should_panic(expected = "the child keeps the lock")]
+    fn a_lock_ends_with_a_killed_process_even_if_a_child_has_the_descriptor() {
+        let path = tempfile::NamedTempFile::new().unwrap();
+        let open = || OsFile::new(path.reopen().unwrap(), Duration::ZERO);
+        let (first, second) = (open(), open());
+        let _inherited = first.file.try_clone().unwrap();
+        assert!(first.try_lock(Lock::Exclusive, 0..1).unwrap());
+        // A killed process closes its descriptors, and unlocks nothing.
+        first.has_locked.store(false, Ordering::Relaxed);
+        drop(first);
+        assert!(second.try_lock(Lock::Exclusive, 0..1).unwrap(), "the child keeps the lock");
     }
 }

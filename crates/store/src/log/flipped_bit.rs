@@ -5,11 +5,14 @@
 
 use bytes::Bytes;
 
-use crate::format::record::{ALIGN, Header, Place, Record};
+use crate::format::record::{Header, Place, Record};
 use crate::format::{Extent, checksum, entry};
 
 /// CRC-32C's, with its lowest power in the highest bit.
 const POLYNOMIAL: u32 = 0x82f6_3b78;
+
+/// What a disk writes whole.
+const SECTOR: usize = 512;
 
 /// The header that `bytes` are, or are one bit away from.
 pub(super) fn header(mut bytes: [u8; Header::SIZE], salt: u64, place: Place) -> Option<Header> {
@@ -26,7 +29,8 @@ pub(super) fn header(mut bytes: [u8; Header::SIZE], salt: u64, place: Place) -> 
 /// The record that `body` is, or is one bit away from, with its carried copies.
 ///
 /// By chance, one flip in 2^32 gives a torn body the right checksum, and a long body has millions of
-/// bits. So the copies must pass their own checks, and in the rest only the first block may change.
+/// bits. So it must also bear no mark of a tear: its copies pass their own checks, and the rest parses,
+/// names its shards in order and has no blank sector.
 pub(super) fn record(
     header: Header,
     extent: Extent,
@@ -34,18 +38,22 @@ pub(super) fn record(
     shards: u32,
 ) -> Option<(Record, Bytes)> {
     let difference = checksum(&body) ^ header.body_checksum;
-    let bit = if difference == 0 { 0 } else { bit_of(difference, body.len())? };
     if difference != 0 {
+        let bit = bit_of(difference, body.len())?;
         flip(&mut body, bit);
     }
-    let (record, copies) = Record::decode(header, extent, &body.into(), shards)?;
-    let unchecked = ALIGN as usize..header.body_length as usize - copies.len();
+    let body = Bytes::from(body);
+    let (record, copies) = Record::decode(header, extent, &body, shards)?;
+    let later_sectors =
+        body[..body.len() - copies.len()].get(SECTOR - Header::SIZE..).unwrap_or_default();
+    let looks_torn = later_sectors.as_chunks().0.contains(&[0; SECTOR])
+        || !record.parts.is_sorted_by(|a, b| a.shard < b.shard);
     let mut rest = &copies[..];
     let are_sound = record.parts.iter().filter(|part| part.carried).all(|part| {
         let entries = rest.split_off(..part.len as usize).expect("decode checked the lengths");
         entry::check(entries, part.shard, record.summary.base_seq()).is_ok()
     });
-    (are_sound && !unchecked.contains(&(bit / 8))).then_some((record, copies))
+    (are_sound && !looks_torn).then_some((record, copies))
 }
 
 /// The bit of `len` bytes whose flip changes their checksum by `difference`. A CRC is linear, so

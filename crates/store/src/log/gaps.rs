@@ -27,15 +27,17 @@ pub(crate) fn mark_gap(files: &Files, number: u64) -> Result<()> {
 pub(crate) fn check_gap(files: &Files) -> Result<()> {
     let listed = list_segments(files)?;
     let before = &listed[..listed.len() - unbroken_end(&listed).len()];
-    match before.last().map(|name| name.segment_number() + 1) {
-        // Earlier releases made no marks, and their gaps last as long as a pinned manifest does.
-        Some(lost)
-            if last_mark(files)? < Some(lost) && Manifest::generations(files)?.len() == 1 =>
-        {
-            Err(missing(lost))
-        }
-        _ => Ok(()),
+    let Some(lost) = before.last().map(|name| name.segment_number() + 1) else { return Ok(()) };
+    if last_mark(files)? >= Some(lost) {
+        return Ok(());
     }
+    // Earlier releases made no marks. Their gaps last as long as a pinned manifest needs what is before.
+    for generation in Manifest::generations(files)?.into_iter().rev().skip(1) {
+        if Manifest::read(files, generation).is_ok_and(|it| it.synced().end.segment < lost) {
+            return Ok(());
+        }
+    }
+    Err(missing(lost))
 }
 
 fn last_mark(files: &Files) -> Result<Option<u64>> {

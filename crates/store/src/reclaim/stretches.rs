@@ -98,19 +98,17 @@ impl Reclaimer {
             }
             let mut needed: Vec<_> = stretches.needed(file.name, first_index).cloned().collect();
             drop(stretches);
-            if !std::mem::replace(&mut is_synced, true) {
-                // A crash must not bring back a segment without the parts that it names.
-                self.shared.files.sync_dir(Dir::Commits)?;
-            }
             let Some(log) = self.shared.files.try_open(file.name, Mode::Write)? else { continue };
-            needed.sort_unstable_by_key(|range| range.start);
-            let (mut start, end) = (0u64, log.size()?);
-            for range in needed.into_iter().chain(std::iter::once(end..end)) {
-                let dead = start.next_multiple_of(PAGE)..range.start.min(end) / PAGE * PAGE;
-                if !dead.is_empty() {
-                    log.discard(dead)?;
+            let len = log.size()?;
+            let dead = pages_outside(&mut needed, len);
+            let kept = len - dead.iter().map(|range| range.end - range.start).sum::<u64>();
+            // An earlier run may have done it, and an open with nothing to do must write nothing.
+            if log.allocated()? > kept + self.grain().max(PAGE) {
+                if !std::mem::replace(&mut is_synced, true) {
+                    // A crash must not bring back a segment without the parts that it names.
+                    self.shared.files.sync_dir(Dir::Commits)?;
                 }
-                start = start.max(range.end);
+                dead.into_iter().try_for_each(|range| log.discard(range))?;
             }
             file.size = bytes;
         }
@@ -196,19 +194,25 @@ impl Reclaimer {
         let (mut stretches, first_index) =
             (self.stretches.lock(), self.shared.first_index.load(Ordering::SeqCst));
         stretches.is_partial = false;
-        let mut garbage = std::mem::take(&mut retained.garbage);
-        for file in garbage.iter_mut().filter(|file| file.is_guess) {
+        for file in retained.garbage.iter_mut().filter(|file| file.is_guess) {
             let indexes = stretches.logs.get(&file.name).into_iter().flatten().map(|it| it.0);
             // A record that has expired may have named it, and a crash could still bring that back.
             let expired = first_index.saturating_sub(1);
             (file.history_index, file.is_guess) = (indexes.max().unwrap_or(expired), false);
-            // The last run has trimmed it, and an open with nothing to do must write nothing.
-            if file.history_index >= first_index && !retained.is_pinned(file) {
-                file.size = stretches.needed_bytes(file, first_index);
-            }
         }
-        retained.garbage = garbage;
         drop((stretches, retained));
         self.run(false);
     }
+}
+
+/// The whole pages of a file of `len` bytes that none of `needed` touches.
+fn pages_outside(needed: &mut [Range<u64>], len: u64) -> Vec<Range<u64>> {
+    needed.sort_unstable_by_key(|range| range.start);
+    let (mut start, mut dead) = (0u64, Vec::new());
+    for range in needed.iter().cloned().chain(std::iter::once(len..len)) {
+        dead.push(start.next_multiple_of(PAGE)..range.start.min(len) / PAGE * PAGE);
+        start = start.max(range.end);
+    }
+    dead.retain(|range| !range.is_empty());
+    dead
 }

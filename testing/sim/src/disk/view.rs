@@ -297,6 +297,10 @@ impl File for OpenFile {
         suffer(self.admit(CallKind::Size, 0..0)?, || self.edit(|content| content.size()))
     }
 
+    fn allocated(&self) -> io::Result<u64> {
+        suffer(self.admit(CallKind::Size, 0..0)?, || self.edit(|content| content.space()))
+    }
+
     fn set_size(&self, size: u64) -> io::Result<()> {
         let fault = self.admit(CallKind::SetSize, 0..size)?;
         suffer(fault, || self.edit(|content| content.set_size(size)))

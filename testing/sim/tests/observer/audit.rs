@@ -317,3 +317,14 @@ fn a_damaged_label_is_named() {
     disk.flip_bit(Name::Label.path(), 1, 0);
     assert_eq!(damaged_files(&disk), [Name::Label.path()]);
 }
+
+#[test]
+fn a_later_pin_does_not_excuse_a_lost_segment() {
+    let mut stage = Stage::new(1, keeping_history(150));
+    (0..3).for_each(|_| _ = stage.churn());
+    let _pin = stage.seat().observer.snapshot().unwrap();
+    stage.churn();
+    let second = stage.disk().names().into_iter().find(|name| name.segment_number() == 2).unwrap();
+    stage.disk().remove(second.path());
+    assert_eq!(damaged_files_on(&stage.machine), [PathBuf::from("commits/0000000002-*.commits")]);
+}

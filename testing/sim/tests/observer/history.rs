@@ -1,10 +1,11 @@
 //! How far back history reaches, what it takes on the disk, and what a restart does to it.
 
+use shardroot_sim::CallKind;
 use shardroot_store::format::Name;
 use shardroot_store::observer::Cursor;
 use shardroot_store::{Commit, Options};
 
-use crate::stage::{Stage, everything, tiny};
+use crate::stage::{SECOND, Stage, everything, tiny};
 
 const CAP: u64 = 4 << 20;
 const VALUE: u64 = 100_000;
@@ -95,4 +96,27 @@ fn a_restart_does_not_count_history_against_a_small_pin() {
     assert!(
         stage.disk().names().iter().all(|name| !matches!(name, Name::Log { first_seq: 1..5, .. }))
     );
+}
+
+#[test]
+fn logs_whose_pin_ended_while_the_store_was_closed_are_trimmed_once() {
+    let mut stage = Stage::new(1, options(0));
+    let empty = stage.disk().used();
+    write(&stage, 6 * CAP, VALUE);
+    stage.store().checkpoint().unwrap();
+    let snapshot = stage.seat().observer.snapshot().unwrap();
+    flush(&stage);
+    stage.close().unwrap();
+    drop(snapshot);
+    stage.open().unwrap();
+    stage.settle();
+    let (reach, used) = (reach(&stage), stage.disk().used() - empty);
+    assert!(reach > 0 && used < CAP * 3 / 2, "{reach} commits in {used} bytes");
+
+    stage.close().unwrap();
+    let ((), calls) = stage.process.clone().trace(|| {
+        stage.open().unwrap();
+        stage.world.run_for(60 * SECOND);
+    });
+    assert!(calls.iter().all(|call| call.kind != CallKind::Punch));
 }

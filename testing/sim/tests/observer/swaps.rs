@@ -214,3 +214,18 @@ fn a_copy_is_noticed_though_its_history_has_passed_the_shown_root() {
     store.purge(None).unwrap();
     assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced));
 }
+
+#[test]
+#[should_panic(expected = "the swap was missed")]
+fn a_copy_is_noticed_though_its_first_run_made_no_checkpoint() {
+    let mut stage = Stage::new(2, Options { checkpoint_bytes: 64 << 20, ..tiny(150) });
+    stage.save(2);
+    let older = stage.disk().copy();
+    let seat = (stage.save(3), stage.seat()).1;
+    take_over(&mut stage, older, 5).1.kill();
+    let disk = stage.disk();
+    let (store, _node) = take_over(&mut stage, disk, 60);
+    store.purge(None).unwrap();
+    stage.world.run_for(SECOND);
+    assert!(seat.observer.poll().unwrap().stale.is_some(), "the swap was missed");
+}

@@ -133,3 +133,17 @@ fn a_date_from_a_clock_that_is_ahead_reaches_no_young_commit() {
     assert_eq!(node.store.seq_at_remote(date, None).unwrap(), right);
     assert!(node.store.seq_at_remote(date + YEAR as u64, None).is_err());
 }
+
+#[test]
+#[should_panic(expected = "later commits are skipped")]
+fn a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour() {
+    let node = Node::new(Options { history: Some(1 << 30), ..roomy_options(1, 0) });
+    for (jump, commits) in [(0, 2), (3600, 2), (-3600, 20)] {
+        node.machine.jump_wall_clock(jump * 1_000_000);
+        for _ in 0..commits {
+            node.store.commit(Commit::new().put(0, "key", "value")).unwrap();
+        }
+    }
+    let start = node.observer().seq_at(node.machine.wall_micros()).unwrap();
+    assert!(start <= 2, "later commits are skipped");
+}

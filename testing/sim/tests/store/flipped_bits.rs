@@ -6,6 +6,18 @@ use shardroot_sim::{CARRY_LIMITS, CallKind, Rig, Survival};
 use crate::{Context, on_commit_log, put_in, roomy_options};
 
 #[test]
+fn a_flipped_bit_far_into_the_list_of_a_wide_commits_shards_is_mended() {
+    let mut rig = Rig::opened(1, roomy_options(300, 0));
+    let (_, calls) = rig.process.trace(|| rig.commit(put_in(0..250)).unwrap().unwrap());
+    let last = calls.iter().rfind(|call| on_commit_log(call, CallKind::Write)).unwrap();
+    let head = rig.store().head();
+    rig.power_loss(Survival::Nothing);
+    rig.disk().flip_bit(&last.path, last.range.start + 6000, 0);
+    rig.recover();
+    assert_eq!(rig.store().head(), head);
+}
+
+#[test]
 fn a_flipped_bit_in_the_last_record_is_mended_for_good() {
     for (carry_limit, len) in CARRY_LIMITS.into_iter().flat_map(|it| [(it, 10), (it, 20_000)]) {
         let mut rig = Rig::opened(1, roomy_options(6, carry_limit));
@@ -29,4 +41,16 @@ fn a_flipped_bit_in_the_last_record_is_mended_for_good() {
             rig.recover();
         });
     }
+}
+
+/// No reader of the directory can tell this from a record that was never written.
+#[test]
+#[should_panic(expected = "the store stepped back")]
+fn a_last_record_that_the_disk_has_blanked_is_not_lost() {
+    let mut rig = Rig::opened(1, roomy_options(6, 0));
+    let (_, calls) = rig.process.trace(|| rig.commit(put_in([1])).unwrap().unwrap());
+    let last = calls.iter().rfind(|call| on_commit_log(call, CallKind::Write)).unwrap();
+    rig.power_loss(Survival::Nothing);
+    rig.disk().write(&last.path, &vec![0; rig.disk().size(&last.path).unwrap() as usize]);
+    rig.recover();
 }
