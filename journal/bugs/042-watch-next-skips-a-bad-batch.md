@@ -10,6 +10,6 @@ Found by: the review of 5e87bd0
 **Fix.** The stream is kept only once its batch has been taken in whole.
 
 **Test.** `a_batch_that_cannot_be_parsed_is_not_skipped` lacked the first commit without the fix. It makes the same change to a batch as
-`wrong/watch-next-skips-a-bad-batch`, which builds a program of its own and was not run again.
+`wrong/watch-next-skips-a-bad-batch`, which exits 0.
 
 **Cost.** None known; not measured.

@@ -11,6 +11,6 @@ end a stream.
 **Fix.** A stream is renewed only if it has ended, once, and after all of its commits have been answered.
 
 **Test.** `lines_keep_their_order_around_forgotten_identities` found the `seq`s out of order without the fix. `lose/apply-reorders-after-forgotten`
-exits 0.
+exits 0, five times in a row.
 
 **Cost.** A lock for each commit of `--dir`; not measured.

@@ -9,6 +9,6 @@ Found by: the tester of the clients
 
 **Fix.** A commit with its caller's identity ends as *unknown* there.
 
-**Test.** `a_retry_that_cannot_be_routed_is_unknown` got *invalid* without the fix. `wrong/saved-retry-called-invalid` exits 0.
+**Test.** `a_retry_that_cannot_be_routed_is_unknown` got *invalid* without the fix. `wrong/saved-retry-called-invalid` exits 0, five times in a row.
 
 **Cost.** A first attempt with such an identity and the wrong role or partition is *unknown* too. The message still says why.

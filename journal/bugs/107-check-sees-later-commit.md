@@ -10,6 +10,6 @@ Found by: the review of 5e87bd0
 **Fix.** Any commit with a condition does.
 
 **Test.** `a_commit_of_conditions_alone_is_not_judged_against_a_later_one` got the receipt without the fix. It takes the steps of
-`wrong/check-sees-later-commit`, which builds a program of its own and was not run again.
+`wrong/check-sees-later-commit`, which exits 0.
 
 **Cost.** Another name's commit waits for its answer, as the manual says.

@@ -9,7 +9,6 @@ Found by: the review of 5e87bd0
 
 **Fix.** Forks and siblings share what has been seen of each partition.
 
-**Test.** `forks_and_siblings_refuse_what_their_client_would` read the old value without the fix. `wrong/rust-fork-accepts-a-restore` builds a program
-of its own, and was not run again.
+**Test.** `forks_and_siblings_refuse_what_their_client_would` read the old value without the fix. `wrong/rust-fork-accepts-a-restore` exits 0.
 
 **Cost.** A program that used `fork` to accept a new store must use `Client::new`.

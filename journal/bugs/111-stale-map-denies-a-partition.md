@@ -11,6 +11,6 @@ Found by: the tester of the clients
 never if the client has used it.
 
 **Test.** `one_old_map_denies_no_partition_and_replaces_no_newer_one` and `test_one_old_map_denies_no_partition` failed without the fix.
-`wrong/stale-map-denies-a-partition` exits 0.
+`wrong/stale-map-denies-a-partition` exits 0, five times in a row.
 
 **Cost.** `Partition.version`. A wrong number is reported after up to 2 s if a node is silent.

@@ -11,6 +11,6 @@ Found by: the tester of the operator's tools
 fence. One that does not serve, or still changes after four rounds, is reported as not purged.
 
 **Test.** `a_copy_that_is_added_meanwhile_is_purged_too` and `a_copy_that_is_filled_again_after_its_part_is_purged_again` failed without the fix.
-`secure/purge-misses-a-new-copy` and `secure/purge-misses-a-rebuilt-copy` exit 0.
+`secure/purge-misses-a-new-copy` and `secure/purge-misses-a-rebuilt-copy` exit 0, five times in a row.
 
 **Cost.** A restart or an election during a purge has that node purged twice.

@@ -18,4 +18,6 @@ allows, and it would change gRPC for the whole process. What is left is a transp
 
 **Cost.** None.
 
-Known issue: while a Python client has a call or a feed open, a child that its process forks can crash, as with `subprocess` and `user=` or `preexec_fn=`. Start such children with plain `subprocess` or `spawn`, or set `GRPC_ENABLE_FORK_SUPPORT=0` if no child makes a client.
+Known issue: while a Python client has a call or a feed open, a child that its process forks can crash or hang, as with `subprocess` and `user=` or `preexec_fn=`. Start such children with plain `subprocess` or `spawn`, or set `GRPC_ENABLE_FORK_SUPPORT=0` if no child makes a client.
+
+Expected to fail: stuck/feed-crashes-subprocesses

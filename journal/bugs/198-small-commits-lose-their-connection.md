@@ -20,3 +20,5 @@ times a stream's, which would undo the bound on a crowded node's memory.
 **Cost.** None.
 
 Known issue: a gRPC client of your own that streams messages under 128 bytes can lose its connection, with its commits in flight unknown, when a node with many connections falls behind. Put several commits in each message, and resend as after any broken stream.
+
+Expected to fail: promise/small-commits-lose-their-connection

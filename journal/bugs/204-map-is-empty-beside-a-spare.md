@@ -9,7 +9,6 @@ Found by: the tester of the clients
 
 **Fix.** Both clients take an empty map only from a lone node. Rust asks no blank one, and goes on to the other members.
 
-**Test.** `the_map_comes_from_no_blank_node` got no partitions without the fix. The finder's script builds a program of its own, and was not run
-again.
+**Test.** `the_map_comes_from_no_blank_node` got no partitions without the fix. The finder's script exits 0.
 
 **Cost.** None known; not measured.

@@ -9,7 +9,6 @@ Found by: the tester of the clients
 
 **Fix.** Each return of `ready` is good for one commit.
 
-**Test.** `each_task_that_has_awaited_ready_may_commit` was refused without the fix. The finder's script builds a program of its own, and was not run
-again.
+**Test.** `each_task_that_has_awaited_ready_may_commit` was refused without the fix. The finder's script exits 0.
 
 **Cost.** The queue may pass its limit by one commit for each task.
