@@ -14,3 +14,5 @@ Found by: the tester of the operator's tools
 **Cost.** None.
 
 Known issue: a running node does not mend a damaged `label` by itself, and backups of its directory fail until it is restarted.
+
+Expected to fail: promise/damaged-label-needs-a-restart

@@ -5,7 +5,7 @@
 //! listed before its first checkpoint of a new root, and no history expires before that.
 
 use crate::disk::{Files, Mode};
-use crate::format::{self, Name};
+use crate::format::{self, Dir, Name};
 use crate::{Result, Seq};
 
 /// How many runs are listed.
@@ -27,11 +27,13 @@ pub(crate) fn read(files: &Files) -> Result<Vec<Run>> {
 }
 
 /// Lists `run`. A power loss may take that back, and so let a swap pass, but not spoil the list.
+///
+/// Only a checkpoint may call it, since it uses their draft. Other threads use the one at the top.
 pub(crate) fn add(files: &Files, run: Run) -> Result<()> {
     let mut runs = read(files)?;
     runs.push(run);
     let (bytes, draft) =
-        (format::seal(&&runs[runs.len().saturating_sub(KEPT)..]), Name::Draft(Name::Runs.dir()));
+        (format::seal(&&runs[runs.len().saturating_sub(KEPT)..]), Name::Draft(Dir::Manifests));
     files.write_whole(draft, &bytes)?;
     files.rename(draft, Name::Runs)
 }
