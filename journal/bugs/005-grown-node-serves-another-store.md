@@ -12,7 +12,9 @@ called it ten times a second, and it went on serving.
 The process stays up, since a supervisor would start it again and it would serve until the next call.
 
 **Test.** `fleet::seats::a_grown_node_serves_neither_an_old_directory_nor_a_new_one_with_the_command_that_it_had`: without the fix it went on serving.
-Both reproductions hold. Until a peer's first call the disk cannot be told from that of a node which never grew.
+Both reproductions hold.
+Until a peer's first call, within about a second if the peers run, the node serves, and what it saves is lost to the partition. That is one of
+the limits that have no fix: the disk is the same as that of a node which never grew, and such a node must serve.
 
 **What failed.** Nothing was tried before this.
 

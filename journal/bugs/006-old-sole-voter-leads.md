@@ -21,3 +21,5 @@ waits out the listening before each cut, or it would miss the election.
 **Cost.** A sole voter's restart takes 3 s longer while any of its learners is down, blank or fetching.
 
 Known issue: a disk that is put back from when its node voted alone serves old data if no member reaches it for 3 s after its start, and what it saves is lost. It stops when one does. Give such a node an empty directory and never a snapshot.
+
+Expected to fail: testing/cluster-sim/tests/cluster/old_logs.rs::an_old_disk_of_a_sole_voter_never_leads

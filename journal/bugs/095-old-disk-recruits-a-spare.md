@@ -23,3 +23,5 @@ start by itself.
 the third node restarted, the partition now needs `force-recover`.
 
 Known issue: a disk that is put back from before two of its peers were replaced can elect a leader with those two machines, if both still run and no present member reaches it for 3 s. It serves old data, and what it saves is lost, until a member reaches it, and those two may go on without it. Stop replaced machines, or give a node an empty directory and never a snapshot.
+
+Expected to fail: testing/cluster-sim/tests/cluster/old_logs.rs::an_old_disk_among_former_members_never_leads

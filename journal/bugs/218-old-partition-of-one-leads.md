@@ -10,7 +10,7 @@ next call.
 
 **Fix.** With no learner it listens for the whole 3 s, unless its process has already led.
 
-**Test.** `old_logs::so_does_one_that_names_no_learner`: without the fix the old disk led. The reproduction holds.
+**Test.** `old_logs::an_old_disk_that_names_no_learner_listens_too`: without the fix the old disk led. The reproduction holds.
 
 **What failed.** Nothing was tried before this.
 

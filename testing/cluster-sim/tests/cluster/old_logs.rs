@@ -129,6 +129,18 @@ fn an_old_disk_among_former_members_stops_when_a_member_calls() {
     assert_none_leads(&mut cluster, &[VETERAN, SPARE], 10_000);
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "an old log has been elected")]
+fn an_old_disk_among_former_members_never_leads() {
+    let (mut cluster, Past { disks: [_, old], .. }) = succeeded(9);
+    cluster.stop_clients();
+    MEMBERS.into_iter().for_each(|node| cluster.kill(node));
+    cluster.swap_disk(VETERAN, old);
+    cluster.history = Default::default();
+    assert_none_leads(&mut cluster, &[VETERAN, DEAD, SPARE], 10_000);
+}
+
 /// A partition that has grown, and its first node's disk from when that voted alone.
 fn grown(seed: u64) -> (Cluster, SimDisk) {
     let mut cluster = Cluster::new(seed);
@@ -155,8 +167,19 @@ fn an_old_disk_of_a_sole_voter_hears_its_peers_before_it_leads() {
     }
 }
 
+/// A known issue.
 #[test]
-fn so_does_one_that_names_no_learner() {
+#[should_panic(expected = "an old log has been elected")]
+fn an_old_disk_of_a_sole_voter_never_leads() {
+    let (mut cluster, old) = grown(9);
+    cluster.stop_clients();
+    cluster.network.isolate(0);
+    cluster.swap_disk(0, old);
+    assert_none_leads(&mut cluster, &[0], 10_000);
+}
+
+#[test]
+fn an_old_disk_that_names_no_learner_listens_too() {
     let mut cluster = Cluster::new(8);
     cluster.create_alone();
     assert!(cluster.enrol());
