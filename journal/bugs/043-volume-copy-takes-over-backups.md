@@ -22,3 +22,5 @@ up a new commit is therefore accepted, and the other is refused loudly.
 **Cost.** A volume that moves to another device and another path at once needs `--take-over` once.
 
 Known issue: A block-level clone of a lone store that is mounted at the same path on another machine passes as the owner of its backups. If it commits and backs up first, the original is refused until `backup --take-over`. Give a clone another place.
+
+Expected to fail: lose/clone-at-the-same-path-takes-over-backups

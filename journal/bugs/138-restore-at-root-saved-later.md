@@ -23,3 +23,5 @@ second record once a slow commit is saved, which changes the format and breaks t
 **Cost.** None.
 
 Known issue: `restore --at TIME` can include a commit that was sent before TIME and saved after it, as during a lost majority or a stalled disk. To leave out a commit, restore to a time before it was sent, or use `--seq`.
+
+Expected to fail: wrong/restore-at-gives-a-root-saved-later
