@@ -8,12 +8,14 @@ Found by: the review of 5e87bd0
 **Cause.** Only a new number was claimed. The generation came from the clock, so both drew the same one and neither set of nodes
 stopped.
 
-**Fix.** A recreation is claimed too, from the nodes of another partition (`cli/src/admin/judges.rs`). With their map in hand the
-generation is the lost one's plus 1, so two plans tie and only one reaches most judges. A command that finds another's plan on
-nodes that answer refuses, and one that is superseded meanwhile fails.
+**Fix.** A recreation is claimed from the nodes of another partition (`cli/src/admin/judges.rs`), each of which grants one claim
+at a time. A command that finds another's plan on nodes that answer refuses, and one that is superseded meanwhile fails.
 
 **Test.** `of_two_recreations_at_once_only_one_succeeds`, which fails with the binary of 5e87bd0. `lose/two-recreates-at-once`
 exits 0.
 
-**Cost.** A few more calls. If none of three other partitions answers, the command goes on unjudged with a generation from the
-clock, as before: a disaster must not block its own cure, and the manual says to run only one then.
+**What failed.** The first fix claimed by giving the judges the plan, with a generation that was counted up so that two plans
+would tie. That caused 234 and 238.
+
+**Cost.** A few more calls. If none of three other partitions can judge, the command goes on unjudged, as before: a disaster must
+not block its own cure, and the manual says to run only one then.

@@ -16,5 +16,5 @@ dump notes its machine's boot and uptime, so that time which has surely passed s
 **What failed.** Without the dump's time, every rerun put its keys again, since they had aged meanwhile.
 `the_same_dump_loaded_again_later_changes_nothing` guards that.
 
-**Cost.** A rerun makes a small dump for each 256 keys that are there; not measured. On another machine than the dump's it may put
-them again.
+**Cost.** A rerun makes a small dump for each 256 keys that are there: see 235. On another machine than the dump's it may put them
+again.

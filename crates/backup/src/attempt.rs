@@ -165,8 +165,11 @@ impl Attempt<'_> {
             return Ok(None);
         }
         self.place.sync_records()?;
-        if self.latest.current_at > same.current_at {
-            Covered::note(self.place, same, self.latest.current_at)?;
+        // The backup stands even in a place that is full, or takes no object twice.
+        if self.latest.current_at > same.current_at
+            && let Err(error) = Covered::note(self.place, same, self.latest.current_at)
+        {
+            tracing::warn!("--at will not know that the store is unchanged until now: {error}");
         }
         Ok(Some(Made::of(same, &scene.numbers, 0)))
     }

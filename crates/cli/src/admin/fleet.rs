@@ -167,13 +167,8 @@ impl Fleet {
         let (deadline, mut known) = (Instant::now() + STARTING, placement.clone());
         loop {
             let reports = self.survey(&known, ASKING).await;
-            let members = reports.iter().flat_map(|it| &it.answer).flat_map(|it| &it.members);
             let count = known.hosts.len();
-            for host in members.flat_map(|member| &member.host) {
-                if !known.hosts.contains(host) {
-                    known.hosts.push(host.clone());
-                }
-            }
+            add_members(&mut known, &reports);
             let is_opening = reports.iter().any(Report::is_closed) && Instant::now() < deadline;
             if leader(&reports).is_some() || (known.hosts.len() == count && !is_opening) {
                 return reports;
@@ -225,9 +220,13 @@ impl Fleet {
         mut check: impl AsyncFnMut(&[Report]) -> Result<Result<T, String>>,
     ) -> Result<T> {
         let (mut seen, mut since) = (Seen::default(), Instant::now());
-        let mut pause = Duration::from_millis(20);
+        let (mut known, mut pause) = (placement.clone(), Duration::from_millis(20));
         loop {
-            let reports = self.survey(placement, Duration::from_secs(2)).await;
+            let reports = self.survey(&known, Duration::from_secs(2)).await;
+            // A node that has joined meanwhile may be the next to lead.
+            if leader(&reports).is_none() {
+                add_members(&mut known, &reports);
+            }
             let why = match check(&reports).await? {
                 Ok(done) => return Ok(done),
                 Err(why) => why,
@@ -254,6 +253,16 @@ impl Fleet {
         let shared =
             self.call(addr, ASKING, |mut node| async move { node.share_map(map.clone()).await });
         shared.await.map(drop)
+    }
+}
+
+/// Adds to `known` the nodes that any of `reports` takes for members.
+fn add_members(known: &mut Placement, reports: &[Report]) {
+    let members = reports.iter().flat_map(|it| &it.answer).flat_map(|it| &it.members);
+    for host in members.flat_map(|member| &member.host) {
+        if !known.hosts.contains(host) {
+            known.hosts.push(host.clone());
+        }
     }
 }
 

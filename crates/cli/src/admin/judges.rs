@@ -1,59 +1,111 @@
 //! Keeps two commands from giving out one partition's number at once.
 //!
-//! The nodes of one other partition judge. Each keeps the first plan that it hears of for a number
-//! and a generation, so only one plan can reach most of them.
+//! The nodes of one other partition judge, and only one command can win most of them. For a new
+//! number, each keeps the first plan that it hears of. For a recreation, each grants one claim.
+
+use std::convert::Infallible;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ClusterMap, Host, Placement};
+use shardroot_wire::pb::{ClaimRequest, ClusterMap, Host, Placement};
+use tonic::{Code, Status};
 
-use super::create;
-use super::fleet::Fleet;
+use super::fleet::{ASKING, Fleet};
+use super::topology::Machine;
 
 /// How many partitions are tried as the judges of a recreation.
 const CANDIDATES: usize = 3;
+/// How often a claim is renewed.
+const RENEWAL: Duration = Duration::from_secs(5);
 
 /// The nodes that judge. A lost partition can be recreated without any, since all may be down.
 pub struct Judges(Vec<Host>);
 
 impl Judges {
-    /// Finds the judges of a new number, or of one that is `recreated`, and adds their news to `map`.
-    pub async fn consult(fleet: &Fleet, map: &mut ClusterMap, recreated: Option<u32>) -> Self {
-        let others = map.placements.iter().filter(|it| Some(it.partition) != recreated);
-        let candidates = others.take(recreated.map_or(1, |_| CANDIDATES));
-        for judges in Vec::from_iter(candidates.map(|it| Self(it.hosts.clone()))) {
-            if judges.is_majority(judges.hear(fleet, map).await) || recreated.is_none() {
-                return judges;
+    /// The judges of new numbers.
+    pub fn of_numbers(map: &ClusterMap) -> Self {
+        Self(map.placements[0].hosts.clone())
+    }
+
+    /// Runs `work`, which recreates `partition` on `machines`, unless another command is at that.
+    pub async fn while_recreating<T>(
+        fleet: &Fleet,
+        map: &ClusterMap,
+        (partition, machines): (u32, &[Machine]),
+        work: impl AsyncFnOnce(&Self) -> Result<T>,
+    ) -> Result<T> {
+        // A command that was interrupted can be run again at once.
+        let mut hasher = DefaultHasher::new();
+        machines.iter().for_each(|machine| machine.addr.hash(&mut hasher));
+        let claim = ClaimRequest { partition, token: hasher.finish(), release: false };
+        let others = || map.placements.iter().filter(|it| it.partition != partition);
+        // If none can judge, a few of their nodes may still have news of the map.
+        let first = others().next().map(|it| it.hosts.clone());
+        let (mut judges, mut is_granted) = (Self(first.unwrap_or_default()), true);
+        for other in others().take(CANDIDATES) {
+            let candidates = Self(other.hosts.clone());
+            let answers = candidates.ask(fleet, claim).await;
+            let granted = answers.iter().flatten().count();
+            let is_denied = answers
+                .iter()
+                .any(|it| it.as_ref().is_err_and(|it| it.code() == Code::AlreadyExists));
+            if candidates.is_majority(granted) || is_denied {
+                (is_granted, judges) = (candidates.is_majority(granted), candidates);
+                break;
             }
+            candidates.ask(fleet, ClaimRequest { release: true, ..claim }).await;
         }
-        Self(Vec::new())
+        let done = async {
+            ensure!(
+                is_granted,
+                "another command is recreating partition {partition}, or was within the last half \
+                 minute: see `cluster status`, and try again"
+            );
+            tokio::select! {
+                done = work(&judges) => done,
+                never = judges.renew(fleet, claim) => match never {},
+            }
+        };
+        let done = done.await;
+        judges.ask(fleet, ClaimRequest { release: true, ..claim }).await;
+        done
     }
 
-    /// The generation that follows `lost`. Before judges, two commands must arrive at the same one.
-    pub fn generation_after(&self, lost: u64) -> u64 {
-        if self.0.is_empty() { create::generation_after(lost) } else { lost + 1 }
+    async fn renew(&self, fleet: &Fleet, claim: ClaimRequest) -> Infallible {
+        loop {
+            tokio::time::sleep(RENEWAL).await;
+            self.ask(fleet, claim).await;
+        }
     }
 
-    /// Adds what they know to `map`, and gives how many answered.
-    pub async fn hear(&self, fleet: &Fleet, map: &mut ClusterMap) -> usize {
+    async fn ask(&self, fleet: &Fleet, claim: ClaimRequest) -> Vec<Result<(), Status>> {
+        let ask = async |judge: &Host| {
+            let call =
+                fleet.call(&judge.addr, ASKING, |mut node| async move { node.claim(claim).await });
+            call.await.map(drop)
+        };
+        join_all(self.0.iter().map(ask)).await
+    }
+
+    /// Adds what they know to `map`.
+    pub async fn hear(&self, fleet: &Fleet, map: &mut ClusterMap) {
         let copies = self.copies(fleet, map).await;
-        let count = copies.len();
         map::merge(map, copies.into_iter().flat_map(|copy| copy.placements));
-        count
     }
 
-    /// Makes sure that nobody else is giving out the number of `plan`, which is in `map`.
-    pub async fn claim(&self, fleet: &Fleet, map: &ClusterMap, plan: &Placement) -> Result<()> {
+    /// Makes sure that nobody else is giving out the new number of `plan`, which is in `map`.
+    pub async fn reserve(&self, fleet: &Fleet, map: &ClusterMap, plan: &Placement) -> Result<()> {
         join_all(self.0.iter().map(|judge| fleet.share(&judge.addr, map))).await;
         let copies = self.copies(fleet, map).await;
         let agree = copies.iter().filter(|copy| map::placement(copy, plan.partition) == Some(plan));
         ensure!(
-            self.0.is_empty() || self.is_majority(agree.count()),
-            "cannot reserve the number {}: most of {} must be up, and nobody else adding or \
-             recreating that partition. See `cluster status`, and try again",
-            plan.partition,
-            Vec::from_iter(self.0.iter().map(|judge| judge.addr.as_str())).join(", ")
+            self.is_majority(agree.count()),
+            "cannot reserve the number {}: most of partition 0's nodes must be up, and nobody else \
+             adding a partition. See `cluster status`, and try again",
+            plan.partition
         );
         Ok(())
     }

@@ -101,6 +101,10 @@ impl Cluster for Service {
         self.request(replication::Request::Create(hosts.into_iter().map(member).collect())).await
     }
 
+    async fn claim(&self, request: Request<pb::ClaimRequest>) -> Answer {
+        self.0.claims.ask(request.into_inner()).map(|()| Response::new(Done {}))
+    }
+
     async fn restore(&self, request: Request<pb::RestoreRequest>) -> Answer<pb::RestoreProgress> {
         restore::ask(&self.0, request.into_inner()).await.map(Response::new)
     }

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use super::files;
 
 const FILE: &str = "map";
-/// Written first, and read if the other is damaged. Without it, the only node of partition 0 could
+/// Written first, and read if the other is damaged or missing. Without it, the only node of partition 0 could
 /// not tell a lost map from that of a cluster of one, and would let a live number be given out.
 const SPARE: &str = "map.spare";
 
@@ -86,7 +86,10 @@ impl MapFile {
         let spare = files::read::<ClusterMap>(&*disk, Path::new(SPARE)).ok().flatten();
         let mut is_whole = spare.is_some();
         let map = match files::read(&*disk, Path::new(FILE)) {
-            Ok(map) => without_runaways(map.unwrap_or_default()),
+            Ok(map) => {
+                is_whole &= map.is_some();
+                without_runaways(map.or(spare).unwrap_or_default())
+            }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(
                     "{} is damaged, so taking its spare, or fetching it again",

@@ -12,9 +12,10 @@
 //! | `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip` | Where every partition lives |
-//! | `control`, `relay` | The operator's requests |
+//! | `control`, `relay`, `claims` | The operator's requests |
 //! | `restore`, `founding` | Fills a blank node's directory from a backup, and starts a partition from it |
 
+mod claims;
 mod control;
 mod driver;
 mod files;
@@ -93,6 +94,7 @@ struct Shared {
     /// start it again, and it would serve until the next call.
     outgrown: SetOnce<String>,
     restoring: restore::Restoring,
+    claims: claims::Claims,
     map: MapFile,
     view: watch::Sender<View>,
     /// The damaged shards of the store that was last open, until an image repairs them.
@@ -131,6 +133,7 @@ impl Member {
             outgrown: SetOnce::new(),
             process: Process::new((env.random)()),
             restoring: restore::Restoring::default(),
+            claims: claims::Claims::default(),
             map: MapFile::open(env.disk.clone())?,
             view: watch::Sender::default(),
             damage: parking_lot::Mutex::default(),

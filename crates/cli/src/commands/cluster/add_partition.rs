@@ -6,7 +6,7 @@ use shardroot_store::limits;
 use shardroot_wire::pb::{ClusterMap, Placement, Seat};
 
 use crate::admin::create::{self, Shards};
-use crate::admin::fleet::{self, Patience, Report, Seeds};
+use crate::admin::fleet::{self, Fleet, Patience, Report, Seeds};
 use crate::admin::judges::Judges;
 use crate::admin::seeding::{self, Overrides};
 use crate::admin::topology::{Machine, check_partition, parse_machine};
@@ -42,10 +42,23 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn add(args: &Args) -> Result<Placement> {
-    let (fleet, mut map) = args.seeds.connect().await?;
+    let (fleet, map) = args.seeds.connect().await?;
+    let add = async |judges: &Judges| add_before(judges, fleet.clone(), map.clone(), args).await;
+    match args.recreate {
+        Some(number) => Judges::while_recreating(&fleet, &map, (number, &args.nodes), add).await,
+        None => add(&Judges::of_numbers(&map)).await,
+    }
+}
+
+async fn add_before(
+    judges: &Judges,
+    fleet: Fleet,
+    mut map: ClusterMap,
+    args: &Args,
+) -> Result<Placement> {
     let cluster = map.cluster.clone().unwrap_or_default();
     let nodes = create::meet(&fleet, &cluster.name, &args.nodes, args.patience.timeout.0).await?;
-    let judges = Judges::consult(&fleet, &mut map, args.recreate).await;
+    judges.hear(&fleet, &mut map).await;
     let earlier_run = map.placements.iter().find(|it| {
         let seated = nodes
             .iter()
@@ -62,7 +75,7 @@ async fn add(args: &Args) -> Result<Placement> {
                 bail!("the cluster has no partition {number}: leave --recreate out to add one");
             };
             succession::check(&fleet, lost, &nodes, args.overrides).await?;
-            create::plan(number, judges.generation_after(lost.generation), &args.nodes)
+            create::plan(number, create::generation_after(lost.generation), &args.nodes)
         }
         (_, None) => extend(&map, &args.nodes)?,
     };
@@ -94,7 +107,10 @@ async fn add(args: &Args) -> Result<Placement> {
     let shards = Shards { asked: args.shards, usual: usual.map(|store| store.shards) };
 
     map::merge(&mut map, [plan.clone()]);
-    judges.claim(&fleet, &map, &plan).await?;
+    // A recreation's plan stops the old nodes, so only a founder that is ready may spread it.
+    if !recreated && args.recreate.is_none() {
+        judges.reserve(&fleet, &map, &plan).await?;
+    }
     create::create(&fleet, &mut map, &[(number, founder)], shards, args.patience).await?;
     judges.hear(&fleet, &mut map).await;
     let placement = map::placement(&map, number).expect("it was just created");

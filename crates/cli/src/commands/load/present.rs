@@ -1,6 +1,6 @@
 //! What the destination of a load has already.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -35,7 +35,7 @@ pub fn values<'a>(
     })
 }
 
-/// The ages there of `entries`, which are sorted and have these versions there.
+/// The ages there of `entries`, which have these versions there.
 pub fn ages(
     writer: &Writer,
     entries: &[(&Dumped, Seq)],
@@ -53,13 +53,14 @@ pub fn ages(
         }
         // Only a dump gives ages.
         Writer::Client { client, .. } => {
-            let of_one_shard = entries.chunk_by(|(one, _), (next, _)| one.shard == next.shard);
-            for group in of_one_shard.flat_map(|all| all.chunks(PREFIXES)) {
-                let prefixes = Vec::from_iter(group.iter().map(|(entry, _)| entry.key.clone()));
-                let selection = Selection { shards: vec![group[0].0.shard], prefixes };
+            for group in entries.chunks(PREFIXES) {
+                let asked: BTreeSet<_> = group.iter().map(|(it, _)| (it.shard, &it.key)).collect();
+                let (shards, prefixes) =
+                    asked.iter().map(|&(shard, key)| (shard, key.clone())).unzip();
+                let selection = Selection { shards, prefixes };
                 let mut dump = block_on(client.dump_with_ages(&selection))?;
                 while let Some((shard, Item { key, .. })) = block_on(dump.next())? {
-                    let is_asked = selection.prefixes.binary_search(&key).is_ok();
+                    let is_asked = asked.contains(&(shard, &key));
                     ages.extend(dump.age().filter(|_| is_asked).map(|age| ((shard, key), age)));
                 }
             }

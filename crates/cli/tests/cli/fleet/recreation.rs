@@ -151,3 +151,36 @@ fn a_node_that_has_lost_its_map_gives_out_no_live_number() {
         rig.kill(machine);
     }
 }
+
+#[test]
+fn a_node_whose_map_is_missing_takes_the_spare() {
+    let mut rig = two_of(2);
+    (0..2).for_each(|machine| rig.kill(machine));
+    fs::remove_file(rig.path(0).join("map")).unwrap();
+    rig.start(0);
+    rig.put(0, 0, "it serves").run().success();
+    assert_eq!(map_of(&rig, 0).placements.len(), 2);
+}
+
+#[test]
+fn a_recreation_that_creates_nothing_leaves_the_old_node_able_to_serve() {
+    let mut rig = two_of(4);
+    seed(&rig, 2, &rig.path(1));
+    rig.kill(1);
+    recreate(&rig, &[2]).args(["--shards=16"]).run().fails_with("could not create");
+    assert_eq!(map_of(&rig, 0).placements[1].generation, 0);
+    rig.start(1);
+    assert_eq!(rig.get(0, 1), "one");
+    // Nor is its claim in another's way.
+    recreate(&rig, &[3]).run().fails_with("is not lost");
+}
+
+#[test]
+fn a_recreation_by_an_old_map_does_not_repeat_a_generation() {
+    let mut rig = two_of(3);
+    seed(&rig, 2, &rig.path(1));
+    rig.kill(1);
+    let began = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    recreate(&rig, &[2]).run().success();
+    assert!(map_of(&rig, 0).placements[1].generation >= began, "no earlier one can have had it");
+}
