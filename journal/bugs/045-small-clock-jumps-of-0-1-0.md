@@ -11,8 +11,10 @@ Found by: the review of 5e87bd0
 upgrade. That was weighed and not built: a store that expires after 30 days would delete nothing for 30 days, and fill a disk that
 is two thirds full.
 
-**Test.** None.
+**Test.** The one below, on the dates alone.
 
 **Cost.** None.
 
 Known issue: if a machine's clock jumped forward in small steps while it ran 0.1.0, what it saved before them expires early by their sum. Give rules that much more age until those keys have gone.
+
+Expected to fail: crates/store/src/catalog/ages.rs::small_jumps_of_the_clock_make_no_commit_older

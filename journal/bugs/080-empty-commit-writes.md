@@ -16,3 +16,5 @@ dropping the old root once the new one is returned changes the disk. Never doing
 **Cost.** None.
 
 Known issue: an empty commit that is the first to return a root, after an expiry, a crash or a hang-up, is followed by the checkpoint and merges that the earlier commit owed. The commit itself writes nothing.
+
+Expected to fail: promise/empty-commit-writes

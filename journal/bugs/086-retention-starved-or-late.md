@@ -21,3 +21,5 @@ told from a wrong clock, so only a write while idle could keep it, and an idle s
 **Cost.** Retention may use most of a core on a store that no caller commits to.
 
 Known issue: if a machine goes down while its store is idle, keys expire later by the time since the store last wrote. They are never early. Any commit now and then avoids it.
+
+Expected to fail: testing/sim/tests/store/rules.rs::the_time_that_a_store_was_idle_counts_after_a_power_loss

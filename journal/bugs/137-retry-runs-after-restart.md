@@ -21,3 +21,5 @@ byte, as if the commit had never come, and a first attempt must run.
 **Cost.** A record grows by the name of each client whose last commit changed nothing, and the table of clients holds those too.
 
 Known issue: a commit that was answered as a conflict or as unchanged runs as a first attempt if it is sent again after a restart or an election, and nothing was saved between its answer and that event. Do not send a commit again once it has an answer.
+
+Expected to fail: testing/sim/tests/store/unchanged.rs::a_repeat_does_not_run_if_the_restart_came_before_any_other_commit

@@ -151,6 +151,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "small jumps count as time")]
+    fn small_jumps_of_the_clock_make_no_commit_older() {
+        // The commits span 100 s, and the clock gains 4 s after each.
+        let ages = dated(100, |at| (at / 5 * 4) as i64);
+        assert_eq!(ages.seq_older_than(Duration::from_secs(120)), 0, "small jumps count as time");
+    }
+
+    #[test]
     fn dates_from_a_wrong_clock_make_no_commit_older() {
         for error in [-365 * DAY as i64, -(DAY as i64), -3600, 3600, 365 * DAY as i64] {
             // It was behind until an hour ago, or has been ahead since then.

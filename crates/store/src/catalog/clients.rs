@@ -314,6 +314,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it may be a name that format 1 dropped")]
+    fn a_new_name_is_known_to_be_new_after_format_1_has_dropped_one() {
+        let (id, forgotten) = (Identity::new("new", 1), Forgotten { last_seq: 1, named: true });
+        let is_new = Clients::default().would_remember(&id, &forgotten);
+        assert!(is_new, "it may be a name that format 1 dropped");
+    }
+
+    #[test]
     fn clients_that_never_settle_lose_their_oldest_receipts() {
         let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
         let id = |seq: Seq| Identity::new(format!("c{}", seq % 3), seq);

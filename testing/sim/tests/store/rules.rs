@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shardroot_sim::Survival;
 use shardroot_store::env::Pool;
 use shardroot_store::{Commit, CommitError, Op, Options, Scan, ShardId, limits};
 
@@ -134,4 +135,16 @@ fn expired_space_comes_back_after_a_restart_between_the_flush_and_the_merge() {
     assert!(bytes() > 1_000_000, "the merge came before the restart");
     node.world.run_for(2 * MINUTE);
     assert_eq!(bytes(), 0);
+}
+
+#[test]
+#[should_panic(expected = "the idle time was lost")]
+fn the_time_that_a_store_was_idle_counts_after_a_power_loss() {
+    let mut node = Node::new(roomy_options(2, 1 << 20));
+    node.store.commit(Commit::new().set_retention("m/", 10 * MINUTE).put(1, "m/1", "")).unwrap();
+    node.world.run_for(9 * MINUTE);
+    node.machine.power_loss(Survival::Nothing);
+    node.reopen();
+    node.world.run_for(2 * MINUTE);
+    assert!(keys(&node, 1).is_empty(), "the idle time was lost");
 }

@@ -35,3 +35,16 @@ fn a_repeat_does_not_replace_a_later_value_after_a_restart() {
         assert_eq!(node.store.commit(claim.id("bob", 2)).unwrap().seq, 3);
     }
 }
+
+#[test]
+#[should_panic(expected = "the repeat ran")]
+fn a_repeat_does_not_run_if_the_restart_came_before_any_other_commit() {
+    let mut node = Node::new(roomy_options(4, 1 << 20));
+    let claim =
+        Commit::new().when(1, "title", Expect::Present).put(1, "title", "bob's").id("bob", 1);
+    assert!(matches!(node.store.commit(claim.clone()), Err(CommitError::Conflict(_))));
+    node.store.close().unwrap();
+    node.reopen();
+    node.store.commit(Commit::new().put(1, "title", "new")).unwrap();
+    assert!(node.store.commit(claim).is_err(), "the repeat ran");
+}
