@@ -57,6 +57,10 @@ pub struct Config {
     pub timeout: Duration,
     /// Spreads reads over the followers, and the leader if both are slow. They stay linearizable.
     /// A read that one replica is slow to answer goes to a second as well.
+    // Takes reading off the leader, which sets a partition's rate. The gain over reading from the
+    // leader alone was not measured; over spreading reads on all three, the leader's CPU fell from
+    // 65-69 to 54-55 µs a commit. Off, because each read then waits for a round trip to the leader.
+    // Turn it on when reads fill the leader's cores: journal/reads-beside-commits.md.
     pub follower_reads: bool,
     /// How many bytes of unanswered commits to hold for a partition, and separately of reads.
     pub queue_bytes: usize,

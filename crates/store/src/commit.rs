@@ -56,6 +56,10 @@ pub struct Commit {
     pub ops: Vec<Op>,
     /// Pays a read per key to drop puts of the same value and deletes of absent keys. An `add` counts
     /// as the put that it becomes, so adding 0 to a counter is dropped. An `append` never is.
+    // Saves the write and the sync of a commit that changes nothing; that gain was not measured.
+    // Off, because every key is read first, and a dropped put does not renew its key's version or
+    // age. Turn it on where most writes repeat what is there. journal/ordering.md has the cost of
+    // such reads.
     pub skip_unchanged: bool,
 }
 

@@ -9,10 +9,14 @@ use shardroot_wire::pb::{Description, Seat, StoreId};
 #[derive(clap::Args, Clone, Copy, Default)]
 pub struct Overrides {
     /// Let a store seed another partition than the one that it came from, or several
+    // It gains no speed. Off, because the wrong backup would pass for the right one. Turn it on to
+    // split or move a partition on purpose: journal/bugs/115-recreate-takes-foreign-store.md.
     #[arg(long)]
     pub renumber: bool,
     /// Let a partition that is being restored or recreated start empty, or from an older root than
     /// one of its old nodes has
+    // It gains no speed. Off, because saved commits may go. Turn it on when the copies that had
+    // them are gone for good: journal/epochs.md.
     #[arg(long)]
     pub accept_data_loss: bool,
 }

@@ -37,6 +37,8 @@ pub struct StoreArgs {
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     pub pin_cap: Option<Size>,
     /// Added to every fsync, for test rigs
+    // It gains nothing, and only slows commits. Turn it on to make a fast disk stand in for a slow
+    // one in a test: journal/overlapping-syncs.md.
     #[arg(long, value_name = "DURATION")]
     pub fsync_delay: Option<Span>,
 }

@@ -29,9 +29,13 @@ pub struct Args {
     #[arg(long, required = true, value_name = "PLACE")]
     to: Option<String>,
     /// Take a crashed node's directory, at the root that a reopen would report
+    // It gains no speed. Off, because that root may never have been returned. Turn it on to save
+    // the disk of a node that will not start again: journal/returned.md.
     #[arg(long)]
     durable: bool,
     /// Go on even if the directory may be behind its partition
+    // It gains no speed. Off, because an old root would pass for the present one. Turn it on when
+    // any past root will do: journal/observers.md.
     #[arg(long)]
     allow_stale: bool,
     /// Copy everything anew, and rely on no earlier backup

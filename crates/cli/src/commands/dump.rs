@@ -30,6 +30,8 @@ pub struct Args {
     #[arg(long)]
     ages: bool,
     /// Dump a directory even if its node may have saved more since
+    // It gains no speed. Off, because an old root would pass for the present one. Turn it on when
+    // any past root will do: journal/observers.md.
     #[arg(long)]
     allow_stale: bool,
     /// Give in the first line the `cursor` from which `watch` goes on, and each key's `version`

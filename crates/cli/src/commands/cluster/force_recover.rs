@@ -17,6 +17,8 @@ pub struct Args {
     partition: u32,
     /// Go on, though commits that only the missing nodes have are lost. Without this, the command
     /// only explains
+    // It gains no speed. Off, because saved commits may go. Turn it on when the copies that had
+    // them are gone for good: journal/epochs.md.
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]

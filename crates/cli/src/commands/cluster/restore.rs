@@ -36,10 +36,14 @@ pub struct Args {
     #[arg(long)]
     dry_run: bool,
     /// Replace the old cluster, under its name. Its places then refuse its old nodes
+    // It gains no speed. Off, because a drill would displace the live cluster's backups. Turn it on
+    // when the old cluster is gone: journal/scheduled-backups.md.
     #[arg(long)]
     take_over: bool,
     /// Let a partition that has no backup start empty, and one whose newest is missing start from
     /// the last that is left
+    // It gains no speed. Off, because saved commits may go. Turn it on when the copies that had
+    // them are gone for good: journal/epochs.md.
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]

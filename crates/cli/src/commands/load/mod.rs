@@ -34,9 +34,14 @@ const CUT_SHORT: &str = "the dump lacks its last line, so the load is incomplete
 #[derive(clap::Args)]
 pub struct Args {
     /// Replace keys that have another value, where the load would otherwise fail
+    // It gains no speed. Off, because nothing saved is replaced unasked. Turn it on to repeat a
+    // load after its source has changed: journal/retention.md.
     #[arg(long)]
     overwrite: bool,
     /// Load a dump into the store that it is of, as to bring deleted keys back
+    // This and the next gain no speed. Off, because each is most often a slip, after which the
+    // operator deletes the source. Turn one on when it is meant:
+    // journal/bugs/027-load-cannot-tell-a-failed-move.md.
     #[arg(long)]
     same_store: bool,
     /// Load a dump of a store with another shard count. Keys keep their shards' numbers
