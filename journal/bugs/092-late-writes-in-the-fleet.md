@@ -20,3 +20,5 @@ four runs on one machine have not repeated the failure.
 **Cost.** None.
 
 Known issue: on overloaded nodes, background work may go on for more than 38 s after the last commit. It was seen once, on 5 of 900 machines, and its cause is not shown.
+
+Expected to fail: promise/starved-nodes-write-at-rest (race). It makes the same check of three starved nodes, and has never been seen to fail.
