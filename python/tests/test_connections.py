@@ -310,6 +310,24 @@ def test_a_timed_out_commit_with_an_identity_is_settled_before_a_later_one(proxy
     assert client.get(0, "k").value == b"later"
 
 
+@pytest.mark.parametrize("identity", [None, Identity("a", 1)])
+def test_a_mismatch_from_another_node_settles_no_earlier_commit(proxy, connect, identity):
+    client, delayed = connect(proxy.addr, timeout=2), []
+    proxy.once["Commit"] = [lambda *call: delayed.append(call[0]) or hang(*call)] * 5
+    with pytest.raises(Unknown):
+        client.commit(Commit().put(0, "k", "earlier"), identity)
+    mismatch = grpc.StatusCode.FAILED_PRECONDITION
+    proxy.once["Commit"] = [lambda _, context: context.abort(mismatch, "another partition")]
+    later = Commit().put(0, "k", "later")
+    try:
+        client.commit(later, Identity("b", 1))
+    except Unknown:
+        client.commit(later, Identity("b", 1))
+    with suppress(grpc.RpcError):
+        delayed[0]()
+    assert client.get(0, "k").value == b"later"
+
+
 def test_a_commit_that_is_too_large_for_its_link_holds_up_no_others(proxy, connect):
     def drop_large(forward, context):
         return hang(forward, context) if len(forward.args[0]) > 100_000 else forward()

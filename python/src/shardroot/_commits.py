@@ -192,8 +192,9 @@ class Saving:
             else:
                 yield from self._wait_for_upload(route, timeout)
         except Failure as failure:
-            # What is turned down for good must not hold up all that comes after it.
-            if failure.code in TRANSIENT:
+            # What no node would take must not hold up all that comes after it. Any other failure
+            # without a verdict may be from the wrong node, and says nothing of the earlier try.
+            if None in self._outcomes and failure.code != StatusCode.INVALID_ARGUMENT:
                 raise
 
     def _stand_in(self) -> "Saving":
