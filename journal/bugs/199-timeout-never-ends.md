@@ -8,7 +8,7 @@ up while that was gaining.
 
 **Cause.** Any change in a node's words counted as progress, and nothing else did.
 
-**Fix.** Progress is a state that the node was not in before during this wait, and for one that does not serve, its log's length
+**Fix.** Progress is a state that the node was not in before during this wait, and for one that does not serve, its `seq`
 is part of that. `drain --wait` is a plain deadline for refusals.
 
 **Test.** `only_a_state_that_is_new_is_progress` tests the new rule, which the old code had no function for. Script in CI:

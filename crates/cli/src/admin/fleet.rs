@@ -58,16 +58,21 @@ pub struct Report {
 
 /// The states that a partition's nodes have been in during one wait.
 #[derive(Default)]
-struct Seen(HashSet<(String, u64)>);
+struct Seen(HashSet<(u64, Role, String, u64)>);
 
 impl Seen {
     /// Whether any node is in a state that it was not in before. One that fails and tries again goes
-    /// through the same few. One that replays keeps its words, and only its log grows.
+    /// through many wordings, and quotes its peers' in brackets, so only its own figures count, such
+    /// as the bytes that it has fetched. One that replays has none, and its `seq` rises. Its log would
+    /// not do, since each election adds to that.
     fn add(&mut self, reports: &[Report]) -> bool {
         let before = self.0.len();
         self.0.extend(reports.iter().map(|report| {
+            let own_words = report.detail().split(" tried [").next().unwrap_or_default();
+            let figures = own_words.chars().filter(char::is_ascii_digit).collect();
             let catching_up = report.answer.as_ref().ok().filter(|_| !report.serves());
-            (report.to_string(), catching_up.map_or(0, |node| node.last_index))
+            let seq = catching_up.and_then(|node| node.head.as_ref()).map_or(0, |head| head.seq);
+            (report.host.id, report.role(), figures, seq)
         }));
         self.0.len() > before
     }
@@ -348,21 +353,36 @@ impl std::fmt::Display for Report {
 
 #[cfg(test)]
 mod tests {
+    use shardroot_wire::pb::Head;
+
     use super::*;
+
+    #[test]
+    fn an_election_s_entry_is_no_progress() {
+        let mut seen = Seen::default();
+        let is_progress = [1, 2].map(|last_index| {
+            let answer = Ok(Description { last_index, ..Description::default() });
+            seen.add(&[Report { host: Host::default(), answer }])
+        });
+        assert_eq!(is_progress, [true, false]);
+    }
 
     #[test]
     fn only_a_state_that_is_new_is_progress() {
         let mut seen = Seen::default();
-        let mut is_progress = |role: Role, detail: &str, last_index| {
+        let mut is_progress = |role: Role, detail: &str, seq| {
+            let head = Some(Head { seq, ..Head::default() });
             let (role, detail) = (role.into(), detail.into());
-            let answer = Ok(Description { role, detail, last_index, ..Description::default() });
+            let answer = Ok(Description { role, detail, head, ..Description::default() });
             seen.add(&[Report { host: Host::default(), answer }])
         };
         for is_first in [true, false] {
-            assert_eq!(is_progress(Role::Recovering, "it fetches", 0), is_first);
+            assert_eq!(is_progress(Role::Recovering, "from [::1]:7400: 1 of 9 MiB", 0), is_first);
             assert_eq!(is_progress(Role::Recovering, "the disk lacks room", 0), is_first);
         }
-        assert!((1..4).all(|index| is_progress(Role::Recovering, "it replays", index)));
+        assert!(!is_progress(Role::Recovering, "it has tried [db1 (it has tried [db2])]", 0));
+        assert!(is_progress(Role::Recovering, "from [::1]:7400: 2 of 9 MiB", 0));
+        assert!((1..4).all(|seq| is_progress(Role::Recovering, "it replays", seq)));
         assert!(is_progress(Role::Leader, "", 4) && !is_progress(Role::Leader, "", 5));
     }
 }
