@@ -14,5 +14,5 @@ by the earlier of the two. A date with no age is invalid if it is over a minute 
 **Test.** `clocks::a_date_from_a_clock_that_is_ahead_reaches_no_young_commit` uses the new call, so it could not run on the old
 code. `lose/future-date-deletes-today` showed the fault there, and holds. Script in CI: lose/future-date-deletes-today
 
-**Cost.** A node of 0.2.0 answers a new client by the age alone, which may be a second or 2% earlier. An earlier client whose
+**Cost.** A node of 0.2.0 still believes the date (bug 240). An earlier client whose
 clock is ahead by less than the age that it asks for still cannot be told from one that means it.

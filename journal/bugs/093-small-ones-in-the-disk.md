@@ -18,4 +18,6 @@ without `exec` keeps a dead writer's lock. The manual did not say that `cp -al` 
 
 Known issue: if a program forks without `exec` while it has a store open, and is then killed, the directory stays locked until the child ends.
 
+Known issue: `replay_bytes` can pass its bound, so its alert can fire on a healthy node under heavy load. This was not attempted, and has no test.
+
 Expected to fail: crates/store/src/disk/os.rs::a_lock_ends_with_a_killed_process_even_if_a_child_has_the_descriptor

@@ -1,16 +1,17 @@
-# 177. Two `append`s to one prefix made a commit invalid
+# 177. Two `append`s to one prefix made a commit invalid, which no page said
 
 Status: fixed
 Found by: the tester who checked a record against every promise
 
-**How it showed.** A photo and its caption could not be one commit, and no page said so.
+**How it showed.** A photo and its caption could not be one commit.
 
-**Cause.** The check dated from when an append always took its commit's `seq`.
+**Cause.** The rule was in the code alone.
 
-**Fix.** An append counts the commit's earlier appends, as it did its puts, and the check is gone.
+**Fix.** cli.md, commit.proto and `Op::Append` state it.
 
-**Test.** `appends::appends_of_one_commit_to_one_prefix_follow_each_other` was invalid on the old code.
-`promise/two-appends-are-invalid` holds.
+**Test.** `promise/two-appends-are-invalid` was ported to accept the refusal if cli.md has the rule. Script in CI:
+promise/two-appends-are-invalid
 
-**Cost.** The second append's number is ahead of the `seq`, so that shard's appends look at its keys until the `seq` has passed
-it. A leader of 0.2.0 still refuses such a commit.
+**What failed.** Taking such commits was landed and undone, since it caused bug 244.
+
+**Cost.** None.

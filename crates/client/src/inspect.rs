@@ -130,20 +130,27 @@ impl Client {
     async fn find_date(&self, time_micros: u64, from_history: bool) -> Result<Seq> {
         // With the age, the node need not believe a date from a clock that is ahead.
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        self.find_seq(time_micros, now.saturating_sub(time_micros), from_history).await
+        let time_ago_micros = Some(now.saturating_sub(time_micros));
+        self.find_seq(pb::SeqAtRequest {
+            time_micros,
+            time_ago_micros,
+            from_history,
+            ..<_>::default()
+        })
+        .await
     }
 
     /// A `seq` whose commits are all at least `age` old. Expire by this: no clock that is wrong,
     /// this machine's included, makes it later.
     pub async fn seq_older_than(&self, age: Duration) -> Result<Seq> {
-        self.find_seq(0, age.as_micros().try_into().unwrap_or(u64::MAX), false).await
+        let age_micros = Some(age.as_micros().try_into().unwrap_or(u64::MAX));
+        self.find_seq(pb::SeqAtRequest { age_micros, ..<_>::default() }).await
     }
 
-    async fn find_seq(&self, time_micros: u64, age_micros: u64, from_history: bool) -> Result<Seq> {
-        let (route, age_micros) = (self.route(), Some(age_micros));
+    async fn find_seq(&self, request: pb::SeqAtRequest) -> Result<Seq> {
+        let (route, request) = (self.route(), &request);
         let call = |node: Node| async move {
-            let request =
-                pb::SeqAtRequest { header: route.header(), time_micros, age_micros, from_history };
+            let request = pb::SeqAtRequest { header: route.header(), ..request.clone() };
             let seq = node.rpc().seq_at(request).await?.into_inner().seq;
             route.seen.saw(seq);
             Ok(seq)

@@ -1,5 +1,6 @@
 //! What a caller asks to have saved, and what it gets back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -96,8 +97,8 @@ pub enum Op {
     Add { shard: ShardId, key: Bytes, by: i64 },
     /// Puts `value` under `prefix` and a number of 20 digits, after every key of that form. The
     /// number is the commit's `seq`, as in [`appended_key`], unless such a key already has that
-    /// number or a higher one. Then it is one more than the highest. What this commit has put or
-    /// appended so far counts, and so do keys that it has deleted.
+    /// number or a higher one. Then it is one more than the highest. What this commit has put so
+    /// far counts, and so do keys that it has deleted. A commit may append to each prefix once.
     Append { shard: ShardId, prefix: Bytes, value: Bytes },
     /// Removes the keys that begin with `pattern` and that an earlier commit, below `before_seq`,
     /// last wrote. In a pattern, `*` stands for one part between separators, as in `c/*/m/`.
@@ -323,10 +324,18 @@ impl Commit {
         }
         within("commit", total, limits::COMMIT_BYTES, "bytes")?;
 
+        let mut appends = BTreeSet::new();
         for op in &self.ops {
             match op {
                 Op::DeleteRange { start, end: Some(end), .. } if start > end => {
                     return Err("delete_range has its start after its end; swap them".into());
+                }
+                Op::Append { shard, prefix, .. } if !appends.insert((shard, prefix)) => {
+                    return Err(format!(
+                        "two appends to prefix \"{}\" of shard {shard}: a commit may have one; \
+                         use two commits or two prefixes",
+                        prefix.escape_ascii()
+                    ));
                 }
                 Op::Backdate { first, last, .. } if first > last => {
                     return Err("backdate has its first key after its last; swap them".into());

@@ -92,18 +92,23 @@ class Partition:
             raise ValueError(f"{time} is not a time: give seconds since 1970, not milliseconds")
         # With the age, the node need not believe a date from a clock that is ahead.
         age = max(0, clock.time() - max(0, time))
-        return self._find_seq(max(0, round(time * 1e6)), round(age * 1e6))
+        return self._find_seq(max(0, round(time * 1e6)), ago_micros=round(age * 1e6))
 
     def seq_older_than(self, seconds: float) -> Operation[int]:
         if not 0 <= seconds <= LATEST_TIME:
             raise ValueError(f"{seconds} is not an age: give seconds, from 0 up")
-        return self._find_seq(0, round(seconds * 1e6))
+        return self._find_seq(0, age_micros=round(seconds * 1e6))
 
-    def _find_seq(self, time_micros: int, age_micros: int) -> Operation[int]:
+    def _find_seq(
+        self, time_micros: int, *, ago_micros: int | None = None, age_micros: int | None = None
+    ) -> Operation[int]:
         response = yield from self._call(
             "SeqAt",
             lambda: store_pb2.SeqAtRequest(
-                header=self._router.header(), time_micros=time_micros, age_micros=age_micros
+                header=self._router.header(),
+                time_micros=time_micros,
+                time_ago_micros=ago_micros,
+                age_micros=age_micros,
             ),
             store_pb2.SeqAtResponse,
         )

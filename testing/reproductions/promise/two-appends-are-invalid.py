@@ -1,11 +1,11 @@
-"""A commit within the limits should be taken. Two `append`s to one prefix should write two keys in
-order, since each goes after the highest.
+"""A commit should be taken unless the manual says why not.
 
-No page of the manual and no .proto file forbids it, so saying so there would also do: then port
-this script. With `control` the two appends have different prefixes.
+Two `append`s to one prefix must write two keys in order, or else write nothing, by a rule that
+docs/cli.md states. Run it in the checkout. With `control` the two have different prefixes.
 """
 
 import sys
+from pathlib import Path
 
 from rig import TMP, call, lines, parse, run, serve, verdict
 
@@ -19,4 +19,9 @@ ops = [
 values = [
     e["value"] for e in run("scan", "--addr", addr, "--shard", 1, "--prefix", "c/")[0]["entries"]
 ]
-verdict(values == ["photo", "caption"], f"the commit gives {result}, and the shard has {values}")
+is_told = "two appends to one prefix of a shard is invalid" in Path("docs/cli.md").read_text()
+is_refused = second == "c/1/m/" and result.get("error") == "invalid" and not values
+verdict(
+    values == ["photo", "caption"] or (is_refused and is_told),
+    f"the commit gives {result}, and the shard has {values}",
+)

@@ -79,17 +79,17 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::SeqAtRequest>,
     ) -> Result<Response<pb::SeqAtResponse>> {
-        let pb::SeqAtRequest { header, time_micros, age_micros, from_history } =
+        let pb::SeqAtRequest { header, time_micros, age_micros, from_history, time_ago_micros } =
             request.into_inner();
         let header = header.unwrap_or_default();
         if from_history && let Ok(seq) = self.0.seq_in_history(&header, time_micros).await {
             return Ok(Response::new(pb::SeqAtResponse { seq }));
         }
         let store = self.0.for_reads(&header).await?;
-        let seq = match (time_micros, age_micros.map(Duration::from_micros)) {
-            (0, Some(age)) => store.seq_older_than(age),
-            (time, age) => store
-                .seq_at_remote(time, age)
+        let seq = match age_micros {
+            Some(age) => store.seq_older_than(Duration::from_micros(age)),
+            None => store
+                .seq_at_remote(time_micros, time_ago_micros.map(Duration::from_micros))
                 .map_err(|error| Status::invalid_argument(error.to_string()))?,
         };
         Ok(Response::new(pb::SeqAtResponse { seq }))

@@ -170,9 +170,7 @@ impl<'a> Resolving<'a> {
             Asked::Append { prefix, value } => {
                 let own_last = self.numbers.get(prefix).copied();
                 let last = earlier.last_number(shard, prefix, seq)?.max(own_last);
-                let number = next_number(shard, prefix, seq, last)?;
-                self.numbers.insert(prefix, number);
-                *numbered = numbered_key(prefix, number);
+                *numbered = numbered_key(prefix, next_number(shard, prefix, seq, last)?);
                 LoggedOp::Put { key: numbered, value }
             }
         };

@@ -141,13 +141,9 @@ fn an_append_reads_no_table_unless_one_has_a_key_that_is_ahead() {
 }
 
 #[test]
-fn appends_of_one_commit_to_one_prefix_follow_each_other() {
-    let rig = rig();
+fn two_appends_to_one_prefix_are_invalid_as_in_every_release() {
     let two = Commit::new().append(0, "m/", "photo").append(0, "m/", "caption");
-    assert_eq!(rig.store().commit(two).unwrap().seq, 1);
-    assert_eq!(append(rig.store()), key(3));
-    let entries = rig.store().scan(Scan::all(0)).unwrap().entries;
-    assert!(entries.iter().map(|item| &item.value).eq(["photo", "caption", "appended"]));
+    assert!(matches!(rig().store().commit(two), Err(CommitError::Invalid(_))));
 }
 
 #[test]

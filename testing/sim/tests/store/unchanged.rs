@@ -17,6 +17,7 @@ fn a_repeat_does_not_replace_a_later_value_after_a_restart() {
         let claim = claim.put(1, "title", "bob's").id("bob", 1);
         assert_eq!(node.store.commit(same.clone()), Ok(receipt));
         assert!(matches!(node.store.commit(claim.clone()), Err(CommitError::Conflict(_))));
+        node.store.commit(Commit::new().id("bob", 2)).unwrap();
         node.store.commit(Commit::new().put(1, "title", "new")).unwrap();
         match crashes {
             true => node.machine.power_loss(Survival::Nothing),
@@ -32,7 +33,7 @@ fn a_repeat_does_not_replace_a_later_value_after_a_restart() {
             );
         }
         assert_eq!(node.store.commit(saved), Ok(receipt));
-        assert_eq!(node.store.commit(claim.id("bob", 2)).unwrap().seq, 3);
+        assert_eq!(node.store.commit(claim.id("bob", 3)).unwrap().seq, 3);
     }
 }
 

@@ -29,7 +29,7 @@ use super::draft::Draft;
 use super::finish::{Replies, Verdict};
 use super::parking::Parked;
 use super::state::{Role, Stage, State, Task};
-use crate::format::batch::{Batch, Summary};
+use crate::format::batch::{Batch, ClientCommits, Summary};
 use crate::format::record::Position;
 use crate::pipeline::Pipeline;
 use crate::replica::{Event, LogEntry};
@@ -242,9 +242,11 @@ impl Pipeline {
                 let date = date_after(sequencer.time, self.shared.env.clock.wall_micros());
                 let mut batch = sequencer.draft.finish(date);
                 let unrecorded = self.shared.ledger.lock().take_unrecorded();
-                batch.summary.clients.extend(unrecorded.filter(|used| {
-                    let last = sequencer.clients.get(&used.name);
-                    last.is_some_and(|last| last.number == used.highest())
+                // A client may have used a later number since, which then stands for both.
+                batch.summary.clients.extend(unrecorded.filter_map(|used| {
+                    let last = sequencer.clients.get(&used.name)?;
+                    let later = ClientCommits::used(used.name, last.number, used.transient);
+                    last.saved_by.is_none().then_some(later)
                 }));
                 ordered.flight = Some(sequencer.flight(term, None, batch, true));
             }
