@@ -109,3 +109,12 @@ fn the_store_opens_on_a_full_disk_and_is_upgraded_once_there_is_room() {
     store.close().unwrap();
     assert_eq!(open().head(), model_at(LAST + 1).head());
 }
+
+#[test]
+#[should_panic(expected = "kept nothing to compare this commit with")]
+fn the_retry_of_a_commit_that_format_1_saved_gets_its_receipt() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir(&Path::new(FIXTURE).join("store"), dir.path());
+    let store = Store::open(dir.path(), Options::default()).unwrap();
+    assert_eq!(store.commit(commit(3)).unwrap().root, model_at(3).head().root);
+}
