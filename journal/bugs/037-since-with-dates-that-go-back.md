@@ -7,16 +7,17 @@ Found by: the review of 5e87bd0
 
 **Cause.** Both searches by date, of the records and of the timeline, take dates to rise.
 
-**Fix.** They now do: a batch is never dated before the one ahead of it, unless the clock is over five minutes behind that date.
+**Fix.** The search of the records goes to two minutes before the date, and reads on from there to the first commit dated after it.
+`watch --addr` uses that search too (bug 203).
 
 **Test.** `clocks::a_search_by_date_skips_no_commit_after_the_clock_went_back_a_little` fails without the fix.
 `promise/since-with-dates-that-go-back` holds.
 
-**What failed.** With no bound, one commit under a clock that is a year ahead would freeze all dates for a year. An exact search over dates in any
-order must read every record of history, since nothing indexes them. Neither was built.
+**What failed.** The first fix held dates still while the clock was behind. That hid the step from the timeline, and made `restore --at` late
+(bug 247), so it was undone. An exact search over dates in any order must read every record of history, since nothing indexes them.
 
-**Cost.** After a clock goes back, commits keep the last date until it has caught up. `restore --at` within that stretch is early by up to the step.
+**Cost.** A search by date reads up to two minutes of records. Not measured.
 
-Known issue: around a step back of over five minutes in the leader's clock, `watch --since` may skip commits. Resume by cursor.
+Known issue: around a step back of over two minutes in the leader's clock, `watch --since` may skip commits. Resume by cursor.
 
 Expected to fail: testing/sim/tests/store/clocks.rs::a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour

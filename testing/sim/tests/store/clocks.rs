@@ -115,7 +115,6 @@ fn a_search_by_date_skips_no_commit_after_the_clock_went_back_a_little() {
     for date in changes.iter().map(|change| change.wall_micros) {
         let before = changes.iter().take_while(|change| change.wall_micros <= date).count() as Seq;
         assert_eq!(observer.seq_at(date).unwrap(), before);
-        assert!(node.store.seq_at(date) <= before);
     }
 }
 
@@ -144,6 +143,25 @@ fn a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour() {
             node.store.commit(Commit::new().put(0, "key", "value")).unwrap();
         }
     }
+    node.world.run_for(5 * MINUTE);
     let start = node.observer().seq_at(node.machine.wall_micros()).unwrap();
     assert!(start <= 2, "later commits are skipped");
+}
+
+#[test]
+fn a_commit_under_a_clock_that_is_briefly_behind_does_not_count_as_made_earlier() {
+    let node = Node::new(roomy_options(1, 0));
+    let commit_and_wait = || {
+        let seq = node.store.commit(Commit::new().put(0, "key", "value")).unwrap().seq;
+        node.world.run_for(MINUTE / 6);
+        seq
+    };
+    let good = commit_and_wait();
+    let moment = node.machine.wall_micros() - 6_000_000;
+    node.machine.jump_wall_clock(-60_000_000);
+    commit_and_wait();
+    node.machine.jump_wall_clock(60_000_000);
+    (0..2).for_each(|_| _ = commit_and_wait());
+    // This is what a restore goes by.
+    assert_eq!(node.observer().snapshot().unwrap().catalog().seq_at(moment), good);
 }

@@ -239,7 +239,7 @@ impl Pipeline {
             drop(state);
             ordered.verdicts = Round::new(self, sequencer, fence, disks).run(queued);
             if !sequencer.draft.is_empty() {
-                let date = date_after(sequencer.time, self.shared.env.clock.wall_micros());
+                let date = self.shared.env.clock.wall_micros();
                 let mut batch = sequencer.draft.finish(date);
                 let unrecorded = self.shared.ledger.lock().take_unrecorded();
                 // A client may have used a later number since, which then stands for both.
@@ -279,15 +279,6 @@ impl Pipeline {
         }
         Ok(sequencer.flight(entry.term, entry.note, batch, false))
     }
-}
-
-/// The date of a batch that is made `now`, and follows one dated `last`.
-///
-/// A search by date needs dates that never go back, so they wait for a clock that is a little behind,
-/// as a new leader's may be. One that is further behind has put a wrong date right, or is wrong itself.
-fn date_after(last: u64, now: u64) -> u64 {
-    const LONGEST_WAIT_MICROS: u64 = 300_000_000;
-    if (now..now.saturating_add(LONGEST_WAIT_MICROS)).contains(&last) { last } else { now }
 }
 
 #[cfg(test)]
