@@ -139,7 +139,8 @@ impl Attempt<'_> {
         let purge = purge_mark::read(&Files::new(snapshot.env().disk.clone(), 0))?;
         let copy = line::short_hash(&snapshot.catalog().overview.salt.to_le_bytes());
         let was_purged = match last.as_ref().map(|last| (last, last.trailer)) {
-            None => false,
+            // An unfinished first backup may have left packs.
+            None => purge.is_some(),
             Some((_, noted)) if noted.and_then(|it| it.purge) != purge => true,
             // A copy that was rebuilt has lost its mark. A purge would have ended its history too.
             Some((last, Some(noted))) if noted.copy != copy && last.info == snapshot.info() => {
@@ -302,8 +303,14 @@ impl Attempt<'_> {
         let Scene { snapshot, numbers, stock, .. } = scene;
         let mut begun = History::after(scene.base());
         if scene.line.is_none() {
-            begun =
-                inherit::history(self.place, numbers, stock, snapshot, packer)?.unwrap_or(begun);
+            begun = inherit::history(
+                self.place,
+                numbers,
+                stock,
+                snapshot,
+                scene.purge.is_none().then_some(packer),
+            )?
+            .unwrap_or(begun);
         }
         if let Some((copied, end)) = earlier
             && copied.base == begun.base

@@ -14,13 +14,14 @@ use crate::pack::{Class, Packer, Stock};
 use crate::record::{History, Numbers, Record};
 use crate::{Place, Result};
 
-/// What leads from a kept backup into the history that `snapshot` has, if anything does.
+/// What leads from a kept backup into the history that `snapshot` has, if anything does. With no
+/// `packer` it copies no commit of the earlier line, which may have values that were purged since.
 pub fn history(
     place: &Place,
     numbers: &Numbers,
     stock: &Stock,
     snapshot: &Snapshot,
-    packer: &Packer,
+    packer: Option<&Packer>,
 ) -> Result<Option<History>> {
     let (info, own) = (snapshot.info(), history::start(snapshot)?..snapshot.head().seq);
     if own.start == 0 || own.is_empty() {
@@ -34,8 +35,10 @@ pub fn history(
                 return Ok(Some(History::after(Some(&record))));
             }
         }
-        match record.usable_history(&numbers.kept) {
-            Some(theirs) if (theirs.base_seq + 1..record.head.seq).contains(&own.start) => {
+        match record.usable_history(&numbers.kept).zip(packer) {
+            Some((theirs, packer))
+                if (theirs.base_seq + 1..record.head.seq).contains(&own.start) =>
+            {
                 branch(place, stock, snapshot, theirs, own.start, packer)
             }
             _ => Ok(None),

@@ -11,7 +11,7 @@ use shardroot_backup::{
 };
 use shardroot_store::env::Env;
 use shardroot_store::observer::{Observer, Snapshot};
-use shardroot_store::{Commit, image};
+use shardroot_store::{Commit, Options, Store, image};
 
 use crate::faulty::without_deletes;
 use crate::lines::{back_up, scene};
@@ -175,6 +175,41 @@ fn a_copy_that_was_rebuilt_after_a_purge_needs_nothing_that_has_the_value_either
     image::copy(&image::Source::new(subject.snapshot()), &Env::os(&rebuilt), &[]).unwrap();
     let snapshot = Observer::open(&rebuilt).unwrap().snapshot().unwrap();
     backup(snapshot, &place, Scope { take_over: true, ..NO_HISTORY }, &Work::default()).unwrap();
+    prune(&place, keep(1), false).unwrap();
+    assert!(!holds(&subject.path("place"), &secret));
+}
+
+#[test]
+fn the_packs_of_a_first_backup_that_a_purge_interrupted_are_not_used() {
+    let (mut subject, secret) = (Subject::new(1, 2), noise(7, 600));
+    let place = subject.folder();
+    subject.commit(Commit::new().put(0, "secret", secret.clone()).put(1, "other", "v"));
+    subject.store.compact(None).unwrap();
+    subject.try_backup(&place, NO_HISTORY).unwrap();
+    // As if it had been killed just before its record.
+    std::fs::remove_file(subject.path("place/backups/0000000001.backup")).unwrap();
+    assert!(holds(&subject.path("place"), &secret));
+    subject.commit(Commit::new().delete(0, "secret"));
+    assert!(subject.store.purge(Some(0)).unwrap().held_by.is_empty());
+    subject.try_backup(&place, NO_HISTORY).unwrap();
+    prune(&place, keep(1), false).unwrap();
+    assert!(!holds(&subject.path("place"), &secret));
+}
+
+#[test]
+fn a_restored_store_that_was_purged_copies_no_history_from_the_earlier_line() {
+    let (mut subject, secret) = (Subject::new(1, 2), noise(7, 600));
+    let (place, next) = (subject.folder(), subject.path("next"));
+    subject.commit(Commit::new().put(0, "secret", secret.clone()));
+    subject.commit(Commit::new().delete(0, "secret"));
+    subject.commit(Commit::new().put(1, "mistake", "v"));
+    subject.backup(&place);
+    restore(&place, Target { seq: Some(2), backup: None }, &next, &Work::default()).unwrap();
+    let store = Store::open(&next, Options::default()).unwrap();
+    assert!(store.purge(None).unwrap().held_by.is_empty());
+    store.commit(Commit::new().put(1, "later", "v")).unwrap();
+    store.close().unwrap();
+    back_up(&next, &place, true).unwrap();
     prune(&place, keep(1), false).unwrap();
     assert!(!holds(&subject.path("place"), &secret));
 }
