@@ -32,7 +32,7 @@ def pytest_generate_tests(metafunc):
     if "script" in metafunc.fixturenames:
         is_every = metafunc.config.getoption("--every-script")
         chosen = [it for it in SCRIPTS if is_every or it in OPEN or it in BUGS["fixed"]]
-        metafunc.parametrize("script", map(case, chosen))
+        metafunc.parametrize("script", [case(it) for it in chosen])
 
 
 def test_script(script):

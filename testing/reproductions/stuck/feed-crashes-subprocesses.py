@@ -14,7 +14,7 @@ from collections import Counter
 from contextlib import suppress
 
 import shardroot
-from rig import TMP, finish, lines, put, serve, spawn
+from rig import TMP, lines, put, serve, spawn, verdict_now
 
 _, addr = serve(TMP / "store", "--shards", 8, wrap=("setpriv", "--pdeathsig", "KILL"))
 source = spawn("apply", "--addr", addr, stdin=subprocess.PIPE, bufsize=0)
@@ -37,10 +37,7 @@ for work in [feed_the_node] + [follow] * (sys.argv[1:] != ["control"]):
     threading.Thread(target=work, daemon=True).start()
 time.sleep(1)
 signal.alarm(100)  # a fork can hang this process
-ends = Counter(
-    subprocess.run(["true"], user=os.getuid(), stderr=subprocess.DEVNULL).returncode
-    for _ in range(500)
-)
-print(f"how 500 runs of `true` ended: {dict(ends)}", flush=True)
-finish()
-os._exit(0 if ends[0] == 500 else 1)  # the feed's thread is still in a call
+ends = Counter()
+while ends.total() == ends[0] < 500:
+    ends[subprocess.run(["true"], user=os.getuid(), stderr=subprocess.DEVNULL).returncode] += 1
+verdict_now(ends[0] == 500, f"how the runs of `true` ended, up to the first crash: {dict(ends)}")

@@ -6,7 +6,6 @@ and a feed is a call that never ends. Here the crowd has left before the feeds b
 Python client.
 """
 
-import os
 import resource
 import socket
 import threading
@@ -14,7 +13,7 @@ import time
 from contextlib import ExitStack
 
 import shardroot
-from rig import TMP, finish, need, serve
+from rig import TMP, need, serve, verdict_now
 
 most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 need(most >= 8192, "too few descriptors")
@@ -43,11 +42,7 @@ try:
     outcome = f"saved at seq {client.commit(shardroot.Commit().put(1, 'k', 'w')).seq}"
 except shardroot.Error as error:
     outcome = f"{type(error).__name__}: {error}"
-print(
-    f"with 16 idle feeds, of which {len(failed)} failed, a commit to an idle node is {outcome}"[
-        :300
-    ],
-    flush=True,
+verdict_now(
+    outcome.startswith("saved"),
+    f"with 16 idle feeds, of which {len(failed)} failed, a commit to an idle node is {outcome}",
 )
-finish()
-os._exit(0 if outcome.startswith("saved") else 1)  # the feeds' threads never end

@@ -15,7 +15,7 @@ import threading
 import time
 
 import shardroot
-from rig import TMP, call, cleanup, finish, kill, need, serve, within
+from rig import TMP, call, cleanup, kill, need, serve, verdict_now, within
 
 need(shutil.which("strace"), "this needs strace")
 node, addr = serve(TMP / "store", "--shards", 8)
@@ -61,10 +61,7 @@ rust = call("watch", "--addr", addr, "--from", 0, "--timeout", "3s", "--no-follo
 took = time.monotonic() - start
 need(rust.returncode, "the node's reads were not held")
 within(30, lambda: ends)
-print(
+verdict_now(
+    ends,
     f"the command line failed after {took:.0f} s; Python's watch {'gave ' + ends[0] if ends else 'still waited'} at {time.monotonic() - start:.0f} s",
-    flush=True,
 )
-has_ended = bool(ends)
-finish()
-os._exit(0 if has_ended else 1)  # the feed's thread may still be in its call

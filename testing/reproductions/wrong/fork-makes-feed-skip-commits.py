@@ -18,7 +18,7 @@ from contextlib import suppress
 import grpc
 
 import shardroot
-from rig import TMP, call, cleanup, finish, kill, need, serve, spawn, within
+from rig import TMP, call, cleanup, kill, need, serve, spawn, verdict_now, within
 
 _, addr = serve(TMP / "store", "--shards", 8)
 line = json.dumps({"ops": [{"op": "add", "shard": 2, "key": "n", "by": 1}]})
@@ -65,9 +65,7 @@ while not jumps and time.monotonic() < deadline:
     else:
         os.waitpid(fork_worker(workers % 10 == 0), 0)
     time.sleep(0.005)
-print(
+verdict_now(
+    not jumps,
     f"with grpcio {grpc.__version__}, after {workers} workers the feed was at seq {last}; it had made these jumps with no error: {jumps[:5]}",
-    flush=True,
 )
-finish()
-os._exit(1 if jumps else 0)  # the feed's thread is still in a call
