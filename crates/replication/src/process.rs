@@ -35,8 +35,8 @@ impl Process {
         self.has_led.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn note_leading(&self) {
-        self.has_led.store(true, Ordering::Relaxed);
+    pub(crate) fn set_has_led(&self, has_led: bool) {
+        self.has_led.store(has_led, Ordering::Relaxed);
     }
 
     /// Notes all that a trusted replica has promised and acknowledged, as it closes.

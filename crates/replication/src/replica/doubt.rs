@@ -23,7 +23,7 @@ const LISTEN: u32 = 6;
 pub(super) struct Doubt {
     /// Since when the partition's real voters could have reached this node, and those that vote with it.
     pub listening_since: Option<Duration>,
-    /// It has won such an election in this start.
+    /// It has won such an election in this start, and has followed no other leader since.
     pub has_won: bool,
     /// A node whose saved history has parted from the one that this node went on to make.
     pub disproved_by: Option<Member>,
@@ -129,8 +129,21 @@ impl Replica {
         // A commit of a later term may be a true successor's, which this node has yet to get.
         if rival.report.committed <= self.committed() {
             self.yield_to(rival.member.id);
+        } else if self.doubt.has_won {
+            self.give_up_trust();
         } else if self.leader.is_some() {
             self.stand_down(self.raft.term);
+        }
+    }
+
+    /// Such a win made this node trusted on its own disk's word, which a log that it lacks puts in
+    /// doubt. Only a new start makes its peers forget that trust too.
+    pub(super) fn give_up_trust(&mut self) {
+        if !self.is_disproved() {
+            self.config.process.set_has_led(false);
+            self.fail(
+                "a peer has entries that this node lacks, so its disk may be an old one".into(),
+            );
         }
     }
 

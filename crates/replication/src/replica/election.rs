@@ -146,6 +146,9 @@ impl Replica {
             // Raft would vote again. But the candidate may have led this term, and forgotten.
             return;
         }
+        if self.doubt.has_won && self.trusted && !is_forced(term, last) && last > self.last() {
+            return self.give_up_trust();
+        }
         // A disproved log is no measure of another, and its own branch must not go on.
         let is_of_false_branch = self.is_disproved() && !self.lacks(last);
         if !is_forced(term, last) && (last < self.known_commit() || is_of_false_branch) {

@@ -63,7 +63,8 @@ impl Replica {
     pub(super) fn take_office(&mut self) {
         tracing::info!(term = self.raft.term, "elected");
         let (unanimous, first_index) = (self.is_unanimous(), self.raft.raft_log.last_index());
-        self.doubt.has_won |= self.is_doubtful(self.has_a_blank_vote());
+        let is_adopted = self.doubt.listening_since.is_none();
+        self.doubt.has_won |= !is_adopted && self.is_doubtful(self.has_a_blank_vote());
         if let Some(charter) = self.election.charter.take() {
             self.raft.raft_log.unstable.entries[0].context = charter.encode();
             (self.membership_index, self.membership) = (first_index, charter);
@@ -72,7 +73,7 @@ impl Replica {
         // Until then it would send each new commit index in a message of its own.
         self.raft.pending_conf_index = 0;
         self.trusted = true;
-        self.config.process.note_leading();
+        self.config.process.set_has_led(true);
         self.disk_watch.reset();
         self.leader = Some(Leader {
             first_index,

@@ -260,7 +260,7 @@ impl Replica {
 
     /// Fails what is waiting, and closes the store. It blocks.
     pub fn close(mut self) -> Result<()> {
-        if self.trusted && self.failure.is_none() && self.is_only_behind() {
+        if self.trusted && !self.doubt.has_won && self.failure.is_none() && self.is_only_behind() {
             self.config.process.leave_trust(self.raft.term, self.last());
         }
         self.refuse_everything("the node is closing");

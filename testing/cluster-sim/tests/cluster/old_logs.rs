@@ -257,6 +257,41 @@ fn one_that_has_led_does_not_outrank_members_that_start_after_it() {
     }
 }
 
+/// The true partition's term is the later one, and the member with its last commits is down.
+#[test]
+fn one_that_has_led_casts_no_trusted_vote_for_a_member_that_lags() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed);
+        cluster.create_alone();
+        cluster.add_client(ms(20));
+        assert!(cluster.enrol());
+        await_commit(&mut cluster);
+        let old = cluster.nodes[0].machine.disk().copy();
+        for _ in 0..8 {
+            cluster.kill(0);
+            cluster.start(0);
+            await_commit(&mut cluster);
+        }
+        (1..3).for_each(|node| cluster.start(node));
+        cluster.await_health();
+        await_commit(&mut cluster);
+        cluster.network.isolate(1);
+        await_commit(&mut cluster);
+        cluster.stop_clients();
+        let head = cluster.nodes[0].store().unwrap().head();
+        cluster.kill(2);
+        cluster.swap_disk(0, old);
+        cluster.start(0);
+        cluster.wait_for("it to lead", |it| it.leader() == Some(0));
+        cluster.network.heal();
+        cluster.run_for(ms(10_000));
+        assert_eq!(cluster.nodes[1].status().unwrap().leader, None, "seed {seed}");
+        cluster.start(2);
+        cluster.wait_for("the member that has it all", |it| it.leader() == Some(2));
+        assert_eq!(cluster.nodes[2].store().unwrap().head(), head, "seed {seed}");
+    }
+}
+
 /// A recovery was forced on node 0, which had missed `missed` commits. Node 1 has them, and has come
 /// back. Node 3 has taken the place of node 2.
 fn forced_once(seed: u64, missed: usize) -> Cluster {
