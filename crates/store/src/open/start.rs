@@ -56,6 +56,8 @@ impl Opening {
             }
         }
         space.keep_for_checkpoint(&checkpointed, manifest.page_bytes());
+        // The reserve may be smaller than it should be, or gone, and deletes must work at once.
+        space.note_rest();
         let retained = Retained::open(&files, &manifest, orphans)?;
         let watermark = Watermark::take(&files, ledger.returned(), info.epoch, (env.random)())?;
         recovery.took = env.clock.monotonic() - started;

@@ -233,7 +233,8 @@ impl SpaceGuard {
         self.is_exhausted.store(true, Ordering::Relaxed);
     }
 
-    /// Says that all commits are returned, and that reclaiming has done what it can for them.
+    /// Says that no room is on its way back: the store has just opened, or all commits are returned
+    /// and reclaiming has done what it can for them.
     pub fn note_rest(&self) {
         let mut level = self.level.lock();
         level.at_rest = Some(level.above_checkpoint().bytes);

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use shardroot_sim::{CallKind, Fault, Rig, SimDisk, Survival};
+use shardroot_store::disk::Mode;
 use shardroot_store::format::Name;
 use shardroot_store::{Cause, Commit, CommitError, LogEntry, Op, Options, Outcome, ShardId, Store};
 
@@ -49,6 +50,12 @@ fn take_the_rest(disk: &SimDisk) {
     disk.write("filler", &vec![1; (held + DISK - disk.used()) as usize]);
 }
 
+/// The same on a disk of any size, with no bytes written.
+fn allocate_the_rest(rig: &Rig, disk: u64) {
+    let filler = rig.machine.process().env().disk.open("filler".as_ref(), Mode::Create).unwrap();
+    filler.allocate(disk - rig.disk().used()).unwrap();
+}
+
 /// Only puts come, one a second, until a few in a row are saved.
 fn puts_resume(rig: &Rig) -> bool {
     (0..90).any(|_| {
@@ -87,7 +94,7 @@ fn small_deletes_in_many_shards_leave_room_for_those_that_free_space() {
         (0..shards).for_each(|at| _ = put(&rig, at, bytes).unwrap());
         rig.store().purge(None).unwrap();
         rig.settle();
-        rig.disk().set_free(0);
+        allocate_the_rest(&rig, disk);
         let is_saved = |commit: &dyn Fn() -> Outcome| {
             (0..10).any(|_| commit().inspect_err(|_| rig.world.run_for(SECOND)).is_ok())
         };
@@ -246,4 +253,16 @@ fn a_follower_that_gets_no_entries_finds_out_that_its_quota_was_raised() {
     rig.process.clear_hook();
     rig.world.run_for(3 * SECOND);
     assert!(log.headroom().takes_puts());
+}
+
+#[test]
+fn a_store_that_opens_on_a_full_disk_with_a_smaller_reserve_takes_deletes_at_once() {
+    let mut rig = opened(4096, 2 << 30);
+    let all = (0..4096).fold(Commit::new(), |all, shard| all.put(shard, "key", ""));
+    rig.store().commit(all).unwrap();
+    rig.close().unwrap();
+    rig.disk().truncate(Name::Reserve.path(), 16 << 20);
+    allocate_the_rest(&rig, 2 << 30);
+    rig.open().unwrap();
+    empty(rig.store(), 0..8).unwrap();
 }
