@@ -12,6 +12,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from itertools import pairwise
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import grpc
@@ -416,3 +418,25 @@ def test_a_key_that_grpc_cannot_use_is_refused(connect, tmp_path):
     key.write_bytes(b"-----BEGIN PRIVATE KEY-----\n%s\n-----END PRIVATE KEY-----\n" % ed25519)
     with pytest.raises(ValueError, match="Ed25519"):
         connect("127.0.0.1:1", tls=Tls(tmp_path / "ca.pem", tmp_path / "write.pem", key))
+
+
+def test_a_connection_that_is_slow_to_open_gets_its_time_in_the_end(monkeypatch):
+    clock, dialed = SimpleNamespace(monotonic=lambda: now), []
+    monkeypatch.setattr("shardroot._channels.time", clock)
+    module = SimpleNamespace(insecure_channel=lambda *_: dialed.append(now) or object())
+    channels = Channels(module, None)
+    call = SimpleNamespace(
+        addr="db1:7400", timeout=1, is_apart=False, gives_stream=False, start=lambda _: None
+    )
+    # Every call runs out, as while a name is being looked up.
+    for now in range(40):  # noqa: B007
+        channels.start(call)
+        channels.redial(call.addr)
+    assert max(later - earlier for earlier, later in pairwise(dialed)) > 10
+
+    # After a good spell, one that fails is replaced as soon as ever.
+    dialed.clear()
+    for now in range(1000, 1004):  # noqa: B007
+        channels.redial(call.addr)
+        channels.start(call)
+    assert dialed[:2] == [1000, 1001]

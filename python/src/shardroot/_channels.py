@@ -16,7 +16,8 @@ from shardroot._transport import Call, Closed, Stream
 Channel = TypeVar("Channel")
 
 # A connection is not given up for a failure until it is this old, since many calls fail together.
-REDIAL_SECONDS = 1.0
+# The age doubles while each new one fails too, since it may need that long to look its name up.
+REDIAL_SECONDS, LONGEST_REDIAL_SECONDS = 1.0, 16.0
 
 OPTIONS = [
     ("grpc.max_receive_message_length", -1),
@@ -50,6 +51,7 @@ class Channels(Generic[Channel]):
         self._module = module
         self._certificates = Certificates(tls) if tls else None
         self._shared: dict[str, _Shared[Channel]] = {}
+        self._redial_after: dict[str, float] = {}
         # All that are open, each with the time from which it may be closed.
         self._open: dict[Channel, float] = {}
         self._lock = threading.Lock()
@@ -85,8 +87,13 @@ class Channels(Generic[Channel]):
 
     def redial(self, addr: str) -> None:
         with self._lock:
-            shared = self._shared.get(addr)
-            if shared and time.monotonic() >= shared.made_at + REDIAL_SECONDS:
+            if (shared := self._shared.get(addr)) is None:
+                return
+            age = time.monotonic() - shared.made_at
+            if age >= (least := self._redial_after.get(addr, REDIAL_SECONDS)):
+                has_lasted = age > 2 * LONGEST_REDIAL_SECONDS
+                longer = min(2 * least, LONGEST_REDIAL_SECONDS)
+                self._redial_after[addr] = REDIAL_SECONDS if has_lasted else longer
                 self._outdate(addr)
 
     def unused(self) -> list[Channel]:
