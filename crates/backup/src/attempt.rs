@@ -18,6 +18,9 @@ use crate::record::{self, Contents, History, Numbers, Record, Trailer};
 use crate::work::Meter;
 use crate::{Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, history, inherit};
 
+/// A full backup that has copied nothing for this many microseconds is given up, and prunes take its packs.
+const FULL_PATIENCE: u64 = 86_400_000_000;
+
 /// One try at a backup.
 pub struct Attempt<'a> {
     pub latest: &'a Latest,
@@ -254,7 +257,12 @@ impl Attempt<'_> {
             }
             None => (line::start(snapshot, owner, None)?, 0),
         };
-        let last_full = match (self.scope.full, scene.was_purged) {
+        let now = snapshot.env().clock.wall_micros();
+        let bytes = scene.stock.of_unfinished_full(scene.last_full()).map(|(_, len)| len).sum();
+        let noted = last.as_ref().and_then(|last| last.trailer).map(|it| it.unfinished_full);
+        let unfinished_full = noted.filter(|noted| noted.0 == bytes).unwrap_or((bytes, now));
+        let is_abandoned = bytes > 0 && now.saturating_sub(unfinished_full.1) > FULL_PATIENCE;
+        let last_full = match (self.scope.full, scene.was_purged || is_abandoned) {
             (true, _) => named_for,
             // What an interrupted full backup left may have the purged values too.
             (false, true) => pack::FULL + scene.number(),
@@ -267,6 +275,7 @@ impl Attempt<'_> {
             purge: *purge,
             volume: owner.volume(),
             copy: scene.copy,
+            unfinished_full,
         })
     }
 

@@ -5,6 +5,7 @@ use shardroot_store::{self as store, Head};
 
 use crate::attempt::{Attempt, Ended, Progress};
 use crate::latest::{Latest, Look};
+use crate::pack::Stock;
 use crate::record::{Numbers, Record};
 use crate::{Damage, Error, Place, Result, Work};
 
@@ -100,10 +101,25 @@ pub fn backup_latest(
                 let next = if in_vain < PATIENCE { latest.successor(look)? } else { None };
                 next.ok_or(lost)?
             }
-            Err(error) => return Err(error),
+            Err(error) => {
+                if place.ran_out_of_room() && scope.full {
+                    give_room_back(place).ok();
+                }
+                return Err(error);
+            }
         };
         tracing::info!(seq = latest.snapshot.head().seq, "the backup goes on at the latest root");
     }
+}
+
+/// Removes the packs of a full backup that does not fit, since no prune would for a long while.
+fn give_room_back(place: &Place) -> Result<()> {
+    let (stock, numbers) = (Stock::list(place)?, Numbers::list(place)?);
+    let last_full = match numbers.newest() {
+        0 => 0,
+        newest => Record::read(place, newest)?.last_full(),
+    };
+    place.remove(stock.of_unfinished_full(last_full).map(|(pack, _)| pack.to_string()).collect())
 }
 
 pub(crate) fn finished_first(place: &Place) -> Error {

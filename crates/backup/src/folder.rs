@@ -38,9 +38,8 @@ impl Folder {
     /// Replaces an object by fewer `bytes`, durably. On a full volume only its length changes in one
     /// step, so that must be all that a reader goes by.
     pub fn shrink(&self, object: &str, bytes: &[u8]) -> io::Result<()> {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
         match self.put(object, bytes, fs::rename) {
-            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+            Err(error) if is_full(&error) => {
                 let mut file =
                     fs::File::options().write(true).open(self.0.location().join(object))?;
                 file.set_len(bytes.len() as u64)?;
@@ -122,6 +121,10 @@ impl Folder {
     pub fn remove(&self, file: &str) -> io::Result<()> {
         if_present(self.0.remove(file.as_ref())).map(drop)
     }
+}
+
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -200,6 +200,11 @@ impl Stock {
         packs.map(|(_, &len)| len).reduce(|sum, len| sum + len)
     }
 
+    /// The packs of unfinished full backups, with their lengths.
+    pub fn of_unfinished_full(&self, last_full: u64) -> impl Iterator<Item = (&PackId, &u64)> {
+        self.0.iter().filter(move |(pack, _)| pack.backup > FULL.max(last_full))
+    }
+
     pub fn holds(&self, chunk: &Chunk) -> bool {
         self.0.get(&chunk.pack).is_some_and(|&len| len >= chunk.range().end)
     }

@@ -21,7 +21,7 @@ use shardroot_store::disk::{Disk, OsDisk};
 use shardroot_store::observer::Snapshot;
 use tokio::runtime::Runtime;
 
-use crate::folder::Folder;
+use crate::folder::{Folder, is_full};
 use crate::{Error, Result, pack, record};
 
 /// What the name of a partition's place begins with.
@@ -54,6 +54,8 @@ pub struct Place {
     folder: Option<Folder>,
     runtime: Runtime,
     halted: AtomicBool,
+    /// A pack could not be written for lack of room.
+    ran_out: AtomicBool,
 }
 
 impl Place {
@@ -113,7 +115,14 @@ impl Place {
         let name = name.into();
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(2).enable_all().build().map_err(failure(&name))?;
-        Ok(Self { name, objects, folder: None, runtime, halted: AtomicBool::new(false) })
+        Ok(Self {
+            name,
+            objects,
+            folder: None,
+            runtime,
+            halted: AtomicBool::new(false),
+            ran_out: AtomicBool::new(false),
+        })
     }
 
     fn folder(path: &str) -> Result<Self> {
@@ -230,7 +239,14 @@ impl Place {
     pub(crate) fn put_pack(&self, object: &str, bytes: Bytes, snapshot: &Snapshot) -> Result<()> {
         self.check_not_halted()?;
         let Some(folder) = &self.folder else { return self.put(object, bytes) };
-        folder.put_pack(object, &bytes, snapshot).map_err(self.write_failure(object))
+        let put = folder.put_pack(object, &bytes, snapshot);
+        self.ran_out.fetch_or(put.as_ref().is_err_and(is_full), Ordering::Relaxed);
+        put.map_err(self.write_failure(object))
+    }
+
+    /// Whether a pack has met a full volume since the last call.
+    pub(crate) fn ran_out_of_room(&self) -> bool {
+        self.ran_out.swap(false, Ordering::Relaxed)
     }
 
     /// Makes every pack durable, also those of a backup that was killed.

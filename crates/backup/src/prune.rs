@@ -64,6 +64,8 @@ fn prune_once(place: &Place, numbers: &Numbers, keep: Keep, dry_run: bool) -> Re
         .unzip();
 
     if !dry_run {
+        // Keys that may not delete can still overwrite a record. No backup has the number 0.
+        place.remove(vec![record::name(0)])?;
         // The backups that are kept must be durable before any other is given up.
         place.sync_records()?;
         // Records first, and durably, so that no crash leaves one without its packs.

@@ -68,6 +68,8 @@ pub struct Trailer {
     pub volume: Option<Volume>,
     /// Tells the copies of a store apart, and one that was rebuilt from what it was before.
     pub copy: u64,
+    /// The bytes that unfinished full backups have copied, and since when that has been so.
+    pub unfinished_full: (u64, u64),
 }
 
 /// How a line began. Its commits up to `seq` may come from another line, which had later ones, so

@@ -119,3 +119,18 @@ fn a_restore_to_an_old_root_does_not_make_the_backups_before_it_old() {
     back_up(second, &place);
     assert_eq!(prune(&place, within(7), false).unwrap().kept, [1, 2, 3, 4]);
 }
+
+#[test]
+fn the_packs_of_a_full_backup_that_was_killed_go_after_a_day() {
+    let mut subject = Subject::new(1, 2);
+    let place = subject.folder();
+    back_up_off_by(&mut subject, &place, 0);
+    subject.try_backup(&place, Scope { full: true, ..Scope::default() }).unwrap();
+    std::fs::remove_file(subject.path("place/backups/0000000002.backup")).unwrap();
+    for (days, entries) in [(0, 2), (0, 2), (2, 1)] {
+        back_up_off_by(&mut subject, &place, days);
+        prune(&place, keep(1), false).unwrap();
+        assert_eq!(shardroot_backup::list(&place).unwrap().len(), entries);
+    }
+    subject.try_restore(&place, None).unwrap();
+}

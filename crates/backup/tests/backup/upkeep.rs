@@ -213,3 +213,14 @@ fn a_restored_store_that_was_purged_copies_no_history_from_the_earlier_line() {
     prune(&place, keep(1), false).unwrap();
     assert!(!holds(&subject.path("place"), &secret));
 }
+
+#[test]
+fn a_prune_with_keys_that_may_not_delete_gives_up_no_backup() {
+    let (mut subject, place) = (Subject::new(1, 2), without_deletes(&Arc::default()));
+    for _ in 0..2 {
+        subject.work(3);
+        subject.backup(&place);
+    }
+    prune(&place, keep(1), false).unwrap_err();
+    assert_eq!(check(&place, &Work::default()).unwrap().whole, [1, 2]);
+}
