@@ -20,3 +20,7 @@ five times in a row.
 **What failed.** The reports alone did not do against another program, which took the reserve between a delete's admission and its write.
 
 **Cost.** One `statvfs` on each follower every 50 ms at most, about 60 bytes in each echo, and one more file.
+
+**An older test changed.** `pace::a_leader_with_a_slow_full_or_failing_disk_gives_way` left the leader 800 KiB. When the timing shifted, its seed
+reclaimed 500 KiB of history before any put was refused. The disk was then above its floor, and the leader rightly stayed. It now leaves 400 KiB,
+with the same time limit.

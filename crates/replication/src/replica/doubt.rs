@@ -127,7 +127,9 @@ impl Replica {
     pub(super) fn heed_rivals(&mut self) {
         let Some(rival) = self.rival().filter(|_| self.may_have_won()) else { return };
         // A commit of a later term may be a true successor's, which this node has yet to get.
-        if rival.report.committed <= self.committed() {
+        // A sole voter has committed its whole log, whether or not a crash has hidden that.
+        let committed = if self.votes_alone() { self.last() } else { self.committed() };
+        if rival.report.committed <= committed {
             self.yield_to(rival.member.id);
         } else if self.doubt.has_won {
             self.give_up_trust();

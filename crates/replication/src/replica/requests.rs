@@ -265,7 +265,7 @@ impl Replica {
         if let Some(peer) = best.filter(|peer| peer.report.last > self.last()) {
             let member = &peer.member;
             return Err(Refusal::Invalid(format!(
-                "{member} holds more of the log: run this there"
+                "{member} holds more of the log: run this there, or stop that node to go on without it"
             )));
         }
         if let Some(rival) = self.rival().and_then(|rival| self.reachable(rival.member.id)) {

@@ -225,7 +225,7 @@ fn one_that_hears_them_too_late_stops_and_the_others_go_on() {
 /// Its one entry has a higher term than any of theirs, and they need its vote.
 #[test]
 fn one_that_has_led_does_not_outrank_members_that_start_after_it() {
-    for seed in 0..8 {
+    for seed in 0..12 {
         let (mut cluster, old) = grown(seed);
         cluster.stop_clients();
         cluster.run_for(ms(1000));
@@ -234,7 +234,12 @@ fn one_that_has_led_does_not_outrank_members_that_start_after_it() {
         cluster.swap_disk(0, old);
         cluster.start(0);
         cluster.wait_for("it to lead", |it| it.leader() == Some(0));
-        cluster.run_for(ms(1000));
+        if seed < 8 {
+            cluster.run_for(ms(1000));
+        } else {
+            // Nothing on its disk says yet that its entry was saved.
+            cluster.kill(0);
+        }
         if seed % 2 == 0 {
             cluster.stop(0);
         }
