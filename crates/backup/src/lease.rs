@@ -23,7 +23,7 @@ use crate::line::{self, Owner};
 use crate::record::{self, Numbers, Record};
 use crate::{Error, Place, Result, history};
 
-const DIR: &str = "leases";
+pub(crate) const DIR: &str = "leases";
 /// Where a backup that found the store unchanged says so.
 const CURRENT: &str = "leases/current";
 const MAGIC: &str = "shardroot lease";

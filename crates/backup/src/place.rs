@@ -22,10 +22,13 @@ use shardroot_store::observer::Snapshot;
 use tokio::runtime::Runtime;
 
 use crate::folder::{Folder, is_full};
-use crate::{Error, Result, pack, record};
+use crate::{Error, Result, lease, pack, record};
 
 /// What the name of a partition's place begins with.
 const PARTITION: &str = "partition-";
+
+/// How far past the last partition with a lease another is looked for.
+const PROBED_GAP: u32 = 32;
 
 /// Outlasts a server's restart: a minute at least. The default gives up after about three seconds,
 /// and never retries a request that itself took three minutes.
@@ -172,6 +175,19 @@ impl Place {
         }
     }
 
+    /// Finds the partitions that have a lease one by one, where a stray key fails their listing.
+    /// Numbers are given out in order, so it stops after a run of them with none.
+    fn probe_partitions(&self) -> Result<Vec<u32>> {
+        let (mut found, mut number) = (Vec::new(), 0);
+        while number < found.last().unwrap_or(&0) + PROBED_GAP {
+            if !self.list(&format!("{PARTITION}{number}/{}", lease::DIR))?.is_empty() {
+                found.push(number);
+            }
+            number += 1;
+        }
+        Ok(found)
+    }
+
     /// The partitions that have a place under `all`, in order.
     pub fn partitions_under(all: &str) -> Result<Vec<u32>> {
         let place = Self::open(all)?;
@@ -184,6 +200,9 @@ impl Place {
             }
             None => {
                 let listed = place.request(async || place.objects.list_with_delimiter(None).await);
+                if let Err(object_store::Error::InvalidPath { .. }) = listed {
+                    return place.probe_partitions();
+                }
                 let folders = listed.map_err(failure(all))?.common_prefixes;
                 folders.iter().filter_map(|it| it.filename().map(String::from)).collect()
             }
