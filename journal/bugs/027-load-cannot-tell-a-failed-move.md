@@ -1,6 +1,6 @@
 # 27. `load` exited 0 though the keys had not moved
 
-Status: fixed
+Status: partly fixed
 Found by: the review of 5e87bd0
 
 **How it showed.** A dump that was cut at a line's end, or was loaded onto its own partition, passed. The manual then has the
@@ -22,3 +22,7 @@ would have broken, so the mark is a field.
 
 **Cost.** Two new flags for loads that are meant. A whole dump without `--ages` stays byte for byte what it was, so `load` cannot
 tell if its file was truncated at a line, or its process killed.
+
+Known issue: `load` cannot tell that a whole dump was cut at a line's end, unless it was made with `--ages`, `--shard` or `--prefix`. Give one of those when you move keys.
+
+Expected to fail: lose/load-takes-a-cut-whole-dump

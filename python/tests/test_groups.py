@@ -2,6 +2,8 @@
 
 import asyncio
 import signal
+import threading
+from unittest.mock import patch
 
 import grpc
 import pytest
@@ -95,6 +97,38 @@ def test_a_cancelled_commit_leaves_its_group_alone(node):
 
     # It had not been sent, and now never is.
     assert [receipt.seq for receipt in asyncio.run(send())] == [1, 2]
+
+
+def with_cancelled_groups(proxy, spoil, later):
+    """Holds the answers of two groups of three, cancels the first of each, and makes more."""
+    arrived, go_on = threading.Semaphore(0), threading.Event()
+    proxy.spoilers = [lambda answer: (arrived.release(), go_on.wait(60), spoil(answer))[-1]] * 2
+
+    async def send():
+        async with AsyncClient(proxy.addr, timeout=60) as client:
+            tasks = []
+            for _ in range(2):
+                tasks += [asyncio.create_task(client.commit(COUNT)) for _ in range(3)]
+                await asyncio.to_thread(arrived.acquire)
+            for at in (3, 0):
+                tasks.pop(at).cancel()
+            for _ in range(later):
+                tasks.append(asyncio.create_task(client.commit(COUNT)))
+                await asyncio.sleep(0.005)
+            go_on.set()
+            return sorted(receipt.seq for receipt in await asyncio.gather(*tasks))
+
+    with patch("shardroot._patience.FIRST_TRY_SECONDS", 60):
+        return asyncio.run(send())
+
+
+def test_later_commits_send_no_copies_of_a_group_with_a_cancelled_one(proxy):
+    assert with_cancelled_groups(proxy, lambda answer: answer, 20) == [2, 3, 5, *range(6, 27)]
+    assert proxy.streams == 2
+
+
+def test_two_groups_with_cancelled_commits_do_not_wait_for_each_other(proxy):
+    assert with_cancelled_groups(proxy, lose_all, 0) == [2, 3, 5, 6]
 
 
 def test_groups_apply_once_while_leaders_are_killed_and_paused(processes, tmp_path):

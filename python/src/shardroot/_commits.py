@@ -1,12 +1,12 @@
 """Saves commits exactly once, through any number of retries."""
 
-import copy
 import os
 import random
 import secrets
 import threading
 import time
 from collections import deque
+from itertools import count
 from operator import index
 
 from grpc import StatusCode
@@ -25,7 +25,7 @@ MAX_REQUEST_BYTES, MAX_REQUEST_PARTS = 39 << 20, 200_000
 GROUP, GROUP_BYTES = 128, 512 << 10
 # What the slowest link is taken to carry in a second, and how long its node may take besides.
 SLOWEST_BYTES, SLOWEST_SECONDS = 16 << 10, 5
-POLL_SECONDS = 0.01
+POLL_SECONDS, LONGEST_POLL_SECONDS = 0.01, 0.25
 
 Outcome = Receipt | Error
 CANCELLED = Error("it was cancelled")
@@ -65,6 +65,7 @@ class Sender:
         # Groups that were given up with a try on its way. The network may deliver it at any time,
         # so no later commit is sent until it is decided, or can no longer run.
         self.loose: set[Saving] = set()
+        self.starts = count()
 
 
 class Saving:
@@ -85,6 +86,8 @@ class Saving:
         self._sent_under: Route | None = None
         # Whether any caller still waits.
         self._is_running = True
+        # Its place among the sender's groups, once it has all its commits.
+        self._start = 0
         # The try that settles it after that, which one later commit at a time looks after.
         self._upload: Stream | None = None
         self._turn = threading.Lock()
@@ -121,6 +124,7 @@ class Saving:
     def run(self) -> Operation[list[Outcome]]:
         """Gives each commit's outcome, in the order that they were added."""
         failure: Error | Closed = CANCELLED
+        self._start = next(self._sender.starts)
         try:
             yield from self._router.ask(self._attempt, self._is_named)
         except (Error, Closed) as error:
@@ -155,13 +159,17 @@ class Saving:
         loose = self._sender.loose
         covered = {it for it in list(loose) if self._covers(it)}
         # Many calls may be doing this at once. By starting anywhere, they share the work.
-        while left := list(loose - covered - {self}):
+        while left := [it for it in list(loose - covered) if it._may_precede(self)]:
             yield from (earlier := random.choice(left))._settle(route, timeout)
             earlier._forget()
         yield from self._send(route, timeout)
         if all(isinstance(it, Receipt | Conflict) for it in self._outcomes):
             for earlier in covered:
                 earlier._forget()
+
+    def _may_precede(self, other: "Saving") -> bool:
+        """A running group that began later is concurrent with `other`, and may wait for it."""
+        return self is not other and not (self._is_running and self._start > other._start)
 
     def _forget(self) -> None:
         self._sender.loose.discard(self)
@@ -184,7 +192,10 @@ class Saving:
         return is_later and route.info.fence != sent.info.fence
 
     def _settle(self, route: Route, timeout: float) -> Operation[None]:
-        if self._is_fenced_off(route) or None not in self._outcomes:
+        if self._is_fenced_off(route):
+            return
+        yield from self._wait_for_own_tries(timeout)
+        if None not in self._outcomes:
             return
         try:
             if self._own_identity:
@@ -197,14 +208,19 @@ class Saving:
             if None in self._outcomes and failure.code != StatusCode.INVALID_ARGUMENT:
                 raise
 
+    def _wait_for_own_tries(self, timeout: float) -> Operation[None]:
+        """A stand-in would supersede the commits whose callers still wait."""
+        end, pause = time.monotonic() + timeout, POLL_SECONDS
+        while self._is_running and self._undecided():
+            if time.monotonic() > end:
+                raise Failure(
+                    "a cancelled commit must be settled first", StatusCode.UNAVAILABLE, {}
+                )
+            yield Sleep(pause)
+            pause = min(2 * pause, LONGEST_POLL_SECONDS)
+
     def _stand_in(self) -> "Saving":
         """What to have decided, so that no earlier try of this group can run afterward."""
-        if self._is_running and self._undecided():
-            # All that has no verdict, since one commit alone would supersede those before it.
-            again = copy.copy(self)
-            again._batch, again._outcomes = copy.deepcopy(self._batch), list(self._outcomes)
-            again._withdrawn = set()
-            return again
         # The store runs no number below one that it has decided.
         empty = Saving(self._sender, self._is_named, self._identity_of(len(self._outcomes)))
         empty.add(Commit())
