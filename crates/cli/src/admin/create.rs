@@ -120,6 +120,12 @@ pub fn founder<'a>(placement: &Placement, nodes: &'a [Description]) -> Result<&'
     let founds =
         |node: &&Description| node.seat.as_ref().map_or(node.head.is_some(), |it| it.founder);
     match nodes.iter().filter(founds).collect::<Vec<_>>()[..] {
+        // A blank node would found an empty store in place of the one that the others were copying.
+        [] if nodes.iter().any(|node| node.seat.is_some()) => bail!(
+            "the node that partition {} was being created from has lost its store: empty all of \
+             that partition's directories, restore its backup if it has one, and run this again",
+            placement.partition
+        ),
         [] => Ok(&nodes[0]),
         [one] => Ok(one),
         [one, other, ..] => {
@@ -235,4 +241,21 @@ pub fn placement_json(placement: &Placement) -> Value {
 pub fn placement_text(placement: &Placement) -> String {
     let nodes = placement.hosts.iter().map(|host| format!("  {} ({})", host.addr, host.zone));
     format!("partition {}:{}", placement.partition, nodes.collect::<String>())
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_wire::pb::Seat;
+
+    use super::*;
+
+    #[test]
+    fn a_partition_whose_founder_lost_its_disk_is_not_founded_again() {
+        let hosts = (1..=3).map(|id| Host { id, ..Host::default() }).collect();
+        let plan = Placement { hosts, ..Placement::default() };
+        let mut nodes = vec![Description::default(); 3];
+        assert!(founder(&plan, &nodes).is_ok());
+        nodes[1].seat = Some(Seat { id: 2, ..Seat::default() });
+        assert!(founder(&plan, &nodes).is_err_and(|it| it.to_string().contains("empty all")));
+    }
 }

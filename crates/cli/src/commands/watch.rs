@@ -89,9 +89,9 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
         Some(from) => from,
         None => Cursor::at(observer.info(), observer.seq_at(args.since_micros())?),
     };
-    let mut feed = observer.feed(from, &args.shard)?;
-    let until = args.last_seq(feed.status().head.seq);
     let (mut warned, mut early) = (None, args.early());
+    let mut feed = observer.feed(from, early.shards(args))?;
+    let until = args.last_seq(feed.status().head.seq);
     // Beyond the root, go on until the observer catches up or the feed says that it never will.
     let is_ahead = |feed: &Feed| feed.cursor().seq > feed.status().head.seq;
     loop {
@@ -110,7 +110,10 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
         }
         let mut changes = feed.advance(CHUNK_BYTES)?;
         let is_caught_up = changes.is_empty() && feed.is_caught_up();
-        early.drop_from(&mut changes);
+        if let Some(seq) = early.drop_from(&mut changes).filter(|_| !args.shard.is_empty()) {
+            feed = observer.feed(Cursor { seq, ..feed.cursor() }, &args.shard)?;
+            continue;
+        }
         print(&mut lines, &changes, feed.cursor(), until, |seq| {
             Some(feed.staleness_at(seq).is_some())
         })?;
@@ -132,16 +135,20 @@ async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result
     let head = client.read(Vec::new()).await?.head.seq;
     cursor.check_reached(head)?;
     let until = args.last_seq(head);
-    let mut watch = client.watch(cursor, args.shard.clone());
+    let mut early = args.early();
+    let mut watch = client.watch(cursor, early.shards(args).to_vec());
     if cursor.seq >= until {
         // There is nothing to print, but only the node can tell whose cursor this is.
         return Ok(watch.next().await.map(drop)?);
     }
-    let mut early = args.early();
     while cursor.seq < until {
         let mut changes;
         (changes, cursor) = watch.next().await?;
-        early.drop_from(&mut changes);
+        if let Some(seq) = early.drop_from(&mut changes).filter(|_| !args.shard.is_empty()) {
+            cursor.seq = seq;
+            watch = client.watch(cursor, args.shard.clone());
+            continue;
+        }
         print(&mut lines, &changes, cursor, until, |_| None)?;
     }
     Ok(())
@@ -176,11 +183,18 @@ fn print(
 }
 
 impl Early {
-    fn drop_from(&mut self, changes: &mut Vec<Change>) {
-        if let Some(since) = self.0 {
-            changes.drain(..changes.iter().take_while(|it| it.wall_micros <= since).count());
-            self.0.take_if(|_| !changes.is_empty());
-        }
+    /// Dates may go back, so the first later one is looked for in all shards.
+    fn shards<'a>(&self, args: &'a Args) -> &'a [ShardId] {
+        if self.0.is_some() { &[] } else { &args.shard }
+    }
+
+    /// Once, when it meets the first later commit, it gives the `seq` before that.
+    fn drop_from(&mut self, changes: &mut Vec<Change>) -> Option<Seq> {
+        let since = self.0?;
+        changes.drain(..changes.iter().take_while(|it| it.wall_micros <= since).count());
+        let first = changes.first()?;
+        self.0 = None;
+        Some(first.seq - 1)
     }
 }
 

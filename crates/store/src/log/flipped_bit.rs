@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 
-use crate::format::record::{Header, Place, Record};
+use crate::format::record::{ALIGN, Header, Place, Record};
 use crate::format::{Extent, checksum, entry};
 
 /// CRC-32C's, with its lowest power in the highest bit.
@@ -29,8 +29,8 @@ pub(super) fn header(mut bytes: [u8; Header::SIZE], salt: u64, place: Place) -> 
 /// The record that `body` is, or is one bit away from, with its carried copies.
 ///
 /// By chance, one flip in 2^32 gives a torn body the right checksum, and a long body has millions of
-/// bits. So it must also bear no mark of a tear: its copies pass their own checks, and the rest parses,
-/// names its shards in order and has no blank sector.
+/// bits. So it must also bear no mark of a tear: its copies pass their own checks, and the rest parses.
+/// For a flip past the first block of that rest, it also names its shards in order and has no blank sector.
 pub(super) fn record(
     header: Header,
     extent: Extent,
@@ -38,8 +38,8 @@ pub(super) fn record(
     shards: u32,
 ) -> Option<(Record, Bytes)> {
     let difference = checksum(&body) ^ header.body_checksum;
+    let bit = if difference == 0 { 0 } else { bit_of(difference, body.len())? };
     if difference != 0 {
-        let bit = bit_of(difference, body.len())?;
         flip(&mut body, bit);
     }
     let body = Bytes::from(body);
@@ -48,12 +48,13 @@ pub(super) fn record(
         body[..body.len() - copies.len()].get(SECTOR - Header::SIZE..).unwrap_or_default();
     let looks_torn = later_sectors.as_chunks().0.contains(&[0; SECTOR])
         || !record.parts.is_sorted_by(|a, b| a.shard < b.shard);
+    let is_far = (ALIGN as usize..body.len() - copies.len()).contains(&(bit / 8));
     let mut rest = &copies[..];
     let are_sound = record.parts.iter().filter(|part| part.carried).all(|part| {
         let entries = rest.split_off(..part.len as usize).expect("decode checked the lengths");
         entry::check(entries, part.shard, record.summary.base_seq()).is_ok()
     });
-    (are_sound && !looks_torn).then_some((record, copies))
+    (are_sound && !(is_far && looks_torn)).then_some((record, copies))
 }
 
 /// The bit of `len` bytes whose flip changes their checksum by `difference`. A CRC is linear, so

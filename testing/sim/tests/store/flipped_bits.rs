@@ -17,6 +17,20 @@ fn a_flipped_bit_far_into_the_list_of_a_wide_commits_shards_is_mended() {
     assert_eq!(rig.store().head(), head);
 }
 
+/// Its list names shard 0 by a zero byte for each operation, so whole sectors of it are blank.
+#[test]
+fn a_flipped_bit_early_in_a_long_commit_to_shard_0_is_mended() {
+    let mut rig = Rig::opened(1, roomy_options(6, 0));
+    let commit = (0..6000).fold(put_in([1]), |commit, key| commit.put(0, key.to_string(), ""));
+    let (_, calls) = rig.process.trace(|| rig.commit(commit).unwrap().unwrap());
+    let last = calls.iter().rfind(|call| on_commit_log(call, CallKind::Write)).unwrap();
+    let head = rig.store().head();
+    rig.power_loss(Survival::Nothing);
+    rig.disk().flip_bit(&last.path, last.range.start + 70, 0);
+    rig.recover();
+    assert_eq!(rig.store().head(), head);
+}
+
 #[test]
 fn a_flipped_bit_in_the_last_record_is_mended_for_good() {
     for (carry_limit, len) in CARRY_LIMITS.into_iter().flat_map(|it| [(it, 10), (it, 20_000)]) {

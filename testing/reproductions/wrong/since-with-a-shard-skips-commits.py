@@ -1,0 +1,54 @@
+"""`watch --since T --shard N` should print that shard's part of what `watch --since T` prints, also
+once dates have gone back.
+
+After T comes a commit to shard 1. The node's clock then steps 30 s back, as at a failover, and
+three commits go to shard 2. Run it in the checkout: it builds testing/promises/clock.c. With
+`control` the clock is left alone.
+"""
+
+import struct
+import sys
+import time
+
+from rig import TMP, run, serve, system, verdict
+
+system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
+(TMP / "shift").write_bytes(bytes(8))
+store = TMP / "store"
+node, addr = serve(
+    store, "--shards", 8, wrap=("env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={TMP}/shift")
+)
+
+
+def save(shard):
+    return run("put", "--addr", addr, "--shard", shard, "k", time.time())[0]["seq"]
+
+
+save(1)
+time.sleep(1.1)
+moment = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+for _ in range(10):
+    save(1)
+with (TMP / "shift").open("r+b") as file:
+    file.write(struct.pack("q", 0 if "control" in sys.argv else -30))
+later = [save(2) for _ in range(3)]
+time.sleep(1)
+
+
+def seqs(*args):
+    return [
+        it["seq"]
+        for it in run("watch", *args, "--since", moment, "--no-follow")
+        if it["ops"][0]["shard"] == 2
+    ]
+
+
+got = {
+    f"{place[0]} {'--shard 2' if only else 'all'}": seqs(*place, *only)
+    for place in (("--dir", store), ("--addr", addr))
+    for only in ((), ("--shard", 2))
+}
+verdict(
+    all(it == later for it in got.values()),
+    f"shard 2 got {later} after the time; watch exited 0 and printed {got}",
+)
