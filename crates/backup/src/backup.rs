@@ -115,10 +115,11 @@ pub fn backup_latest(
 /// Removes the packs of a full backup that does not fit, since no prune would for a long while.
 fn give_room_back(place: &Place) -> Result<()> {
     let (stock, numbers) = (Stock::list(place)?, Numbers::list(place)?);
-    let last_full = match numbers.newest() {
-        0 => 0,
-        newest => Record::read(place, newest)?.last_full(),
-    };
+    // A record of release 0.2.0 does not know of an earlier full backup, so all are asked.
+    let mut last_full = 0;
+    for &number in &numbers.kept {
+        last_full = last_full.max(Record::read(place, number)?.last_full());
+    }
     place.remove(stock.of_unfinished_full(last_full).map(|(pack, _)| pack.to_string()).collect())
 }
 
@@ -145,4 +146,31 @@ pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
         return Ok(None);
     }
     result.map(Some)
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_store::{Commit, Options, Store};
+
+    use super::*;
+    use crate::record;
+
+    #[test]
+    fn giving_room_back_spares_a_full_backup_that_the_newest_record_does_not_know_of() {
+        let [dir, folder] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let store = Store::open(dir.path(), Options::creating()).unwrap();
+        store.commit(Commit::new().put(0, "k", "v")).unwrap();
+        store.close().unwrap();
+        let place = Place::open(folder.path().to_str().unwrap()).unwrap();
+        let snapshot = Observer::open(dir.path()).unwrap().snapshot().unwrap();
+        let full = Scope { full: true, ..Scope::default() };
+        backup(snapshot, &place, full, &Work::default()).unwrap();
+        let first = Record::read(&place, 1).unwrap();
+        // As release 0.2.0 writes one that shares nothing with it.
+        let later = Record { number: 2, needs: Default::default(), trailer: None, ..first.clone() };
+        assert!(place.put_new(&record::name(2), later.encode()).unwrap());
+
+        give_room_back(&place).unwrap();
+        Stock::list(&place).unwrap().meets(&first.needs).unwrap();
+    }
 }
