@@ -67,7 +67,7 @@ class Trace:
         for line in self.log.read_text().splitlines():
             if re.search(r" (sync|syncfs|msync|io_uring_enter)\(", line):
                 found.add(line)
-            elif "openat" not in line or "O_TRUNC" in line:
+            elif " readlink(" not in line and ("openat" not in line or "O_TRUNC" in line):
                 found.update(re.findall(re.escape(str(self.rig.home)) + r'/\S+?/store[^>"]*', line))
         return {path.partition("/store")[2].lstrip("/") or path for path in found}
 

@@ -174,6 +174,8 @@ def stalled_dump(rig: Rig, node: Node) -> Process:
 def finish_dump(rig: Rig, dump: Process) -> tuple[str, list[Entry]]:
     output = dump.communicate(timeout=90)[0].split(b"\n")[:-1]
     complaint = (rig.home / "dump.log").read_text() if dump.returncode else ""
+    if complaint and output and json.loads(output[-1]).get("error") == "incomplete":
+        output.pop()
     return complaint, entries_of([{}, *map(json.loads, output)])
 
 
