@@ -135,3 +135,5 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | Entry | Decision |
 |---|---|
 | [limits](limits.md) | Which losses no fix can prevent, and why |
+| [promises](promises.md) | Each promise against a record of requests under faults |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes cost in speed, taken together |

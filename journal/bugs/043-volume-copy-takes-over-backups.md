@@ -19,8 +19,11 @@ mounts. Script in CI: lose/volume-copy-takes-over-backups
 move or a reboot: every byte that it can read is the same, or differs only as it does after a reboot. The first of the two to back
 up a new commit is therefore accepted, and the other is refused loudly.
 
+The script first unmounted the original to copy it, and failed once beside other tests that use loop devices. Most likely the copy was given the original's
+former device number, which passes for a rename. That case is now in the known issue, and the script keeps the original mounted.
+
 **Cost.** A volume that moves to another device and another path at once needs `--take-over` once.
 
-Known issue: A block-level clone of a lone store that is mounted at the same path on another machine passes as the owner of its backups. If it commits and backs up first, the original is refused until `backup --take-over`. Give a clone another place.
+Known issue: A block-level clone of a lone store that is mounted at the original's path, or with its device number, passes as the owner of its backups. If it commits and backs up first, the original is refused until `backup --take-over`. Give a clone another place.
 
 Expected to fail: lose/clone-at-the-same-path-takes-over-backups

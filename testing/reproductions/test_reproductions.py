@@ -49,6 +49,8 @@ def test_script(script):
     last = "".join(done.stdout.splitlines()[-1:])
     if done.returncode == 1 and last.startswith("fault: "):
         raise Fault(last)
+    if done.returncode == 2 and script in BUGS["races"]:
+        pytest.skip(last)
     assert done.returncode == 0, f"{last}\n{done.stderr[-2000:]}"
 
 

@@ -14,9 +14,10 @@ system("mkfs.ext4", "-q", disk)
 store = mount("production", "-o", "loop", disk) / "store"
 run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "first", "v")]}]))
 run("backup", "--dir", store, "--to", place)
-system("umount", store.parent)
+# It stays mounted, so that the copy cannot be given its device's number.
+system("fsfreeze", "--freeze", store.parent)
 system("cp", "--sparse=always", disk, TMP / "staging.img")
-mount("production", "-o", "loop", disk)
+system("fsfreeze", "--unfreeze", store.parent)
 copy = mount("staging", "-o", "loop", TMP / "staging.img") / "store"
 
 run("put", "--dir", copy, "--shard", 1, "test", "v")

@@ -42,4 +42,4 @@ for seeds in (addrs[C], addrs[D], f"{addrs[C]},{addrs[D]}"):
         verdict(True, done.stdout)
     print(done.stderr, file=sys.stderr)
     errors.append(done.stderr)
-verdict("stop" in errors[-1].lower(), f"refused through either node: {errors[-1]}")
+verdict(False, f"refused through either node: {errors[-1]}")
