@@ -12,4 +12,4 @@ said to run it on the replacement, which refused.
 
 Known issue: `force-recover` cannot go on from a replacement that has not finished its replay, and refuses on a member that has less. Stop the replacement to force the member, which gives up what only the replacement has.
 
-Expected to fail: stuck/recovery-points-to-a-node-that-refuses
+Expected to fail: stuck/recovery-points-to-a-node-that-refuses (race)

@@ -12,4 +12,4 @@ The same writes spread evenly let it catch up in 4 s.
 
 Known issue: with a low `--fetch-rate`, a follower that is catching up can fall further behind while writes come in bursts. Keep a sixteenth of that rate above the rate of writes.
 
-Expected to fail: stuck/replay-never-gains-under-bursts
+Expected to fail: stuck/replay-never-gains-under-bursts (race)

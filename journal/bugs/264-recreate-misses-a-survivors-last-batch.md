@@ -12,4 +12,4 @@ s later it was refused.
 
 Known issue: `add-partition --recreate` from a backup does not refuse if a surviving member has only a few later commits, saved in the seconds before it crashed. Those are lost. Use `force-recover` while any member survives.
 
-Expected to fail: lose/recreate-misses-a-survivors-last-batch
+Expected to fail: lose/recreate-misses-a-survivors-last-batch (race)

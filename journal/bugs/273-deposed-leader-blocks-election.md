@@ -12,4 +12,4 @@ s, where 5e87bd0 took 0.2 s.
 
 Known issue: a leader that was elected beside an empty disk counts as untrusted once it is deposed while cut off. If its successor dies within 5 s, the other two wait for it. Nothing is lost. Start the dead node.
 
-Expected to fail: stuck/deposed-leader-blocks-election
+Expected to fail: stuck/deposed-leader-blocks-election (race)
