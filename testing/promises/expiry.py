@@ -187,8 +187,8 @@ def purge(scenario: Scenario) -> None:
         sleep(1.1)  # An observer may lag by a second.
         return str(put["value"])
 
-    def erase(secret: str, rule: str, *flags: object) -> None:
-        before = holders(secret)
+    def erase(secret: str, rule: str, *flags: object, before: list[str] | None = None) -> None:
+        before = holders(secret) if before is None else before
         complaint, _ = rig.attempt("compact", *rig.target(), "--purge", *flags)
         rig.fact(rule, before=before, complaint=complaint, after=holders(secret))
 
@@ -215,6 +215,14 @@ def purge(scenario: Scenario) -> None:
         away.stop()
         store.commit(deletes)
         erase(secret, hindered)
+        kept = holders(secret)  # Its peers are purged, so it returns by an image without the value.
+        away.start()
+        scenario.heal()
+        erase(secret, done, before=kept)
+
+        secret, away = plant(), scenario.by_role()[-1]  # This one returns by a replay, and has it.
+        away.stop()
+        store.commit(deletes)
         away.start()
         scenario.heal()
         erase(secret, done)

@@ -38,6 +38,8 @@ class Wires:
         """Takes the address of a node that has not started."""
         host, _, port = node.addr.partition(":")
         listener = self.rig.cleanup.enter_context(socket.create_server((host, int(port))))
+        # A closed socket goes on listening while a thread waits in `accept`.
+        self.rig.cleanup.callback(listener.shutdown, socket.SHUT_RDWR)
         inner = host, int(port) + BEHIND
         node.listen = "{}:{}".format(*inner)
         node.flags += ["--advertise", node.addr]
