@@ -134,6 +134,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 
 | Entry | Decision |
 |---|---|
-| [limits](limits.md) | Which losses no fix can prevent, and why |
+| [limits](limits.md) | What no fix can prevent, and why |
+| [weaker-promises](weaker-promises.md) | Each place where the manual promised less than the brief or the design |
 | [promises](promises.md) | Each promise against a record of requests under faults |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost in speed, taken together |

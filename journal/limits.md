@@ -1,6 +1,6 @@
-# Losses that no fix can prevent
+# What no fix can prevent
 
-Each argument has the same form. Two runs look the same to every party that acts. A promise requires service in the first, so the same
+Most of the arguments have one form. Two runs look the same to every party that acts. A promise requires service in the first, so the same
 service is given in the second, where it is wrong. The blank end of a lone node's log is argued in `bugs/012`.
 
 ## Old nodes that are cut off from a forced recovery or a recreation
@@ -40,3 +40,34 @@ commit can tell the two apart.
 | Save a commit only when all three have it | One node that is down would stop all commits, and three old disks would lose it still |
 | Ask the clients | One that saw the commit does refuse the partition. A new client has nothing to compare |
 | Ask the backups | A commit is saved before it is in any backup |
+
+## A root whose reply the network loses
+
+The node writes a reply to its socket. In the first run it arrives, and the caller's word of that is lost. In the second the reply itself is lost. The node sees the same in both.
+In the first the root was returned, so observers must show it within a second. So they show it in the second, where no caller has it. The root is saved, and a retry returns it.
+
+| Challenge | Why it fails |
+|---|---|
+| Wait for the caller to confirm | The confirmation can be lost as well. Observers would then hide a root that was returned |
+| Say stale until it confirms | That is true, and a caller that never confirms would keep every observer stale. A gRPC caller owes no word after its answer |
+
+## A disk error that leaves a commit unknown
+
+A record is written, its sync fails, and so does every later write. In the first run the record reached the disk, and in the second it did not. The node sees the same errors in both.
+After a power loss, the first run's disk is that of a run in which the sync succeeded and the commit was answered, so recovery keeps the commit. The second's lacks it. So neither *saved* nor
+*refused* is true in both. The same holds once a batch has gone to the other two replicas, which can save it without its leader.
+
+| Challenge | Why it fails |
+|---|---|
+| Count a record only once a second one confirms it | The second record's sync can fail in the same way |
+| Send a batch only after the leader's own sync | The leader then knows of its own disk, and the followers' errors or silence leave the same doubt |
+
+## A disk that another program keeps full
+
+A delete is saved only once its record is durable, and frees space only after a merge has written what remains. Both need blocks. The store can hold blocks in advance, but a fixed number, and
+a program that takes every block as it is freed leaves it no way to hold more. So some number of deletes uses up any reserve. Today's reserve is given up whole, which makes that number smaller than it need be (`bugs/051`).
+
+## Retries older than the table of receipts
+
+A receipt has a `seq` and a root, which cannot be computed from later state. A store that answered every retry for ever would grow with each commit, even if its keys did not. So
+some receipts must go, and their retries can only be told *unknown*. They never run again. By the same count, a date maps to an exact `seq` only as far back as history reaches.

@@ -1,0 +1,19 @@
+# 275. After a restart, the retry of a conflict is refused
+
+Status: open
+Found by: the review of 5e87bd0, as W15 of its list of promises
+
+**How it showed.** A commit ended as a conflict, and its client's next one was saved. After a restart, its retry was refused as `superseded`. With no
+restart it got the conflict again.
+
+**Cause.** A commit that changes nothing may write nothing, so its answer is only in memory. The next record says only that its number is used (137).
+The refusal is true: nothing was applied, and nothing will be.
+
+**What was weighed.** Nothing was built. To judge the commit again would be wrong, since a later commit of its client has been applied. The next record
+could carry the answer itself. That needs a new format, in which a record lists each conflict's condition and version, and the table of receipts would
+have to keep them. Releases before it could not follow such a leader. A caller must handle a refusal in any case, and does the same for both: it reads, and
+sends a new commit.
+
+Known issue: if a restart or an election comes before the answer to a commit that changed nothing, and a later commit was saved, it can end as refused (`superseded`) in place of its conflict or its empty receipt. Nothing was applied, so send it as a new commit.
+
+Expected to fail: promise/conflict-repeats-as-refused
