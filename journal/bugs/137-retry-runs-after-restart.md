@@ -8,17 +8,33 @@ value.
 
 **Cause.** Their answers were only in memory, since such a commit may write nothing.
 
-**Fix.** A repeat can end otherwise only once something has changed, and a change has a record. So the next record lists the
-client with no commits and the number that it used. Earlier releases skip such a listing. After a restart the repeat is refused as
-`superseded`.
+**Fix.** A repeat can end otherwise only once something has changed, and a change has a record. So that record lists the client with
+no commits and the number that it used. Earlier releases skip such a listing. After a restart the repeat is refused as `superseded`.
 
-**Test.** `unchanged::a_repeat_does_not_replace_a_later_value_after_a_restart`: on the old code the repeat was saved.
-`lose/retry-runs-after-restart` holds.
+The first form of this noted the number when the commit was answered, and forgot it once it was put in a batch. That left three holes, two of which
+testers had read in the code:
 
-**What failed.** If the restart or election comes before any later record, no fix is possible. The disk is then the same, byte for
-byte, as if the commit had never come, and a first attempt must run.
+- A change that was ordered before the answer did not list it. The order stage now notes it, in `pipeline/order/used.rs`.
+- A batch that was refused took its listings with it. They are now owed again.
+- A clean close dropped them. A lone store now puts them in the manifest, if the close writes one anyway.
 
-**Cost.** A record grows by the name of each client whose last commit changed nothing, and the table of clients holds those too.
+The gate also charges listings for their room. An identity that one of the project's clients made is still listed only once its answer is due.
+Those repeat only what had no answer, and listing them sooner would turn conflicts in flight at a failover into refusals.
+
+**Test.** `unchanged::a_repeat_does_not_replace_a_later_value_after_a_restart` failed on 0.2.0. Three more tests in that file, one for each hole,
+failed on the first form with "the repeat ran". `lose/retry-runs-after-restart` holds.
+
+**What failed.** No fix is possible for a crash that comes before any later record. Take two histories. In one, a commit is answered as a conflict, the node
+crashes, another commit makes its condition true, and it is sent again. The other is the same without the first attempt. A commit that changes no shard
+must write zero bytes, so the node starts from the same bytes in both, and gets the same requests. It must run the commit in the second, so it runs it in the first.
+The same holds for a kill of all three copies, and for a close of a store that nothing changed, which must not write either. Bounded memory likewise
+limits how many names can wait for a record.
+
+An election with a copy still running is not covered by that proof: a leader could tell its followers before it answers. That needs a new peer
+message on the path of every conflict, would not remove the case above, and was not built.
+
+**Cost.** A record grows by the name of each client whose last commit changed nothing, and the table of clients holds those too. With your own identity,
+a conflict whose answer is lost in a crash ends as `superseded` more often. Speed was not measured.
 
 Known issue: a commit that was answered as a conflict or as unchanged runs as a first attempt if it is sent again after a restart or an election, and nothing was saved between its answer and that event. Do not send a commit again once it has an answer.
 

@@ -71,6 +71,9 @@ impl Core {
             false => self.segments.drop_reusable().and_then(|()| self.reclaimer.blank_spares()),
         };
         let clean = blanked.is_ok() && !stuck && all_saved && self.ledger.lock().all_returned();
+        if clean && !untouched && !self.is_replica() {
+            self.pipeline.keep_used();
+        }
         let core = self.clone();
         self.checkpointer.last(clean, Box::new(move |result| core.closed(blanked.and(result))));
     }

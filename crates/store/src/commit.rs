@@ -192,6 +192,14 @@ impl Identity {
     pub fn new(client: impl Into<Bytes>, number: u64) -> Self {
         Self { client: client.into(), number, ..Self::default() }
     }
+
+    /// Whether it has the form of those that the project's clients make for a caller who gives
+    /// none: 12 random bytes in hex, after `py-` in Python, and a `since`.
+    pub(crate) fn is_made_by_a_client(&self) -> bool {
+        let random = self.client.strip_prefix(b"py-").unwrap_or(&self.client);
+        let is_hex = |byte: &u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+        self.since.is_some() && random.len() == 24 && random.iter().all(is_hex)
+    }
 }
 
 impl Op {

@@ -1,13 +1,13 @@
 //! What the open store has saved, and how much of that it has returned.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::catalog::{Ages, Catalog};
 use crate::env::Clock;
-use crate::format::batch::ClientCommits;
+use crate::format::batch::{ClientCommits, Summary};
 use crate::format::record::{Place, Position, Record};
 use crate::format::{Digest, Name};
 use crate::reclaim::Garbage;
@@ -47,9 +47,6 @@ pub(crate) struct Ledger {
     /// for them after a restart.
     verdicts: HashMap<(Bytes, u64), (Outcome, Digest)>,
     verdict_order: VecDeque<(Bytes, u64)>,
-    /// Each client's last number, if that was answered, changed nothing, and is in no record yet.
-    /// With it: whether the commit had a `since` that proves anything.
-    unrecorded: BTreeMap<Bytes, (u64, bool)>,
 }
 
 impl Ledger {
@@ -68,7 +65,6 @@ impl Ledger {
             log_bytes,
             verdicts: HashMap::new(),
             verdict_order: VecDeque::new(),
-            unrecorded: BTreeMap::new(),
         }
     }
 
@@ -244,22 +240,15 @@ impl Ledger {
     pub fn forget_verdicts(&mut self) {
         self.verdicts = HashMap::new();
         self.verdict_order = VecDeque::new();
-        self.unrecorded.clear();
     }
 
-    /// Notes that `id` was answered and changed nothing, as the store was then. It may write nothing
-    /// itself, so the next record says that its number is used, before any change can let it run.
-    pub fn note_unrecorded(&mut self, id: &Identity) {
-        if self.unrecorded.len() < VERDICTS_KEPT {
-            let is_dated = id.since.is_some_and(|since| since <= self.saved().head.seq);
-            self.unrecorded.insert(Bytes::copy_from_slice(&id.client), (id.number, is_dated));
-        }
-    }
-
-    /// What the next record should say of those.
-    pub fn take_unrecorded(&mut self) -> impl Iterator<Item = ClientCommits> + use<> {
-        let used = |(name, (number, transient))| ClientCommits::used(name, number, transient);
-        std::mem::take(&mut self.unrecorded).into_iter().map(used)
+    /// Takes in listings of used numbers that no record has. They are later than all that do.
+    pub fn add_used(&mut self, clients: Vec<ClientCommits>) {
+        assert!(self.all_returned(), "the catalog has every record");
+        self.version += u64::from(!clients.is_empty());
+        let Catalog { clients: table, overview, .. } = &mut self.catalog;
+        let summary = Summary { head: overview.position.head, clients, ..Summary::default() };
+        table.apply(&summary, &mut overview.forgotten);
     }
 
     /// The answer to a commit with `digest` under `id`. Its client has had that number or a higher

@@ -110,7 +110,7 @@ impl Clients {
         }
     }
 
-    pub(super) fn apply(&mut self, summary: &Summary, forgotten: &mut Forgotten) {
+    pub(crate) fn apply(&mut self, summary: &Summary, forgotten: &mut Forgotten) {
         for saved in &summary.clients {
             let highest = saved.highest();
             let first = saved.commits.first().map_or(highest, |commit| commit.number);

@@ -93,6 +93,11 @@ impl Draft {
         slot
     }
 
+    /// Adds listings of numbers that were used, behind those of its commits.
+    pub fn list(&mut self, used: Vec<ClientCommits>) {
+        self.clients.extend(used);
+    }
+
     /// Puts the shard's entries so far into its tree, so that the next commit's reads see them.
     pub fn show(&mut self, pipeline: &Pipeline, shard: ShardId) {
         let entry = |at: u32| &self.entries[at as usize];

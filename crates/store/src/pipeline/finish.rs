@@ -172,9 +172,6 @@ fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: Verdict) -> 
     };
     if let Some(id) = &reply.id {
         ledger.decide(id, reply.digest, &unsaved);
-        if reply.has_ops && matches!(unsaved, Ok(_) | Err(CommitError::Conflict(_))) {
-            ledger.note_unrecorded(id);
-        }
     }
     unsaved
 }

@@ -77,6 +77,12 @@ impl Limits {
         let peers = self.peers.reports.iter().filter(|peer| fits(peer));
         fits(&self.own) && peers.count() >= self.peers.needed
     }
+
+    /// Charges the draft for more `bytes` of its record, if a delete could have them.
+    pub fn take(&mut self, bytes: u64) -> bool {
+        let price = Room { bytes, files: 0 };
+        self.fits(Purpose::Delete, price).then(|| self.spent = self.spent + price).is_some()
+    }
 }
 
 impl Gate {

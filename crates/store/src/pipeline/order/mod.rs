@@ -9,6 +9,7 @@ mod key_cache;
 mod reads;
 mod round;
 mod rules;
+mod used;
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -23,13 +24,14 @@ use self::gate::Gate;
 use self::key_cache::KeyCache;
 use self::round::Round;
 use self::rules::Rules;
+use self::used::Used;
 use super::Flight;
 use super::admit::{Load, Reply};
 use super::draft::Draft;
 use super::finish::{Replies, Verdict};
 use super::parking::Parked;
 use super::state::{Role, Stage, State, Task};
-use crate::format::batch::{Batch, ClientCommits, Summary};
+use crate::format::batch::{Batch, Summary};
 use crate::format::record::Position;
 use crate::pipeline::Pipeline;
 use crate::replica::{Event, LogEntry};
@@ -51,10 +53,11 @@ pub(super) struct Sequencer {
     unsealed: VecDeque<Weak<Batch>>,
     /// Counts the drafts.
     round: u64,
-    /// What `clients`, `keys`, `level`, `ceilings` and `rules` are true for.
+    /// What `clients`, `used`, `keys`, `level`, `ceilings` and `rules` are true for.
     role: Option<Role>,
     clients: HashMap<Bytes, Decided, foldhash::fast::RandomState>,
     prune_at: usize,
+    used: Used,
     keys: KeyCache,
     /// For each shard, whether it is known to have no key with a number above `seq`. Its appends
     /// then take their commit's `seq`, without a look at its tree.
@@ -71,7 +74,7 @@ struct Decided {
     number: u64,
     /// The batch that saves it, if it changed anything.
     saved_by: Option<u64>,
-    /// The last batch that has any commit of the client.
+    /// The last batch that lists the client.
     last_batch: u64,
     /// The last draft that lists the client, and where.
     slot: Option<(u64, usize)>,
@@ -96,6 +99,7 @@ impl Sequencer {
             role: None,
             clients: HashMap::default(),
             prune_at: CLIENTS_KEPT,
+            used: Used::default(),
             keys: KeyCache::new(memory),
             level: vec![false; shards as usize],
             ceilings: Ceilings::default(),
@@ -110,6 +114,7 @@ impl Sequencer {
         (self.index, self.seq, self.time) = (last.index, last.head.seq, last.time);
         self.unsealed.clear();
         self.gate.rewind(last.index);
+        self.used.rewind(last.index);
         self.rules.rewind(last.head.seq);
         self.level.fill(false);
         self.ceilings = Ceilings::default();
@@ -156,7 +161,8 @@ impl Sequencer {
         let crowded = failed > CLIENTS_KEPT / 2;
         if crowded {
             // A failure may hide an earlier commit that the ledger does not have yet.
-            self.clients.retain(|_, client| client.last_batch > saved_index);
+            let Self { clients, used, .. } = self;
+            clients.retain(|name, client| client.last_batch > saved_index || used.is_owed(name));
         }
         // However many must stay, each pass is paid for by as many new clients.
         self.prune_at = CLIENTS_KEPT.max(2 * self.clients.len());
@@ -226,6 +232,7 @@ impl Pipeline {
         } else {
             if sequencer.role.replace(role) != Some(role) {
                 sequencer.clients.clear();
+                sequencer.used = Used::default();
                 sequencer.rules = Rules::default();
                 sequencer.level.fill(false);
                 sequencer.ceilings = Ceilings::default();
@@ -234,22 +241,15 @@ impl Pipeline {
                 state.fence = state.fence.wrapping_add(1);
             }
             let (queued, fence) = (state.queue.take(BATCH), state.fence);
-            let disks = (state.durable_index, state.peers.clone());
+            let (disks, saved) = ((state.durable_index, state.peers.clone()), state.saved_index);
             state.warmed = false;
             drop(state);
-            ordered.verdicts = Round::new(self, sequencer, fence, disks).run(queued);
+            ordered.verdicts = Round::new(self, sequencer, fence, disks).run(queued, saved);
             if !sequencer.draft.is_empty() {
-                let date = self.shared.env.clock.wall_micros();
-                let mut batch = sequencer.draft.finish(date);
-                let unrecorded = self.shared.ledger.lock().take_unrecorded();
-                // A client may have used a later number since, which then stands for both.
-                batch.summary.clients.extend(unrecorded.filter_map(|used| {
-                    let last = sequencer.clients.get(&used.name)?;
-                    let later = ClientCommits::used(used.name, last.number, used.transient);
-                    last.saved_by.is_none().then_some(later)
-                }));
+                let batch = sequencer.draft.finish(self.shared.env.clock.wall_micros());
                 ordered.flight = Some(sequencer.flight(term, None, batch, true));
             }
+            sequencer.used.end_round(sequencer.index, saved);
         }
         Ok(ordered)
     }

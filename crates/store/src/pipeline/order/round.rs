@@ -11,7 +11,6 @@ use super::reads::{CommitReads, TreeReader};
 use super::{BATCH, Decided, Sequencer};
 use crate::catalog::Catalog;
 use crate::env::Pool;
-use crate::format::Digest;
 use crate::format::entry::LoggedOp;
 use crate::pipeline::Pipeline;
 use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
@@ -51,7 +50,7 @@ impl<'a> Round<'a> {
     }
 
     /// Judges the parked commits that are ready, and then `queued`.
-    pub fn run(mut self, queued: Vec<Pending>) -> Vec<(Reply, Verdict)> {
+    pub fn run(mut self, queued: Vec<Pending>, saved_index: u64) -> Vec<(Reply, Verdict)> {
         self.sequencer.round += 1;
         self.sequencer.draft.begin(self.sequencer.seq);
         self.verdicts.reserve(queued.len());
@@ -71,7 +70,9 @@ impl<'a> Round<'a> {
                 self.sequencer.parked.park(pending, is_warm);
             }
         }
-        if let Some(limits) = self.limits.filter(|_| !self.sequencer.draft.is_empty()) {
+        if let Some(mut limits) = self.limits.filter(|_| !self.sequencer.draft.is_empty()) {
+            let used = self.sequencer.list_used(saved_index, |bytes| limits.take(bytes));
+            self.sequencer.draft.list(used);
             self.sequencer.gate.close(&limits);
         }
         self.verdicts
@@ -130,7 +131,7 @@ impl<'a> Round<'a> {
                         return None;
                     }
                 };
-                id.into_iter().for_each(|id| self.decide(id, pending.reply.digest, &verdict));
+                id.into_iter().for_each(|id| self.decide(id, &pending.reply, &verdict));
                 verdict
             }
         };
@@ -169,7 +170,7 @@ impl<'a> Round<'a> {
         }
     }
 
-    fn decide(&mut self, id: &Identity, digest: Digest, verdict: &Verdict) {
+    fn decide(&mut self, id: &Identity, reply: &Reply, verdict: &Verdict) {
         let Sequencer { clients, draft, round, index, .. } = &mut *self.sequencer;
         let client = match clients.get_mut(&id.client) {
             Some(client) => client,
@@ -188,8 +189,13 @@ impl<'a> Round<'a> {
         (client.number, client.saved_by) = (id.number, None);
         if let Verdict::Applied(_) = verdict {
             let slot = client.slot.filter(|(listed, _)| listed == round).map(|(_, slot)| slot);
-            client.slot = Some((*round, draft.identify(id, digest, &client.name, slot)));
+            client.slot = Some((*round, draft.identify(id, reply.digest, &client.name, slot)));
             (client.saved_by, client.last_batch) = (Some(*index + 1), *index + 1);
+        }
+        let is_void =
+            matches!(verdict, Verdict::Unchanged | Verdict::Failed(CommitError::Conflict(_)));
+        if is_void && reply.has_ops {
+            self.sequencer.note_used(id);
         }
     }
 

@@ -1,0 +1,100 @@
+//! Numbers that were used by commits that changed nothing.
+//!
+//! Such a commit may write nothing, so its answer is only in memory. Its repeat can end otherwise
+//! only after a change, and a change has a record. So that record says that the number is used.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use super::{CLIENTS_KEPT, Sequencer};
+use crate::Identity;
+use crate::format::batch::ClientCommits;
+use crate::pipeline::Pipeline;
+
+/// So many clients can wait for a record. Pruning spares them, and must still free enough.
+const MOST_OWED: usize = CLIENTS_KEPT / 4;
+/// What a record needs at most for one listing, beside the name.
+const LISTING_BYTES: u64 = 16;
+
+/// The clients whose last numbers are in no saved record.
+#[derive(Default)]
+pub(super) struct Used {
+    owed: BTreeMap<Bytes, Debt>,
+    /// Those of this round that are owed only once their answers are due. The project's clients
+    /// repeat a commit only if its answer was lost, and it is then better judged again than refused.
+    deferred: Vec<(Bytes, Debt)>,
+    /// What each unsaved batch stands for. It is owed again if the batch is rolled back.
+    listed: VecDeque<(u64, Bytes, Debt)>,
+}
+
+#[derive(Clone, Copy)]
+struct Debt {
+    /// The commit had a `since` that proves anything.
+    transient: bool,
+    /// It waits until this batch is saved.
+    after: u64,
+}
+
+impl Used {
+    pub fn is_owed(&self, name: &[u8]) -> bool {
+        self.owed.contains_key(name)
+    }
+
+    /// Ends a round whose answers wait for the batch `index`.
+    pub fn end_round(&mut self, index: u64, saved_index: u64) {
+        let wait = |(name, debt)| (name, Debt { after: index, ..debt });
+        self.owed.extend(self.deferred.drain(..).map(wait));
+        while self.listed.pop_front_if(|listed| listed.0 <= saved_index).is_some() {}
+    }
+
+    /// Takes back what the batches after `index` have listed.
+    pub fn rewind(&mut self, index: u64) {
+        while let Some((_, name, debt)) = self.listed.pop_back_if(|listed| listed.0 > index) {
+            self.owed.entry(name).or_insert(debt);
+        }
+    }
+}
+
+impl Sequencer {
+    /// Notes that the commit `id`, which was just decided, changed nothing.
+    pub(super) fn note_used(&mut self, id: &Identity) {
+        if self.used.owed.len() + self.used.deferred.len() >= MOST_OWED {
+            return;
+        }
+        let name = self.clients[&id.client].name.clone();
+        let debt = Debt { transient: id.since.is_some_and(|since| since <= self.seq), after: 0 };
+        match id.is_made_by_a_client() {
+            true => self.used.deferred.push((name, debt)),
+            false => drop(self.used.owed.insert(name, debt)),
+        }
+    }
+
+    /// What the next batch should say of those, as far as `pay` finds room for its bytes.
+    pub(super) fn list_used(
+        &mut self,
+        saved_index: u64,
+        mut pay: impl FnMut(u64) -> bool,
+    ) -> Vec<ClientCommits> {
+        let Self { used: Used { owed, listed, .. }, clients, index, .. } = self;
+        let is_due = |name: &Bytes, debt: &mut Debt| {
+            debt.after <= saved_index && pay(name.len() as u64 + LISTING_BYTES)
+        };
+        let list = |(name, debt): (Bytes, Debt)| {
+            // A client may have used a later number since, which then stands for both.
+            let last = clients.get_mut(&name)?;
+            last.last_batch = *index + 1;
+            listed.push_back((*index + 1, name.clone(), debt));
+            last.saved_by.is_none().then(|| ClientCommits::used(name, last.number, debt.transient))
+        };
+        owed.extract_if(.., is_due).filter_map(list).collect()
+    }
+}
+
+impl Pipeline {
+    /// Leaves the numbers that no record has to the last checkpoint of a lone store.
+    pub fn keep_used(&self) {
+        let used = self.sequencer.lock().list_used(u64::MAX, |_| true);
+        self.shared.ledger.lock().add_used(used);
+    }
+}
