@@ -10,6 +10,10 @@ use super::points::{Points, SECOND, SPACING};
 use crate::Seq;
 use crate::env::Clock;
 
+/// Where the stopwatch of a store that had only dates starts. Every other stays far below, so the
+/// points before this are those that rest on dates.
+const END_OF_DATES: u64 = 1 << 62;
+
 /// Maps an age to a `seq`. Whatever the store deletes for its age is judged by this, and never by
 /// a date, so no setting of any wall clock makes a commit look older than it is.
 ///
@@ -23,24 +27,24 @@ pub struct Ages {
 }
 
 impl Ages {
-    /// The ages of commits of which only `dates` are known, the last as of now.
+    /// The ages of commits of which only `dates` are known. They all count as new, since dates cannot
+    /// tell a small jump of the clock from a pause.
     ///
-    /// A store in use has dates a second apart, or as far as thinning left them. A wider gap may be a
+    /// Only [`seq_dated_before`](Self::seq_dated_before) believes the gaps between them. A store in use has dates a second apart, or as far as thinning left them. A wider gap may be a
     /// clock that was put right, so it counts as no time.
     pub(crate) fn dated(dates: &Points) -> Self {
-        let (now, mut age) = (dates.last().0, 0);
-        let (mut later, mut aged) = (now, Vec::new());
+        let (mut later, mut age, mut aged) = (dates.last().0, 0, Vec::new());
         for &(date, seq) in dates.all().iter().rev() {
             let gap = later.saturating_sub(date);
             if gap <= (2 * age / SPACING).max(10 * SECOND) {
                 age += gap;
             }
             later = date;
-            aged.push((now.saturating_sub(age), seq));
+            aged.push((END_OF_DATES.saturating_sub(age), seq));
         }
         let mut points = Points::default();
         aged.into_iter().rev().for_each(|(time, seq)| points.push(time, seq));
-        Self { stopwatch: Stopwatch::dated(now), points }
+        Self { stopwatch: Stopwatch::default().set_to(END_OF_DATES), points }
     }
 
     /// Lets time pass, and notes that the commits up to `seq` exist.
@@ -63,7 +67,7 @@ impl Ages {
         let now = self.stopwatch.resume(clock).micros();
         let mut ages: Vec<(u64, Seq)> = Vec::new();
         for &(time, seq) in self.points.all().iter().rev() {
-            let age = now.saturating_sub(time);
+            let age = now.saturating_sub(time.max(self.start()));
             if ages.last().is_none_or(|&(younger, _)| age - younger > age / (2 * SPACING)) {
                 ages.push((age, seq));
             }
@@ -114,15 +118,27 @@ impl Ages {
     pub(crate) fn of(&self, seq: Seq) -> Duration {
         let points = self.points.all();
         let noted = points.get(points.partition_point(|point| point.1 < seq));
-        Duration::from_micros(
-            noted.map_or(0, |point| self.stopwatch.micros().saturating_sub(point.0)),
-        )
+        let age = |&(time, _): &(u64, Seq)| {
+            self.stopwatch.micros().saturating_sub(time.max(self.start()))
+        };
+        Duration::from_micros(noted.map_or(0, age))
     }
 
     /// A `seq` whose commits were all at least `age` old when this was last brought up to date.
     pub fn seq_older_than(&self, age: Duration) -> Seq {
+        let counted = Duration::from_micros(self.stopwatch.micros() - self.start());
+        if age <= counted { self.seq_dated_before(age) } else { 0 }
+    }
+
+    /// The same for a caller who asks by a date. Commits that have only dates go by those.
+    pub(crate) fn seq_dated_before(&self, age: Duration) -> Seq {
         let age = u64::try_from(age.as_micros()).unwrap_or(u64::MAX);
         self.stopwatch.micros().checked_sub(age).map_or(0, |time| self.points.seq_by(time))
+    }
+
+    /// The time from which ages were counted.
+    fn start(&self) -> u64 {
+        if self.stopwatch.micros() >= END_OF_DATES { END_OF_DATES } else { 0 }
     }
 }
 
@@ -145,17 +161,31 @@ mod tests {
     fn the_dates_of_a_store_in_use_give_its_ages() {
         let ages = dated(10 * DAY, |_| 0);
         for age in [60, 3600, DAY, 9 * DAY] {
-            let early_by = 10 * DAY + 1 - age - ages.seq_older_than(Duration::from_secs(age));
+            let early_by = 10 * DAY + 1 - age - ages.seq_dated_before(Duration::from_secs(age));
             assert!(early_by <= age / 50, "{early_by} s at {age}");
         }
     }
 
+    /// The commits span 100 s, and the clock gains 4 s after each.
+    fn jumped() -> Ages {
+        dated(100, |at| (at / 5 * 4) as i64)
+    }
+
+    #[test]
+    fn small_jumps_of_the_clock_make_no_commit_older() {
+        let mut ages = jumped();
+        assert_eq!(ages.seq_older_than(Duration::from_secs(120)), 0, "small jumps count as time");
+        ages.stopwatch = ages.stopwatch.set_to(ages.stopwatch.micros() + 120 * SECOND);
+        assert_eq!(ages.of(1), Duration::from_secs(120));
+        let older = [120, 121].map(|age| ages.seq_older_than(Duration::from_secs(age)));
+        assert_eq!(older, [101, 0]);
+    }
+
     #[test]
     #[should_panic(expected = "small jumps count as time")]
-    fn small_jumps_of_the_clock_make_no_commit_older() {
-        // The commits span 100 s, and the clock gains 4 s after each.
-        let ages = dated(100, |at| (at / 5 * 4) as i64);
-        assert_eq!(ages.seq_older_than(Duration::from_secs(120)), 0, "small jumps count as time");
+    fn small_jumps_of_the_clock_make_no_answer_by_date_late() {
+        let seq = jumped().seq_dated_before(Duration::from_secs(120));
+        assert_eq!(seq, 0, "small jumps count as time");
     }
 
     #[test]
@@ -165,7 +195,7 @@ mod tests {
             let is_wrong = |at| (at < DAY - 3600) == (error < 0);
             let ages = dated(DAY, |at| if is_wrong(at) { error } else { 0 });
             for age in [1800, 7200, DAY / 2, 30 * DAY] {
-                let seq = ages.seq_older_than(Duration::from_secs(age));
+                let seq = ages.seq_dated_before(Duration::from_secs(age));
                 assert!(seq <= (DAY + 1).saturating_sub(age), "{seq} at {age}, off by {error}");
             }
         }

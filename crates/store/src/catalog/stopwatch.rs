@@ -28,11 +28,6 @@ pub struct Stopwatch {
 }
 
 impl Stopwatch {
-    /// A reading for something of which only a date is known. The pause after it is not counted.
-    pub fn dated(wall_micros: u64) -> Self {
-        Self { elapsed: wall_micros, ..Self::default() }
-    }
-
     /// The reading now.
     #[must_use]
     pub fn resume(self, clock: &dyn Clock) -> Self {

@@ -76,8 +76,7 @@ impl Versioned for catalog::Overview {
 
     fn upgrade(old: Overview) -> Self {
         let Overview { info, replicated, salt, position, note, terms, forgotten, timeline } = old;
-        // Dates are all that is known of these commits. If they all counted as new, a store that
-        // relies on expiry would fill its disk.
+        // Dates are all that is known of these commits.
         let mut dates = timeline.clone();
         if position.head.seq > dates.last().1 {
             dates.push(position.time.max(dates.last().0), position.head.seq);

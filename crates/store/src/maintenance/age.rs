@@ -15,7 +15,7 @@ impl Shared {
     pub fn seq_at(&self, wall_micros: u64) -> Seq {
         let dated = self.ledger.lock().catalog.seq_at(wall_micros);
         let age = Duration::from_micros(self.env.clock.wall_micros().saturating_sub(wall_micros));
-        age.checked_sub(LAG).map_or(dated, |age| dated.min(self.seq_older_than(age)))
+        age.checked_sub(LAG).map_or(dated, |age| dated.min(self.ages().seq_dated_before(age)))
     }
 }
 
@@ -30,7 +30,8 @@ impl Store {
                 ahead / 1_000_000
             )));
         }
-        let by_age = age.and_then(|age| Some(self.seq_older_than(age.checked_sub(LAG)?)));
+        let by_age =
+            age.and_then(|age| Some(self.core.ages().seq_dated_before(age.checked_sub(LAG)?)));
         Ok(self.seq_at(wall_micros).min(by_age.unwrap_or(Seq::MAX)))
     }
 

@@ -1,0 +1,42 @@
+"""A wrong clock may delay a deletion by age, and never hastens one: also for what 0.1.0 saved.
+
+A node of 0.1.0 takes twenty puts, and its clock jumps 8 s forward after each. After the upgrade a
+rule of 100 s must keep them all. `seq_at` must still find them by their dates. Run it in the
+checkout: it builds testing/promises/clock.c. Name the binary of 0.1.0 in SHARDROOT_OLD.
+"""
+
+import os
+import struct
+import time
+
+import rig
+import shardroot
+from rig import BIN, TMP, need, run, serve, stop, system, verdict
+
+rig.BIN = os.environ.get("SHARDROOT_OLD", "")
+need(os.path.exists(rig.BIN), "name the binary of 0.1.0 in SHARDROOT_OLD")
+system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
+store, shift = TMP / "store", TMP / "shift"
+shift.write_bytes(struct.pack("q", -160))
+wrong = ("env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={shift}")
+began = time.monotonic()
+node, addr = serve(store, "--shards", 8, wrap=wrong)
+for n in range(20):
+    with shift.open("r+b") as file:
+        file.write(struct.pack("q", 8 * (n - 19)))
+    run("put", "--addr", addr, "--shard", 1, f"m/{n}", "v")
+stop(node)
+
+rig.BIN = BIN
+node, addr = serve(store)
+run("retention", "set", "--addr", addr, "--keys", "m/", "--after", "100s")
+time.sleep(6)
+with shardroot.Client(addr) as client:
+    left = len(client.scan(shardroot.Scan.prefix(1, "m/")).entries)
+    dated = client.seq_at(time.time() - 100)
+age = time.monotonic() - began
+need(age < 90, "the machine is too slow")
+verdict(
+    left == 20 and dated > 0,
+    f"a rule of 100 s left {left} of 20 keys of at most {age:.0f} s; seq_at gave {dated}",
+)
