@@ -1,6 +1,6 @@
 # 245. An upgrade from 0.1.0 under load ends the commits in flight as *unknown*
 
-Status: open
+Status: partly fixed
 Found by: the tester of the store's later fixes
 
 **How it showed.** 773 to 2,267 commits that 0.1.0 had saved and not answered ended as `unknown`. Nothing was lost or applied
@@ -8,15 +8,19 @@ twice.
 
 **Cause.** The fix of bug 13: with no digest, a retry cannot be told from another commit.
 
-**Fix.** None in the code. operations.md now says to pause the writers first.
+**Fix.** The project's clients never give one of their own numbers to a second commit. So an identity of their form (24 hex digits, after `py-` in Python), whose
+`since` lies before the saved commit, gets its receipt again. A `since` alone would not do, since a caller may send any old one.
 
-**Test.** `cli::upgrade` requires the *unknown*, with the saved `seq` in its message. `promise/upgrade-leaves-commits-unknown` shows it on real nodes.
+**Test.** `ledger::tests::what_format_1_saved_is_confirmed_only_to_a_client_that_cannot_have_reused_its_number`. `promise/upgrade-leaves-commits-unknown` had 2,127
+errors in 100,000 adds just before the fix, and none with it. `lose/upgraded-identity-drops-commit` still holds.
 
-**What failed.** A `since` below the receipt's `seq` was weighed as proof of a retry. A caller may send its own names with any old
-`since`, and the table does not say who made a name, so that would bring bug 13 back for them.
+**What failed.** A caller's own identity stays *unknown*, so the upgrade tests, which use such identities, still require that. 0.1.0 stored what a commit did, and
+not what it asked for, and only for as long as its history lasts. Take a counter at 7 after `add 2`, and another at 7 after `add 3`. Once the earlier values have
+been merged away the two stores hold the same, and `add 2` under that identity is a retry in one and another commit in the other. Conditions leave no trace at all.
+A comparison with history could confirm commits of plain puts for an hour after the upgrade. It was not built.
 
-**Cost.** None.
+**Cost.** A caller that imitates that form of name, reuses a number for another commit, and sends a `since` from before the first, gets the first one's receipt, as it did from 0.1.0.
 
-Known issue: the retry of a commit that 0.1.0 saved is answered *unknown*, with a message that names its `seq`. Pause the writers while a partition upgrades from 0.1.0.
+Known issue: if you gave a commit your own identity, and 0.1.0 saved it, its retry is answered *unknown*, with a message that names its `seq`. Pause such writers while a partition upgrades from 0.1.0.
 
 Expected to fail: crates/backup/tests/format/main.rs::the_retry_of_a_commit_that_format_1_saved_gets_its_receipt

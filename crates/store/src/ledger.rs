@@ -255,7 +255,7 @@ impl Ledger {
     /// one decided, and all that was ordered before this question is saved.
     pub fn outcome_of(&self, id: &Identity, digest: Digest) -> Outcome {
         let saved = match self.receipt(id) {
-            Some((receipt, Digest::UNKNOWN)) => return Err(undigested(id, receipt.seq)),
+            Some((receipt, Digest::UNKNOWN)) => return undigested(id, receipt),
             saved => saved.map(|(receipt, digest)| (Ok(receipt), digest)),
         };
         let decided = saved.or_else(|| self.verdicts.get(&(id.client.clone(), id.number)).cloned());
@@ -290,14 +290,19 @@ fn reused(id: &Identity) -> CommitError {
     ))
 }
 
-fn undigested(id: &Identity, seq: Seq) -> CommitError {
-    let (client, number) = (id.client.escape_ascii(), id.number);
+/// The answer under an identity that format 1 saved, with no digest to tell a retry by.
+fn undigested(id: &Identity, receipt: Receipt) -> Outcome {
+    let (client, number, seq) = (id.client.escape_ascii(), id.number, receipt.seq);
+    // A client never gives one of its own numbers to a second commit, nor changes a retry's `since`.
+    if id.is_made_by_a_client() && id.since < Some(seq) {
+        return Ok(receipt);
+    }
     let message = format!(
         "client \"{client}\" saved number {number} as seq {seq} under release 0.1.0, which kept \
          nothing to compare this commit with. If this is a retry, it is saved; if not, send it \
          under a higher number"
     );
-    CommitError::Unknown(Cause::Forgotten, message)
+    Err(CommitError::Unknown(Cause::Forgotten, message))
 }
 
 pub(crate) fn forgotten(id: &Identity) -> CommitError {
@@ -307,4 +312,35 @@ pub(crate) fn forgotten(id: &Identity) -> CommitError {
          and send `since` with new commits"
     );
     CommitError::Unknown(Cause::Forgotten, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::Overview;
+    use crate::format::batch::Identified;
+    use crate::{Commit, Head};
+
+    /// The answer to a commit under number 1 of `client`, which format 1 saved as `seq` 9.
+    fn answer(client: &'static str, since: Option<Seq>) -> Option<Seq> {
+        let commits = vec![Identified { number: 1, place: 0, digest: Digest::UNKNOWN }];
+        let saved = ClientCommits { commits, ..ClientCommits::used(client.into(), 0, true) };
+        let head = Head { seq: 9, ..Head::default() };
+        let summary = Summary { head, commits: 1, clients: vec![saved], ..Summary::default() };
+        let mut catalog = Catalog::new(Overview::default());
+        catalog.clients.apply(&summary, &mut catalog.overview.forgotten);
+        let id = Identity { since, ..Identity::new(client, 1) };
+        let outcome = Ledger::new(catalog, 0, 0).outcome_of(&id, Digest::of(&Commit::new()));
+        assert!(matches!(outcome, Ok(_) | Err(CommitError::Unknown(Cause::Forgotten, _))));
+        outcome.ok().map(|receipt| receipt.seq)
+    }
+
+    #[test]
+    fn what_format_1_saved_is_confirmed_only_to_a_client_that_cannot_have_reused_its_number() {
+        for made in ["6d3b9b3f819702b9328fb261", "py-6d3b9b3f819702b9328fb261"] {
+            let answers = [Some(8), Some(9), None].map(|since| answer(made, since));
+            assert_eq!(answers, [Some(9), None, None]);
+        }
+        assert_eq!(answer("api-7", Some(0)), None);
+    }
 }
