@@ -15,6 +15,8 @@ use crate::{Cause, CommitError, Seq};
 
 /// The first loan comes once a root has waited this long. The gaps between loans double from it.
 const LOAN_WAIT: Duration = Duration::from_secs(1);
+/// On a full disk they are no longer than this, while each returns a root and there is room to spare.
+const LONGEST_EASY_GAP: Duration = Duration::from_secs(30);
 /// Where the disk has room, a loan waits only for its price at this many bytes a second. That rate
 /// falls steeply as such loans add up.
 const LOAN_RATE: f64 = 16e3;
@@ -194,9 +196,16 @@ impl Gate {
         let room = limits.own.room(Purpose::Loan).bytes;
         // Loans that free nothing must not use up the room that deletes need.
         let last = self.loan.filter(|last| returned == last.returned || room <= last.room);
+        // After hours of expiries that free little, the next may free much.
+        let is_easy = |last: &Loan| {
+            !fits && returned > last.returned && limits.fits(Purpose::FurtherExpiry, price)
+        };
         let (gap, early_bytes) = match last {
             None => (LOAN_WAIT, 0),
             Some(last) if now >= last.at + last.gap => (2 * last.gap, last.early_bytes),
+            Some(last) if now >= last.at + LONGEST_EASY_GAP && is_easy(&last) => {
+                (last.gap, last.early_bytes)
+            }
             Some(last) => {
                 let bytes = Room::file(price.bytes).bytes;
                 let growth = 1.0 + last.early_bytes as f64 / most_stranded(shared) as f64;

@@ -266,3 +266,21 @@ fn a_store_that_opens_on_a_full_disk_with_a_smaller_reserve_takes_deletes_at_onc
     rig.open().unwrap();
     empty(rig.store(), 0..8).unwrap();
 }
+
+#[test]
+fn a_large_expiry_frees_its_room_soon_however_many_small_ones_came_before_it() {
+    const MINUTE: Duration = Duration::from_secs(60);
+    let rig = opened(8, 4 * DISK);
+    for at in 0..40 {
+        put(&rig, 1_000_000 + at, 1).unwrap();
+        rig.world.run_for(MINUTE);
+    }
+    fill(&rig, 100_000);
+    rig.store().commit(Commit::new().set_retention("k", 45 * MINUTE)).unwrap();
+    // Each small expiry has a put taken for it, which frees nothing.
+    while rig.store().get(0, b"k0").unwrap().is_some() {
+        _ = put(&rig, 2_000_000, 5000);
+        rig.world.run_for(SECOND);
+    }
+    assert!(puts_resume(&rig));
+}
