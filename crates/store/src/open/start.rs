@@ -105,7 +105,7 @@ impl Opening {
         let core = Arc::new(Core {
             shared,
             recovery,
-            expirer: Expirer::new(pipeline.clone(), notices, started),
+            expirer: Expirer::new(pipeline.clone(), notices),
             pipeline,
             checkpointer,
             reclaimer,

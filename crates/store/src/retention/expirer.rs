@@ -23,14 +23,16 @@ use super::{RULES_SHARD, Retention};
 use crate::env::Pool;
 use crate::pipeline::{Callback, Pipeline, Role};
 use crate::shared::{Part, Shared};
-use crate::{Cause, Commit, CommitError, Identity, Outcome, Result, Seq};
+use crate::{Cause, Commit, CommitError, Identity, Outcome, Result, Seq, limits};
 
 /// A slice ends after this long, or after so many pages. It is longer while no caller commits.
 const SLICE: Duration = Duration::from_millis(10);
 const QUIET_SLICE: Duration = Duration::from_millis(80);
 const SLICE_PAGES: usize = 1 << 16;
-/// It also ends at this many operations, which keeps its commit within the limits.
+/// It also ends at this many operations, or bytes of the values that its conditions read. That keeps
+/// its commit within the limits.
 const SLICE_OPS: usize = 1024;
+const SLICE_READ_BYTES: usize = limits::COMMIT_READ_BYTES / 16;
 /// The wait after an open, so that a brief one changes nothing, and after a failure.
 const PAUSE: Duration = Duration::from_secs(1);
 /// All rules together remember about this many versions.
@@ -64,7 +66,8 @@ struct Work {
     by_callers: u64,
     /// A commit has `SLICE_OPS` operations, halved this often since the disk had no room for them.
     halvings: u32,
-    not_before: Duration,
+    /// `None` until the first tick, which ends the open.
+    not_before: Option<Duration>,
 }
 
 /// One rule, and how far it has been carried out.
@@ -86,12 +89,12 @@ impl Part for Expirer {
 }
 
 impl Expirer {
-    pub fn new(pipeline: Arc<Pipeline>, notices: Arc<Notices>, now: Duration) -> Arc<Self> {
+    pub fn new(pipeline: Arc<Pipeline>, notices: Arc<Notices>) -> Arc<Self> {
         Arc::new(Self {
             shared: pipeline.shared.clone(),
             pipeline,
             notices,
-            work: Mutex::new(Work { not_before: now + PAUSE, ..Work::default() }),
+            work: Mutex::default(),
             is_busy: false.into(),
             outcome: Mutex::default(),
         })
@@ -115,7 +118,8 @@ impl Expirer {
         let Some(mut work) = self.work.try_lock() else { return };
         let now = self.shared.now();
         self.outcome.lock().take().into_iter().for_each(|outcome| work.settle(&outcome, now));
-        let Some(fence) = self.fence().filter(|_| now >= work.not_before) else { return };
+        let not_before = *work.not_before.get_or_insert(now + PAUSE);
+        let Some(fence) = self.fence().filter(|_| now >= not_before) else { return };
         if !work.rules.is_empty() {
             let ages = self.shared.ages();
             for rule in &mut work.rules {
@@ -148,7 +152,7 @@ impl Expirer {
         let found = if self.notices.is_held() { Ok(None) } else { self.find_due(&mut work, fence) };
         let found = found.unwrap_or_else(|error| {
             self.shared.report(&error);
-            (work.read_at, work.not_before) = (None, self.shared.now() + PAUSE);
+            (work.read_at, work.not_before) = (None, Some(self.shared.now() + PAUSE));
             None
         });
         drop(work);
@@ -184,7 +188,7 @@ impl Expirer {
 
         let is_quiet = std::mem::replace(&mut work.by_callers, by_callers) == by_callers;
         let until = self.shared.now() + if is_quiet { QUIET_SLICE } else { SLICE };
-        let (mut commit, mut pages, mut idle) = (Commit::new(), 0, 0);
+        let (mut commit, mut pages, mut idle, mut read) = (Commit::new(), 0, 0, 0);
         // Rules take turns, so that a long search for one does not hold up another.
         while idle < work.rules.len() && commit.ops.len() < SLICE_OPS >> work.halvings {
             work.turn = (work.turn + 1) % work.rules.len();
@@ -194,10 +198,10 @@ impl Expirer {
                 continue;
             }
             commit.ops.extend(rule.by_floor.step(&self.shared, &saved, by_callers));
-            rule.loaded.step(&self.shared, &mut commit);
+            read += rule.loaded.step(&self.shared, &mut commit);
             work.in_commit.extend((commit.ops.len() > ops).then_some(work.turn));
             (pages, idle) = (pages + 1, 0);
-            if pages == SLICE_PAGES || self.shared.now() >= until {
+            if pages == SLICE_PAGES || read >= SLICE_READ_BYTES || self.shared.now() >= until {
                 break;
             }
         }
@@ -255,7 +259,7 @@ impl Work {
             CommitError::Refused(Cause::DiskFull, _) if SLICE_OPS >> self.halvings > 1 => {
                 self.halvings += 1;
             }
-            _ => self.not_before = now + PAUSE,
+            _ => self.not_before = Some(now + PAUSE),
         }
     }
 }

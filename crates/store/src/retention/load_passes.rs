@@ -71,31 +71,35 @@ impl LoadPasses {
     }
 
     /// Reads one page, and adds the deletes that it calls for. The caller must save them, or else
-    /// start over. Their conditions spare a key that is written meanwhile.
-    pub fn step(&mut self, shared: &Shared, commit: &mut Commit) {
-        let Some(scan) = self.scans.pop() else { return };
-        if let Err(error) = self.delete_page(shared, scan, commit) {
+    /// start over. Their conditions spare a key that is written meanwhile. It gives the size of
+    /// the values that those read.
+    pub fn step(&mut self, shared: &Shared, commit: &mut Commit) -> usize {
+        let Some(scan) = self.scans.pop() else { return 0 };
+        self.delete_page(shared, scan, commit).unwrap_or_else(|error| {
             tracing::warn!(%error, "retention passed over loaded keys, and will try again");
             shared.report(&error);
             self.scans.clear();
             self.due.clear();
-        }
+            0
+        })
     }
 
-    fn delete_page(&mut self, shared: &Shared, scan: Scan, commit: &mut Commit) -> Result<()> {
+    fn delete_page(&mut self, shared: &Shared, scan: Scan, commit: &mut Commit) -> Result<usize> {
         let (shard, head) = (scan.shard, shared.visible.load().seq);
         let Lookup::Found(page) =
             shared.tree(shard).scan(&shared.forest, &scan, head, Reach::Disk)?
         else {
             self.scans.push(scan);
-            return Ok(());
+            return Ok(0);
         };
         self.scans.extend(page.cursor.map(|cursor| scan.resume(cursor)));
+        let mut read = 0;
         for item in page.entries {
             if self.due.contains(&item.version)
                 && pattern::matched(&self.rule.pattern, &item.key).is_some()
                 && self.loads.has(shard, &item.key, item.version)
             {
+                read += item.value.len();
                 let unchanged = std::mem::take(commit).when(
                     shard,
                     item.key.clone(),
@@ -104,6 +108,6 @@ impl LoadPasses {
                 *commit = unchanged.delete(shard, item.key);
             }
         }
-        Ok(())
+        Ok(read)
     }
 }

@@ -1,10 +1,11 @@
 //! Retention under rules that change or are many, and for keys that were moved here.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use shardroot_sim::Survival;
+use shardroot_sim::{Fault, Survival};
 use shardroot_store::env::Pool;
-use shardroot_store::{Commit, CommitError, Op, Options, Scan, ShardId, limits};
+use shardroot_store::{Commit, CommitError, Op, Options, Scan, ShardId, Store, limits};
 
 use crate::node::{MINUTE, Node};
 use crate::roomy_options;
@@ -147,4 +148,34 @@ fn the_time_that_a_store_was_idle_counts_after_a_power_loss() {
     node.reopen();
     node.world.run_for(2 * MINUTE);
     assert!(keys(&node, 1).is_empty(), "the idle time was lost");
+}
+
+#[test]
+fn a_rule_can_be_removed_before_it_runs_however_long_the_open_took() {
+    let mut node = Node::new(roomy_options(2, 1 << 20));
+    node.store.commit(Commit::new().set_retention("m/", MINUTE).put(1, "m/1", "")).unwrap();
+    node.store.close().unwrap();
+    node.world.run_for(2 * MINUTE);
+    let (process, world) = (node.machine.process(), node.world.timeline());
+    let is_slow = AtomicBool::new(true);
+    process.set_hook(move |_| {
+        is_slow.swap(false, Relaxed).then(|| world.run_for(5 * SECOND));
+        Fault::None
+    });
+    node.store = Store::open_in(process.env(), roomy_options(2, 1 << 20)).unwrap();
+    node.process = process;
+    node.world.run_for(SECOND / 2);
+    node.store.commit(Commit::new().remove_retention("m/")).unwrap();
+    assert_eq!(keys(&node, 1), ["m/1"]);
+}
+
+#[test]
+fn loaded_keys_expire_though_their_values_are_more_than_a_commit_may_read() {
+    let node = Node::new(roomy_options(2, 1 << 20));
+    static VALUE: [u8; limits::VALUE_BYTES] = [0; _];
+    for at in 0..=limits::COMMIT_READ_BYTES / limits::VALUE_BYTES {
+        node.store.commit(moved("a", "m").put(1, format!("b{at}"), &VALUE[..])).unwrap();
+    }
+    node.store.commit(Commit::new().set_retention("*", 30 * DAY)).unwrap();
+    assert!(node.world.run_until(10 * SECOND, || node.store.get(1, b"m").unwrap().is_none()));
 }
