@@ -1,14 +1,17 @@
 # 272. A leader keeps leading if only a dump's or a feed's reads hang
 
-Status: open
+Status: fixed
 Found by: the tester of the last fixes
 
 **How it showed.** With the fault of 56 and no other reads, `dump --addr` had no answer in 20 s, and the leader stayed.
 
-**Cause.** From reading: only the store's own reads are watched, and these go through the node's observer.
+**Cause.** Only the store's own reads were watched, and these go through the node's observer.
 
-**What failed.** No fix was tried. Left to try: watch the observer's reads likewise.
+**Fix.** The reads of an observer that a node opens on its own store are counted with the store's.
 
-Known issue: if a leader's disk hangs only the reads of dumps and feeds, it keeps leading, those get no answer, and `cluster status --check` passes. Restart it.
+**Test.** `hung_reads::the_reads_of_a_nodes_own_observer_are_watched` in `testing/sim`: without the fix a read under way went unnoticed. The
+reproduction holds for a dump and for a feed.
 
-Expected to fail: stuck/hung-leader-stops-dumps-and-feeds
+**What failed.** Nothing was tried before this.
+
+**Cost.** None: an observer's reads were counted before, and nobody looked.

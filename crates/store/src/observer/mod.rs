@@ -95,17 +95,17 @@ impl Observer {
 
     /// Opens the store on `env`'s disk.
     pub fn open_in(env: Env, options: ObserverOptions) -> Result<Self> {
-        Self::following(env, options, Weak::new())
+        Self::following(Context::new(env, &options), Weak::new())
     }
 
     /// Long reads for the process that has `store` open. Like the store's own reads, and unlike any
     /// other observer, it shows all that is saved, whether or not a commit has returned it.
     pub fn of_saved(store: &Store, options: ObserverOptions) -> Result<Self> {
-        Self::following(store.env().clone(), options, Arc::downgrade(&store.core))
+        let context = Context::new(store.env().clone(), &options);
+        Self::following(context.watched_by(&store.core.shared.files), Arc::downgrade(&store.core))
     }
 
-    fn following(env: Env, options: ObserverOptions, own: Weak<Core>) -> Result<Self> {
-        let context = Context::new(env, &options);
+    fn following(context: Context, own: Weak<Core>) -> Result<Self> {
         // The usual failure is a lack of permission, and a bare "watermark" would not say where.
         let (follower, info) =
             Follower::open(context.clone(), own).map_err(|error| match error {

@@ -43,6 +43,13 @@ impl Context {
         let files = Arc::new(Files::new(env.disk.clone(), 0));
         Self { env, files, memory: options.memory }
     }
+
+    /// Has its reads count among those of `node`, which is no fit leader if they hang.
+    pub fn watched_by(self, node: &Files) -> Self {
+        let mut files = Files::new(self.env.disk.clone(), 0);
+        files.reads = node.reads.clone();
+        Self { files: Arc::new(files), ..self }
+    }
 }
 
 impl Source {

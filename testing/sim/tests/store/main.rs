@@ -12,6 +12,7 @@ mod failure_kinds;
 mod flipped_bits;
 mod forwarding;
 mod full_disk;
+mod hung_reads;
 mod identities;
 mod lies;
 mod model;

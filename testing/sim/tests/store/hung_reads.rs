@@ -1,0 +1,36 @@
+//! A replica can tell that a read of its disk has not returned.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use shardroot_sim::{CallKind, Fault, Rig};
+use shardroot_store::Store;
+use shardroot_store::observer::{Cursor, Observer};
+
+use crate::node::MINUTE;
+use crate::{put_in, roomy_options};
+
+#[test]
+fn the_reads_of_a_nodes_own_observer_are_watched() {
+    let rig = Rig::new(1, roomy_options(4, 0));
+    let (store, log) = Store::open_replica(rig.process.env(), rig.options.clone(), drop).unwrap();
+    log.lead(1);
+    store.submit(put_in([1]), drop);
+    rig.world.run_for(MINUTE);
+    log.commit(u64::MAX);
+    rig.world.run_for(MINUTE);
+    let observer = Observer::of_saved(&store, Default::default()).unwrap();
+
+    let was_noticed = Arc::new(AtomicBool::new(false));
+    let (noticed, watch) = (was_noticed.clone(), log.clone());
+    rig.process.set_hook(move |call| {
+        if call.kind == CallKind::Read {
+            noticed.fetch_or((0..2).any(|_| !watch.have_reads_returned()), Relaxed);
+        }
+        Fault::None
+    });
+    assert_eq!(observer.feed(Cursor::after(0), &[]).unwrap().next(1).unwrap().len(), 1);
+    rig.process.clear_hook();
+    assert!(was_noticed.load(Relaxed));
+    assert!((0..2).all(|_| log.have_reads_returned()));
+}
