@@ -245,7 +245,10 @@ impl Replica {
             return Err(Refusal::Invalid(format!(
                 "nothing to force: {leader} leads the partition"
             )));
-        } else if self.removed || self.membership.seat(self.me()).is_none() {
+        } else if self.removed
+            || self.membership.is_empty()
+            || self.membership.removed.contains(&self.me())
+        {
             let advice = "run this on a member that holds it, or restore a backup";
             return Err(Refusal::Invalid(format!(
                 "this node does not hold the partition: {advice}"
@@ -282,9 +285,25 @@ impl Replica {
             [self.me()].into_iter().chain(others).take(VOTERS).collect();
         tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");
         let (epoch, first) = self.draw_epoch();
-        let forced = self.membership.forced(&survivors, first);
+        let forced = self.with_own_seat().forced(&survivors, first);
         self.adopt_charter(Membership { epoch, ..forced }, first.term - 1);
         *begun = true;
         done_if(false)
+    }
+
+    /// The membership, with this node in it. A replacement's log may end before the entry that says
+    /// whose place it takes. It then takes that of the member in its zone, or of the one with the least.
+    fn with_own_seat(&self) -> Membership {
+        let me = &self.config.me;
+        let use_of = |Seat { member, .. }: &&Seat| {
+            let is_neighbour = !me.zone.is_empty() && member.zone == me.zone;
+            let last = self.reachable(member.id).map(|peer| peer.report.last);
+            (member.address != me.address, !is_neighbour, last)
+        };
+        let old = self.membership.seats.iter().filter(|seat| !seat.leaving).min_by_key(use_of);
+        match old.filter(|_| self.membership.seat(me.id).is_none()) {
+            Some(old) => self.membership.replacing(old.id(), me.clone()),
+            None => self.membership.clone(),
+        }
     }
 }

@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Accepted, Links};
-use super::{Shared, View, blocking, seat};
+use super::{Shared, View, blocking, map, seat};
 use crate::Standing;
 
 /// The most inputs in one turn.
@@ -92,7 +92,10 @@ impl Driver {
     /// Opens the store, unless the node has just served it alone and it is `enrolled`.
     pub async fn open(shared: &Arc<Shared>, seat: &Seat, enrolled: Option<Store>) -> Result<Self> {
         let cluster = seat.cluster.clone().unwrap_or_default().name;
-        let me = Member { id: seat.id, address: seat.addr.clone(), zone: seat.zone.clone() };
+        // Only a founder's seat has its zone.
+        let map = shared.load_map().await;
+        let zone = map::host(&map, seat).map_or(&seat.zone, |host| &host.zone).clone();
+        let me = Member { id: seat.id, address: seat.addr.clone(), zone };
         let (timing, replay_rate) = (Default::default(), shared.settings.fetch_rate / REPLAY_COST);
         let (partition, process, message_bytes) =
             (seat.partition, shared.process.clone(), MESSAGE_BYTES);

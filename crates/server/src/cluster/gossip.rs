@@ -12,7 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
 use shardroot_wire::{PROTOCOL_VERSION, check_version};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
 
 use super::{Shared, blocking, lone, map, seat};
@@ -37,6 +37,19 @@ pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
     let calls = addrs.iter().take(WITNESSES).map(|addr| exchange(shared, seat, addr));
     timeout(WITNESS_TIMEOUT, successes(calls, WITNESSES - 1)).await.ok();
     check_generation(seat, map::placement(&shared.load_map().await, seat.partition))
+}
+
+/// Fetches the map from the peer at `from`, which has called this node as `seat`. A leader calls a
+/// new member as it writes it into the map, and a copy without it would hide it from a recovery.
+pub async fn fetch_naming(shared: &Arc<Shared>, seat: &Seat, from: &str) -> Result<(), Status> {
+    let until = Instant::now() + WITNESS_TIMEOUT;
+    loop {
+        exchange(shared, seat, from).await?;
+        if map::host(&shared.load_map().await, seat).is_some() || Instant::now() >= until {
+            return Ok(());
+        }
+        sleep(WITNESS_TIMEOUT / 20).await;
+    }
 }
 
 /// Runs `calls` until `enough` of them have succeeded, or all have ended.

@@ -36,6 +36,11 @@ pub fn placement(map: &ClusterMap, partition: u32) -> Option<&Placement> {
     map.placements.iter().find(|placement| placement.partition == partition)
 }
 
+/// Finds the node in `seat`.
+pub(super) fn host<'a>(map: &'a ClusterMap, seat: &pb::Seat) -> Option<&'a pb::Host> {
+    placement(map, seat.partition)?.hosts.iter().find(|host| host.id == seat.id)
+}
+
 /// Orders one partition's placements. Plans tie, so a node keeps the first that it hears of: that
 /// is how two operators who want one number find out.
 fn rank(placement: &Placement) -> (u64, u64, Vec<u64>) {

@@ -207,7 +207,7 @@ impl Shared {
                 )));
             }
             // With the map in place first, a seated node can always direct clients.
-            gossip::exchange(self, seat, from).await?;
+            gossip::fetch_naming(self, seat, from).await?;
             // The caller may be of a partition that was created again, perhaps on this very machine.
             gossip::check_in(self, seat).await.map_err(Status::failed_precondition)
         };

@@ -54,3 +54,44 @@ fn a_new_node_is_not_sent_what_was_purged() {
     let mut batches = cluster.network.tape.iter().flat_map(|(_, message)| &message.batches);
     assert!(!batches.any(|batch| batch.windows(12).any(|bytes| bytes == b"to be erased")));
 }
+
+/// Its log does not name it yet, and is longer than that of the only member left.
+#[test]
+fn a_recovery_goes_on_from_a_replacement_that_is_half_way_through_its_replay() {
+    for (seed, with_member) in (20..24).zip([true, false].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed);
+        (cluster.options.history, cluster.message_bytes) = (Some(32 << 20), 2 << 10);
+        for (node, zone) in cluster.nodes.iter_mut().zip(["a", "b", "c"]) {
+            node.config.me.zone = zone.into();
+        }
+        cluster.create();
+        let (old, behind) = (1, 2);
+        cluster.kill(behind);
+        cluster.add_client(ms(20));
+        cluster.run_for(cluster.timing.demotion + ms(2000));
+        cluster.stop_clients();
+
+        let new = cluster.add_node();
+        cluster.nodes[new].config.me.zone = "b".into();
+        let request = Request::Replace { old: id(old), new: cluster.nodes[new].config.me.clone() };
+        assert_eq!(cluster.request(cluster.leader().unwrap(), request), Ok(()));
+        cluster.start(new);
+        let head = |it: &Cluster, node: usize| it.nodes[node].store().map(|it| it.head());
+        cluster.wait_for("a replay", |it| head(it, new).is_some_and(|it| it.seq > 20));
+        [0, old].into_iter().for_each(|node| cluster.kill(node));
+        if with_member {
+            cluster.start(behind);
+        }
+        cluster.run_for(ms(3000));
+        let status = cluster.nodes[new].status().unwrap();
+        assert!(status.members.iter().all(|it| it.member.id != id(new)), "seed {seed}");
+
+        let saved = head(&cluster, new).unwrap();
+        assert_eq!(cluster.request(new, Request::ForceRecover), Ok(()), "seed {seed}");
+        assert!(head(&cluster, new).unwrap().seq >= saved.seq);
+        cluster.start(behind);
+        cluster.wait_for("three members", |it| it.member_nodes() == [0, behind, new]);
+        cluster.replace(0);
+        assert_eq!(head(&cluster, behind), head(&cluster, new));
+    }
+}
