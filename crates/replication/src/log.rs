@@ -118,7 +118,10 @@ impl Log {
 }
 
 /// The first of `entries`, and as many more as fit in `max_bytes`.
-fn take_up_to<'a>(entries: impl Iterator<Item = &'a Entry>, max_bytes: u64) -> Vec<Entry> {
+pub(crate) fn take_up_to<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    max_bytes: u64,
+) -> Vec<Entry> {
     let mut bytes = 0;
     let fits = |(at, entry): &(usize, &Entry)| {
         bytes += weight(entry) as u64;

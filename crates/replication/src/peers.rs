@@ -26,6 +26,8 @@ pub(crate) struct Peer {
     /// These came with the report: see [`Trailer`].
     pub votes_alone: bool,
     pub is_disproved: bool,
+    /// Its present incarnation has acknowledged an entry that this node made as leader.
+    pub has_followed: bool,
 }
 
 impl Peer {
@@ -79,6 +81,7 @@ impl Peers {
             report: Report::default(),
             votes_alone: false,
             is_disproved: false,
+            has_followed: false,
         })
     }
 
@@ -95,7 +98,7 @@ impl Peers {
         } else if hello.response == Some(peer.challenge) {
             peer.incarnation = Some(envelope.from_incarnation);
             peer.challenge = random();
-            (peer.trusted, peer.fetched) = (false, None);
+            (peer.trusted, peer.has_followed, peer.fetched) = (false, false, None);
             Met::New
         } else {
             return Met::Unproven;

@@ -8,9 +8,15 @@ use super::feed::MESSAGE_BYTES;
 /// the commits, which would queue behind a longer burst.
 const BURST: Duration = Duration::from_millis(10);
 
+/// A follower that could be sent nothing for this long was not held back by its allowance.
+const PAUSE: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct Allowance {
+    /// What time has earned, less what was spent.
     bytes: f64,
+    /// What the log's growth has earned. It may come in bursts, so only a pause makes it lapse.
+    growth: f64,
     /// When it was last counted, and how much the log had grown by then.
     counted: (Duration, usize),
 }
@@ -19,11 +25,15 @@ impl Allowance {
     /// Whether any is left, now that the log has `grown` so far. `rate` is in bytes a second.
     pub fn is_left(&mut self, now: Duration, grown: usize, rate: u64) -> bool {
         let (then, grown_then) = std::mem::replace(&mut self.counted, (now, grown));
-        let earned = rate as f64 * (now - then).as_secs_f64() + (grown - grown_then) as f64;
+        let earned = rate as f64 * (now - then).as_secs_f64();
         let share = BURST.div_duration_f64(now - then).min(1.0);
         // A debt is paid from all that was earned. Only what is saved up is limited.
         let most = self.bytes.clamp(0.0, MESSAGE_BYTES as f64) + earned * share;
         self.bytes = most.min(self.bytes + earned);
+        let growth = self.growth + (grown - grown_then) as f64;
+        let paid = (-self.bytes).clamp(0.0, growth);
+        self.bytes += paid;
+        self.growth = if now - then < PAUSE { growth - paid } else { 0.0 };
         self.bytes >= 0.0
     }
 
@@ -82,6 +92,24 @@ mod tests {
             }
         }
         let gain = sent / 10.0 - load;
+        assert!((0.9 * rate..1.1 * rate).contains(&gain), "{gain}");
+    }
+
+    #[test]
+    fn history_gains_as_fast_on_a_log_that_grows_in_bursts() {
+        let (rate, burst, read) = (RATE / 16.0, 3 * MESSAGE_BYTES, Duration::from_millis(8));
+        let (mut allowance, mut now, mut sent) = (Allowance::default(), Duration::ZERO, 0);
+        let grown = |now: Duration| (now.as_millis() as u64 + 250) / 500 * burst;
+        while now < Duration::from_secs(20) {
+            if allowance.is_left(now, grown(now) as usize, rate as u64) {
+                now += read;
+                allowance.spend(MESSAGE_BYTES as usize);
+                sent += MESSAGE_BYTES;
+            } else {
+                now = allowance.due().unwrap();
+            }
+        }
+        let gain = (sent as f64 - grown(now) as f64) / 20.0;
         assert!((0.9 * rate..1.1 * rate).contains(&gain), "{gain}");
     }
 

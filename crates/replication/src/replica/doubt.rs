@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use super::Replica;
 use crate::log::Position;
+use crate::membership::Seat;
 use crate::message::Report;
 use crate::peers::Peer;
 use crate::{Member, NodeId};
@@ -34,7 +35,7 @@ pub(super) enum Objection<'a> {
     Listening,
     /// This node has saved commits that the log lacks.
     Rival(&'a Member),
-    /// The only other voter is blank, and no learner answers.
+    /// The only other voter is blank, and no learner answers that could know better.
     Unconfirmed,
 }
 
@@ -59,8 +60,20 @@ impl Replica {
     pub(super) fn rival(&self) -> Option<&Peer> {
         // Within an epoch, voters never fall to one. So beside several, a sole voter is the old disk.
         let has_grown = self.membership.voters().count() > 1;
-        let mut peers = self.peers_in_epoch().filter(|peer| !(peer.votes_alone && has_grown));
-        peers.find(|peer| self.lacks(peer.report.committed))
+        let peers = self.peers_in_epoch().filter(|peer| !(peer.votes_alone && has_grown));
+        peers.filter(|peer| !peer.has_followed).find(|peer| self.lacks(peer.report.committed))
+    }
+
+    /// Takes note that `id` holds this leader's log up to `index`. Once that covers the win, what
+    /// it gets from a successor goes on from this log, and casts no doubt on it.
+    pub(super) fn note_follower(&mut self, id: NodeId, index: u64) {
+        let covers_win = self.leader.as_ref().is_some_and(|leader| index >= leader.first_index);
+        self.peers.get_mut(id).into_iter().for_each(|peer| peer.has_followed |= covers_win);
+    }
+
+    /// Whether a longer log at `id` would put this node's own in doubt.
+    pub(super) fn would_doubt_for(&self, id: NodeId) -> bool {
+        self.doubt.has_won && self.trusted && !self.peers.get(id).is_some_and(|it| it.has_followed)
     }
 
     pub(super) fn is_disproved(&self) -> bool {
@@ -109,8 +122,12 @@ impl Replica {
         } else if !has_listened {
             Some(Objection::Listening)
         } else {
-            let is_confirmed = self.membership.voters().count() > 2
-                || learners.any(|seat| self.reachable(seat.id()).is_some());
+            // A blank learner that has voted is a spare, or a second lost disk.
+            let confirms = |seat: &Seat| {
+                let is_new = seat.demoted_at == Position::default();
+                self.reachable(seat.id()).is_some_and(|peer| is_new || peer.holds_a_log())
+            };
+            let is_confirmed = self.membership.voters().count() > 2 || learners.any(confirms);
             (!is_confirmed).then_some(Objection::Unconfirmed)
         }
     }

@@ -146,7 +146,7 @@ impl Replica {
             // Raft would vote again. But the candidate may have led this term, and forgotten.
             return;
         }
-        if self.doubt.has_won && self.trusted && !is_forced(term, last) && last > self.last() {
+        if self.would_doubt_for(from) && !is_forced(term, last) && last > self.last() {
             return self.give_up_trust();
         }
         // A disproved log is no measure of another, and its own branch must not go on.

@@ -202,6 +202,7 @@ impl Replica {
         if hint.is_none() && index > self.matched(from) {
             let now = self.now;
             self.touch_feed(from);
+            self.note_follower(from, index);
             self.tracked(from).into_iter().for_each(|tracked| tracked.flow.advance(now));
         }
         self.step(RaftMessage {
@@ -299,7 +300,9 @@ impl Replica {
         match entries {
             _ if !wanted => {}
             Ok(entries) => {
+                // A read ends with the entry that overfills it. Only what is sent is paid for.
                 let entries: Vec<_> = entries.into_iter().map(log::to_raft).collect();
+                let entries = log::take_up_to(entries.iter(), MESSAGE_BYTES);
                 feed.allowance.spend(entries.iter().map(log::weight).sum());
                 self.send_entries(id, entries);
             }

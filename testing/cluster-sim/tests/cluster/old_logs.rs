@@ -93,6 +93,19 @@ fn an_old_disk_of_one_of_two_voters_does_not_recruit_a_spare() {
     cluster.finish();
 }
 
+/// That learner has voted, so with the other voter's its disk would be the second to be lost.
+#[test]
+fn nor_does_a_second_spare_confirm_it() {
+    let (mut cluster, Past { disks: [_, old], .. }) = succeeded(10);
+    cluster.make_spare(DEAD);
+    MEMBERS.into_iter().for_each(|node| cluster.network.isolate(node));
+    cluster.swap_disk(VETERAN, old);
+    assert_none_leads(&mut cluster, &[VETERAN, DEAD, SPARE], 20_000);
+    assert!(cluster.nodes[VETERAN].waiting().contains("no other node can confirm"));
+    cluster.network.heal();
+    cluster.finish();
+}
+
 #[test]
 fn a_win_by_a_blank_vote_waits_until_the_members_could_have_called() {
     let (mut cluster, Past { disks: [old, _], .. }) = succeeded(4);
