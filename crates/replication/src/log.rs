@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
-use shardroot_store::{Bounds, Bytes, Charge, LogEntry, ReplicaLog, Result, Use};
+use shardroot_store::format::batch::Batch;
+use shardroot_store::{Bounds, Bytes, Charge, Head, LogEntry, ReplicaLog, Result, Use};
 
 /// How much of the saved log stays in memory, for followers that are a little behind. A small
 /// budget keeps less.
@@ -79,6 +80,11 @@ impl Log {
     pub fn note(&self) -> Option<(u64, Bytes)> {
         let noted = self.recent.iter().rfind(|entry| !entry.context.is_empty());
         noted.map(|entry| (entry.index, entry.context.clone())).or_else(|| self.store.note())
+    }
+
+    /// The root of the last batch in memory, where all are that are not known to be saved.
+    pub fn last_head(&self) -> Option<Head> {
+        self.recent.iter().rev().find_map(|entry| Batch::decode_head(&entry.data))
     }
 
     /// Whether the entry at `index` must be read from the store.

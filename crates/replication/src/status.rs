@@ -32,6 +32,9 @@ pub struct Status {
     pub last_index: u64,
     /// That entry's term. Logs are compared by this first, and then by their length.
     pub last_term: u64,
+    /// The last commit in its log. After a crash its store's root may be short of that, though the
+    /// commit was saved.
+    pub last_seq: u64,
     /// The last entry that is committed, and durable here.
     pub saved_index: u64,
     /// How fast a peer may fetch from it without slowing commits, from

@@ -83,8 +83,9 @@ pub fn check_not_empty(lost: Option<&Placement>, new: &[Description]) -> Result<
     Ok(())
 }
 
+/// The last commit that `node` holds. Release 0.2.0 gives only its root.
 fn seq_of(node: &Description) -> u64 {
-    node.head.as_ref().map_or(0, |head| head.seq)
+    node.last_seq.max(node.head.as_ref().map_or(0, |head| head.seq))
 }
 
 fn seed_seq(nodes: &[Description]) -> u64 {

@@ -184,6 +184,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         (damage, open.map(|store| store.stats().sync_latency).unwrap_or_default())
     })
     .await;
+    let last_seq = status.as_ref().map_or(0, |it| it.last_seq);
     let (last_index, last_term, members, changing) =
         status.map(|it| (it.last_index, it.last_term, it.members, it.changing)).unwrap_or_default();
     Description {
@@ -207,6 +208,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         unreadable: unreadable.unwrap_or_default(),
         stall: standing.stall.as_deref().unwrap_or_default().into(),
         last_term,
+        last_seq,
     }
 }
 

@@ -175,6 +175,11 @@ impl Batch {
         out.into()
     }
 
+    /// Reads only the root from what [`encode`](Self::encode) wrote.
+    pub fn decode_head(bytes: &[u8]) -> Option<Head> {
+        postcard::from_bytes(bytes).ok()
+    }
+
     /// Reads what [`encode`](Self::encode) wrote, and checks each entry of it.
     pub fn decode(bytes: &Bytes, shards: u32) -> Option<Batch> {
         let ((summary, lengths), data): ((Summary, Vec<(ShardId, usize)>), _) =

@@ -184,3 +184,17 @@ fn a_recreation_by_an_old_map_does_not_repeat_a_generation() {
     recreate(&rig, &[2]).run().success();
     assert!(map_of(&rig, 0).placements[1].generation >= began, "no earlier one can have had it");
 }
+
+#[test]
+fn a_survivor_s_last_commit_before_a_crash_stops_a_recreation() {
+    let mut rig = Rig::blank(4, &["--shards=8"]);
+    rig.init(1, 3).run().success();
+    rig.put(0, 0, "in the backup").run().success();
+    let [leader, ..] = rig.roles();
+    seed(&rig, 3, &rig.path(leader));
+    rig.put(leader, 0, "only in the logs").run().success();
+    (0..3).for_each(|machine| rig.kill(machine));
+    rig.start(leader);
+    let recreate = ["cluster", "add-partition", "--recreate=0", &format!("z={}", rig.addr(3))];
+    rig.call_at(leader, &recreate).run().fails_with("at seq 2, and these nodes only at 1");
+}
