@@ -1,6 +1,6 @@
 # 27. `load` exited 0 though the keys had not moved
 
-Status: partly fixed
+Status: fixed
 Found by: the review of 5e87bd0
 
 **How it showed.** A dump that was cut at a line's end, or was loaded onto its own partition, passed. The manual then has the
@@ -20,9 +20,11 @@ binary of 5e87bd0. `lose/load-cannot-tell-a-failed-move` exits 0.
 **What failed.** A closing line with a count was the first plan. Every program that takes all lines after the first for entries
 would have broken, so the mark is a field.
 
-**Cost.** Two new flags for loads that are meant. A whole dump without `--ages` stays byte for byte what it was, so `load` cannot
-tell if its file was truncated at a line, or its process killed.
+**The rest.** A whole dump without `--ages` at first had no mark, so `load` took one that was cut. Its entries must stay the same
+bytes, since people compare copies by their checksums. So its first line now has `ends_at`, a hash of the last key, and `load`
+fails if that key does not come. `a_whole_dump_without_ages_that_was_cut_does_not_load` fails without this, and
+`lose/load-takes-a-cut-whole-dump` exits 0.
 
-Known issue: `load` cannot tell that a whole dump was cut at a line's end, unless it was made with `--ages`, `--shard` or `--prefix`. Give one of those when you move keys.
-
-Expected to fail: lose/load-takes-a-cut-whole-dump
+**Cost.** Two new flags for loads that are meant. A whole dump begins with one reverse seek, not measured, and `DumpChunk` has a
+new field. A dump that 0.2.0 printed or served has no mark. A whole dump without `--ages` still names no store, so that two copies
+give the same one.

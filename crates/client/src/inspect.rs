@@ -12,7 +12,7 @@ use tonic::Streaming;
 use crate::fleet::{Located, ask};
 use crate::route::Node;
 use crate::search::Want;
-use crate::{Client, Error, Head, Item, Result, Seq, ShardId};
+use crate::{Bytes, Client, Error, Head, Item, Result, Seq, ShardId};
 
 /// How long to wait for a serving node before asking one that may be behind.
 const SERVING_WAIT: Duration = Duration::from_millis(300);
@@ -47,6 +47,8 @@ pub struct NodeStatus {
 pub struct Dump {
     /// The root.
     pub head: Head,
+    /// The shard and key that it ends with, if it is of everything, has no ages, and the node says.
+    pub last_key: Option<(ShardId, Bytes)>,
     chunks: Streaming<pb::DumpChunk>,
     last: bool,
     shard: ShardId,
@@ -185,10 +187,12 @@ impl Client {
             let Selection { shards, prefixes } = selection.clone();
             let request = pb::DumpRequest { header: route.header(), shards, prefixes, ages };
             let mut chunks = node.rpc().dump(request).await?.into_inner();
-            let head = parse_head(chunks.message().await?.and_then(|chunk| chunk.head).as_ref())?;
+            let first = chunks.message().await?.unwrap_or_default();
+            let head = parse_head(first.head.as_ref())?;
+            let last_key = first.last_key.map(|key| (first.shard, key));
             route.seen.saw(head.seq);
             let (entries, ages) = (Default::default(), ages.then(Default::default));
-            Ok(Dump { head, chunks, last: false, shard: 0, entries, ages, age: None })
+            Ok(Dump { head, last_key, chunks, last: false, shard: 0, entries, ages, age: None })
         };
         route.stream(self.is_named, call).await
     }

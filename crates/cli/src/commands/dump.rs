@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use shardroot_store::observer::{Cursor, Observer, Selection, Snapshot, give_way};
-use shardroot_store::{Bytes, Item, Scan, Seq, ShardId};
+use shardroot_store::observer::{Cursor, Observer, Selection, give_way};
+use shardroot_store::{Bytes, Item, Seq, ShardId};
 
 use crate::args::{Place, Remote, Target};
-use crate::json::{DumpSource, Field, HeadLine};
+use crate::json::{DumpSource, Field, HeadLine, key_mark};
 use crate::output::{Output, ReaderGone};
 use crate::{progress, runtime};
 
@@ -49,6 +49,9 @@ struct FirstLine {
     cursor: Option<String>,
     #[serde(flatten)]
     source: Option<DumpSource>,
+    /// A dump without ages marks no entry, so that those of equal data are the same bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ends_at: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     last: bool,
 }
@@ -85,12 +88,13 @@ impl Args {
         head: HeadLine,
         at: Option<Cursor>,
         shards: u32,
-        is_empty: bool,
+        (is_empty, last): (bool, Option<&(ShardId, Bytes)>),
     ) -> FirstLine {
+        let ends_at = last.filter(|_| !self.has_ages()).map(|(shard, key)| key_mark(*shard, key));
         let origin = at.and_then(|at| at.origin).filter(|_| self.has_ages());
         let source = origin.map(|origin| DumpSource::new(origin, shards));
         let cursor = at.filter(|_| self.cursor).map(|at| at.to_string());
-        FirstLine { head, cursor, source, last: is_empty && self.has_ages() }
+        FirstLine { head, cursor, source, ends_at, last: is_empty && self.has_ages() }
     }
 
     fn entry<'a>(
@@ -127,10 +131,14 @@ fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
     }
     let mut ranges = snapshot.select(&args.selection())?;
     let ages = args.has_ages().then(|| snapshot.ages()).transpose()?;
-    let last = if args.has_ages() { last_key(&snapshot, &args.selection())? } else { None };
+    let last = match snapshot.last_key(&args.selection()) {
+        // What comes before the damage is still given.
+        Err(_) if !args.has_ages() => None,
+        last => last?,
+    };
     let (info, status) = (snapshot.info(), snapshot.status());
     let at = Some(Cursor::at(info, status.head.seq));
-    out.line(&args.first_line(status.into(), at, info.shards, last.is_none()))?;
+    out.line(&args.first_line(status.into(), at, info.shards, (last.is_none(), last.as_ref())))?;
     let shards = ranges.shards_left();
     let bar = progress::beside_results(progress::items("shards", shards as u64));
     let ranges = std::iter::from_fn(|| {
@@ -156,20 +164,6 @@ fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
     end(printed, out)
 }
 
-fn last_key(snapshot: &Snapshot, selection: &Selection) -> Result<Option<(ShardId, Bytes)>> {
-    let mut shards = snapshot.written_shards();
-    shards.retain(|shard| selection.shards.is_empty() || selection.shards.contains(shard));
-    for shard in shards.into_iter().rev() {
-        let in_shard = Selection { shards: vec![shard], prefixes: selection.prefixes.clone() };
-        for range in Vec::from_iter(snapshot.select(&in_shard)?).into_iter().rev() {
-            if let Some(item) = snapshot.items(Scan { reverse: true, limit: 1, ..range? }).next() {
-                return Ok(Some((shard, item?.key)));
-            }
-        }
-    }
-    Ok(None)
-}
-
 /// Whoever reads a dump from a pipe does not learn its exit status, so a failure is a line too.
 fn end(printed: Result<()>, out: Output) -> Result<()> {
     if let Some(error) = printed.as_ref().err().filter(|error| !error.is::<ReaderGone>()) {
@@ -186,7 +180,8 @@ async fn dump_cluster(remote: &Remote, args: &Args, out: Output) -> Result<()> {
     };
     let (at, shards) = (client.cursor(dump.head.seq), client.shards().await?);
     let mut next = dump.next().await?;
-    out.line(&args.first_line(HeadLine::new(dump.head), at, shards, next.is_none()))?;
+    let ending = (next.is_none(), dump.last_key.as_ref());
+    out.line(&args.first_line(HeadLine::new(dump.head), at, shards, ending))?;
     let _spinner = progress::beside_results(progress::spinner("dump"));
     let print = async {
         let mut lines = out.lines();

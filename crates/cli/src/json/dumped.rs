@@ -18,6 +18,8 @@ pub struct DumpLine {
     pub source: Option<DumpSource>,
     /// It has that mark.
     pub is_last: bool,
+    /// The first line of a dump without ages has the [`key_mark`] of its last entry.
+    pub ends_at: Option<String>,
 }
 
 /// The store that a dump is of, and its time.
@@ -70,6 +72,12 @@ struct FirstLine {
     store: Option<String>,
     shards: Option<u32>,
     clock: String,
+    ends_at: Option<String>,
+}
+
+/// Stands for a key. It is a hash, so that a search for the key finds only its own line.
+pub fn key_mark(shard: ShardId, key: &[u8]) -> String {
+    format!("{shard}.{}", &blake3::hash(key).to_hex()[..16])
 }
 
 impl DumpSource {
@@ -104,10 +112,10 @@ impl DumpLine {
                 .ok()
                 .filter(|first: &FirstLine| first.store.is_some() == first.shards.is_some())
                 .ok_or("this is not the first line of a dump: give what `dump` printed")?;
-            let FirstLine { store, shards, clock, .. } = first;
+            let FirstLine { store, shards, clock, ends_at, .. } = first;
             let source =
                 store.zip(shards).map(|(store, shards)| DumpSource { store, shards, clock });
-            return Ok(Self { entry: None, source, is_last: raw.last });
+            return Ok(Self { entry: None, source, is_last: raw.last, ends_at });
         }
         let entry = Dumped {
             shard: raw.shard.ok_or("missing field `shard`: give what `dump` printed")?,
@@ -115,6 +123,6 @@ impl DumpLine {
             value: Spelled::new("value", raw.value, raw.value_base64)?.take()?,
             age_s: raw.age_s,
         };
-        Ok(Self { entry: Some(entry), source: None, is_last: raw.last })
+        Ok(Self { entry: Some(entry), source: None, is_last: raw.last, ends_at: None })
     }
 }

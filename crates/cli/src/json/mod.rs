@@ -5,7 +5,7 @@ mod input;
 mod request;
 mod result;
 
-pub use dumped::{DumpLine, DumpSource, Dumped};
+pub use dumped::{DumpLine, DumpSource, Dumped, key_mark};
 pub use input::{Input, Mistake};
 pub use request::{Asked, Line};
 pub use result::{AnswerLine, Failure, Field, HeadLine, ItemLine, ResultLine};

@@ -197,3 +197,29 @@ fn the_same_dump_loaded_again_later_changes_nothing() {
         first["root"]
     );
 }
+
+#[test]
+fn a_whole_dump_without_ages_that_was_cut_does_not_load() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let source = Node::start(&dirs[0], &["--shards=8"]);
+    let load = || shardroot(["load", "--create", "--shards=8"]).dir(&dirs[1]);
+    load().input(source.call(["dump"]).run().success().stdout).run().success();
+    let entries = entry(1, "b", 0) + &entry(2, "a", 0) + &entry(2, "b", 0) + &entry(5, "gone", 0);
+    source.call(["load"]).input(entries).run().success();
+    let delete = r#"{"ops":[{"op":"delete","shard":5,"key":"gone"}]}"#;
+    source.call(["apply"]).input(delete).run().success();
+    eventually("observers see it", || {
+        let lines = shardroot(["dump"]).dir(&dirs[0]).run().lines();
+        (lines.len() == 4).then_some(())
+    });
+    for dump in [source.call(["dump"]), shardroot(["dump"]).dir(&dirs[0])] {
+        let whole = dump.run().success().stdout;
+        for lines in 1..4 {
+            let cut: String = whole.split_inclusive('\n').take(lines).collect();
+            load().input(cut.clone()).run().fails_with("lacks its last line");
+            load().input(cut + &whole).run().fails_with("lacks its last line");
+        }
+        assert!(whole.ends_with("{\"shard\":2,\"key\":\"b\",\"value\":\"b\"}\n"), "{whole}");
+        load().input(whole).run().success();
+    }
+}

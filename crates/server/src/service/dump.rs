@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shardroot_store::observer::{Selected, Selection, Snapshot};
-use shardroot_store::{Bytes, Error, KeyAges, Memory, Scan};
+use shardroot_store::{Bytes, Error, KeyAges, Memory, Scan, ShardId};
 use shardroot_wire::{pb, repeated, status_of};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
@@ -23,6 +23,7 @@ struct Dumping {
     snapshot: Snapshot,
     ages: Option<KeyAges>,
     ranges: Selected,
+    last_key: Option<(ShardId, Bytes)>,
     /// What is left of the current range.
     rest: Option<Scan>,
     /// Framed chunks that have yet to be given out.
@@ -94,9 +95,10 @@ impl Service {
                 begun => begun?,
             };
             let head = Some(dumping.snapshot.head().into());
-            Parcel::of(&pb::DumpChunk { head, ..Default::default() }, &memory)
-                .send(&sender)
-                .await?;
+            let (shard, last_key) = dumping.last_key.take().unzip();
+            let shard = shard.unwrap_or_default();
+            let first = pb::DumpChunk { head, shard, last_key, ..Default::default() };
+            Parcel::of(&first, &memory).send(&sender).await?;
             loop {
                 parcel.send(&sender).await?;
                 if dumping.has_ended {
@@ -128,11 +130,17 @@ impl Service {
             return Err(status_of(damage));
         }
         let snapshot = self.snapshot(&header).await?;
-        let ranges = snapshot.select(&Selection { shards, prefixes }).map_err(status_of)?;
-        let aged = snapshot.clone();
-        let ages = self.read_history(move || ages.then(|| aged.ages()).transpose()).await?;
+        let selection = Selection { shards, prefixes };
+        let ranges = snapshot.select(&selection).map_err(status_of)?;
+        let (read, is_plain) = (snapshot.clone(), !ages && selection == Selection::default());
+        let outline = move || {
+            // What comes before any damage is still given.
+            let last_key = is_plain.then(|| read.last_key(&selection).ok()?).flatten();
+            Ok((ages.then(|| read.ages()).transpose()?, last_key))
+        };
+        let (ages, last_key) = self.read_history(outline).await?;
         let (rest, framed, has_ended) = Default::default();
-        Ok(Dumping { snapshot, ages, ranges, rest, framed, has_ended })
+        Ok(Dumping { snapshot, ages, ranges, last_key, rest, framed, has_ended })
     }
 
     async fn step(

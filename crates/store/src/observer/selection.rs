@@ -41,6 +41,21 @@ impl Snapshot {
         chosen.reverse();
         Ok(Selected { snapshot: self.clone(), shards: chosen, prefixes, at: 0 })
     }
+
+    /// The key that a dump of `selection` ends with, and its shard.
+    pub fn last_key(&self, selection: &Selection) -> Result<Option<(ShardId, Bytes)>> {
+        let Selected { shards, prefixes, .. } = self.select(selection)?;
+        for shard in shards {
+            let (snapshot, prefixes) = (self.clone(), prefixes.clone());
+            let ranges = Selected { snapshot, shards: vec![shard], prefixes, at: 0 };
+            for range in Vec::from_iter(ranges).into_iter().rev() {
+                if let Some(item) = self.items(Scan { reverse: true, limit: 1, ..range? }).next() {
+                    return Ok(Some((shard, item?.key)));
+                }
+            }
+        }
+        Ok(None)
+    }
 }
 
 impl Selected {

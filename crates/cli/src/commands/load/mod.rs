@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use shardroot_store::{Bytes, Commit, Expect, Op, Seq, ShardId};
 
-use crate::json::{DumpLine, DumpSource, Dumped, Failure, Input};
+use crate::json::{DumpLine, DumpSource, Dumped, Failure, Input, key_mark};
 use crate::output::Output;
 use crate::writer::{Writer, WriterArgs};
 use crate::{progress, runtime};
@@ -72,13 +72,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
         let (mut line, mut chunk, mut bytes) = (Line::default(), BTreeMap::new(), 0);
         let (mut is_empty, mut lacks_ages, mut awaits_last) = (true, false, false);
-        let mut latest: Option<DumpSource> = None;
+        let (mut latest, mut awaited_key): (Option<DumpSource>, Option<String>) = (None, None);
         while let Some(parsed) =
             input.read_with(DumpLine::parse).context("cannot read standard input")?
         {
             is_empty = false;
-            let DumpLine { entry, source, is_last } = parsed?;
-            ensure!(entry.is_some() || !awaits_last, input.mistake(CUT_SHORT));
+            let DumpLine { entry, source, is_last, ends_at } = parsed?;
+            let is_open = awaits_last || awaited_key.is_some();
+            ensure!(entry.is_some() || !is_open, input.mistake(CUT_SHORT));
+            awaited_key = awaited_key.or(ends_at);
             awaits_last = (awaits_last || source.is_some()) && !is_last;
             if let Some(source) = source {
                 args.check_source(writer, &source)?;
@@ -88,6 +90,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 }
             }
             let Some(entry) = entry else { continue };
+            awaited_key.take_if(|mark| *mark == key_mark(entry.shard, &entry.key));
             let put = Commit::new().put(entry.shard, entry.key.clone(), entry.value.clone());
             put.validate(writer.shards()).map_err(|cause| input.mistake(cause))?;
             (bytes, lacks_ages) = (bytes + weight(&entry), lacks_ages || entry.age_s.is_none());
@@ -105,7 +108,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             }
         }
         ensure!(!is_empty, "standard input is empty: give it what `dump` prints");
-        ensure!(!awaits_last, CUT_SHORT);
+        ensure!(!awaits_last && awaited_key.is_none(), CUT_SHORT);
         args.load(writer, chunk.into_values().collect(), latest.as_ref(), &mut line)?;
         if lacks_ages {
             tracing::warn!("keys without `age_s` count as new: `dump --ages` gives it");
