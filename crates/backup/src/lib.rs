@@ -39,6 +39,7 @@ mod latest;
 mod lease;
 mod line;
 mod moment;
+mod mounts;
 mod pack;
 mod place;
 mod prune;

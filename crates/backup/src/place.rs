@@ -22,7 +22,7 @@ use shardroot_store::observer::Snapshot;
 use tokio::runtime::Runtime;
 
 use crate::folder::{Folder, is_full};
-use crate::{Error, Result, lease, pack, record};
+use crate::{Error, Result, lease, mounts, pack, record};
 
 /// What the name of a partition's place begins with.
 const PARTITION: &str = "partition-";
@@ -80,12 +80,19 @@ impl Place {
         }
     }
 
-    /// As [`open`](Self::open), but a missing folder is made.
+    /// As [`open`](Self::open), but a missing folder is made, unless its volume is not mounted.
     pub fn create(text: &str) -> Result<Self> {
         if !is_url(text) && !text.is_empty() && !Path::new(text).is_file() {
+            mounts::expect_mounted(Path::new(text))?;
             OsDisk::new(text).create_dir(Path::new("")).map_err(failure(text))?;
         }
         Self::open(text)
+    }
+
+    /// Notes among this user's files which volume the place is on, so that [`create`](Self::create)
+    /// can tell when that is not mounted. A volume in `/etc/fstab` needs no note.
+    pub fn remember_volume(&self) -> io::Result<()> {
+        self.folder.iter().try_for_each(|_| mounts::remember(Path::new(&self.name)))
     }
 
     /// Opens a partition's place under `all`, which is its cluster's. `None` if it has no folder.

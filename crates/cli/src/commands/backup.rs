@@ -151,6 +151,10 @@ fn make(args: &Args, out: Output) -> Result<()> {
     let scope =
         Scope { full: args.full, skip_history: args.skip_history, take_over: args.take_over };
     let place = Place::create(to)?;
+    // A container or a service's user may have no home to write in.
+    if let Err(error) = place.remember_volume() {
+        tracing::debug!("cannot note which volume {place} is on: {error}");
+    }
     let result = shardroot_backup::backup(snapshot, &place, scope, &args.pace.work("backup"));
     let made = match &result {
         Err(shardroot_backup::Error::Gap { made, .. }) => **made,
