@@ -15,15 +15,20 @@ only a directory with another of both is a copy. The same directory must now be 
 **Test.** `a_restore_into_the_owner_s_own_directory_must_take_the_place_over`, which fails without the fix. The copy needs real
 mounts. Script in CI: lose/volume-copy-takes-over-backups
 
-**What failed.** A clone that is mounted at the original's path, as on a cloned machine, cannot be told from the original after a
-move or a reboot: every byte that it can read is the same, or differs only as it does after a reboot. The first of the two to back
-up a new commit is therefore accepted, and the other is refused loudly.
+A clone at the original's path still passed, so a record now also notes the disk's serial number, or a loop device's file. Another
+one makes the directory a copy. That was run on loop devices only, where the script fails without it. Script in CI:
+lose/clone-at-the-same-path-takes-over-backups
 
-The script first unmounted the original to copy it, and failed once beside other tests that use loop devices. Most likely the copy was given the original's
-former device number, which passes for a rename. That case is now in the known issue, and the script keeps the original mounted.
+**What failed.** The first script unmounted the original to copy it, and failed once beside other tests that use loop devices.
+Most likely the copy was given the original's former device number, which passed for a rename. The script now keeps the original
+mounted.
 
-**Cost.** A volume that moves to another device and another path at once needs `--take-over` once.
+What is left cannot be fixed. Stop a store, and copy its disk to one that has the same name or none. In one run the original is
+mounted again, and in the other the copy. Then one commit and one backup are made. Every byte and every name that the backup can
+read is the same in both runs, and the first must be accepted, so the second is too.
 
-Known issue: A block-level clone of a lone store that is mounted at the original's path, or with its device number, passes as the owner of its backups. If it commits and backs up first, the original is refused until `backup --take-over`. Give a clone another place.
+**Cost.** A volume that moves to another disk, or to another device and another path at once, needs `--take-over` once.
 
-Expected to fail: lose/clone-at-the-same-path-takes-over-backups
+Known issue: A block-level clone of a lone store passes as the owner of its backups if it has the original's path or device number, and its disk shows the same serial number or none, as under LVM, RAID or btrfs. If it commits and backs up first, the original is refused until `backup --take-over`. Give a clone another place.
+
+Expected to fail: lose/clone-on-a-twin-disk-takes-over-backups

@@ -41,12 +41,16 @@ pub struct Owner {
 }
 
 /// Where a directory is mounted. A reboot may change its device, and a rename its path. A block-level
-/// copy keeps the inode and the time of birth, but beside its original it has another of both.
+/// copy keeps the inode and the time of birth, but it is on another disk, and beside its original it
+/// has both another device and another path.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Volume {
     device: u64,
     /// A hash.
     path: u64,
+    /// A hash of the disk's own name, if it has one. A record has it after its trailer.
+    #[serde(skip)]
+    pub disk: Option<u64>,
 }
 
 /// A directory's inode and time of birth. A rename keeps them, and a copy does not.
@@ -77,8 +81,29 @@ impl Volume {
     fn of(dir: &Path) -> shardroot_store::Result<Self> {
         let device = dir.metadata().map_err(failed(dir))?.dev();
         let path = dir.canonicalize().map_err(failed(dir))?;
-        Ok(Self { device, path: short_hash(path.as_os_str().as_bytes()) })
+        Ok(Self { device, path: short_hash(path.as_os_str().as_bytes()), disk: disk_name(device) })
     }
+
+    /// The same, on `disk`.
+    pub fn on(self, disk: Option<u64>) -> Self {
+        Self { disk, ..self }
+    }
+
+    fn is_other_than(self, other: Self) -> bool {
+        self.disk.zip(other.disk).is_some_and(|(ours, theirs)| ours != theirs)
+            || (self.device != other.device && self.path != other.path)
+    }
+}
+
+/// What the disk that has `device` is called by its maker, which no copy of its bytes takes along.
+fn disk_name(device: u64) -> Option<u64> {
+    let own = format!("/sys/dev/block/{}:{}", libc::major(device), libc::minor(device));
+    let own = Path::new(&own);
+    let disk = own.join(if own.join("partition").exists() { ".." } else { "." });
+    // Virtio, NVMe, SCSI, and a file that stands for a disk.
+    let names = ["serial", "device/serial", "device/wwid", "loop/backing_file"].into_iter();
+    let mut names = names.filter_map(|name| std::fs::read(disk.join(name)).ok());
+    names.find(|name| !name.trim_ascii().is_empty()).map(|name| short_hash(name.trim_ascii()))
 }
 
 pub fn short_hash(bytes: &[u8]) -> u64 {
@@ -118,8 +143,8 @@ impl Owner {
     }
 
     fn has_directory_of(&self, other: &Owner) -> bool {
-        let is_elsewhere = (self.volume.zip(other.volume))
-            .is_some_and(|(ours, theirs)| ours.device != theirs.device && ours.path != theirs.path);
+        let is_elsewhere =
+            self.volume.zip(other.volume).is_some_and(|(ours, theirs)| ours.is_other_than(theirs));
         self.directory == other.directory && !is_elsewhere
     }
 

@@ -1,7 +1,7 @@
 //! A backup's record, which names everything else, and the run of records in a place.
 //!
 //! ```text
-//! record = seal("shardroot backup", version, postcard(Record) postcard(Trailer))  |  "pruned\n"
+//! record = seal("shardroot backup", version, postcard(Record) postcard(Trailer) postcard(disk))  |  "pruned\n"
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -188,8 +188,9 @@ impl Record {
         let record = match version {
             1 => postcard::from_bytes::<v1::Record>(body).ok().map(Self::from),
             _ => postcard::take_from_bytes::<Self>(body).ok().map(|(record, rest)| {
-                let trailer: Option<Trailer> = postcard::from_bytes(rest).ok();
-                let volume = trailer.and_then(|trailer| trailer.volume);
+                let (trailer, rest) = postcard::take_from_bytes::<Trailer>(rest).ok().unzip();
+                let disk = rest.and_then(|rest| postcard::from_bytes(rest).ok()?);
+                let volume = trailer.and_then(|trailer| Some(trailer.volume?.on(disk)));
                 let owner = record.owner.map(|owner| owner.on(volume));
                 Self { version, owner, trailer, ..record }
             }),
@@ -198,7 +199,8 @@ impl Record {
     }
 
     pub fn encode(&self) -> Bytes {
-        let body = serialized(&(self, self.trailer.unwrap_or_default()));
+        let disk = self.owner.and_then(|owner| owner.volume()?.disk);
+        let body = serialized(&(self, self.trailer.unwrap_or_default(), disk));
         seal(&(MAGIC, self.version, body)).into()
     }
 
