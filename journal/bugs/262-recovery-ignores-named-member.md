@@ -16,4 +16,4 @@ Script in CI: lose/recovery-ignores-a-named-member
 
 Script in CI: lose/recreate-ignores-a-named-member
 
-**Cost.** A seed that is silent holds these commands up for 5 s. The other commands still go by the first map.
+**Cost.** A seed that is silent holds these commands up for 5 s. The other commands followed with 300.

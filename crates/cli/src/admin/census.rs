@@ -18,7 +18,7 @@ const GROUP: usize = 10;
 /// How long a group's relay has.
 const RELAYING: Duration = Duration::from_millis(400);
 /// How long a node has to answer. All are asked at once, so dead ones cost this much in all.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The reports of each placement's nodes, in the same order.
 pub async fn take(fleet: &Fleet, placements: &[Placement]) -> Result<Vec<Vec<Report>>> {

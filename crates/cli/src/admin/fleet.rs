@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -23,7 +23,7 @@ pub const ACTING: Duration = Duration::from_secs(45);
 pub const ASKING: Duration = Duration::from_secs(5);
 
 /// How long a command waits for a node to open its store. One that is damaged never does.
-const STARTING: Duration = Duration::from_secs(20);
+pub const STARTING: Duration = Duration::from_secs(20);
 
 /// How to reach a cluster.
 #[derive(clap::Args)]
@@ -85,31 +85,41 @@ impl Default for Patience {
 }
 
 impl Seeds {
-    /// As [`connect`](Self::connect), with what every node knows. For a command that gives data up:
-    /// the first to answer may have been replaced long ago, and not know who has the most.
-    pub async fn connect_to_all(&self) -> Result<(Fleet, ClusterMap)> {
-        let (fleet, mut map) = self.connect().await?;
-        fleet.learn_from(self.addr.iter().map(String::as_str), &mut map).await;
-        Ok((fleet, map))
+    /// Gets the map from all that answer. Any one may have been replaced long ago, and not know who
+    /// has a partition now.
+    pub async fn connect(&self) -> Result<(Fleet, ClusterMap)> {
+        self.connect_within(ASKING).await
     }
 
-    /// Gets the map from whichever node gives it first.
-    pub async fn connect(&self) -> Result<(Fleet, ClusterMap)> {
+    /// As [`connect`](Self::connect), but once one has answered the others have only `grace`.
+    pub async fn connect_within(&self, grace: Duration) -> Result<(Fleet, ClusterMap)> {
         let fleet = Fleet::new(&self.tls)?;
-        let ask = async |addr| fleet.map_of(addr).await.map_err(|why| format!("{addr}: {why}"));
+        let ask = async |addr| match fleet.map_of(addr).await {
+            Ok(map) => Ok((addr, map)),
+            Err(why) => Err(format!("{addr}: {why}")),
+        };
         let mut answers: FuturesUnordered<_> =
             self.addr.iter().map(String::as_str).map(ask).collect();
         let mut failures = Vec::new();
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(map) => return Ok((fleet.clone(), map)),
-                Err(why) => failures.push(why),
+        let (first, mut map) = loop {
+            match answers.next().await {
+                Some(Ok(answer)) => break answer,
+                Some(Err(why)) => failures.push(why),
+                None => bail!(
+                    "no node gave the cluster's map: check --addr, or add more nodes to it{}",
+                    list(&failures)
+                ),
             }
+        };
+        let others: Vec<_> = answers.take_until(silence::lasts(grace)).collect().await;
+        for (addr, copy) in others.into_iter().flatten() {
+            ensure!(
+                copy.cluster == map.cluster,
+                "{first} and {addr} are in two clusters: give --addr the nodes of one"
+            );
+            map::merge(&mut map, copy.placements);
         }
-        bail!(
-            "no node gave the cluster's map: check --addr, or add more nodes to it{}",
-            list(&failures)
-        )
+        Ok((fleet, map))
     }
 }
 
@@ -164,13 +174,7 @@ impl Fleet {
             map.placements.iter().partition(|it| it.partition == partition);
         let witnesses = others.iter().filter_map(|it| it.hosts.first()).take(3);
         let hosts = own.iter().flat_map(|it| &it.hosts).chain(witnesses);
-        let addrs = Vec::from_iter(hosts.map(|host| host.addr.clone()));
-        self.learn_from(addrs.iter().map(String::as_str), map).await;
-    }
-
-    /// Adds to `map` the maps of those of `addrs` that answer, and are of its cluster.
-    async fn learn_from(&self, addrs: impl Iterator<Item = &str>, map: &mut ClusterMap) {
-        let mut copies = join_all(addrs.map(|addr| self.map_of(addr))).await;
+        let mut copies = join_all(hosts.map(|host| self.map_of(&host.addr))).await;
         copies.retain(|copy| copy.as_ref().is_ok_and(|copy| copy.cluster == map.cluster));
         map::merge(map, copies.into_iter().flatten().flat_map(|copy| copy.placements));
     }

@@ -42,10 +42,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn add(args: &Args) -> Result<Placement> {
-    let (fleet, map) = match args.recreate {
-        Some(_) => args.seeds.connect_to_all().await?,
-        None => args.seeds.connect().await?,
-    };
+    let (fleet, map) = args.seeds.connect().await?;
     let add = async |judges: &Judges| add_before(judges, fleet.clone(), map.clone(), args).await;
     match args.recreate {
         Some(number) => Judges::while_recreating(&fleet, &map, (number, &args.nodes), add).await,

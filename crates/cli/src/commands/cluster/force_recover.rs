@@ -36,7 +36,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 async fn recover(args: &Args) -> Result<(String, u64)> {
     let number = args.partition;
-    let (fleet, mut map) = args.seeds.connect_to_all().await?;
+    let (fleet, mut map) = args.seeds.connect().await?;
     fleet.update(&mut map, number).await;
     let placement = map::placement(&map, number).cloned();
     let placement = placement.with_context(|| format!("the cluster has no partition {number}"))?;

@@ -60,7 +60,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn gather(seeds: &Seeds, only: Option<u32>) -> Result<Status> {
-    let (fleet, mut map) = seeds.connect().await?;
+    let (fleet, mut map) = seeds.connect_within(census::PATIENCE).await?;
     if let Some(only) = only {
         map.placements.retain(|placement| placement.partition == only);
         ensure!(!map.placements.is_empty(), "the cluster has no partition {only}");

@@ -87,3 +87,29 @@ fn an_init_that_does_not_get_its_first_node_leaves_the_others_blank() {
     shardroot(["cluster", "init"]).args([file]).run().fails_with("could not create partition 0");
     assert!(!rig.path(1).exists());
 }
+
+#[test]
+fn a_replaced_machine_among_the_seeds_does_not_hide_the_members() {
+    let mut rig = Rig::three(&["--shards=8"]);
+    rig.start_all(3..6);
+    for old in 0..3 {
+        rig.healthy();
+        rig.kill(old);
+        rig.call(&["cluster", "replace", &rig.addr(old), &rig.addr(old + 3)]).run().success();
+    }
+    rig.start(0);
+    let seeds = format!("--addr={0},{0},{0},{1}", rig.addr(0), rig.addr(3));
+    for _ in 0..5 {
+        shardroot(["cluster", "drain", "--cancel", "--wait=60s", &rig.addr(4), &seeds])
+            .run()
+            .success();
+    }
+}
+
+#[test]
+fn seeds_of_two_clusters_are_refused() {
+    let rigs = [(); 2].map(|()| Rig::blank(1, &["--shards=8"]));
+    rigs.iter().for_each(|rig| drop(rig.init(1, 1).run().success()));
+    let seeds = format!("--addr={},{}", rigs[0].addr(0), rigs[1].addr(0));
+    shardroot(["cluster", "drain", &rigs[0].addr(0), &seeds]).run().fails_with("two clusters");
+}
