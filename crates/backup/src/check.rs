@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use rayon::prelude::*;
+use shardroot_store::format::Label;
 use shardroot_store::{Head, Seq};
 
 use crate::backup::newest_readable;
@@ -78,6 +79,15 @@ pub fn list(place: &Place) -> Result<Vec<Listed>> {
         let damaged = listed.iter().any(|backup| matches!(backup.state, State::Damaged(_)));
         Ok((listed, damaged))
     })
+}
+
+/// The partition that the newest readable backup in `place` is of, if there is one that names any.
+pub fn label(place: &Place) -> Result<Option<Label>> {
+    let numbers = Numbers::list(place)?;
+    match newest_readable(place, &numbers)? {
+        None if !numbers.kept.is_empty() => Ok(Record::read(place, numbers.newest())?.label()),
+        newest => Ok(newest.and_then(|record| record.label())),
+    }
 }
 
 fn list_once(place: &Place, numbers: &Numbers) -> Result<Vec<Listed>> {

@@ -50,7 +50,7 @@ mod v1;
 mod work;
 
 pub use backup::{Made, Scope, backup, backup_latest};
-pub use check::{Checked, Damage, Listed, State, check, list, read_back};
+pub use check::{Checked, Damage, Listed, State, check, label, list, read_back};
 pub use error::{Error, Result};
 pub use latest::{Latest, Look};
 pub use lease::{Covered, Holder, Lease};

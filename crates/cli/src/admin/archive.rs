@@ -8,7 +8,7 @@ use prost::Message;
 use rayon::prelude::*;
 use shardroot_backup::{Error, Found, Lease, Place, Target};
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ClusterMap, Head};
+use shardroot_wire::pb::{ClusterMap, Head, Placement};
 
 /// What a cluster's nodes keep under their `--backup-to`.
 pub struct Archive {
@@ -33,6 +33,13 @@ impl Archive {
         let (own, foreign): (Vec<_>, Vec<_>) =
             copies.partition(|(it, _)| it.cluster == map.cluster);
         map::merge(&mut map, own.into_iter().flat_map(|(copy, _)| copy.placements));
+        for &number in &numbers {
+            if map::placement(&map, number).is_none() {
+                let unnamed = unnamed_partition(from, number, &map);
+                let unnamed = unnamed.with_context(|| format!("{from}/partition-{number}"))?;
+                map::merge(&mut map, unnamed);
+            }
+        }
         let count = map.placements.last().map_or(0, |last| last.partition + 1);
         // Past the end, a larger cluster that used this prefix before may have left its places.
         if let Some((_, number)) = foreign.iter().find(|(_, number)| *number < count) {
@@ -111,6 +118,15 @@ impl Archive {
             ),
         }
     }
+}
+
+/// A placement with no nodes, if the backups in a place that `map` lacks are of its cluster. The only
+/// leases that named that partition may be damaged.
+fn unnamed_partition(from: &str, partition: u32, map: &ClusterMap) -> Result<Option<Placement>> {
+    let Some(place) = Place::of_partition(from, partition)? else { return Ok(None) };
+    let nonce = map.cluster.as_ref().map(|cluster| cluster.nonce);
+    let label = shardroot_backup::label(&place)?.filter(|label| Some(label.cluster) == nonce);
+    Ok(label.map(|it| Placement { partition, generation: it.generation, ..Placement::default() }))
 }
 
 fn saved_map(from: &str, number: u32) -> Result<Option<ClusterMap>> {

@@ -120,6 +120,8 @@ pub fn founder<'a>(placement: &Placement, nodes: &'a [Description]) -> Result<&'
     let founds =
         |node: &&Description| node.seat.as_ref().map_or(node.head.is_some(), |it| it.founder);
     match nodes.iter().filter(founds).collect::<Vec<_>>()[..] {
+        // One that has finished its copy goes on by itself.
+        [] if let Some(heir) = nodes.iter().find(|node| node.last_index > 0) => Ok(heir),
         // A blank node would found an empty store in place of the one that the others were copying.
         [] if nodes.iter().any(|node| node.seat.is_some()) => bail!(
             "the node that partition {} was being created from has lost its store: empty all of \
@@ -172,7 +174,8 @@ pub async fn create(
     // then changed nothing.
     for group in <[_; 2]>::from(founders.split_at(founders.len().min(1))) {
         let creations = stream::iter(group).map(|&(partition, founder)| {
-            let expected = Some(Expected { seed: founder.seed, usual_shards: shards.usual });
+            let expected =
+                Some(Expected { seed: founder.seed, usual_shards: shards.usual, lost_epoch: None });
             let map = Some(map.clone());
             let request = CreateRequest { map, partition, shards: shards.asked, expected };
             create_one(fleet, &founder.addr, request, patience)
@@ -194,9 +197,14 @@ async fn create_one(
     let (request, partition) = (&request, request.partition);
     let plan =
         request.map.as_ref().and_then(|map| map::placement(map, partition)).expect("planned");
-    let ask = async |_: &[Report]| {
-        let call = fleet
-            .call(founder, ACTING, |mut node| async move { node.create(request.clone()).await });
+    let ask = async |reports: &[Report]| {
+        // Only a founder seats the others, and one that has its seat already passes over this.
+        let seats = reports.iter().flat_map(|it| &it.answer).flat_map(|node| &node.seat);
+        let lost_epoch = seats.flat_map(|seat| seat.store).map(|store| store.epoch).max();
+        let expected = request.expected.map(|it| Expected { lost_epoch, ..it });
+        let request = CreateRequest { expected, ..request.clone() };
+        let call =
+            fleet.call(founder, ACTING, |mut node| async move { node.create(request).await });
         match call.await {
             Err(status) if status.code() == Code::AlreadyExists => Ok(Ok(())),
             answer => fleet::retry_if_unavailable(answer.map(drop)).with_context(|| {

@@ -13,7 +13,7 @@ use shardroot_backup::Found;
 use shardroot_wire::pb::{ClusterMap, Description, RestoreRequest, Role, StoreId};
 
 use super::archive::Archive;
-use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
+use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, STARTING};
 use super::seeding::Overrides;
 use super::topology::Topology;
 use super::{create, init};
@@ -120,7 +120,20 @@ impl Restore<'_> {
 
     async fn meet(&self) -> Result<Vec<Description>> {
         let Topology { cluster, partitions, .. } = self.topology;
-        create::meet(self.fleet, cluster, &partitions.concat(), self.patience.timeout.0).await
+        let (machines, began) = (partitions.concat(), Instant::now());
+        loop {
+            let nodes =
+                create::meet(self.fleet, cluster, &machines, self.patience.timeout.0).await?;
+            // One that was copying from a lost founder says what it has once its store is open again.
+            let is_closed = |it: &Description| it.seat.is_some() && it.head.is_none();
+            let mut groups = (0..partitions.len() as u32).map(|number| self.group(&nodes, number));
+            let is_unclear =
+                groups.any(|group| lacks_founder(group) && group.iter().any(is_closed));
+            if !is_unclear || began.elapsed() > STARTING {
+                return Ok(nodes);
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
     }
 
     /// Those of `nodes` that are to hold partition `number`.
@@ -138,7 +151,10 @@ impl Restore<'_> {
             map.placements.iter().all(|it| it.generation == generation && generation > 0)
                 && map.placements.iter().any(|it| it.version == 0)
         });
-        let is_started = |&number: &u32| is_resumed && is_seated(self.group(nodes, number));
+        let is_started = |&number: &u32| {
+            let group = self.group(nodes, number);
+            is_resumed && is_seated(group) && !is_orphaned(group)
+        };
         let (started, wanted): (Vec<u32>, Vec<u32>) =
             (0..self.topology.partitions.len() as u32).partition(is_started);
         self.check_stores(&started, nodes)?;
@@ -171,7 +187,9 @@ impl Restore<'_> {
                 *found = Some(earlier);
             }
             if !holds(number, group, found.as_ref())? {
-                restores.extend(found.map(|found| (number, group[0].addr.clone(), found)));
+                let blank = group.iter().find(|node| node.seat.is_none());
+                let blank = blank.with_context(|| other_data(&group[0].addr, number))?;
+                restores.extend(found.map(|found| (number, blank.addr.clone(), found)));
             }
         }
         Ok(restores)
@@ -285,9 +303,23 @@ fn is_seated(nodes: &[Description]) -> bool {
     nodes.iter().any(|node| node.seat.is_some())
 }
 
+/// Whether the node that seated some of `nodes` is not among them, nor a store to take its place.
+fn lacks_founder(nodes: &[Description]) -> bool {
+    let founds = |it: &Description| it.seat.as_ref().map_or(it.head.is_some(), |seat| seat.founder);
+    is_seated(nodes) && !nodes.iter().any(founds)
+}
+
+/// Whether that node has lost its disk before any of `nodes` had a copy.
+fn is_orphaned(nodes: &[Description]) -> bool {
+    let is_empty =
+        |it: &Description| it.seat.is_none() || (it.head.is_some() && it.last_index == 0);
+    lacks_founder(nodes) && nodes.iter().all(is_empty)
+}
+
 /// Whether `nodes` have the root of partition `number` already. Any other data there is an error.
 fn holds(number: u32, nodes: &[Description], found: Option<&Found>) -> Result<bool> {
     let used = Vec::from_iter(nodes.iter().filter(|it| it.seat.is_some() || it.head.is_some()));
+    let is_orphaned = found.is_some() && is_orphaned(nodes);
     for node in &used {
         let (store, partition) = match (&node.seat, node.seed) {
             (Some(seat), _) => (seat.store, Some(seat.partition)),
@@ -301,12 +333,12 @@ fn holds(number: u32, nodes: &[Description], found: Option<&Found>) -> Result<bo
             is_store_of(store, found)
                 && partition == Some(number)
                 && !is_past
-                && used.iter().any(has_root)
+                && (is_orphaned || used.iter().any(has_root))
         };
         let is_empty = || node.head.as_ref().is_none_or(|head| head.seq == 0);
         ensure!(found.map_or_else(is_empty, is_the_root), other_data(&node.addr, number));
     }
-    Ok(!used.is_empty())
+    Ok(!used.is_empty() && !is_orphaned)
 }
 
 fn is_store_of(store: Option<StoreId>, found: &Found) -> bool {

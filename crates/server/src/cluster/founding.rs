@@ -44,7 +44,7 @@ pub(super) fn first_store(
     expected: Option<Expected>,
     recreated: bool,
 ) -> Result<Info> {
-    if let Some(Expected { seed, usual_shards }) = expected {
+    if let Some(Expected { seed, usual_shards, .. }) = expected {
         let found = find(env)?.map(|(_, found)| found);
         check(seed, found)?;
         options.shards = options.shards.or(usual_shards.filter(|_| found.is_none()));
@@ -55,7 +55,10 @@ pub(super) fn first_store(
         store.commit(Commit::new()).ok();
         store.close().map(|()| store.info())
     };
-    if recreated {
+    if let Some(lost) = expected.and_then(|it| it.lost_epoch) {
+        open_and_close()?;
+        image::start_epoch_after(env, lost)?;
+    } else if recreated {
         open_and_close()?;
         image::start_epoch(env)?;
     }

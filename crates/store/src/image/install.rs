@@ -140,6 +140,18 @@ pub(crate) fn check_not_dismantled(files: &Files) -> Result<()> {
 /// Ends a restore: makes the closed store in `env` an unreplicated one, in a new epoch, with no
 /// history. Cursors and clients of the store that it was copied from are then refused.
 pub fn start_epoch(env: &Env) -> Result<()> {
+    // Random, so that two restores of one backup differ. Any JSON parser keeps 53 bits, and one
+    // is left for forced recoveries, which raise it.
+    start_in(env, || (env.random)() >> 12)
+}
+
+/// As [`start_epoch`], for a store that is to fill blank replicas of the epoch `lost`. They take
+/// only a later one.
+pub fn start_epoch_after(env: &Env, lost: u64) -> Result<()> {
+    start_in(env, || lost.saturating_add(1 + ((env.random)() >> 32)))
+}
+
+fn start_in(env: &Env, epoch: impl FnOnce() -> u64) -> Result<()> {
     let destination = Destination::lock(env)?;
     let mut layout = Layout::open(&destination.files)?;
     layout.read_to_end()?;
@@ -151,9 +163,7 @@ pub fn start_epoch(env: &Env) -> Result<()> {
     let next_table = next_table(files, Some(&layout))?;
     let mut catalog = layout.catalog;
     let overview = &mut catalog.overview;
-    // Random, so that two restores of one backup differ. Any JSON parser keeps 53 bits, and one
-    // is left for forced recoveries, which raise it.
-    overview.info.epoch = (env.random)() >> 12;
+    overview.info.epoch = epoch();
     (overview.replicated, overview.note, overview.position.term) = (false, None, 0);
     overview.terms.clear();
     destination.install(catalog, next_table, true)

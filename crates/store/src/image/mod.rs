@@ -17,8 +17,8 @@ mod steps;
 mod stock;
 
 pub use describe::{Blob, BlobKind, Image};
-pub use install::start_epoch;
 pub(crate) use install::{check_not_dismantled, finish_install, is_installing};
+pub use install::{start_epoch, start_epoch_after};
 pub use lineage::Course;
 pub use request::{Piece, Request};
 pub use source::Source;

@@ -64,7 +64,7 @@ fn a_node_records_no_seat_for_a_creation_that_it_cannot_carry_out() {
             cluster: Some(pb::ClusterId { name: "test".into(), nonce: 1 }),
             placements: vec![pb::Placement { hosts, ..Default::default() }],
         };
-        let expected = Some(Expected { seed, usual_shards: None });
+        let expected = Some(Expected { seed, ..Expected::default() });
         let request = CreateRequest { map: Some(map), expected, ..Default::default() };
         ask(&rig, 0, async |mut node| node.create(request).await).unwrap_err();
         assert!(!rig.path(0).join("member").exists(), "{ids:?}");

@@ -119,3 +119,46 @@ fn a_node_that_was_killed_as_it_moved_its_store_up_restores_again() {
     restore(&new, 2, 1, all.path()).run().success();
     assert_eq!(new.get(0, 0), "zero");
 }
+
+#[test]
+fn a_partition_that_no_whole_lease_names_is_restored_too() {
+    let all = tempfile::TempDir::new().unwrap();
+    let mut rig = scheduled(2, all.path());
+    rig.init(1, 1).run().success();
+    put_and_back_up(&rig, 0, 0, "zero", all.path());
+    rig.kill(0);
+    rig.flags.truncate(2);
+    rig.start(0);
+    let node = format!("z={}", rig.addr(1));
+    rig.call_at(0, &["cluster", "add-partition", &node]).run().success();
+    put_and_back_up(&rig, 1, 1, "one", all.path());
+    drop(rig);
+    leases(all.path(), 1).iter().for_each(|lease| fs::write(lease, "damaged").unwrap());
+    plan(all.path()).run().fails_with("give a topology");
+    let new = Rig::blank(2, &[]);
+    restore(&new, 1, 1, all.path()).run().fails_with("of 2 partitions");
+    restore(&new, 2, 1, all.path()).run().success();
+    assert_eq!([new.get(0, 0), new.get(0, 1)], ["zero", "one"]);
+}
+
+#[test]
+fn a_restore_outlives_the_disk_that_its_other_nodes_were_copying() {
+    let all = tempfile::TempDir::new().unwrap();
+    let old = scheduled(1, all.path());
+    old.init(1, 1).run().success();
+    let noise = Vec::from_iter((0..200_000).map(|_| rand::random::<u64>().to_string())).concat();
+    put_and_back_up(&old, 0, 0, &noise, all.path());
+    drop(old);
+    let mut new = Rig::blank(3, &["--fetch-rate=1KiB"]);
+    let mut first = restore(&new, 1, 3, all.path()).spawn();
+    let copies = |it| new.path(it).join("staging").exists();
+    eventually("both peers copy", || (1..3).all(copies).then_some(()));
+    first.stop(Signal::KILL);
+    new.destroy(0);
+    (1..3).for_each(|machine| new.kill(machine));
+    new.flags.clear();
+    new.start_all(0..3);
+    restore(&new, 1, 3, all.path()).run().success();
+    new.healthy();
+    assert_eq!(new.get(0, 0), noise);
+}
