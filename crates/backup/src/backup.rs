@@ -1,5 +1,7 @@
 //! Makes a backup, over as many pins as that takes.
 
+use std::fs::File;
+
 use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{self as store, Head};
 
@@ -73,6 +75,7 @@ pub fn backup_latest(
     work: &Work,
 ) -> Result<Made> {
     let mut progress = Progress::avoiding(damaged);
+    let running = scope.full.then(|| place.lock(File::lock_shared)).flatten();
     let (mut least_lacking, mut in_vain, mut overtaken) = (u64::MAX, 0, 0);
     loop {
         let attempt = Attempt { latest: &latest, place, scope, work };
@@ -103,6 +106,7 @@ pub fn backup_latest(
             }
             Err(error) => {
                 if place.ran_out_of_room() && scope.full {
+                    drop(running);
                     give_room_back(place).ok();
                 }
                 return Err(error);
@@ -113,7 +117,9 @@ pub fn backup_latest(
 }
 
 /// Removes the packs of a full backup that does not fit, since no prune would for a long while.
+/// Full backups use each other's packs, so that is left to the last one that runs.
 fn give_room_back(place: &Place) -> Result<()> {
+    let Some(_alone) = place.lock(File::try_lock) else { return Ok(()) };
     let (stock, numbers) = (Stock::list(place)?, Numbers::list(place)?);
     // A record of release 0.2.0 does not know of an earlier full backup, so all are asked.
     let mut last_full = 0;
@@ -153,18 +159,36 @@ mod tests {
     use shardroot_store::{Commit, Options, Store};
 
     use super::*;
+    use crate::pack::{self, PackId};
     use crate::record;
 
-    #[test]
-    fn giving_room_back_spares_a_full_backup_that_the_newest_record_does_not_know_of() {
-        let [dir, folder] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    fn back_up_in_full(folder: &str, work: &Work) {
+        let dir = tempfile::tempdir().unwrap();
         let store = Store::open(dir.path(), Options::creating()).unwrap();
         store.commit(Commit::new().put(0, "k", "v")).unwrap();
         store.close().unwrap();
-        let place = Place::open(folder.path().to_str().unwrap()).unwrap();
         let snapshot = Observer::open(dir.path()).unwrap().snapshot().unwrap();
         let full = Scope { full: true, ..Scope::default() };
-        backup(snapshot, &place, full, &Work::default()).unwrap();
+        backup(snapshot, &Place::open(folder).unwrap(), full, work).unwrap();
+    }
+
+    #[test]
+    fn room_is_not_given_back_while_another_full_backup_runs() {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path().to_str().unwrap();
+        let [place, other] = [(); 2].map(|()| Place::open(folder).unwrap());
+        let shared = PackId { backup: pack::FULL + 1, random: 1 };
+        place.put(&shared.to_string(), "of either".into()).unwrap();
+        let progress = Box::new(move |_, _| give_room_back(&other).unwrap());
+        back_up_in_full(folder, &Work { progress, ..Work::default() });
+        assert!(Stock::list(&place).unwrap().0.contains_key(&shared));
+    }
+
+    #[test]
+    fn giving_room_back_spares_a_full_backup_that_the_newest_record_does_not_know_of() {
+        let folder = tempfile::tempdir().unwrap();
+        let place = Place::open(folder.path().to_str().unwrap()).unwrap();
+        back_up_in_full(&place.to_string(), &Work::default());
         let first = Record::read(&place, 1).unwrap();
         // As release 0.2.0 writes one that shares nothing with it.
         let later = Record { number: 2, needs: Default::default(), trailer: None, ..first.clone() };

@@ -270,6 +270,12 @@ impl Place {
         put.map_err(self.write_failure(object))
     }
 
+    /// Holds a lock on the place until the file is dropped. `None` if `how` fails, and in a bucket.
+    pub(crate) fn lock<E>(&self, how: fn(&fs::File) -> Result<(), E>) -> Option<fs::File> {
+        let folder = self.folder.as_ref().and_then(|_| fs::File::open(&self.name).ok());
+        folder.filter(|folder| how(folder).is_ok())
+    }
+
     /// Whether a pack has met a full volume since the last call.
     pub(crate) fn ran_out_of_room(&self) -> bool {
         self.ran_out.swap(false, Ordering::Relaxed)
