@@ -114,6 +114,10 @@ impl Attempt<'_> {
         let mut scene = self.survey(snapshot, numbers, last)?;
         scene.stock.0.retain(|pack, _| !progress.damaged.contains(pack));
         if self.scope.take_over {
+            // The lease may be alone in knowing for how long the earlier owner stayed idle.
+            if let Some(last) = &scene.last {
+                self.note_current(last, Covered::known_for(place, last)?);
+            }
             Lease::cede(place, scene.owner, scene.snapshot.info().epoch)?;
         }
         if let Some(made) = self.repeated(&scene)? {
@@ -169,13 +173,17 @@ impl Attempt<'_> {
             return Ok(None);
         }
         self.place.sync_records()?;
-        // The backup stands even in a place that is full, or takes no object twice.
-        if self.latest.current_at > same.current_at
-            && let Err(error) = Covered::note(self.place, same, self.latest.current_at)
-        {
-            tracing::warn!("--at will not know that the store is unchanged until now: {error}");
-        }
+        self.note_current(same, self.latest.current_at);
         Ok(Some(Made::of(same, &scene.numbers, 0)))
+    }
+
+    /// The backup stands even in a place that is full, or takes no object twice.
+    fn note_current(&self, record: &Record, until: u64) {
+        if until > record.current_at
+            && let Err(error) = Covered::note(self.place, record, until)
+        {
+            tracing::warn!("--at will not know for how long the store stayed unchanged: {error}");
+        }
     }
 
     fn make(&self, scene: &Scene, progress: &mut Progress, meter: &Meter) -> Result<Ended> {

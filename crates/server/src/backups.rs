@@ -267,7 +267,7 @@ impl Schedule {
         let map = self.service.replica.cluster_map().encode_to_vec();
         let renewed = Lease { holder, covered, map }.succeed(&place, number);
         // The place may be too full even for that.
-        self.state.holds_lease = renewed.inspect_err(|_| self.settings.prune(&place))?;
+        self.state.holds_lease = renewed.inspect_err(|_| _ = self.settings.prune(&place))?;
         if !self.state.holds_lease {
             return Ok(());
         }

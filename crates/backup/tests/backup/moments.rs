@@ -9,6 +9,7 @@ use shardroot_store::observer::Observer;
 
 use crate::lines::{back_up, put, scene};
 use crate::support::{assert_invalid, keep};
+use crate::upkeep::lease;
 
 /// A time that is well after the last commit, and well before the next backup.
 fn idle_moment() -> SystemTime {
@@ -80,4 +81,15 @@ fn a_restore_that_was_interrupted_at_its_very_end_is_finished_by_the_next() {
     let again = restore(&place, Target::default(), &dir, &Work::default()).unwrap();
     assert_eq!((again.head, again.info), (first.head, first.info));
     assert!(!dir.join("restoring").exists());
+}
+
+#[test]
+fn a_take_over_keeps_the_idle_time_that_only_the_lease_knew_of() {
+    let (subject, place) = scene();
+    let [first, second] = ["store", "second"].map(|name| subject.path(name));
+    let time = idle_moment();
+    lease(Observer::open(&first).unwrap().snapshot().unwrap(), &place);
+    restore_seq(&place, 1, &second);
+    back_up(&second, &place, true).unwrap();
+    assert_eq!(Target::at(&place, time).unwrap().seq, Some(3));
 }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use shardroot_backup::{
     Covered, Error, Holder, Lease, Place, Scope, State, Target, Work, backup, check, list, prune,
-    restore,
+    read_back, restore,
 };
 use shardroot_store::env::Env;
 use shardroot_store::observer::{Observer, Snapshot};
@@ -115,7 +115,7 @@ fn a_check_that_a_prune_overtakes_reads_no_pack_twice() {
     assert!(read.load(Ordering::SeqCst) <= packs + 1);
 }
 
-fn lease(snapshot: Snapshot, place: &Place) {
+pub fn lease(snapshot: Snapshot, place: &Place) {
     let holder = Holder::admitted(place, "node", &snapshot).unwrap();
     let covered = Some(Covered::new(snapshot.info(), snapshot.head(), SystemTime::now()));
     assert!(Lease { holder, covered, map: Vec::new() }.succeed(place, 0).unwrap());
@@ -223,4 +223,20 @@ fn a_prune_with_keys_that_may_not_delete_gives_up_no_backup() {
     }
     prune(&place, keep(1), false).unwrap_err();
     assert_eq!(check(&place, &Work::default()).unwrap().whole, [1, 2]);
+}
+
+#[test]
+fn a_pack_that_is_refused_does_not_keep_the_others_from_being_read_back() {
+    let mut subject = Subject::new(1, 2);
+    let place = subject.folder();
+    subject.commit(Commit::new().put(0, "a", noise(1, 3 << 20)).put(1, "b", noise(2, 3 << 20)));
+    subject.try_backup(&place, NO_HISTORY).unwrap();
+    let packs = subject.path("place/packs").read_dir().unwrap().map(|it| it.unwrap().path());
+    let large = Vec::from_iter(packs.filter(|it| it.metadata().unwrap().len() > 2 << 20));
+    // A link to itself fails each read, and is neither missing nor a bad sector.
+    std::fs::remove_file(&large[0]).unwrap();
+    std::os::unix::fs::symlink(&large[0], &large[0]).unwrap();
+    std::fs::write(&large[1], "damaged").unwrap();
+    let (now, cycle) = (SystemTime::now(), Duration::from_secs(1));
+    assert_eq!(read_back(&place, now..now + cycle, cycle, &Work::default()).unwrap().len(), 2);
 }

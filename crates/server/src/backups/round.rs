@@ -52,10 +52,14 @@ impl Round {
         let thread = thread::spawn(move || {
             give_way();
             let (settings, prunes) = (plan.settings.clone(), plan.prunes);
+            let failures = plan.saved.service.metrics.backups.failures.clone();
             let done = plan.back_up(&place);
             // The place may have been full.
-            if prunes || matches!(done, Err(Error::Place(_))) {
-                settings.prune(&place);
+            if (prunes || matches!(done, Err(Error::Place(_))))
+                && !settings.prune(&place)
+                && done.is_ok()
+            {
+                failures.inc();
             }
             done
         });
@@ -98,12 +102,11 @@ impl Plan {
 }
 
 impl Backups {
-    /// Removes the backups that are too old. A failure only costs space.
-    pub(super) fn prune(&self, place: &Place) {
+    /// Removes the backups that are too old. False if that failed, which stops no backup.
+    pub(super) fn prune(&self, place: &Place) -> bool {
         let keep = Keep { last: NonZeroU64::MIN, within: Some(self.keep) };
-        if let Err(error) = prune(place, keep, false) {
-            tracing::warn!("cannot prune old backups: {error}");
-        }
+        let pruned = prune(place, keep, false);
+        pruned.inspect_err(|error| tracing::warn!("cannot prune old backups: {error}")).is_ok()
     }
 }
 

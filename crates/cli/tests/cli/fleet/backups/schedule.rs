@@ -169,3 +169,18 @@ fn backups_do_not_wait_for_the_old_packs_to_be_read_back() {
         .into_iter()
         .for_each(|value| drop(put_and_back_up(&rig, 0, 0, value, all.path())));
 }
+
+#[test]
+fn a_prune_that_fails_is_counted() {
+    let (all, mut rig) = (TempDir::new().unwrap(), Rig::blank(0, &["--shards", "8"]));
+    for key in ["one", "two"] {
+        shardroot(["put", "--create", "--shards=8", "--shard=1", key, "v"]).dir(rig.path(0)).run();
+        let by_hand = shardroot(["backup", "--to"]).args([all.path().join("partition-0")]);
+        by_hand.dir(rig.path(0)).run().success();
+    }
+    // A prune must read every record that it keeps, and a backup only the newest.
+    fs::write(all.path().join("partition-0/backups/0000000001.backup"), "is damaged").unwrap();
+    schedule(&mut rig, all.path());
+    start_watched(&mut rig, 0, Rig::start_alone);
+    fails(&rig, 0);
+}
