@@ -37,7 +37,9 @@ pub struct Args {
 /// A date and a time of day, in UTC unless it has an offset.
 pub(super) fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
     let parse = || {
-        let pieces = Pieces::parse(text).ok()?;
+        // ISO 8601 would read `13-05` as an hour and an offset.
+        let has_minutes = text.get("2027-01-04 13".len()..)?.starts_with(':');
+        let pieces = Pieces::parse(text).ok().filter(|_| has_minutes)?;
         // A zone's name alone would need a database of zones.
         let in_utc = pieces.time_zone_annotation().is_none().then_some(Offset::UTC);
         let offset = pieces.to_numeric_offset().or(in_utc)?;
@@ -88,6 +90,12 @@ mod tests {
         ] {
             assert_eq!(parse_time(text), Ok(noon + Duration::from_millis(millis)), "{text}");
         }
+    }
+
+    #[test]
+    fn an_hour_and_an_offset_are_not_taken_for_a_time() {
+        assert!(parse_time("2027-01-04 13-05").is_err());
+        assert!(parse_time("2027-01-04 13:05").is_ok());
     }
 
     #[test]
