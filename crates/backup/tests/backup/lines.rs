@@ -248,3 +248,17 @@ fn a_partition_that_was_recreated_empty_goes_on_in_its_place() {
     assert_eq!(Target::default().find(&place).unwrap().unwrap().head, made.head);
     assert_invalid(back_up(&old, &place, false), "from after this partition was recovered");
 }
+
+#[test]
+fn a_rollback_by_one_commit_is_seen_by_its_date() {
+    let (subject, place) = scene();
+    let [real, old] = ["store", "old"].map(|name| subject.path(name));
+    copy(&real, &old);
+    put(&real, "lost");
+    back_up(&real, &place, false).unwrap();
+    roll_back(&real, &old);
+    std::thread::sleep(Duration::from_millis(1100));
+    ["one", "two"].into_iter().for_each(|key| put(&real, key));
+    end_history(&real);
+    assert_invalid(back_up(&real, &place, false), "other commits up to seq 4");
+}

@@ -36,7 +36,9 @@ impl Image {
         // made its last. Dates come from the records, so all copies of a partition have the same.
         let last_date = at.time.max(own.overview.timeline.points.last().0);
         let mut dates = later.overview.timeline.points.all().iter();
-        let has_other_dates = dates.any(|&(date, seq)| seq < at.head.seq && date > last_date);
+        // While a clock is behind, the last commit's date is still open.
+        let settled = at.head.seq + u64::from(own.overview.timeline.behind_since.is_none());
+        let has_other_dates = dates.any(|&(date, seq)| seq < settled && date > last_date);
         has_other_shard || has_other_dates
     }
 }
