@@ -11,7 +11,7 @@ up while that was gaining.
 **Fix.** Progress is a state that the node was not in before during this wait, and for one that does not serve, its `seq`
 is part of that. `drain --wait` is a plain deadline for refusals.
 
-**Test.** `only_a_state_that_is_new_is_progress` tests the new rule, which the old code had no function for. Script in CI:
+**Test.** `only_a_state_that_is_new_is_progress` fails when any change of words counts again. Script in CI:
 stuck/timeout-never-ends-beside-a-failing-node
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Found by: the tester of the operator's tools
 
 **Fix.** The column is added.
 
-**Test.** `people_see_each_node_s_release`.
+**Test.** `people_see_each_node_s_release`, which fails without the column.
 
 **Cost.** None.
