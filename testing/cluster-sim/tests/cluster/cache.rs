@@ -228,7 +228,8 @@ fn a_tail_that_an_open_blanked_only_in_the_cache_is_blanked_again() {
     machine.power_loss(Survival::Nothing);
     store.abandon();
     let segment = machine.disk().names().into_iter().find(|it| it.segment_number() == 1).unwrap();
-    machine.disk().flip_bit(segment.path(), 0, 0);
+    // One flipped bit would be mended.
+    (0..2).for_each(|bit| machine.disk().flip_bit(segment.path(), 0, bit));
 
     let process = machine.process();
     fail_once(&process, |call| is_on_segment(call, CallKind::Sync));
@@ -291,19 +292,22 @@ fn a_leftover_log_whose_name_is_used_again_is_not_removed() {
     world.run_for(ms(5000));
     machine.disk().sync_everything();
     // The rollback removes the log of shard 1. Earlier releases could lose that to a power loss.
-    let leftover = Name::Log { shard: 1, first_seq: 2 }.path();
-    let bytes = machine.disk().read(&leftover).unwrap();
+    let leftover = Name::Log { shard: 1, first_seq: 2 };
+    let bytes = machine.disk().read(leftover.path()).unwrap();
     let second = after_first(3, put(0, "replaced"));
     let third = propose(&world, &[first.clone(), second.clone()], 3, put(1, "replaced"));
     log.append(vec![second, third]);
     world.run_for(ms(100));
     machine.power_loss(Survival::Nothing);
     store.abandon();
-    machine.disk().write(leftover, &bytes);
+    machine.disk().write(leftover.path(), &bytes);
 
-    // The entry that stays starts that log again. With no history, dead files soon go.
+    // The entry that stays starts that log again. Dead files soon go, and no record has a copy of it.
     let last = after_first(4, put(1, "saved"));
-    let (_, store, log) = follower(&machine, Options { history: Some(0), ..options() });
+    let bare = Options { history: Some(0), carry_limit: 0, ..options() };
+    let (process, store, log) = follower(&machine, bare);
+    // A removal that the open left for later comes after the name is used again.
+    fail_once(&process, move |call| call.kind == CallKind::Remove && call.name() == Some(leftover));
     log.append(vec![last]);
     log.commit(2);
     log.release(2);

@@ -111,14 +111,17 @@ fn a_commit_that_was_torn_inside_a_window_leaves_no_trace() {
 
 #[test]
 fn torn_bytes_that_are_blank_only_in_the_cache_do_not_pass_for_padding() {
-    let mut rig = busy();
-    tear_a_commit(&mut rig);
-    let died = strike_once(&rig.process, Fault::Kill, |call| on_log(call, CallKind::Sync));
-    assert!(rig.open().is_err() && died());
-    rig.kill();
-    rig.recover();
-    rig.power_loss(Survival::Nothing);
-    assert_eq!(logs_with(&rig, "phantom"), 0);
+    // After a failed sync, a second one skips the blanks.
+    for fault in [Fault::Kill, Fault::Fail] {
+        let mut rig = busy();
+        tear_a_commit(&mut rig);
+        let struck = strike_once(&rig.process, fault, |call| on_log(call, CallKind::Sync));
+        assert!(rig.open().is_err() && struck());
+        rig.kill();
+        rig.recover();
+        rig.power_loss(Survival::Nothing);
+        assert_eq!(logs_with(&rig, "phantom"), 0, "{fault:?}");
+    }
 }
 
 #[test]
