@@ -15,7 +15,7 @@ const MAIN_ROOM: usize = 3 * MAX_MESSAGE_BYTES;
 /// More room for those of an ordinary batch's size, so that they never queue behind the largest.
 const SIDE_ROOM: usize = 16 << 20;
 const ORDINARY: usize = 2 << 20;
-/// How long a message may hold room before it is whole.
+/// How long a message may hold room while none of it comes, or in all while others wait.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A message that has held room for `PATIENCE`, and since come at fewer bytes a second, is slow.
 const SLOW_RATE: f64 = (4 << 20) as f64;
@@ -102,25 +102,30 @@ impl Held {
     ) -> Result<F::Output, Status> {
         let received = self.bytes.num_permits().saturating_sub(remaining);
         let mut due = self.since + PATIENCE + Duration::from_secs_f64(received as f64 / SLOW_RATE);
-        let mut more = pin!(more);
+        let (mut more, asked) = (pin!(more), Instant::now());
         loop {
             if let Ok(more) = timeout_at(due, &mut more).await {
                 return Ok(more);
             }
-            self.may_stay()?;
+            self.may_stay(asked)?;
             due = Instant::now() + PATIENCE;
         }
     }
 
-    /// Judges a slow message.
-    fn may_stay(&mut self) -> Result<(), Status> {
-        if self.since.elapsed() >= ARRIVAL_TIMEOUT {
+    /// Judges a slow message, of which nothing has come since `heard`.
+    fn may_stay(&mut self, heard: Instant) -> Result<(), Status> {
+        if heard.elapsed() >= ARRIVAL_TIMEOUT {
             return Err(Status::unavailable("the request stopped arriving: send it again"));
         }
-        if self.slow_seat.is_none() && !self.room.waiters.is_zero() {
+        if self.room.waiters.is_zero() {
+            return Ok(());
+        }
+        if self.slow_seat.is_none() {
+            self.slow_seat = self.room.slow_seat.clone().try_acquire_owned().ok();
+        }
+        if self.slow_seat.is_none() || self.since.elapsed() >= ARRIVAL_TIMEOUT {
             let why = "overloaded: the request came too slowly while others waited; send it again";
-            let seat = self.room.slow_seat.clone().try_acquire_owned();
-            self.slow_seat = Some(seat.map_err(|_| Status::unavailable(why))?);
+            return Err(Status::unavailable(why));
         }
         Ok(())
     }
@@ -140,5 +145,28 @@ impl Counter {
 impl Drop for Counted {
     fn drop(&mut self) {
         self.0.0.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_slow_message_keeps_its_room_while_it_comes_and_no_other_waits() {
+        let rooms = Rooms::new();
+        let reserve = async || rooms.reserve(MAX_MESSAGE_BYTES, &Holders::default()).await.unwrap();
+        let mut held = [reserve().await, reserve().await, reserve().await];
+        let slow = &mut held[0];
+        slow.since -= ARRIVAL_TIMEOUT;
+        slow.await_more(MAX_MESSAGE_BYTES, sleep(PATIENCE)).await.unwrap();
+        assert!(slow.may_stay(slow.since).unwrap_err().message().contains("stopped arriving"));
+
+        let mut waiting = pin!(reserve());
+        assert!(waiting.as_mut().now_or_never().is_none());
+        assert!(slow.may_stay(Instant::now()).unwrap_err().message().contains("too slowly"));
     }
 }
