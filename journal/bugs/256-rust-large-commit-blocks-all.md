@@ -1,16 +1,23 @@
-# 256. After a large commit on a slow link, a Rust client never commits again
+# 256. After a large commit on a slow link, a Rust client never committed again
 
-Status: open
+Status: fixed
 Found by: the tester of the clients' later fixes
 
 **How it showed.** A commit of 8 MB through a proxy of 0.5 MB/s ended as *unknown*, and so did every later one. 5e87bd0 saved the next small commit.
 
-**Cause.** From reading: the keep-alive ping waits behind the upload and breaks the connection every 4 s. Since the fix of 4, the commit stays at the
-head of its lane until it is decided.
+**Cause.** The keep-alive ping waited behind the upload and broke the connection every 4 s. Since the fix of 4, the commit stayed at the head of its
+lane until it was decided.
 
-**What failed.** No fix was tried. That of 4 stays, since it prevents a lost update. Left to try: count the node's window updates as life, and shut
-out an overdue commit with an empty one, as Python does.
+**Fix.** An overdue commit under the client's own name becomes an empty one with the same number, which shuts it out, and its upload is left. A stream
+that broke in silence with much to send is followed by one on a connection of its own, whose ping gets four times as long. So a commit that must
+arrive does.
 
-Known issue: a commit that takes over 4 s to upload, as 8 MB does through a slow proxy, can hold up all later commits of its Rust client until the leader changes. They end as *unknown*. Make a new client, and send smaller commits over such a link.
+**Test.** The two tests in `crates/server/tests/node/uploads.rs` gave up after 60 s without the fix. `stuck/rust-large-commit-blocks-all` exits 0,
+after 9 s.
 
-Expected to fail: stuck/rust-large-commit-blocks-all
+**What failed.** Counting the node's window updates as life was weighed by reading, and not built: they come only every third of a window or so. The
+first version left an upload only on a connection of its own, which would have let one on the shared connection hold up the lane for as long as it
+took.
+
+**Cost.** On such a connection a silent death is noticed later: after 17 s at first, and 132 s at most. An unknown commit with the caller's identity
+still holds up later ones until it has arrived. Speed was not measured.

@@ -5,7 +5,8 @@
 //! client's highest saved one, so a resent commit cannot land behind a later one.
 //!
 //! An attempt may outlast its caller's patience in the network, and then pass a later commit of
-//! another name. So a commit that was sent keeps its place until it is decided or fenced off.
+//! another name. So a commit that was sent keeps its place until it is decided or fenced off. If
+//! its number is the lane's own, deciding an empty commit under that number does as well.
 
 use std::time::Duration;
 
@@ -43,6 +44,8 @@ pub(crate) struct Request {
     foreign: bool,
     /// Whether it may change nothing, as when a condition fails.
     may_be_void: bool,
+    /// Its time has run out, and only its identity is left.
+    is_hollow: bool,
     /// The term and the fence of its last attempt.
     sent_under: (u64, u64),
     done: Box<dyn FnOnce(Outcome) + Send>,
@@ -85,7 +88,9 @@ impl Lane<Commits> {
             || commit.ops.iter().any(|op| commit.skip_unchanged || is_add(op));
         let is_empty = commit.ops.is_empty() && commit.conditions.is_empty();
         let (commit, done) = (commit.into(), Box::new(done));
-        let request = Request { commit, is_empty, foreign, may_be_void, sent_under: (0, 0), done };
+        let (is_hollow, sent_under) = (false, (0, 0));
+        let request =
+            Request { commit, is_empty, foreign, may_be_void, is_hollow, sent_under, done };
         self.push(request, cost, is_named);
     }
 }
@@ -195,11 +200,22 @@ impl Traffic for Commits {
     }
 
     fn outlast(request: &mut Request, error: &Error) -> bool {
-        if !request.is_empty {
-            let done = std::mem::replace(&mut request.done, Box::new(drop));
-            done(Err(unsaved(true, Cause::Unreachable, error.to_string())));
+        if request.is_empty {
+            return false;
         }
-        !request.is_empty
+        let done = std::mem::replace(&mut request.done, Box::new(drop));
+        done(Err(unsaved(true, Cause::Unreachable, error.to_string())));
+        // A caller's own number must stay good for its retry.
+        if !request.foreign {
+            let id = request.commit.id.take();
+            (request.commit, request.is_hollow) = (Commit::new().into(), true);
+            request.commit.id = id;
+        }
+        true
+    }
+
+    fn is_hollow(request: &Request) -> bool {
+        request.is_hollow
     }
 
     fn shed(Slot { request, .. }: Slot<Request>) {

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use futures_util::future::{join_all, try_join_all};
 use shardroot_wire::pb;
 
+use crate::fleet::check_name;
 use crate::search::{Want, serves};
 use crate::{Client, Error, Result, ShardId};
 
@@ -66,6 +67,7 @@ impl Client {
     /// It changes whenever the copy's store is opened, as it is after it has been filled.
     async fn fence_of(&self, addr: &str) -> Result<u64> {
         let info = self.route().fleet.locate(addr).await?;
+        check_name(addr, &info)?;
         let why = || format!("{addr} is {} {}", info.role().name(), info.detail);
         serves(&info).then_some(info.fence).ok_or_else(|| Error::Unavailable(why()))
     }

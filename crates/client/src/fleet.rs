@@ -1,17 +1,15 @@
 //! What all partitions share: the first addresses, the connections, and what is known.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::TryFutureExt;
 use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use shardroot_wire::Line;
 use shardroot_wire::pb::{self, store_client::StoreClient};
 use tokio::runtime::Handle;
 use tonic::transport::Channel;
-use tonic::{Code, Status};
 
 use crate::known::{Kin, Known};
 use crate::unnamed::Unnamed;
@@ -36,6 +34,8 @@ pub(crate) struct Fleet {
     connections: Mutex<HashMap<String, Line>>,
     /// When the map was last asked for.
     map_asked: Mutex<Option<Instant>>,
+    /// The addresses whose last answer to `Locate` was a lasting error.
+    refusing: Mutex<HashSet<String>>,
 }
 
 /// What answered at an address.
@@ -47,8 +47,8 @@ pub(crate) enum Located {
 
 impl Fleet {
     pub fn new(seeds: Vec<String>, config: Config, runtime: Handle) -> Arc<Self> {
-        let (known, unnamed, connections, map_asked) = Default::default();
-        Arc::new(Self { seeds, config, runtime, known, unnamed, connections, map_asked })
+        let (known, unnamed, connections, map_asked, refusing) = Default::default();
+        Arc::new(Self { seeds, config, runtime, known, unnamed, connections, map_asked, refusing })
     }
 
     /// The same cluster, with connections of its own.
@@ -56,8 +56,8 @@ impl Fleet {
         let (seeds, config, runtime) =
             (self.seeds.clone(), self.config.clone(), self.runtime.clone());
         let (known, unnamed) = (self.known.clone(), self.unnamed.clone());
-        let (connections, map_asked) = Default::default();
-        Arc::new(Self { seeds, config, runtime, known, unnamed, connections, map_asked })
+        let (connections, map_asked, refusing) = Default::default();
+        Arc::new(Self { seeds, config, runtime, known, unnamed, connections, map_asked, refusing })
     }
 
     /// Addresses that lead into the cluster, and so to any partition.
@@ -105,14 +105,28 @@ impl Fleet {
 
     /// The same for a caller that has something to say of strangers.
     pub async fn identify(&self, addr: &str) -> Result<Located> {
-        let has_others = self.seeds.len() > 1 || !self.known.recent().is_empty();
-        let mut rpc = self.rpc(addr)?;
-        let call = rpc.locate(pb::LocateRequest {}).map_err(|status| match status.code() {
-            Code::Unimplemented if has_others => Status::unavailable("it is some other service"),
-            _ => status,
+        let answer = ask(addr, self.rpc(addr)?.locate(pb::LocateRequest {})).await;
+        let answer = answer.and_then(|info| {
+            shardroot_wire::check_version(info.version)?;
+            Ok(info)
         });
-        let info = ask(addr, call).await?;
-        self.vet(addr, info).await
+        self.vet(addr, self.weigh(addr, answer)?).await
+    }
+
+    /// An address may pass to another service, with errors of its own. So a lasting error counts
+    /// as no answer, until every way into the cluster has given one.
+    fn weigh<T>(&self, addr: &str, answer: Result<T>) -> Result<T> {
+        let mut refusing = self.refusing.lock();
+        let Some(error) = answer.as_ref().err().filter(|it| !matches!(it, Error::Unavailable(_)))
+        else {
+            refusing.remove(addr);
+            return answer;
+        };
+        refusing.insert(addr.to_owned());
+        if self.entrances().iter().all(|addr| refusing.contains(addr)) {
+            return answer;
+        }
+        Err(Error::Unavailable(error.to_string()).at(addr))
     }
 
     /// Checks whose `info` is, which came from `addr`.
@@ -139,8 +153,9 @@ impl Fleet {
                 "{addr} holds store {store_id} at epoch {epoch}, which this client was not using"
             )));
         }
-        if is_misdirected {
-            return Err(Error::Unavailable(format!("{addr} leads to the node {}", info.addr)));
+        // A given address may be a tunnel, whatever its name.
+        if is_misdirected && !self.seeds.iter().any(|seed| seed == addr) {
+            check_name(addr, &info)?;
         }
         self.unnamed.note(&self.seeds, addr, &info);
         Ok(Located::Ours(info))
@@ -181,6 +196,14 @@ impl Fleet {
             reasons.join("; ")
         )))
     }
+}
+
+/// Fails unless `info` is from the member whose name is `addr`.
+pub(crate) fn check_name(addr: &str, info: &pb::NodeInfo) -> Result<()> {
+    if info.members.is_empty() || info.addr == addr {
+        return Ok(());
+    }
+    Err(Error::Unavailable(format!("{addr} leads to the node {}", info.addr)))
 }
 
 /// Waits for a call that any live node answers at once.

@@ -9,7 +9,7 @@ use shardroot_store::observer::Selection;
 use shardroot_wire::{Malformed, parse_head, pb};
 use tonic::Streaming;
 
-use crate::fleet::{Located, ask};
+use crate::fleet::{Located, ask, check_name};
 use crate::route::Node;
 use crate::search::Want;
 use crate::{Bytes, Client, Error, Head, Item, Result, Seq, ShardId};
@@ -67,7 +67,7 @@ impl Client {
             let fleet = &self.route().fleet;
             let status = ask(addr, fleet.rpc(addr)?.status(pb::StatusRequest {})).await?;
             match fleet.vet(addr, status.info.ok_or(Malformed("a status needs info"))?).await? {
-                Located::Ours(info) => Ok((info, status.stats)),
+                Located::Ours(info) => check_name(addr, &info).map(|()| (info, status.stats)),
                 Located::Stranger(what) => Err(Error::Unavailable(what)),
             }
         }));

@@ -31,7 +31,8 @@ pub(crate) struct Window<T> {
     /// The index at each position from `first_position` on.
     sent: VecDeque<u64>,
     first_position: u64,
-    /// The cost of the requests taken since `take_freed`.
+    /// The cost of the requests that were taken or became overdue since `take_freed`. Overdue ones
+    /// must not fill the queue, since it may take a new request to have them sent again.
     freed: usize,
 }
 
@@ -156,7 +157,7 @@ impl<T> Window<T> {
             match &mut self.slots[offset] {
                 Some(slot) if slot.deadline > now => break,
                 Some(slot) => match slot.sends > 0 && stays(&mut slot.request) {
-                    true => self.overdue_below = index + 1,
+                    true => (self.overdue_below, self.freed) = (index + 1, self.freed + slot.cost),
                     false => late.extend(self.remove(offset)),
                 },
                 None => {}
@@ -201,7 +202,9 @@ impl<T> Window<T> {
 
     fn remove(&mut self, offset: usize) -> Option<Slot<T>> {
         let slot = self.slots[offset].take()?;
-        self.freed += slot.cost;
+        if self.first_index + offset as u64 >= self.overdue_below {
+            self.freed += slot.cost;
+        }
         while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
             self.first_index += 1;
         }

@@ -1,6 +1,7 @@
 //! Connections from a client or a peer to a node.
 
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::codegen::StdError;
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
@@ -31,7 +33,8 @@ pub const FRAME_BYTES: u32 = 256 << 10;
 /// for the handshake of TLS.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_AFTER: Duration = Duration::from_secs(1);
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long [`dial`] waits for the answer to a ping.
+pub const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A channel, and the signs of life that its calls do not show until a whole message has come.
 #[derive(Clone)]
@@ -41,10 +44,32 @@ pub struct Line {
     received: Arc<AtomicU64>,
 }
 
+/// Runs a channel's tasks until they are cut off.
+struct Tasks(CancellationToken);
+
+impl hyper::rt::Executor<Pin<Box<dyn Future<Output = ()> + Send>>> for Tasks {
+    fn execute(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
+        tokio::spawn(self.0.clone().run_until_cancelled_owned(task));
+    }
+}
+
 impl Line {
     /// As [`dial`].
     pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Self> {
         Self::new(addr, tls, Some(CONNECT_TIMEOUT), STREAM_WINDOW)
+    }
+
+    /// One for an upload, behind which a ping may wait for `patience`. Dropping the guard closes its
+    /// connection, since nothing else stops a message that is half sent.
+    pub fn dial_patient(
+        addr: &str,
+        tls: Option<&Tls>,
+        patience: Duration,
+    ) -> io::Result<(Self, DropGuard)> {
+        let cut = CancellationToken::new();
+        let adjust = |it: Endpoint| it.keep_alive_timeout(patience).executor(Tasks(cut.clone()));
+        let line = Self::with(addr, tls, Some(CONNECT_TIMEOUT), STREAM_WINDOW, adjust)?;
+        Ok((line, cut.drop_guard()))
     }
 
     /// How many bytes its connections have received.
@@ -57,6 +82,16 @@ impl Line {
         tls: Option<&Tls>,
         limit: Option<Duration>,
         window: u32,
+    ) -> io::Result<Self> {
+        Self::with(addr, tls, limit, window, |endpoint| endpoint)
+    }
+
+    fn with(
+        addr: &str,
+        tls: Option<&Tls>,
+        limit: Option<Duration>,
+        window: u32,
+        adjust: impl FnOnce(Endpoint) -> Endpoint,
     ) -> io::Result<Self> {
         let invalid = || {
             let message =
@@ -75,6 +110,7 @@ impl Line {
             endpoint =
                 endpoint.http2_keep_alive_interval(PING_AFTER).keep_alive_timeout(PING_TIMEOUT);
         }
+        let endpoint = adjust(endpoint);
         // Its limit is shared among a name's addresses. The endpoint's own would cover the lookup
         // too, so that a slow name server would fail every attempt.
         let mut tcp = HttpConnector::new();

@@ -6,6 +6,7 @@
 
 mod call;
 mod inbox;
+mod link;
 mod load;
 mod overload;
 mod watch;
@@ -25,6 +26,7 @@ use tonic::{Response, Streaming};
 
 use self::call::Call;
 use self::inbox::Inbox;
+use self::link::Link;
 use self::load::Load;
 use self::overload::Backlog;
 use self::watch::{Alarm, Watch};
@@ -101,6 +103,11 @@ pub(crate) trait Traffic: Send + 'static {
         false
     }
 
+    /// Whether [`outlast`](Self::outlast) has dropped what the request held.
+    fn is_hollow(_request: &Self::Request) -> bool {
+        false
+    }
+
     /// Tells a caller that its request was turned away by an overload, before it was sent.
     fn shed(slot: Slot<Self::Request>) {
         Self::abandon(slot, &Error::Unavailable(format!("overloaded: {TOO_FAST}")));
@@ -131,6 +138,8 @@ impl<T: Traffic> Lane<T> {
             load: load.clone(),
             timeout,
             advanced: None,
+            link: Link::default(),
+            has_failed: false,
         };
         route.fleet.runtime.spawn(pump.run(route.clone()));
         Self { inbox, load, timeout }
@@ -177,6 +186,9 @@ struct Pump<T: Traffic> {
     timeout: Duration,
     /// When the oldest request was last answered.
     advanced: Option<Instant>,
+    link: Link,
+    /// After a lasting error, overdue requests are sent again only ahead of a new one.
+    has_failed: bool,
 }
 
 /// Why a stream was left.
@@ -190,9 +202,12 @@ enum Left {
 impl<T: Traffic> Pump<T> {
     async fn run(mut self, route: Arc<Route>) {
         let mut pause = Backoff::default();
-        while !self.window.is_empty() || self.receive(1).await {
+        while !(self.has_failed || self.window.is_empty()) || self.receive(1).await {
+            self.has_failed = false;
             let Some(mut node) = self.find(&route, &mut pause).await else { continue };
             loop {
+                let cost = self.window.waiting_from(0).map(|(_, slot)| slot.cost).sum();
+                let _connection = self.link.connect(&route, &mut node, cost);
                 match self.stream(&route, &node, &mut pause).await {
                     Left::For(rival) => {
                         node = *rival;
@@ -265,6 +280,7 @@ impl<T: Traffic> Pump<T> {
             tokio::select! {
                 answer = call.next() => {
                     let Some(Ok(answer)) = answer else {
+                        self.link.note_break(watch.silence());
                         let status = answer.and_then(Result::err);
                         let error = status.map(|status| route.failure_at(node, status));
                         return Left::Failed(sender.err().unwrap_or_else(|| self.ended(error)));
@@ -290,6 +306,10 @@ impl<T: Traffic> Pump<T> {
                 alarm = watch.alarm() => match alarm {
                     Alarm::Tick => {
                         self.expire(route);
+                        let hollow = self.window.oldest().filter(|it| T::is_hollow(&it.request));
+                        if hollow.is_some_and(|it| self.link.leaves(it.cost, watch.silence(), self.timeout)) {
+                            break;
+                        }
                         if route.has_copies() {
                             self.traffic.hedge(&mut self.window);
                         }
@@ -355,8 +375,7 @@ impl<T: Traffic> Pump<T> {
         // A loader's queue may be longer than its timeout, and it would rather wait while that moves.
         let is_moving = self.advanced.is_some_and(|at| at.elapsed() < self.timeout);
         if !(is_moving && route.is_loader.load(Relaxed)) {
-            let late = self.window.take_late(Instant::now(), |it| T::outlast(it, &error));
-            late.into_iter().for_each(|slot| T::abandon(slot, &error));
+            self.give_up(Instant::now(), || &error);
         }
         if !self.has_callers && !self.window.has_waiters() {
             // Nothing will come after them.
@@ -365,11 +384,25 @@ impl<T: Traffic> Pump<T> {
         self.release();
     }
 
+    /// Ends every caller's wait. An error from one node stops no attempt that is on its way to another.
     fn abandon(&mut self, error: &Error) {
-        self.abandon_if(|_| true, error);
+        self.give_up(Instant::now() + self.timeout, || error);
+        self.has_failed = true;
+        self.release();
     }
 
+    /// Tells the callers whose deadlines are up to `due` that no answer will come.
+    fn give_up<'a>(&mut self, due: Instant, error: impl Fn() -> &'a Error) {
+        let late = self.window.take_late(due, |it| T::outlast(it, error()));
+        late.into_iter().for_each(|slot| T::abandon(slot, error()));
+    }
+
+    /// Ends the waits that `test` holds of, after a search for the oldest request has failed.
     fn abandon_if(&mut self, test: impl Fn(&Slot<T::Request>) -> bool, error: &Error) {
+        // Requests are sent in order. If one was, the partition is not in doubt for any.
+        if self.window.oldest().is_some_and(|slot| slot.sends > 0) {
+            return self.abandon(error);
+        }
         self.window.take_from(0, test).into_iter().for_each(|slot| T::abandon(slot, error));
         self.release();
     }

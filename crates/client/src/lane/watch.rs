@@ -60,6 +60,11 @@ impl<'a> Watch<'a> {
         self.tick.set(sleep(if idle { LEASE } else { self.period }));
     }
 
+    /// How long the node has left its requests without any answer.
+    pub fn silence(&self) -> Duration {
+        self.heard.elapsed()
+    }
+
     pub fn note_answer(&mut self) {
         (self.heard, self.rival) = (Instant::now(), None);
     }

@@ -21,3 +21,4 @@ mod strangers;
 mod support;
 mod tls;
 mod trio;
+mod uploads;

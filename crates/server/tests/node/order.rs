@@ -33,6 +33,36 @@ async fn a_commit_that_timed_out_does_not_land_behind_a_later_one() {
 }
 
 #[tokio::test]
+async fn a_lasting_error_lets_no_later_commit_pass_one_that_timed_out() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let client = trio.client(0, Config { queue_bytes: 1, ..impatient() });
+    let earlier = Commit::new().put(0, "k", "earlier").id("a", 1);
+    time_out(&client, trio.proxy(0), earlier.clone()).await;
+
+    // For a while, every address that answers leads to another cluster.
+    let theirs = Trio::start(0, &Arc::default()).await;
+    let lead_to = |nodes: &Trio| {
+        for (at, (_, _, node)) in nodes.members.iter().enumerate() {
+            trio.proxy(at).point_at(Some(node.addr()));
+            trio.proxy(at).cut();
+            trio.proxy(at).set(Flow::Open);
+        }
+    };
+    lead_to(&theirs);
+    let is_told = async || {
+        let error = client.commit(Commit::new()).await.unwrap_err();
+        error.to_string().contains("make a new client")
+    };
+    eventually("the client says so", is_told).await;
+    lead_to(&trio);
+
+    let later = async || client.commit(Commit::new().put(0, "k", "later").id("b", 1)).await.is_ok();
+    eventually("the later one is saved", later).await;
+    trio.store.commit(earlier).unwrap();
+    assert_eq!(trio.store.get(0, b"k").unwrap().unwrap().value, "later");
+}
+
+#[tokio::test]
 async fn a_commit_that_timed_out_is_not_sent_again_once_it_is_fenced_off() {
     let mut rig = Rig::start().await;
     let client = rig.client_with(impatient());

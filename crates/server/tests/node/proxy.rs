@@ -16,6 +16,8 @@ pub enum Flow {
     Open,
     /// At most 64 KiB passes each way in 20 ms.
     Slow,
+    /// Each byte takes 3 µs, so a stream's window takes longer than a ping may.
+    Narrow,
     /// Requests arrive, and replies are held back.
     Deaf,
     /// Nothing moves, and nothing is closed: a paused node.
@@ -91,7 +93,7 @@ async fn relay(
         biased;
         _ = cuts.changed() => {}
         _ = copy(from_client, to_node, &alteration, flow.clone(), |flow| *flow != Flow::Frozen) => {}
-        _ = copy(from_node, to_client, &alteration, flow, |it| matches!(it, Flow::Open | Flow::Slow)) => {}
+        _ = copy(from_node, to_client, &alteration, flow, |it| !matches!(it, Flow::Deaf | Flow::Frozen)) => {}
     }
 }
 
@@ -105,8 +107,11 @@ async fn copy(
     let mut buffer = vec![0; 64 << 10];
     loop {
         let count = from.read(&mut buffer).await.ok().filter(|&count| count > 0)?;
-        if *flow.wait_for(passes).await.ok()? == Flow::Slow {
-            sleep(Duration::from_millis(20)).await;
+        let now = *flow.wait_for(passes).await.ok()?;
+        match now {
+            Flow::Slow => sleep(Duration::from_millis(20)).await,
+            Flow::Narrow => sleep(Duration::from_micros(3 * count as u64)).await,
+            _ => {}
         }
         alteration.lock().take_if(|(bytes, to)| {
             let found = buffer[..count].windows(bytes.len()).position(|it| it == *bytes);

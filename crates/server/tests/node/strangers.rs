@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use shardroot_client::{Client, Config, Error};
 use shardroot_wire::pb::{self, Role};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::support::{assert_numbered, assert_says, eventually, numbered};
 use crate::trio::Trio;
@@ -164,20 +165,49 @@ async fn an_unused_client_of_a_lone_node_takes_the_cluster_that_it_founds() {
     client.commit(numbered(0)).await.unwrap();
 }
 
-#[tokio::test]
-async fn another_service_among_the_addresses_is_passed_over() {
-    let trio = Trio::start(0, &Arc::default()).await;
+/// The address of a gRPC service that fails every call with `code`.
+async fn other_service(code: Code) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let addrs = [listener.local_addr().unwrap().to_string(), trio.proxy(0).addr.clone()];
-    trio.proxy(0).set(crate::proxy::Flow::Slow);
+    let addr = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
         let socket = hyper_util::rt::TokioIo::new(listener.accept().await.unwrap().0);
-        let unknown = || Ok::<_, Status>(Status::unimplemented("").into_http::<String>());
-        let answer = move |_| std::future::ready(unknown());
+        let refusal = move || Ok::<_, Status>(Status::new(code, "").into_http::<String>());
+        let answer = move |_| std::future::ready(refusal());
         let server = hyper::server::conn::http2::Builder::new(hyper_util::rt::TokioExecutor::new());
         server.serve_connection(socket, hyper::service::service_fn(answer)).await
     });
-    Client::new(addrs, brief()).unwrap().commit(numbered(0)).await.unwrap();
+    addr
+}
+
+#[tokio::test]
+async fn another_service_among_the_addresses_is_passed_over() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    trio.proxy(0).set(crate::proxy::Flow::Slow);
+    let codes = [Code::Unimplemented, Code::Unauthenticated, Code::PermissionDenied];
+    for (number, code) in (0..).zip(codes) {
+        let addrs = [other_service(code).await, trio.proxy(0).addr.clone()];
+        Client::new(addrs, brief()).unwrap().commit(numbered(number)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_denial_at_every_address_is_an_error_at_once() {
+    let addrs = join_all([Code::PermissionDenied; 2].map(other_service)).await;
+    let client = Client::new(addrs, Config { timeout: Duration::MAX, ..brief() }).unwrap();
+    assert!(matches!(client.get(0, "k").await, Err(Error::Denied(_))));
+}
+
+#[tokio::test]
+async fn a_tunnel_may_have_the_name_of_another_member() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    trio.proxy(1).point_at(Some(trio.members[0].2.addr()));
+    trio.proxy(0).kill();
+    let client = Client::connect([&trio.proxy(1).addr], brief()).await.unwrap();
+    client.commit(numbered(0)).await.unwrap();
+    // It does not pass for that member.
+    assert_says(&client.status().await.unwrap().nodes[1].detail, "leads to the node");
+    let purged = client.purge(None).await.unwrap();
+    assert_says(&purged[1].1, "leads to the node");
 }
 
 #[tokio::test]
