@@ -9,7 +9,8 @@ Found by: a tester who followed other testers' leads
 
 **Fix.** The first batch has the try's timeout, and later ones 2 s, or as long as the first was given.
 
-**Test.** `test_a_feed_that_does_not_start_runs_out_of_time`. It was not run on the old code, where the script shows the wait.
+**Test.** `test_a_feed_that_does_not_start_runs_out_of_time`. As first written it passed without the fix, after 61 s, when its proxy gave
+up. It now checks that the client ended the call, and fails without the fix.
 `stuck/python-watch-opens-without-a-deadline` exits 0.
 
 **Cost.** See 100.

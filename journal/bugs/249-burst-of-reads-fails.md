@@ -1,17 +1,18 @@
-# 249. `AsyncClient` collapses under a burst of reads
+# 249. `AsyncClient` collapsed under a burst of reads
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
 **How it showed.** Of 50,000 gets that were started at once on a healthy node, 49,978 raised `Unavailable`, and 11,079 in another run. Sent 500 at a
 time, all were answered in 8 s.
 
-**Cause.** Not traced. Each first try has a second, and probably runs out while the event loop starts the others, so that the retries crowd out the
-answers.
+**Cause.** Each first try has a second, and that ran out while the event loop served the other requests. The retries then crowded out the answers.
 
-**What failed.** A cap on the calls that are open did not clearly help, and was taken out. A queue before the deadline starts is left to try, and must
-still keep to `timeout`.
+**Fix.** At most 512 reads and 512 groups of commits are under way for a partition. The others wait before their first try, within their `timeout`.
 
-Known issue: tens of thousands of reads that are started at once on one Python `AsyncClient` can time out on a healthy node. Keep some hundreds in flight.
+**Test.** `test_a_burst_of_reads_goes_a_few_at_a_time_and_holds_up_no_commit` had all 20 under way without the fix. `stuck/burst-of-reads-fails` exits
+0: on a loaded machine the burst took 24 s, and its control 17 s.
 
-Expected to fail: stuck/burst-of-reads-fails (race)
+**What failed.** An earlier cap on the calls that are open did not clearly help, and was taken out.
+
+**Cost.** One client makes at most 512 reads of a partition in each round trip.

@@ -1,16 +1,17 @@
-# 257. Python uploads an unknown commit once for each retry
+# 257. Python uploaded an unknown commit once for each retry
 
-Status: open
+Status: fixed
 Found by: the tester of the clients' later fixes
 
 **How it showed.** A commit of 750 kB on 1 Mbit/s, with a timeout of 2 s, was retried 12 times. Later commits were refused for over 40 s. 5e87bd0
 saved them.
 
-**Cause.** Since the fixes of 4 and 229, each retry that is given up must be settled by itself, and their uploads share the link.
+**Cause.** Since the fixes of 4 and 229, each retry that was given up had to be settled by itself. Each later try chose one at random, so their
+uploads shared the link.
 
-**What failed.** No fix was tried. Those of 4 and 229 stay, since they prevent a lost update. Left to try: keep one unsettled commit for each
-identity, and one upload at a time.
+**Fix.** A retry of an unsettled commit, under the same fence, adds nothing to settle. Uploads go oldest first: one of any size, or 512 KiB of them.
 
-Known issue: after many retries, under one `Identity`, of a commit that is too large for its link and timeout, a Python client sends all the copies at once and refuses later commits meanwhile. Raise `timeout`, or make a new client.
+**Test.** `test_large_commits_are_sent_again_one_at_a_time_and_once_for_each_identity` saw two or three at once without the fix, in three of its four
+cases, since the old choice was random. `stuck/python-uploads-every-retry` exits 0, after 8 s and 1.0 MB.
 
-Expected to fail: stuck/python-uploads-every-retry
+**Cost.** Later commits still wait for one upload of each identity. Speed was not measured.

@@ -20,7 +20,17 @@ import grpc
 import pytest
 
 from conftest import SHARDROOT, Cluster, Node, eventually, run, serve_proxy
-from shardroot import AsyncClient, Commit, Identity, Invalid, Refused, Tls, Unavailable, Unknown
+from meddler import COUNT, LARGE, Meddler, hang, try_to_count
+from shardroot import (
+    AsyncClient,
+    Commit,
+    Error,
+    Identity,
+    Invalid,
+    Tls,
+    Unavailable,
+    Unknown,
+)
 from shardroot._channels import Channels
 from shardroot._patience import ELECTION_SECONDS
 from shardroot._routing import ROUTE_SECONDS
@@ -28,43 +38,10 @@ from shardroot._tls import RELOAD_SECONDS
 from shardroot._transport import Call
 from shardroot.v1 import node_pb2
 
-COUNT = Commit().add(0, "n", 1)
-LARGE = Commit().put(0, "k", "v" * 1_000_000)
-
-
-class Meddler(grpc.GenericRpcHandler):
-    """Passes calls on to a node. A method's entries in `once` handle its next calls instead."""
-
-    def __init__(self, channel):
-        self.channel, self.once, self.peers = channel, {}, []
-
-    def service(self, details):
-        name = details.method.rpartition("/")[2]
-        kind = "unary_stream" if name == "Watch" else "unary_unary"
-        forward = getattr(self.channel, kind)(details.method)
-
-        def handle(request, context):
-            self.peers.append((name, context.peer()))
-            if self.once.get(name):
-                return self.once[name].pop(0)(partial(forward, request), context)
-            return forward(request)
-
-        return getattr(grpc, f"{kind}_rpc_method_handler")(handle)
-
 
 @pytest.fixture
 def proxy(node):
     yield from serve_proxy(Meddler, node, threads=8)
-
-
-def try_to_count(client):
-    with suppress(Refused, Unknown):
-        return client.commit(COUNT)
-
-
-def hang(_, context):
-    eventually(lambda: not context.is_active())
-    return iter(())
 
 
 def test_a_reply_that_is_no_receipt_saves_nothing_and_is_tried_again(proxy, connect):
@@ -112,9 +89,12 @@ def test_a_feed_skips_nothing_when_a_batch_is_lost(proxy, connect):
 
 
 def test_a_feed_that_does_not_start_runs_out_of_time(proxy, connect):
-    proxy.once["Watch"] = [hang] * 5
+    left = []
+    proxy.once["Watch"] = [lambda *call: left.append(hang(*call))] * 5
     with pytest.raises(Unavailable):
         next(connect(proxy.addr, timeout=2).watch(0))
+    # It was the client that gave up, and not the proxy.
+    eventually(lambda: left, 20)
 
 
 def test_an_overloaded_read_is_tried_again(proxy, connect):
@@ -377,10 +357,22 @@ def test_a_connection_that_was_given_up_stays_open_for_its_calls(node, monkeypat
             assert len(channels.unused()) == closed
 
 
-def test_another_service_among_the_addresses_is_passed_over(node, proxy, connect):
-    unknown = grpc.StatusCode.UNIMPLEMENTED
-    proxy.once["Locate"] = [lambda _, context: context.abort(unknown, "no such method")] * 100
+@pytest.mark.parametrize("code", ["UNIMPLEMENTED", "UNAUTHENTICATED", "PERMISSION_DENIED"])
+def test_another_service_among_the_addresses_is_passed_over(node, proxy, connect, code):
+    proxy.once["Locate"] = [lambda _, context: context.abort(grpc.StatusCode[code], "no")] * 100
     assert connect([proxy.addr, node.addr]).commit(COUNT).seq == 1
+    with pytest.raises(Error, match=r"^no$"):
+        connect(proxy.addr).get(0, "n")
+
+
+def test_a_tunnel_may_have_the_name_of_another_member(proxy, connect):
+    def as_a_member(forward, _):
+        info = node_pb2.NodeInfo.FromString(forward())
+        info.members.extend([info.addr, proxy.addr])
+        return info.SerializeToString()
+
+    proxy.once["Locate"] = [as_a_member] * 1000
+    assert connect(proxy.addr, timeout=10).info().leader == proxy.addr
 
 
 def test_a_feed_keeps_its_shards_when_it_opens_again(node, connect):
@@ -411,11 +403,15 @@ def test_the_only_node_of_an_older_release_is_no_stranger(proxy, connect):
     assert client.commit(COUNT).seq == 2
 
 
-def test_a_key_that_grpc_cannot_use_is_refused(connect, tmp_path):
+# How an Ed25519 key and an RSA-PSS key begin.
+@pytest.mark.parametrize(
+    "start", ["302e020100300506032b657004220420", "308204bc020100300b06092a864886f70d01010a"]
+)
+def test_a_key_that_grpc_cannot_use_is_refused(connect, tmp_path, start):
     run(SHARDROOT, "certs", "--dir", tmp_path)
-    ed25519 = base64.b64encode(bytes.fromhex("302e020100300506032b657004220420") + bytes(32))
+    text = base64.b64encode(bytes.fromhex(start) + bytes(32))
     key = tmp_path / "write.key"
-    key.write_bytes(b"-----BEGIN PRIVATE KEY-----\n%s\n-----END PRIVATE KEY-----\n" % ed25519)
+    key.write_bytes(b"-----BEGIN PRIVATE KEY-----\n%s\n-----END PRIVATE KEY-----\n" % text)
     with pytest.raises(ValueError, match="Ed25519"):
         connect("127.0.0.1:1", tls=Tls(tmp_path / "ca.pem", tmp_path / "write.pem", key))
 

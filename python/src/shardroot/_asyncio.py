@@ -3,13 +3,15 @@
 import asyncio
 import copy
 import weakref
-from collections.abc import AsyncGenerator, Callable, Sequence
-from contextlib import closing
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Callable, Hashable, Sequence
+from contextlib import ExitStack, closing
 from typing import Any, Self, TypeVar
 
 import grpc
 
 from shardroot._channels import Channels
+from shardroot._errors import Unavailable
 from shardroot._gathering import Gathering
 from shardroot._operations import Partition
 from shardroot._requests import Commit, Data, Get, Identity, Scan
@@ -27,11 +29,17 @@ from shardroot._transport import (
     Redial,
     Sleep,
     Step,
+    Turn,
     advance,
     whole,
 )
 
 T = TypeVar("T")
+
+# How many requests of one line may be under way. Their tries run out of time while the event loop
+# serves the others, so with many more, retries would crowd out the answers.
+TURNS = 512
+Lines = defaultdict[Hashable, asyncio.Semaphore]
 
 
 class AsyncClient:
@@ -51,6 +59,7 @@ class AsyncClient:
         self._partition = Partition(addrs, partition, timeout)
         self._channels: Channels[grpc.aio.Channel] = Channels(grpc.aio, tls)
         self._gathering = Gathering()
+        self._lines: Lines = defaultdict(lambda: asyncio.Semaphore(TURNS))
 
     def partition(self, partition: int) -> Self:
         """See `Client.partition`."""
@@ -63,7 +72,7 @@ class AsyncClient:
         """See `Client.commit`. Those with no `identity` that tasks make together share a call."""
         if identity is None:
             return await self._gathering.add(commit, self._partition.group, self._run)
-        return await self._run(self._partition.commit(commit, identity))
+        return await self._gathering.add_alone(commit, self._partition.group(identity), self._run)
 
     async def get(self, shard: int, key: Data) -> Versioned | None:
         """See `Client.get`."""
@@ -120,7 +129,7 @@ class AsyncClient:
             raise Closed
         if channels.follower is None:
             channels.follower = asyncio.create_task(_follow(self._partition, weakref.ref(channels)))
-        return await _run(operation, channels)
+        return await _run(operation, channels, self._lines)
 
 
 async def _follow(
@@ -128,24 +137,31 @@ async def _follow(
 ) -> None:
     """Keeps the members known, until it is cancelled or the client is dropped."""
     while channels := alive():
-        await _run(partition.refresh(), channels)
+        await _run(partition.refresh(), channels, Lines())
         for channel in channels.unused():
             await channel.close()
         del channels
         await asyncio.sleep(ROUTE_SECONDS / 2)
 
 
-async def _run(operation: Operation[T], channels: Channels[grpc.aio.Channel]) -> T:
-    outcome, task = None, asyncio.current_task()
+async def _run(operation: Operation[T], channels: Channels[grpc.aio.Channel], lines: Lines) -> T:
+    outcome: object = None
+    task = asyncio.current_task()
     assert task is not None
     cancels = task.cancelling()
-    with closing(operation):
+    with closing(operation), ExitStack() as turn:
         while not isinstance(step := advance(operation, outcome), Done):
             try:
-                outcome = await _perform(step, channels)
+                if isinstance(step, Turn):
+                    # One with several requests, as a long scan, queues again for each.
+                    turn.close()
+                    outcome = await _wait(line := lines[step.line], step.seconds)
+                    turn.callback(line.release)
+                else:
+                    outcome = await _perform(step, channels)
             except grpc.RpcError as error:
                 outcome = Failure.of(error)
-            except (Failure, Closed) as error:
+            except (Failure, Closed, Unavailable) as error:
                 outcome = error
             except asyncio.CancelledError:
                 # A channel that closes cancels its calls, and that is not the caller's doing.
@@ -153,6 +169,17 @@ async def _run(operation: Operation[T], channels: Channels[grpc.aio.Channel]) ->
                     raise
                 outcome = Failure.cut_off()
     return step.value
+
+
+async def _wait(line: asyncio.Semaphore, seconds: float) -> bool:
+    try:
+        async with asyncio.timeout(seconds if line.locked() else None):
+            return await line.acquire()
+    except TimeoutError:
+        raise Unavailable(
+            f"no answer within {seconds:g} s (it waited behind this client's other requests): "
+            "start fewer at once, and check `shardroot status`"
+        ) from None
 
 
 async def _perform(step: Step, channels: Channels[grpc.aio.Channel]) -> Any:

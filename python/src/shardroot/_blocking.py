@@ -27,6 +27,7 @@ from shardroot._transport import (
     Redial,
     Sleep,
     Step,
+    Turn,
     advance,
     whole,
 )
@@ -158,6 +159,9 @@ def _perform(step: Step, channels: Channels[grpc.Channel]) -> Any:
             return whole(step.stream.call.result())
         case Redial():
             return channels.redial(step.addr)
+        case Turn():
+            # Its caller's threads are the limit.
+            return None
         case Sleep():
             return time.sleep(step.seconds)
 

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Sequence
 from grpc import StatusCode
 
 from shardroot._errors import Invalid
-from shardroot._patience import SUSPECT, Patience
+from shardroot._patience import SUSPECT, TRANSIENT, Patience
 from shardroot._transport import Call, Failure, Operation, Redial
 from shardroot.v1 import node_pb2
 
@@ -49,6 +49,8 @@ class Cluster:
         # Every address that any node has named, the latest last.
         self.heard_of: dict[str, None] = {}
         self.failed_at: dict[str, float] = {}
+        # The addresses whose last answer to `Locate` was a lasting error.
+        self._refusing: set[str] = set()
         # Each partition's members, as a node that serves it last named them, after the address
         # that it answered at. Behind a proxy, only that may be in reach.
         self.members: dict[int, list[str]] = {}
@@ -103,10 +105,16 @@ class Cluster:
                 addr, "Locate", node_pb2.LocateRequest(), node_pb2.NodeInfo, patience.timeout(addr)
             )
         except Failure as failure:
-            has_others = self._is_pinned or len(self.seeds) > 1
-            if failure.code == StatusCode.UNIMPLEMENTED and has_others:
-                raise Astray("it is some other service") from None
-            raise
+            if failure.code in TRANSIENT:
+                self._refusing.discard(addr)
+                raise
+            # An address may pass to another service, with errors of its own. So a lasting error
+            # counts as no answer, until every way into the cluster has given one.
+            self._refusing.add(addr)
+            if self._refusing.issuperset(self.entrances()):
+                raise
+            raise Astray(str(failure)) from None
+        self._refusing.discard(addr)
         if (is_ours := self._meet(addr, info)) is None:
             is_ours = self._recognizes(addr, info, (yield _ask_for_map(addr, patience)))
         if not is_ours and not info.store_id:
@@ -119,7 +127,10 @@ class Cluster:
             )
         # A proxy's address is no node's own name.
         if info.members and info.addr != addr and addr in self.heard_of:
-            raise Astray(f"it leads to the node {info.addr}")
+            if addr not in self.seeds:
+                raise Astray(f"it leads to the node {info.addr}")
+            # A given address may be a tunnel, whatever its name.
+            yield Redial(addr)
         return info
 
     def note_failure(self, addr: str, failure: Failure, patience: Patience) -> Operation[None]:

@@ -6,7 +6,7 @@ import secrets
 import threading
 import time
 from collections import deque
-from itertools import count
+from itertools import accumulate, count
 from operator import index
 
 from grpc import StatusCode
@@ -25,6 +25,9 @@ MAX_REQUEST_BYTES, MAX_REQUEST_PARTS = 39 << 20, 200_000
 GROUP, GROUP_BYTES = 128, 512 << 10
 # What the slowest link is taken to carry in a second, and how long its node may take besides.
 SLOWEST_BYTES, SLOWEST_SECONDS = 16 << 10, 5
+# An upload's connection may have died in silence. So it gets this long at first, and grows toward
+# what the slowest link needs only by running out.
+FIRST_UPLOAD_SECONDS, UPLOAD_GROWTH = 20.0, 4
 POLL_SECONDS, LONGEST_POLL_SECONDS = 0.01, 0.25
 
 Outcome = Receipt | Error
@@ -90,6 +93,7 @@ class Saving:
         self._start = 0
         # The try that settles it after that, which one later commit at a time looks after.
         self._upload: Stream | None = None
+        self._upload_seconds = FIRST_UPLOAD_SECONDS
         self._turn = threading.Lock()
         # The commits are copies, so that every try sends the same.
         self._batch = commit_pb2.CommitBatch()
@@ -119,25 +123,37 @@ class Saving:
             self._outcomes[at] = CANCELLED
         else:
             self._withdrawn.add(at)
-            self._sender.loose.add(self)
+            self._loosen()
 
     def run(self) -> Operation[list[Outcome]]:
         """Gives each commit's outcome, in the order that they were added."""
         failure: Error | Closed = CANCELLED
         self._start = next(self._sender.starts)
         try:
-            yield from self._router.ask(self._attempt, self._is_named)
+            yield from self._router.ask(self._attempt, self._is_named, "commit")
         except (Error, Closed) as error:
             failure = error
         finally:
             self._is_running = False
             if self._sent_under and None in self._outcomes:
-                self._sender.loose.add(self)
+                self._loosen()
         outcomes = [it or self._give_up(at, failure) for at, it in enumerate(self._outcomes)]
         is_over = not self._withdrawn and Unknown not in map(type, outcomes)
         if self._own_identity and self._identity and is_over:
             self._identities.give_back(self._identity_of(len(outcomes) - 1))
         return outcomes
+
+    def _loosen(self) -> None:
+        """Has later commits settle this group, unless it is a retry of one that they will."""
+        if self._own_identity or not any(map(self._repeats, list(self._sender.loose))):
+            self._sender.loose.add(self)
+
+    def _repeats(self, earlier: "Saving") -> bool:
+        """Whether `earlier` is over, and left the same commit and identity under the same fence."""
+        ours, theirs = self._sent_under, earlier._sent_under
+        if earlier._is_running or not (ours and theirs) or ours.info.fence != theirs.info.fence:
+            return False
+        return self._batch.commits == earlier._batch.commits
 
     def _undecided(self) -> list[int]:
         places = (at for at, outcome in enumerate(self._outcomes) if outcome is None)
@@ -158,14 +174,21 @@ class Saving:
     def _attempt(self, route: Route, timeout: float) -> Operation[None]:
         loose = self._sender.loose
         covered = {it for it in list(loose) if self._covers(it)}
-        # Many calls may be doing this at once. By starting anywhere, they share the work.
         while left := [it for it in list(loose - covered) if it._may_precede(self)]:
-            yield from (earlier := random.choice(left))._settle(route, timeout)
+            yield from (earlier := self._choose(left))._settle(route, timeout)
             earlier._forget()
         yield from self._send(route, timeout)
         if all(isinstance(it, Receipt | Conflict) for it in self._outcomes):
             for earlier in covered:
                 earlier._forget()
+
+    @staticmethod
+    def _choose(left: list["Saving"]) -> "Saving":
+        """Many calls may be settling at once, and share the work by starting anywhere. Uploads
+        share a link too, so only the oldest start: one of any size, or a group's worth."""
+        left.sort(key=lambda it: it._start)
+        totals = accumulate(0 if it._own_identity else it._bytes for it in left)
+        return random.choice(left[: max(1, sum(total <= GROUP_BYTES for total in totals))])
 
     def _may_precede(self, other: "Saving") -> bool:
         """A running group that began later is concurrent with `other`, and may wait for it."""
@@ -245,14 +268,19 @@ class Saving:
             request = commit_pb2.CommitRequest(
                 header=self._router.header(), commit=self._batch.commits[0], fence=route.info.fence
             )
-            seconds = SLOWEST_SECONDS + self._bytes / SLOWEST_BYTES
+            seconds = min(self._upload_seconds, SLOWEST_SECONDS + self._bytes / SLOWEST_BYTES)
             self._upload = yield Call(
                 route.addr, "Commit", request, commit_pb2.Receipt, seconds, in_background=True
             )
         elif (upload := self._upload) and upload.call.done():
             self._upload = None
             upload.release()
-            yield from self._hear(0, Collect(upload))
+            try:
+                yield from self._hear(0, Collect(upload))
+            except Failure as failure:
+                if failure.code == StatusCode.DEADLINE_EXCEEDED:
+                    self._upload_seconds *= UPLOAD_GROWTH
+                raise
 
     def _send(self, route: Route, timeout: float) -> Operation[None]:
         if self._is_fenced_off(route):

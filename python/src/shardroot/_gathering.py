@@ -46,12 +46,24 @@ class Gathering:
             group = new()
             group.add(commit)
             self._open, self._waiters = group, []
-            task = asyncio.create_task(self._save(group, run))
-            self._tasks.add(task)
-            task.add_done_callback(partial(self._answer, group, self._waiters))
+            self._start(group, self._waiters, run)
         waiter = _Waiter(self._open, len(self._waiters))
         self._waiters.append(waiter)
         return waiter
+
+    def add_alone(self, commit: Commit, group: Saving, run: Run) -> asyncio.Future[Receipt]:
+        """The same for a commit that has `group` to itself."""
+        group.add(commit)
+        waiter = _Waiter(group, 0)
+        task = self._start(group, [waiter], run)
+        waiter.add_done_callback(lambda _: task.cancel())
+        return waiter
+
+    def _start(self, group: Saving, waiters: Waiters, run: Run) -> asyncio.Task[list[Outcome]]:
+        task = asyncio.create_task(self._save(group, run))
+        self._tasks.add(task)
+        task.add_done_callback(partial(self._answer, group, waiters))
+        return task
 
     async def _save(self, group: Saving, run: Run) -> list[Outcome]:
         # A loop with eager tasks starts this one at once.

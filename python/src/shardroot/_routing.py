@@ -12,7 +12,7 @@ from grpc import StatusCode
 from shardroot._cluster import Astray, Cluster, Stranger, is_blank, serves
 from shardroot._errors import Error, Invalid
 from shardroot._patience import REQUEST_GROWTH, Patience
-from shardroot._transport import Failure, Operation
+from shardroot._transport import Failure, Operation, Turn
 from shardroot.v1 import common_pb2, node_pb2
 
 T = TypeVar("T")
@@ -78,12 +78,14 @@ class Router:
         if self._rollback is not None:
             raise Invalid(self._rollback)
 
-    def ask(self, attempt: Attempt[T], is_named: bool) -> Operation[T]:
+    def ask(self, attempt: Attempt[T], is_named: bool, kind: str = "read") -> Operation[T]:
         """Runs `attempt` on the leader, with a timeout, until it ends without a transient fault.
 
-        Unless the caller has named the partition, one of the seeds must belong to it.
+        Unless the caller has named the partition, one of the seeds must belong to it. Each `kind`
+        of request waits in a line of its own.
         """
         patience = Patience(self.cluster.timeout)
+        yield Turn((self.partition, kind), self.cluster.timeout)
         if not is_named:
             yield from self.cluster.confirm_default(patience)
         while True:

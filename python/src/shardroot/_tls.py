@@ -13,8 +13,9 @@ from pathlib import Path
 # How often the certificate files are read again.
 RELOAD_SECONDS = 1.0
 
-# Kinds of key that OpenSSL loads and gRPC cannot connect with, by their object identifiers in DER.
-UNUSABLE_KEYS = {"Ed25519": "06032b6570", "Ed448": "06032b6571", "P-521": "06052b81040023"}
+# OpenSSL loads more kinds of key than gRPC can connect with. These are the object identifiers of
+# RSA, P-256 and P-384, in DER.
+USABLE_KEYS = "06092a864886f70d010101", "06082a8648ce3d030107", "06052b81040022"
 
 
 @dataclass(frozen=True)
@@ -58,10 +59,13 @@ class Certificates:
     def _read(self) -> list[bytes]:
         paths = self._tls.ca, self._tls.key, self._tls.cert
         pems = [Path(path).read_bytes().removeprefix(codecs.BOM_UTF8) for path in paths]
-        keys = re.findall(rb"PRIVATE KEY-----([\sA-Za-z0-9+/=]+)-----END", pems[1])
-        for kind, identifier in UNUSABLE_KEYS.items():
-            if any(bytes.fromhex(identifier) in base64.b64decode(key) for key in keys):
-                raise ValueError(f"{self._tls.key} is of kind {kind}: use RSA, P-256 or P-384")
+        # RSA's own format has no identifier.
+        for key in re.findall(rb"(?<!RSA) PRIVATE KEY-----([\sA-Za-z0-9+/=]+)-----END", pems[1]):
+            if not any(bytes.fromhex(kind) in base64.b64decode(key) for kind in USABLE_KEYS):
+                raise ValueError(
+                    f"gRPC cannot use {self._tls.key}, as with Ed25519 or RSA-PSS: "
+                    "give a plain RSA, P-256 or P-384 key"
+                )
         return pems
 
     def _load(self) -> tuple[ssl.SSLContext, ssl.SSLContext]:

@@ -4,7 +4,7 @@ The logic does no I/O. Each operation is a generator that yields steps and is se
 or thrown a `Failure`. One driver performs the steps by blocking, and the other with asyncio.
 """
 
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Hashable
 from dataclasses import dataclass
 from typing import Any, Generic, Self, TypeVar
 
@@ -85,11 +85,19 @@ class Redial:
 
 
 @dataclass(frozen=True)
+class Turn:
+    """Waits up to `seconds` until few enough operations of `line` are under way."""
+
+    line: Hashable
+    seconds: float
+
+
+@dataclass(frozen=True)
 class Sleep:
     seconds: float
 
 
-Step = Call | Receive | Collect | Redial | Sleep
+Step = Call | Receive | Collect | Redial | Turn | Sleep
 Operation = Generator[Step, Any, T]
 
 

@@ -1,0 +1,54 @@
+"""Requests that an `AsyncClient` is given faster than it can send them."""
+
+import asyncio
+import threading
+
+import pytest
+
+from conftest import serve_proxy
+from meddler import COUNT, Meddler, hang
+from shardroot import AsyncClient, Unavailable
+
+TURNS = 2
+
+
+@pytest.fixture
+def proxy(node, monkeypatch):
+    monkeypatch.setattr("shardroot._asyncio.TURNS", TURNS, raising=False)
+    monkeypatch.setattr("shardroot._patience.FIRST_TRY_SECONDS", 60)
+    yield from serve_proxy(Meddler, node, threads=32)
+
+
+def test_a_burst_of_reads_goes_a_few_at_a_time_and_holds_up_no_commit(proxy):
+    arrived, go_on = threading.Semaphore(0), threading.Event()
+    proxy.once["Read"] = [
+        lambda forward, _: arrived.release() or (go_on.wait(60) and forward())
+    ] * 20
+
+    async def check():
+        async with AsyncClient(proxy.addr, timeout=60) as client:
+            await client.commit(COUNT)
+            gets = [asyncio.create_task(client.get(0, "n")) for _ in range(20)]
+            for _ in range(TURNS):
+                await asyncio.to_thread(arrived.acquire)
+            await client.commit(COUNT)
+            under_way = 20 - len(proxy.once["Read"])
+            # One that was under way, and one that waited.
+            gets.pop(0).cancel()
+            gets.pop().cancel()
+            go_on.set()
+            assert [found.value for found in await asyncio.gather(*gets)] == [b"2"] * 18
+            assert under_way == TURNS
+
+    asyncio.run(check())
+
+
+def test_the_wait_for_a_turn_counts_toward_the_timeout(proxy):
+    proxy.once["Read"] = [hang] * 100
+
+    async def check():
+        async with AsyncClient(proxy.addr, timeout=1) as client:
+            gets = asyncio.gather(*(client.get(0, "n") for _ in range(500)), return_exceptions=True)
+            assert {type(error) for error in await asyncio.wait_for(gets, 60)} == {Unavailable}
+
+    asyncio.run(check())

@@ -1,0 +1,96 @@
+"""How later commits settle one that has its caller's identity, and was given up."""
+
+import asyncio
+import threading
+from functools import partial
+
+import pytest
+
+from conftest import eventually, serve_proxy
+from meddler import LARGE, Meddler, hang, try_to_count
+from shardroot import AsyncClient, Commit, Identity, Unknown
+
+
+@pytest.fixture
+def proxy(node):
+    yield from serve_proxy(Meddler, node, threads=16)
+
+
+def give_up(client, proxy, identities):
+    proxy.once["Commit"] = [hang] * 100
+    for identity in identities:
+        with pytest.raises(Unknown):
+            client.commit(LARGE, identity)
+
+
+def hold_uploads(proxy):
+    """Gives the large commits that have come, and the event that lets them through."""
+    uploads, arrive = [], threading.Event()
+
+    def hold_large(forward, _):
+        if len(forward.args[0]) > 100_000:
+            uploads.append(forward)
+            arrive.wait(60)
+        return forward()
+
+    proxy.once["Commit"] = [hold_large] * 1000
+    return uploads, arrive
+
+
+@pytest.mark.parametrize("numbers", [[1, 1, 1], [1, 2, 3]])
+def test_large_commits_are_sent_again_one_at_a_time_and_once_for_each_identity(
+    proxy, connect, numbers
+):
+    client = connect(proxy.addr, timeout=1)
+    eventually(partial(try_to_count, client))
+    give_up(client, proxy, [Identity("me", number) for number in numbers])
+    uploads, arrive = hold_uploads(proxy)
+    assert not any(try_to_count(client) for _ in range(4))
+    under_way = len(eventually(lambda: uploads))
+    arrive.set()
+    eventually(partial(try_to_count, client))
+    assert (under_way, len(uploads)) == (1, len(set(numbers)))
+
+
+def test_an_upload_on_a_dead_connection_starts_again_with_more_time(proxy, connect, monkeypatch):
+    monkeypatch.setattr("shardroot._commits.FIRST_UPLOAD_SECONDS", 2, raising=False)
+    client, limits = connect(proxy.addr, timeout=1), []
+    eventually(partial(try_to_count, client))
+    give_up(client, proxy, [Identity("me", 1)])
+
+    def note(handle, forward, context):
+        limits.append(context.time_remaining())
+        return handle(forward, context)
+
+    proxy.once["Commit"] = [partial(note, hang), partial(note, lambda forward, _: forward())]
+    eventually(partial(try_to_count, client), 30)
+    assert limits[0] < 3 < limits[1]
+
+
+@pytest.mark.parametrize("later", [None, Identity("b", 1)])
+@pytest.mark.parametrize("earlier", [None, Identity("a", 1)])
+def test_a_commit_is_settled_first_from_the_moment_that_its_task_is_cancelled(
+    proxy, loop, monkeypatch, earlier, later
+):
+    # Nothing that the later commit waits for must give the cancelled task a turn.
+    monkeypatch.setattr("shardroot._routing.ROUTE_SECONDS", 60)
+    arrived, held = threading.Event(), []
+
+    def hold(forward, context):
+        held.append(forward.func.future)
+        held.append(forward.args[0])
+        arrived.set()
+        return hang(forward, context)
+
+    async def check():
+        async with AsyncClient(proxy.addr) as client:
+            proxy.once["Commit"] = [hold]
+            old = asyncio.create_task(client.commit(Commit().put(0, "k", "old"), earlier))
+            await asyncio.to_thread(arrived.wait, 60)
+            old.cancel()
+            await client.commit(Commit().put(0, "k", "new"), later)
+            send, request = held
+            await asyncio.to_thread(send(request).exception)
+            assert (await client.get(0, "k")).value == b"new"
+
+    asyncio.run_coroutine_threadsafe(check(), loop).result()
