@@ -4,6 +4,8 @@
 //! read barrier, so its answer holds all that was saved before the call.
 
 use std::collections::hash_map::{Entry, HashMap};
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -25,6 +27,9 @@ use crate::net::frame;
 /// The most calls that wait for other copies at once. An answer can be 32 MiB.
 const RELAYS: usize = 8;
 const GATHER_BYTES: usize = 32 << 10;
+/// How long a copy may be away before its history is given up. That covers a restart, and is within
+/// a client's timeout.
+const HISTORY_WAIT: Duration = Duration::from_secs(15);
 
 pub(super) type Copy = StoreClient<Channel>;
 
@@ -32,11 +37,26 @@ pub(super) type Copy = StoreClient<Channel>;
 pub(super) struct Relay {
     channels: Mutex<HashMap<String, Channel>>,
     turns: Semaphore,
+    /// The first and the last time that a copy was asked for history in vain, with no long gap.
+    absence: Mutex<Option<Range<Instant>>>,
 }
 
 impl Relay {
     pub fn new() -> Self {
-        Self { channels: Mutex::default(), turns: Semaphore::new(RELAYS) }
+        Self {
+            channels: Mutex::default(),
+            turns: Semaphore::new(RELAYS),
+            absence: Mutex::default(),
+        }
+    }
+
+    /// Notes that a copy did not answer when it was `asked`, and says whether it may soon be back.
+    fn may_return(&self, asked: Instant) -> bool {
+        let mut absence = self.absence.lock();
+        let lasting = absence.take().filter(|it| asked < it.end + HISTORY_WAIT);
+        let since = lasting.map_or(asked, |it| it.start);
+        *absence = Some(since..Instant::now());
+        asked < since + HISTORY_WAIT
     }
 }
 
@@ -99,7 +119,7 @@ impl Service {
         let copy = |channel| Copy::new(channel).max_decoding_message_size(usize::MAX);
         let copies = channels.into_iter().map(copy);
         let mut calls: FuturesUnordered<_> = copies.map(|copy| ask(copy, header.clone())).collect();
-        let mut failure = None;
+        let (mut failure, asked) = (None, Instant::now());
         while let Some(answer) = calls.next().await {
             match answer {
                 Ok(answer) => {
@@ -110,8 +130,9 @@ impl Service {
                 Err(status) => failure = Some(status),
             }
         }
-        // History is gone from all copies in time, and a node that is away must not hide that.
-        let Some(failure) = failure.filter(|_| is_damage(&damage)) else { return Err(damage) };
+        // History is gone from all copies in time, and a node that is away must not hide that for long.
+        let failure = failure.filter(|_| is_damage(&damage) || self.relay.may_return(asked));
+        let Some(failure) = failure else { return Err(damage) };
         let (damage, failure) = (damage.message(), failure.message());
         Err(Status::unavailable(format!("{damage}; another copy did not answer: {failure}")))
     }

@@ -9,10 +9,10 @@ use shardroot_client::{Client, Commit, Cursor, Error, Scan};
 use shardroot_server::{Listener, Node, Replica, Standing};
 use shardroot_store::format::Dir;
 use shardroot_store::{Options, Store};
-use shardroot_wire::pb::Role;
+use shardroot_wire::pb::{self, Role, store_client::StoreClient};
 use tempfile::TempDir;
 
-use crate::support::{SHARDS, assert_says, loopback, open_store};
+use crate::support::{SHARDS, assert_says, eventually, loopback, open_store};
 
 /// Over one batch of a feed, so that a feed has sent something before it meets the second commit.
 const VALUE_BYTES: usize = 600_000;
@@ -186,4 +186,22 @@ async fn a_feed_is_too_old_only_if_no_copy_has_its_history() {
     assert_eq!(first().await.unwrap().0[0].seq, 1);
     purge(2);
     assert!(matches!(first().await, Err(Error::TooOld(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_waits_for_a_while_for_the_only_copy_that_has_its_history() {
+    let mut copies = Copies::start().await;
+    for store in &copies.stores[..2] {
+        store.commit(Commit::new()).unwrap();
+        store.purge(None).unwrap();
+    }
+    copies.nodes.pop().unwrap().shutdown().await;
+    let channel = shardroot_wire::dial(&copies.nodes[0].addr().to_string(), None).unwrap();
+    let request = pb::WatchRequest { cursor: "0".into(), ..Default::default() };
+    let mut batches = StoreClient::new(channel).watch(request).await.unwrap().into_inner();
+    let first = batches.message().await.unwrap_err();
+    assert_eq!(first.code(), tonic::Code::Unavailable, "{first}");
+
+    let mut feed = copies.client().watch(Cursor::after(0), Vec::new());
+    eventually("it is given up", async || matches!(feed.next().await, Err(Error::TooOld(_)))).await;
 }
