@@ -8,6 +8,7 @@ use std::{fmt, fs};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use time::{Duration, OffsetDateTime};
+use x509_parser::pem::parse_x509_pem;
 
 use crate::{Access, TlsFiles};
 
@@ -42,7 +43,15 @@ impl Authority {
         }
         let read = |path: &Path| fs::read_to_string(path).map_err(|error| blame(path, error));
         let pair = KeyPair::from_pem(&read(&key)?).map_err(|error| blame(&key, error))?;
-        let issuer = Issuer::from_ca_cert_pem(&read(&cert)?, pair);
+        let pem = read(&cert)?;
+        let (_, first) = parse_x509_pem(pem.as_bytes()).map_err(|error| blame(&cert, error))?;
+        let first = first.parse_x509().map_err(|error| blame(&cert, error))?;
+        if first.public_key().subject_public_key.data != pair.public_key_raw() {
+            let advice = "it is not the key of the first certificate in ca.pem, so nobody would \
+                          accept what it signs: put the matching pair here";
+            return Err(blame(&key, advice));
+        }
+        let issuer = Issuer::from_ca_cert_pem(&pem, pair);
         Ok(Self { dir: dir.into(), issuer: issuer.map_err(|error| blame(&cert, error))? })
     }
 

@@ -27,6 +27,19 @@ fn an_authority_s_key_is_kept_when_its_certificate_was_moved_away() {
 }
 
 #[test]
+fn another_authority_s_key_signs_nothing() {
+    let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    for dir in [&ours, &theirs] {
+        shardroot(["certs"]).dir(dir).run().success();
+    }
+    let read = || fs::read(ours.path().join("peer.pem")).unwrap();
+    let before = read();
+    fs::copy(theirs.path().join("ca.key"), ours.path().join("ca.key")).unwrap();
+    shardroot(["certs"]).dir(&ours).run().fails_with("not the key of");
+    assert_eq!(read(), before);
+}
+
+#[test]
 fn certificates_carry_their_roles_and_can_be_renewed_under_a_running_node() {
     let (certs, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let make = || shardroot(["certs"]).dir(&certs);
