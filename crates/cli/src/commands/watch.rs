@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, bail};
 use serde::Serialize;
 use shardroot_store::observer::{Change, Cursor, Feed, Observer, POLL_INTERVAL, Stale};
-use shardroot_store::{Op, Seq, ShardId};
+use shardroot_store::{Bytes, Op, Read, Seq, ShardId};
 
 use crate::args::{Place, Remote, Span, Target};
 use crate::json::Field;
@@ -85,6 +85,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
     let observer = Observer::open(dir)?;
+    args.check_shards(observer.info().shards)?;
     let from = match args.from {
         Some(from) => from,
         None => Cursor::at(observer.info(), observer.seq_at(args.since_micros())?),
@@ -125,6 +126,7 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
 
 async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result<()> {
     let client = remote.connect().await?;
+    args.check_shards(client.shards().await?)?;
     let mut cursor = match args.from {
         Some(from) => from,
         None => {
@@ -199,6 +201,13 @@ impl Early {
 }
 
 impl Args {
+    /// With `--since`, no feed sees them until a later commit has come.
+    fn check_shards(&self, count: u32) -> shardroot_store::Result<()> {
+        self.shard
+            .iter()
+            .try_for_each(|&shard| Read::Get { shard, key: Bytes::new() }.validate(count))
+    }
+
     fn early(&self) -> Early {
         Early(self.since.map(|_| self.since_micros()))
     }

@@ -69,3 +69,13 @@ fn a_watch_since_the_last_commit_that_history_has_lost_gives_the_later_ones() {
     let lines = node.call(since).run().success().lines();
     assert_eq!((lines.len(), &lines[0]["seq"]), (1, &4.into()));
 }
+
+#[test]
+fn a_watch_since_a_date_refuses_a_shard_out_of_range_at_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Node::start(&dir, &[]);
+    node.call(["put", "--shard", "1", "key", "value"]).run().success();
+    let watch = ["watch", "--no-follow", "--since=2200-01-01T00:00:00Z", "--shard=1,70000"];
+    node.call(watch).run().fails_with("70000");
+    shardroot(watch).dir(&dir).run().fails_with("70000");
+}
