@@ -45,7 +45,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is still recovering. Its /readyz says why."
+          summary: "{{ $labels.instance }} is not ready. Its /readyz says why."
 
       - alert: ShardrootReplicaBehind
         # Against the seq of a minute ago, since nodes are scraped at different moments.

@@ -1,6 +1,7 @@
 //! Prometheus metrics. None has a label per shard. `docs/monitoring.md` lists them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -9,9 +10,13 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use shardroot_store::{Cause, CommitError, Outcome};
 use shardroot_wire::pb::{self, Role};
+use tokio::time::timeout;
 
 use crate::service::Service;
 use crate::{Tls, backups};
+
+/// A node that takes longer to show that it is ready is not, and its other metrics must still come.
+const READY_WAIT: Duration = Duration::from_secs(1);
 
 /// What the node counts as it works. The rest is read from the store at each scrape.
 pub(crate) struct Metrics {
@@ -117,10 +122,11 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     let help = "The release, and the store's id";
     registry.sub_registry_with_labels(about).register("node_info", help, ConstGauge::new(1i64));
 
+    let is_ready = matches!(timeout(READY_WAIT, service.ready()).await, Ok(Ok(())));
     let flag = |flag: bool| f64::from(u8::from(flag));
     let mut gauges = vec![
         ("members", "How many nodes its partition has", info.members.len().max(1) as f64),
-        ("ready", "1 if it answers reads", flag(service.serving(&pb::Header::default()).is_ok())),
+        ("ready", "1 if it answers reads and has not stalled", flag(is_ready)),
         ("leader", "1 if it takes commits", flag(info.role() == Role::Leader)),
         ("term", "Rises with each election", info.term as f64),
         ("queue_ratio", "How full the queue of commits is", service.queue_ratio()),

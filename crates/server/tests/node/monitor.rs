@@ -120,10 +120,13 @@ async fn a_follower_is_not_ready_while_it_fails_its_reads_or_has_stalled() {
     follower.lags.store(true, SeqCst);
     eventually("it says so", async || says(ServingStatus::NotServing).await).await;
     assert_says(fetch(&node, "/readyz").await, "too far behind");
+    let not_ready = r#"shardroot_ready{partition="0"} 0.0"#;
+    assert!(fetch(&node, "/metrics").await.contains(not_ready));
     follower.lags.store(false, SeqCst);
     assert!(says(ServingStatus::Serving).await);
 
     follower.standing.lock().stall = Some("its disk hangs".into());
     assert!(says(ServingStatus::NotServing).await);
     assert_says(fetch(&node, "/readyz").await, "its disk hangs");
+    assert!(fetch(&node, "/metrics").await.contains(not_ready));
 }
