@@ -5,14 +5,15 @@
 
 use bytes::Bytes;
 
+use super::batch_of;
+use crate::disk::Files;
 use crate::format::record::{ALIGN, Header, Place, Record};
 use crate::format::{Extent, checksum, entry};
+use crate::observer::changes_of;
+use crate::{Error, Result};
 
 /// CRC-32C's, with its lowest power in the highest bit.
 const POLYNOMIAL: u32 = 0x82f6_3b78;
-
-/// What a disk writes whole.
-const SECTOR: usize = 512;
 
 /// The header that `bytes` are, or are one bit away from.
 pub(super) fn header(mut bytes: [u8; Header::SIZE], salt: u64, place: Place) -> Option<Header> {
@@ -30,31 +31,49 @@ pub(super) fn header(mut bytes: [u8; Header::SIZE], salt: u64, place: Place) -> 
 ///
 /// By chance, one flip in 2^32 gives a torn body the right checksum, and a long body has millions of
 /// bits. So it must also bear no mark of a tear: its copies pass their own checks, and the rest parses.
-/// For a flip past the first block of that rest, it also names its shards in order and has no blank sector.
+/// For a flip past the first block of that rest, it must also agree with the shards' entries.
 pub(super) fn record(
+    files: &Files,
     header: Header,
     extent: Extent,
     mut body: Vec<u8>,
     shards: u32,
-) -> Option<(Record, Bytes)> {
+) -> Result<Option<(Record, Bytes)>> {
     let difference = checksum(&body) ^ header.body_checksum;
-    let bit = if difference == 0 { 0 } else { bit_of(difference, body.len())? };
+    let mut flipped_byte = 0;
     if difference != 0 {
+        let Some(bit) = bit_of(difference, body.len()) else { return Ok(None) };
         flip(&mut body, bit);
+        flipped_byte = bit / 8;
     }
     let body = Bytes::from(body);
-    let (record, copies) = Record::decode(header, extent, &body, shards)?;
-    let later_sectors =
-        body[..body.len() - copies.len()].get(SECTOR - Header::SIZE..).unwrap_or_default();
-    let looks_torn = later_sectors.as_chunks().0.contains(&[0; SECTOR])
-        || !record.parts.is_sorted_by(|a, b| a.shard < b.shard);
-    let is_far = (ALIGN as usize..body.len() - copies.len()).contains(&(bit / 8));
+    let Some((record, copies)) = Record::decode(header, extent, &body, shards) else {
+        return Ok(None);
+    };
     let mut rest = &copies[..];
     let are_sound = record.parts.iter().filter(|part| part.carried).all(|part| {
         let entries = rest.split_off(..part.len as usize).expect("decode checked the lengths");
         entry::check(entries, part.shard, record.summary.base_seq()).is_ok()
     });
-    (are_sound && !(is_far && looks_torn)).then_some((record, copies))
+    let is_far = (ALIGN as usize..body.len() - copies.len()).contains(&flipped_byte);
+    let is_whole = are_sound && (!is_far || agrees_with_entries(files, &record, &copies)?);
+    Ok(is_whole.then_some((record, copies)))
+}
+
+/// Whether the record's lists are in order, and name just the operations that its parts hold. A blank
+/// sector is no mark of a tear by itself, since there is a zero for each operation on shard 0.
+fn agrees_with_entries(files: &Files, record: &Record, copies: &[u8]) -> Result<bool> {
+    let mut clients = record.summary.clients.iter();
+    let is_in_order = record.parts.is_sorted_by(|a, b| a.shard < b.shard)
+        && clients.all(|client| client.commits.is_sorted_by(|a, b| a.place < b.place));
+    if !is_in_order {
+        return Ok(false);
+    }
+    match batch_of(files, record, copies) {
+        Ok(batch) => Ok(changes_of(&batch).is_some()),
+        Err(error @ Error::Damaged { .. }) if !error.is_unreadable() => Ok(false),
+        Err(error) => Err(error),
+    }
 }
 
 /// The bit of `len` bytes whose flip changes their checksum by `difference`. A CRC is linear, so

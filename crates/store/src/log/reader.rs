@@ -62,7 +62,7 @@ impl Reader {
                 && (header.index, header.previous) == (after.index + 1, after.checksum)
                 && let Some((extent, body)) = self.raw_body(place, header)?
             {
-                return Ok(flipped_bit::record(header, extent, body, self.shards));
+                return flipped_bit::record(&self.files, header, extent, body, self.shards);
             }
         }
         Ok(None)

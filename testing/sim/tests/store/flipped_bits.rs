@@ -2,7 +2,10 @@
 
 use rayon::prelude::*;
 use shardroot_sim::{CARRY_LIMITS, CallKind, Rig, Survival};
+use shardroot_store::format::checksum;
+use shardroot_store::format::record::Header;
 
+use crate::node::Node;
 use crate::{Context, on_commit_log, put_in, roomy_options};
 
 #[test]
@@ -19,16 +22,38 @@ fn a_flipped_bit_far_into_the_list_of_a_wide_commits_shards_is_mended() {
 
 /// Its list names shard 0 by a zero byte for each operation, so whole sectors of it are blank.
 #[test]
-fn a_flipped_bit_early_in_a_long_commit_to_shard_0_is_mended() {
-    let mut rig = Rig::opened(1, roomy_options(6, 0));
-    let commit = (0..6000).fold(put_in([1]), |commit, key| commit.put(0, key.to_string(), ""));
-    let (_, calls) = rig.process.trace(|| rig.commit(commit).unwrap().unwrap());
+fn a_flipped_bit_in_a_long_commit_to_shard_0_is_mended() {
+    for (carry_limit, offset) in [(0, 70), (0, 5000), (1 << 20, 5000)] {
+        let _context = Context(format!("carry limit {carry_limit}, byte {offset}"));
+        let mut rig = Rig::opened(1, roomy_options(6, carry_limit));
+        let commit = (0..6000).fold(put_in([1]), |commit, key| commit.put(0, key.to_string(), ""));
+        let (_, calls) = rig.process.trace(|| rig.commit(commit).unwrap().unwrap());
+        let last = calls.iter().rfind(|call| on_commit_log(call, CallKind::Write)).unwrap();
+        let head = rig.store().head();
+        rig.power_loss(Survival::Nothing);
+        rig.disk().flip_bit(&last.path, last.range.start + offset, 0);
+        rig.recover();
+        assert_eq!(rig.store().head(), head);
+    }
+}
+
+/// The header is forged, since a tear comes within one bit of its checksum only by rare chance.
+#[test]
+fn a_torn_record_that_is_one_bit_from_its_checksum_is_dropped() {
+    let node = Node::new(roomy_options(6, 0));
+    let overview = node.observer().snapshot().unwrap().catalog().overview.clone();
+    let commit = (0..6000).fold(put_in([0]), |commit, key| commit.put(1, key.to_string(), ""));
+    let (_, calls) = node.process.trace(|| node.store.commit(commit).unwrap());
     let last = calls.iter().rfind(|call| on_commit_log(call, CallKind::Write)).unwrap();
-    let head = rig.store().head();
-    rig.power_loss(Survival::Nothing);
-    rig.disk().flip_bit(&last.path, last.range.start + 70, 0);
-    rig.recover();
-    assert_eq!(rig.store().head(), head);
+    let (disk, place) = (node.machine.disk().copy(), overview.position.end);
+    let mut bytes = disk.read(&last.path).unwrap();
+    let mut header = Header::decode(&bytes, overview.salt, place).unwrap();
+    bytes[1024..1536].fill(0);
+    header.body_checksum = checksum(&bytes[Header::SIZE..][..header.body_length as usize]);
+    bytes[..Header::SIZE].copy_from_slice(&header.encode(overview.salt, place));
+    bytes[5000] ^= 1;
+    disk.write(&last.path, &bytes);
+    assert_eq!(Node::on(disk, roomy_options(6, 0), None).store.head().seq, 0);
 }
 
 #[test]
