@@ -75,7 +75,7 @@ pub(crate) struct Watermark {
 impl Watermark {
     /// Takes the locks, with `seq` returned and no time yet.
     pub fn take(files: &Files, seq: Seq, epoch: u64, random: u64) -> Result<Self> {
-        let run = RUNS.start + (random >> 5);
+        let run = Self::run_of(random);
         // A reader's lock on the old file is in the way, so start a new one. No other user can
         // open that until it is locked, and no observer looks at its name.
         let draft = Name::Draft(Name::Watermark.dir());
@@ -103,8 +103,9 @@ impl Watermark {
         ))
     }
 
-    pub fn run(&self) -> u64 {
-        self.run
+    /// The run that [`take`](Self::take) makes of `random`.
+    pub fn run_of(random: u64) -> u64 {
+        RUNS.start + (random >> 5)
     }
 
     pub fn raise(&self, seq: Seq) -> Result<()> {

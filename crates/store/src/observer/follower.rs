@@ -16,8 +16,9 @@ use crate::format::manifest::Manifest;
 use crate::format::record::{Header, Place, Position};
 use crate::layout::Layout;
 use crate::log::Reader;
+use crate::runs::{self, Run};
 use crate::watermark::{self, Mark};
-use crate::{Error, Head, Result, Seq, runs};
+use crate::{Error, Head, Result, Seq};
 
 /// From this many commits behind, a search of the commit log beats a walk along it.
 const FAR: Seq = 16_384;
@@ -63,6 +64,8 @@ struct Trail {
     tie: Tie,
     /// The runs that led to it, until they become the follower's.
     runs: Option<Vec<u64>>,
+    /// Where the store was closed, until the record after that has named the run that followed.
+    closed_at: Option<Position>,
     /// Only when there is no node.
     end: Option<End>,
 }
@@ -143,6 +146,8 @@ impl Follower {
         if let (Tie::Holds, Some(mark)) = (trail.tie, mark) {
             trail.advance(mark.seq)?;
         }
+        let closed_at = trail.closed_at.take_if(|closed| closed.index < trail.at.index);
+        let reopened = closed_at.map(|at| Run::after_close(&at, &mut trail.reader)).transpose()?;
         // The word and the records must have come from the same directory.
         if (is_new || (trail.tie == Tie::Holds && Some(trail.at.head) != shown))
             && self.keeper()?.0 != keeper
@@ -154,6 +159,7 @@ impl Follower {
         let sight = if trail.tie == Tie::Holds {
             (self.shown, self.needs_proof) = (Some((overview.info, trail.at.head)), false);
             trail.runs.take().into_iter().for_each(|runs| self.known_runs = runs);
+            self.known_runs.extend(reopened.flatten().map(|run| run.id));
             let as_of = trail.as_of(mark, asked, self.context.env.clock.monotonic());
             Sight { head: trail.at.head, as_of, source: Ok((trail.source.clone(), trail.at)) }
         } else {
@@ -203,8 +209,9 @@ impl Follower {
         // After the manifest, since a run is listed before its first.
         let listed = runs::read(files)?;
         let runs = Some(listed.iter().map(|run| run.id).chain(mark.map(|mark| mark.run)).collect());
-        let mut trail =
-            Trail { keeper, reader: source.reader(), source, at, tie: Tie::Holds, runs, end };
+        let closed_at = manifest.closed.then_some(source.overview.position);
+        let (reader, tie) = (source.reader(), Tie::Holds);
+        let mut trail = Trail { keeper, reader, source, at, tie, runs, closed_at, end };
         if let Some((info, shown)) = self.shown {
             let returned = at.head.seq.max(mark.map_or(0, |mark| mark.seq));
             let is_short = returned < shown.seq;

@@ -23,7 +23,7 @@ use crate::release::Releaser;
 use crate::replica::Recent;
 use crate::retention::{Expirer, Notices};
 use crate::roots::HashTree;
-use crate::runs::Run;
+use crate::runs::{self, Run};
 use crate::shared::{Published, Shared};
 use crate::stats::Counters;
 use crate::tree::Forest;
@@ -39,6 +39,9 @@ impl Opening {
         let writer = Writer::new(self.files.clone(), segments.clone(), salt, last);
 
         let Self { env, options, events, descriptors, files, writer_lock, space, started } = self;
+        let random = (env.random)();
+        let run = Run { id: Watermark::run_of(random), start: last.head.seq };
+        let unlisted = runs::add_at_open(&files, &mut layout, run);
         let Layout { manifest, checkpointed, catalog, unreturned, .. } = layout;
         let info = tail.saved.overview.info;
         let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes, started);
@@ -59,7 +62,7 @@ impl Opening {
         // The reserve may be smaller than it should be, or gone, and deletes must work at once.
         space.note_rest();
         let retained = Retained::open(&files, &manifest, orphans)?;
-        let watermark = Watermark::take(&files, ledger.returned(), info.epoch, (env.random)())?;
+        let watermark = Watermark::take(&files, ledger.returned(), info.epoch, random)?;
         recovery.took = env.clock.monotonic() - started;
 
         let published = Published { manifest, catalog: checkpointed, version: 0, log_bytes: 0 };
@@ -89,8 +92,8 @@ impl Opening {
             options,
             env,
         });
-        let run = Run { id: watermark.run(), start: last.head.seq };
-        let reclaimer = Reclaimer::new(shared.clone(), retained, tail.plant_trees(&shared), run);
+        let reclaimer =
+            Reclaimer::new(shared.clone(), retained, tail.plant_trees(&shared), unlisted);
         let checkpointer = Checkpointer::new(shared.clone(), reclaimer.clone(), started);
         let maintenance = Maintenance::new(shared.clone(), checkpointer.clone(), started);
         let notices = Arc::<Notices>::default();

@@ -59,7 +59,7 @@ impl Reclaimer {
         shared: Arc<Shared>,
         retained: Retained,
         relocations: Relocations,
-        run: Run,
+        unlisted: Option<Run>,
     ) -> Arc<Self> {
         let (retained, relocations) = (Mutex::new(retained), Mutex::new(relocations));
         let schedule = Mutex::new(Schedule { last_roll: shared.now(), ..Schedule::default() });
@@ -72,7 +72,7 @@ impl Reclaimer {
             stretches,
             schedule,
             cut_short: Once::new(),
-            unlisted: Some(run).into(),
+            unlisted: unlisted.into(),
         })
     }
 
@@ -84,7 +84,7 @@ impl Reclaimer {
         self.unlisted.lock().take_if(|run| {
             !overview.replicated
                 && overview.position.head.seq > run.start
-                && runs::add(&self.shared.files, *run).is_ok()
+                && runs::add(&self.shared.files, [*run]).is_ok()
         });
     }
 

@@ -216,16 +216,45 @@ fn a_copy_is_noticed_though_its_history_has_passed_the_shown_root() {
 }
 
 #[test]
-#[should_panic(expected = "the swap was missed")]
 fn a_copy_is_noticed_though_its_first_run_made_no_checkpoint() {
-    let mut stage = Stage::new(2, Options { checkpoint_bytes: 64 << 20, ..tiny(150) });
-    stage.save(2);
-    let older = stage.disk().copy();
-    let seat = (stage.save(3), stage.seat()).1;
-    take_over(&mut stage, older, 5).1.kill();
-    let disk = stage.disk();
-    let (store, _node) = take_over(&mut stage, disk, 60);
-    store.purge(None).unwrap();
-    stage.world.run_for(SECOND);
-    assert!(seat.observer.poll().unwrap().stale.is_some(), "the swap was missed");
+    for was_closed in [false, true] {
+        let mut stage = Stage::new(2, Options { checkpoint_bytes: 64 << 20, ..tiny(150) });
+        stage.save(2);
+        let mut older = stage.disk().copy();
+        if was_closed {
+            stage.close().unwrap();
+            older = stage.disk().copy();
+            stage.open().unwrap();
+        }
+        let (head, mut seat) = (stage.save(3), stage.seat());
+        take_over(&mut stage, older, 5).1.kill();
+        let disk = stage.disk();
+        let (store, _node) = take_over(&mut stage, disk, 60);
+        store.purge(None).unwrap();
+        stage.world.run_for(SECOND);
+        assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced), "closed: {was_closed}");
+    }
+}
+
+#[test]
+fn a_crash_before_the_first_checkpoint_is_not_taken_for_a_swap() {
+    for joins_at in 0..3 {
+        let mut stage = Stage::new(2, Options { checkpoint_bytes: 64 << 20, ..tiny(150) });
+        stage.save(2);
+        stage.close().unwrap();
+        stage.open().unwrap();
+        let early = (joins_at == 0).then(|| stage.seat());
+        stage.save(3);
+        if joins_at == 2 {
+            stage.kill();
+        }
+        let mut seat = early.unwrap_or_else(|| stage.seat());
+        stage.poll(&mut seat);
+        let disk = stage.disk();
+        let (store, _node) = take_over(&mut stage, disk, 60);
+        store.purge(None).unwrap();
+        stage.world.run_for(SECOND);
+        let status = seat.observer.poll().unwrap();
+        assert_eq!(status, fresh(store.head()), "joined at step {joins_at}");
+    }
 }
