@@ -1,15 +1,15 @@
 # 270. `watch --dir --since` says `too_old` on a busy node
 
-Status: open
+Status: fixed
 Found by: the tester of the last fixes
 
 **How it showed.** About 1 call in 200, for the present moment, failed on a node with a short history. 5e87bd0 passed 8,200.
 
-**Cause.** From reading: since the fix of 247 the search starts two minutes early, which is then in the segment that expires next, and it holds no
-pin.
+**Cause.** The second fix of bug 37 started the search two minutes early. That was in the segment that expires next, and it holds no pin.
 
-**What failed.** No fix was tried. Left to try: search again when a segment expires under it.
+**Fix.** The search no longer starts early. If history moves on under it all the same, it goes on from the new start.
 
-Known issue: on a node whose history is shorter than two minutes, `watch --dir --since` now and then says `too_old` though nothing is missing. Run it again.
+**Test.** `dates::a_search_for_now_works_whenever_history_expires_under_it` purges before each of the search's calls in turn, and got `TooOld` without the fix.
+`promise/since-says-too-old-on-a-busy-node` failed in 5 of 670 calls before, and held five times in a row.
 
-Expected to fail: promise/since-says-too-old-on-a-busy-node (race)
+**Cost.** None.

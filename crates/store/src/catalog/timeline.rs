@@ -49,7 +49,7 @@ impl Timeline {
         }
     }
 
-    pub(super) fn seq_at(&self, wall_micros: u64, last: &Position) -> Seq {
+    pub(crate) fn seq_at(&self, wall_micros: u64, last: &Position) -> Seq {
         match wall_micros >= last.time.max(self.points.last().0) {
             true => last.head.seq,
             false => self.points.seq_by(wall_micros),

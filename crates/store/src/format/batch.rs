@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Digest;
 use super::entry::{self, put_varint, take_varint};
-use crate::{Head, Receipt, Seq, ShardId};
+use crate::{Head, Receipt, Seq, ShardId, limits};
 
 /// All of a batch but its operations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,14 +18,15 @@ pub struct Summary {
     pub head: Head,
     /// How many commits it has. They end at `head.seq`.
     pub commits: u32,
-    /// The leader's wall time, in microseconds since 1970.
+    /// What the leader's wall clock said, in microseconds since 1970.
     pub time: u64,
     /// The last root that had been returned when the batch was made.
     pub returned_seq: Seq,
     /// The identities of its commits.
     pub clients: Vec<ClientCommits>,
     /// Varints: for each commit its count of operations, then each one's shard. The shard logs
-    /// alone do not say how a commit's operations were interleaved.
+    /// alone do not say how a commit's operations were interleaved. After those may come its
+    /// [`date`](Self::date).
     pub op_shards: Bytes,
 }
 
@@ -139,6 +140,25 @@ impl Summary {
     pub fn receipt(&self, place: u32) -> Receipt {
         let seq = self.base_seq().saturating_add(u64::from(place) + 1);
         Receipt { seq, root: self.head.root, root_seq: self.head.seq }
+    }
+
+    /// The date of its commits in the feed: its `time`, unless it [keeps](Self::keep_date) an earlier
+    /// batch's later date.
+    pub fn date(&self) -> u64 {
+        let before_last = self.op_shards.split_last().map_or(&[][..], |(_, before)| before);
+        let start = before_last.iter().rposition(|byte| *byte < 0x80).map_or(0, |at| at + 1);
+        let last = take_varint(&mut &self.op_shards[start..]);
+        last.filter(|&number| number >= limits::SHARDS.into()).unwrap_or(self.time)
+    }
+
+    /// Gives it `date`, if that is after its `time`. No shard has so high a number, and a reader that
+    /// takes it for a count of operations finds none, and so stops there.
+    pub(crate) fn keep_date(&mut self, date: u64) {
+        if date > self.time.max(limits::SHARDS.into()) {
+            let mut op_shards = self.op_shards.to_vec();
+            put_varint(&mut op_shards, date);
+            self.op_shards = op_shards.into();
+        }
     }
 
     /// For each commit in turn, the shards of its operations, in the caller's order.

@@ -25,7 +25,8 @@ const STEP_BYTES: u64 = 4 << 20;
 pub struct Change {
     /// Its `seq`.
     pub seq: Seq,
-    /// The leader's wall time when its batch was made, in microseconds since 1970.
+    /// The leader's wall time when its batch was made, in microseconds since 1970. While that clock is
+    /// behind the date of an earlier commit, this stays at that date.
     pub wall_micros: u64,
     /// Its operations, in its own order. `add` and `append` have become puts.
     pub ops: Vec<Op>,
@@ -316,7 +317,7 @@ pub fn changes_of(batch: &Batch) -> Option<Vec<Change>> {
     let summary = &batch.summary;
     let change = |(shards, seq): (Vec<ShardId>, Seq)| {
         let ops = shards.into_iter().map(|shard| take(seq, shard)).collect::<Option<_>>()?;
-        Some(Change { seq, wall_micros: summary.time, ops })
+        Some(Change { seq, wall_micros: summary.date(), ops })
     };
     let changes: Vec<Change> =
         summary.op_order().zip(summary.base_seq() + 1..).map(change).collect::<Option<_>>()?;

@@ -167,7 +167,7 @@ impl Observer {
         self.with_source(|source, head| source.history_start(head))
     }
 
-    /// The last commit before the first that is dated after `wall_micros`. For dates before history,
+    /// The last commit that is dated at or before `wall_micros`. For dates before history,
     /// a snapshot's [`Catalog::seq_at`](crate::catalog::Catalog::seq_at) has a close answer.
     pub fn seq_at(&self, wall_micros: u64) -> Result<Seq> {
         self.with_source(|source, head| source.seq_at(wall_micros, head))

@@ -15,9 +15,6 @@ use crate::format::record::Record;
 use crate::log::Reader;
 use crate::{Error, Result, Seq};
 
-/// How far dates may go back without misleading a search.
-const STEP_BACK_MICROS: u64 = 120_000_000;
-
 /// What every part of one observer shares.
 #[derive(Clone)]
 pub(super) struct Context {
@@ -90,32 +87,23 @@ impl Source {
         }
     }
 
-    /// The last commit up to `head` that comes before any dated after `wall_micros`.
-    ///
-    /// Dates can go back, as they do under a new leader whose clock is behind. So it searches only for
-    /// a date somewhat earlier, and reads on from there.
+    /// The last commit up to `head` that is dated at or before `wall_micros`.
     pub fn seq_at(&self, wall_micros: u64, head: Seq) -> Result<Seq> {
-        let oldest = self.history_start(head)?;
+        let mut oldest = self.history_start(head)?;
         let (mut low, mut high) = (oldest, head);
         while low < high {
-            let (record, _) = self.record_of(low + (high - low).div_ceil(2), head)?;
-            if record.summary.time <= wall_micros.saturating_sub(STEP_BACK_MICROS) {
-                low = record.header.seq;
-            } else {
-                high = record.summary.base_seq();
+            match self.record_of(low + (high - low).div_ceil(2), head) {
+                Ok((record, _)) if record.summary.date() <= wall_micros => low = record.header.seq,
+                Ok((record, _)) => high = record.summary.base_seq(),
+                // History has moved on under the search.
+                Err(Error::TooOld { oldest: now }) => (oldest, low) = (now, now),
+                Err(error) => return Err(error),
             }
         }
-        let mut reader = self.reader();
-        let mut next = (low < head).then(|| self.record_of(low + 1, head)).transpose()?;
-        while let Some((record, _)) = next.filter(|(it, _)| it.summary.time <= wall_micros) {
-            low = record.header.seq;
-            next = (low < head).then(|| reader.next_saved(&record.position())).transpose()?;
-        }
-        // History has no date for the commit before its first, so that one may be too late.
-        let last = self.overview.position;
-        let dated =
-            low > oldest || oldest == 0 || (last.head.seq >= low && last.time <= wall_micros);
-        if dated { Ok(low) } else { Err(Error::TooOld { oldest }) }
+        // History has no date for the commit before its first, so the timeline must vouch for that one.
+        let Overview { timeline, position, .. } = &self.overview;
+        let is_dated = low > oldest || timeline.seq_at(wall_micros, position) >= low;
+        if is_dated { Ok(low) } else { Err(Error::TooOld { oldest }) }
     }
 }
 

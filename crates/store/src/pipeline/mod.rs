@@ -118,13 +118,14 @@ impl Pipeline {
         hash_tree: HashTree,
     ) -> Arc<Self> {
         let memory = shared.governor.memory.clone();
+        let date = order::LastDate::read(&shared, last.head.seq, last.time);
         Arc::new(Self {
             shared,
             releaser,
             background,
             state: Mutex::new(state),
             shown: Shown::new(hash_tree.shards()),
-            sequencer: Mutex::new(Sequencer::new(last, hash_tree.shards(), memory)),
+            sequencer: Mutex::new(Sequencer::new(last, date, hash_tree.shards(), memory)),
             hash_tree: RwLock::new(hash_tree),
         })
     }

@@ -1,7 +1,6 @@
 //! A wrong wall clock may delay a deletion, and never hastens one.
 
 use shardroot_sim::Survival;
-use shardroot_store::observer::Cursor;
 use shardroot_store::{Commit, Options, Seq};
 
 use super::node::{MINUTE, Node, YEAR};
@@ -101,24 +100,6 @@ fn history_lasts_its_hour_whatever_the_clock_says() {
 }
 
 #[test]
-fn a_search_by_date_skips_no_commit_after_the_clock_went_back_a_little() {
-    let node = Node::new(Options { history: Some(1 << 30), ..roomy_options(1, 0) });
-    for (jump, commits) in [(0, 3), (60, 3), (-60, 11), (60, 10), (-60, 3), (-7, 20)] {
-        node.machine.jump_wall_clock(jump * 1_000_000);
-        for _ in 0..commits {
-            node.store.commit(Commit::new().put(0, "key", "value")).unwrap();
-            node.world.run_for(MINUTE / 20);
-        }
-    }
-    let observer = node.observer();
-    let changes = observer.feed(Cursor::after(0), &[]).unwrap().next(usize::MAX).unwrap();
-    for date in changes.iter().map(|change| change.wall_micros) {
-        let before = changes.iter().take_while(|change| change.wall_micros <= date).count() as Seq;
-        assert_eq!(observer.seq_at(date).unwrap(), before);
-    }
-}
-
-#[test]
 fn a_date_from_a_clock_that_is_ahead_reaches_no_young_commit() {
     let node = Node::new(roomy_options(4, 0));
     node.commit_each_minute(10);
@@ -131,21 +112,6 @@ fn a_date_from_a_clock_that_is_ahead_reaches_no_young_commit() {
     }
     assert_eq!(node.store.seq_at_remote(date, None).unwrap(), right);
     assert!(node.store.seq_at_remote(date + YEAR as u64, None).is_err());
-}
-
-#[test]
-#[should_panic(expected = "later commits are skipped")]
-fn a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour() {
-    let node = Node::new(Options { history: Some(1 << 30), ..roomy_options(1, 0) });
-    for (jump, commits) in [(0, 2), (3600, 2), (-3600, 20)] {
-        node.machine.jump_wall_clock(jump * 1_000_000);
-        for _ in 0..commits {
-            node.store.commit(Commit::new().put(0, "key", "value")).unwrap();
-        }
-    }
-    node.world.run_for(5 * MINUTE);
-    let start = node.observer().seq_at(node.machine.wall_micros()).unwrap();
-    assert!(start <= 2, "later commits are skipped");
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! are saved, so that no answer reveals state that may yet be rolled back.
 
 mod ceilings;
+mod dates;
 mod gate;
 mod key_cache;
 mod reads;
@@ -20,6 +21,7 @@ use parking_lot::MutexGuard;
 pub(crate) use self::gate::Peers;
 
 use self::ceilings::Ceilings;
+pub(super) use self::dates::LastDate;
 use self::gate::Gate;
 use self::key_cache::KeyCache;
 use self::round::Round;
@@ -47,6 +49,7 @@ pub(super) struct Sequencer {
     index: u64,
     seq: Seq,
     time: u64,
+    date: LastDate,
     draft: Draft,
     /// Earlier batches that the write stage may not have shown to the trees. That stage ends by
     /// replacing a batch, which ends these references.
@@ -88,11 +91,12 @@ struct Ordered {
 }
 
 impl Sequencer {
-    pub fn new(last: Position, shards: u32, memory: Memory) -> Self {
+    pub fn new(last: Position, date: LastDate, shards: u32, memory: Memory) -> Self {
         Self {
             index: last.index,
             seq: last.head.seq,
             time: last.time,
+            date,
             draft: Draft::new(shards),
             unsealed: VecDeque::new(),
             round: 0,
@@ -127,6 +131,7 @@ impl Sequencer {
     fn flight(&mut self, term: u64, note: Option<Bytes>, batch: Batch, own: bool) -> Flight {
         (self.index, self.seq, self.time) =
             (self.index + 1, batch.summary.head.seq, batch.summary.time);
+        self.date.follow(&batch.summary);
         let batch = Arc::new(batch);
         self.unsealed.retain(|batch| batch.strong_count() > 0);
         self.unsealed.push_back(Arc::downgrade(&batch));
@@ -246,7 +251,8 @@ impl Pipeline {
             drop(state);
             ordered.verdicts = Round::new(self, sequencer, fence, disks).run(queued, saved);
             if !sequencer.draft.is_empty() {
-                let batch = sequencer.draft.finish(self.shared.env.clock.wall_micros());
+                let mut batch = sequencer.draft.finish(self.shared.env.clock.wall_micros());
+                sequencer.date.apply(&self.shared, &mut batch.summary);
                 ordered.flight = Some(sequencer.flight(term, None, batch, true));
             }
             sequencer.used.end_round(sequencer.index, saved);
@@ -287,8 +293,8 @@ mod tests {
 
     #[test]
     fn failed_clients_are_forgotten_while_batches_are_in_flight() {
-        let mut sequencer =
-            Sequencer::new(Position { index: 9, ..Position::default() }, 1, Memory::new(0));
+        let last = Position { index: 9, ..Position::default() };
+        let mut sequencer = Sequencer::new(last, LastDate::default(), 1, Memory::new(0));
         for number in 0..CLIENTS_KEPT as u64 {
             let name = Bytes::from(number.to_string());
             let last_batch = if number == 0 { 9 } else { 8 };

@@ -1,0 +1,45 @@
+//! Keeps the feed's dates from going back, so that a date parts the commits in two.
+//!
+//! A batch also has what the clock said. Restores and ages by date go by that, since they must see
+//! that a clock went back.
+
+use crate::Seq;
+use crate::format::batch::Summary;
+use crate::log::Reader;
+use crate::shared::Shared;
+
+/// A clock that is behind by no more than this is always waited for.
+const PATIENCE_MICROS: u64 = 120_000_000;
+
+/// The date of the last batch with commits.
+#[derive(Default)]
+pub(crate) struct LastDate(u64);
+
+impl LastDate {
+    /// As the record of commit `seq` has it. Without that record, what the clock said must do.
+    pub fn read(shared: &Shared, seq: Seq, time: u64) -> Self {
+        let mut reader = Reader::new(shared.files.clone(), &shared.published().manifest.overview);
+        let found = if seq == 0 { Ok(None) } else { reader.find(|it| it.seq >= seq) };
+        Self(found.ok().flatten().map_or(time, |(record, _)| record.summary.date()))
+    }
+
+    /// Hears of the next batch.
+    pub fn follow(&mut self, summary: &Summary) {
+        if summary.commits > 0 {
+            self.0 = summary.date();
+        }
+    }
+
+    /// Dates a new batch. A date far ahead is given up once the timeline has found it wrong, or one
+    /// bad reading would stop the dates for years.
+    pub fn apply(&self, shared: &Shared, summary: &mut Summary) {
+        let far = summary.time.saturating_add(PATIENCE_MICROS);
+        let is_believed = || {
+            let overview = &shared.ledger.lock().catalog.overview;
+            overview.timeline.points.last().0.max(overview.position.time) > summary.time
+        };
+        if self.0 <= far || is_believed() {
+            summary.keep_date(self.0);
+        }
+    }
+}

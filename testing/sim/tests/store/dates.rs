@@ -1,0 +1,132 @@
+//! The feed's dates, and the search by them.
+
+use std::sync::Arc;
+
+use shardroot_sim::Fault;
+use shardroot_store::observer::{Cursor, Observer};
+use shardroot_store::{Commit, Options, Seq};
+
+use super::node::{MINUTE, Node, YEAR};
+use super::roomy_options;
+
+const SECOND: i64 = 1_000_000;
+
+fn with_history() -> Node {
+    Node::new(Options { history: Some(1 << 30), ..roomy_options(1, 0) })
+}
+
+impl Node {
+    /// Sets the clock by `jump`, and then commits every three seconds.
+    fn commit_after_jump(&self, jump: i64, commits: u32) {
+        self.machine.jump_wall_clock(jump);
+        for _ in 0..commits {
+            self.store.commit(Commit::new().put(0, "key", "value")).unwrap();
+            self.world.run_for(MINUTE / 20);
+        }
+    }
+
+    fn dates(&self) -> Vec<u64> {
+        let changes = self.observer().feed(Cursor::after(0), &[]).unwrap().next(usize::MAX);
+        changes.unwrap().iter().map(|change| change.wall_micros).collect()
+    }
+
+    fn check_last_date_is_the_clocks(&self) {
+        let age = self.machine.wall_micros() as i64 - self.dates().pop().unwrap() as i64;
+        assert!((3 * SECOND..4 * SECOND).contains(&age), "it is dated {age} µs ago");
+    }
+
+    /// A search gives the last commit dated up to then, and that skips no commit dated later.
+    fn check_searches(&self) {
+        let (dates, observer) = (self.dates(), self.observer());
+        assert!(dates.is_sorted(), "dates go back: {dates:?}");
+        for date in dates.iter().flat_map(|&date| [date - 1, date]) {
+            let stated = dates.partition_point(|&it| it <= date) as Seq;
+            assert_eq!(observer.seq_at(date).unwrap(), stated);
+        }
+    }
+}
+
+#[test]
+fn dates_wait_for_a_clock_that_went_back_a_little_also_through_a_restart() {
+    for restarts in [false, true] {
+        let mut node = with_history();
+        for (jump, commits) in [(0, 3), (60, 3), (-60, 9), (0, 2), (60, 10), (-60, 3), (-7, 30)] {
+            node.commit_after_jump(jump * SECOND, commits);
+            if restarts {
+                node.store.close().unwrap();
+                node.reopen();
+            }
+        }
+        node.check_searches();
+        node.check_last_date_is_the_clocks();
+    }
+}
+
+#[test]
+fn dates_wait_for_a_clock_that_is_far_behind() {
+    for error in [3600 * SECOND, YEAR] {
+        let node = with_history();
+        for (jump, commits) in [(0, 30), (-error, 20), (error, 3)] {
+            node.commit_after_jump(jump, commits);
+        }
+        node.check_searches();
+    }
+}
+
+#[test]
+fn dates_that_were_far_ahead_are_given_up_and_no_later_commit_is_skipped() {
+    let node = with_history();
+    let start = node.machine.wall_micros();
+    for (jump, commits) in [(0, 5), (YEAR, 3), (-YEAR, 20)] {
+        node.commit_after_jump(jump, commits);
+    }
+    node.check_last_date_is_the_clocks();
+    for made in 1..=28 {
+        let found = node.observer().seq_at(start + (3 * made - 2) * SECOND as u64).unwrap();
+        assert!(found == made || (found == 5 && made > 5), "{found} for {made}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it starts early")]
+fn a_search_starts_after_the_last_commit_dated_by_then_also_where_dates_were_given_up() {
+    let node = with_history();
+    for (jump, commits) in [(0, 12), (YEAR, 3), (-YEAR, 12)] {
+        node.commit_after_jump(jump, commits);
+    }
+    assert_eq!(node.observer().seq_at(node.machine.wall_micros()).unwrap(), 27, "it starts early");
+}
+
+#[test]
+fn a_search_for_now_works_whenever_history_expires_under_it() {
+    for purge_at in 0.. {
+        let node = Arc::new(with_history());
+        node.commit_after_jump(0, 20);
+        let process = node.machine.process();
+        let observer = Observer::open_in(process.env(), Default::default()).unwrap();
+        let (weak, at) = (Arc::downgrade(&node), process.calls() + purge_at);
+        process.set_hook(move |call| {
+            if call.number == at {
+                weak.upgrade().unwrap().store.purge(None).unwrap();
+            }
+            Fault::None
+        });
+        assert_eq!(observer.seq_at(node.machine.wall_micros()).unwrap(), 20, "call {purge_at}");
+        if process.calls() <= at {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_search_finds_the_start_of_history_after_a_purge_and_a_checkpoint() {
+    let node = with_history();
+    node.commit_after_jump(0, 3);
+    let between = node.machine.wall_micros();
+    node.store.purge(None).unwrap();
+    node.world.run_for(MINUTE);
+    node.commit_after_jump(0, 2);
+    assert_eq!(node.observer().history_start().unwrap(), 3);
+    assert_eq!(node.observer().seq_at(between).unwrap(), 3);
+    assert!(node.observer().seq_at(between - 4 * SECOND as u64).is_err());
+}
