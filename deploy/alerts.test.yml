@@ -67,3 +67,19 @@ tests:
           - exp_labels: {job: shardroot, partition: "1", severity: ticket}
             exp_annotations:
               summary: "Partition 1 has had no backup for three periods. Its nodes' logs say why."
+  - name: One node is under heavy load, one wakes from rest, and one's checkpoints fail
+    interval: 1m
+    input_series:
+      - {series: 'shardroot_replay_bytes{job="shardroot",instance="busy"}', values: "1300000000x20"}
+      - {series: 'shardroot_checkpoints_total{job="shardroot",instance="busy"}', values: "0+20x20"}
+      - {series: 'shardroot_replay_bytes{job="shardroot",instance="quiet"}', values: "0x14 4096 0x5"}
+      - {series: 'shardroot_checkpoints_total{job="shardroot",instance="quiet"}', values: "7x15 8x5"}
+      - {series: 'shardroot_replay_bytes{job="shardroot",instance="stuck"}', values: "939524096x20"}
+      - {series: 'shardroot_checkpoints_total{job="shardroot",instance="stuck"}', values: "0+20x3 60x17"}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: ShardrootCheckpointsBehind
+        exp_alerts:
+          - exp_labels: {job: shardroot, instance: stuck, severity: ticket}
+            exp_annotations:
+              summary: "stuck has ended no checkpoint for 10 minutes, and its commits will stop. Its log says why."

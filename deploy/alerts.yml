@@ -90,11 +90,11 @@ groups:
           summary: "{{ $labels.instance }} will fill its disk within 6 hours. Expire history, or add space."
 
       - alert: ShardrootCheckpointsBehind
-        expr: shardroot_replay_bytes > 1024 ^ 3
+        expr: shardroot_replay_bytes > 0 and increase(shardroot_checkpoints_total[5m]) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "A restart of {{ $labels.instance }} would replay over 1 GiB. Its log says why checkpoints lag."
+          summary: "{{ $labels.instance }} has ended no checkpoint for 10 minutes, and its commits will stop. Its log says why."
 
       - alert: ShardrootCompactionBehind
         expr: rate(shardroot_held_seconds_total[5m]) > 0.05

@@ -5,6 +5,7 @@ mod census;
 mod claim;
 mod file_system;
 mod files;
+mod forks;
 mod liveness;
 mod mapping;
 mod os;

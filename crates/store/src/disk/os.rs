@@ -22,10 +22,11 @@ use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, pwrite, retry_on_intr};
 
 use super::claim::Claim;
 use super::file_system::FileSystem;
-use super::liveness;
 use super::mapping::{self, OsMapping};
 use super::watch::{Disturbance, OsWatch};
-use super::{Disk, File, Lock, MappedWrite, Mapping, Mode, PageCache, Space, Watch};
+use super::{
+    Disk, File, Lock, MappedWrite, Mapping, Mode, PageCache, Space, Watch, forks, liveness,
+};
 use crate::format::Dir;
 
 /// A directory on a real file system. Until it is [claimed](Disk::claim), each call looks the path
@@ -400,6 +401,9 @@ impl File for OsFile {
             Lock::Exclusive => libc::F_WRLCK,
         };
         self.has_locked.store(true, Ordering::Relaxed);
+        if lock == Lock::Exclusive {
+            forks::withhold(self.file.as_raw_fd());
+        }
         match self.lock_call(libc::F_OFD_SETLK, kind, range) {
             Ok(_) => Ok(true),
             Err(error) if matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EACCES)) => {
@@ -417,10 +421,11 @@ impl File for OsFile {
 }
 
 impl Drop for OsFile {
-    /// Closing is not enough: a child process shares the locks until it calls `exec`, if it ever does.
+    /// Closing is not enough: a child process may share the locks until it calls `exec`.
     fn drop(&mut self) {
         if *self.has_locked.get_mut() {
             let _ = self.try_lock(Lock::None, 0..i64::MAX as u64);
+            forks::forget(self.file.as_raw_fd());
         }
     }
 }
@@ -480,16 +485,28 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the child keeps the lock")]
-    fn a_lock_ends_with_a_killed_process_even_if_a_child_has_the_descriptor() {
+    #[expect(unsafe_code, reason = "the standard library cannot fork without exec")]
+    fn a_lock_ends_with_a_killed_process_even_if_it_has_forked() {
         let path = tempfile::NamedTempFile::new().unwrap();
         let open = || OsFile::new(path.reopen().unwrap(), Duration::ZERO);
         let (first, second) = (open(), open());
-        let _inherited = first.file.try_clone().unwrap();
         assert!(first.try_lock(Lock::Exclusive, 0..1).unwrap());
+        let mut status = 0;
+        // SAFETY: the child makes only calls that are safe after a fork, and never returns.
+        let child = unsafe { libc::fork() };
+        match child {
+            -1 => panic!("{}", io::Error::last_os_error()),
+            0 => unsafe { libc::_exit(libc::raise(libc::SIGSTOP)) },
+            _ => unsafe { libc::waitpid(child, &raw mut status, libc::WUNTRACED) },
+        };
+        assert!(!second.try_lock(Lock::Exclusive, 0..1).unwrap());
         // A killed process closes its descriptors, and unlocks nothing.
+        forks::forget(first.file.as_raw_fd());
         first.has_locked.store(false, Ordering::Relaxed);
         drop(first);
-        assert!(second.try_lock(Lock::Exclusive, 0..1).unwrap(), "the child keeps the lock");
+        let is_free = second.try_lock(Lock::Exclusive, 0..1).unwrap();
+        // SAFETY: the child is this test's own, and has not been waited for.
+        unsafe { (libc::kill(child, libc::SIGKILL), libc::waitpid(child, &raw mut status, 0)) };
+        assert!(is_free, "the child keeps the lock");
     }
 }
