@@ -177,6 +177,7 @@ impl Member {
         let mut life = std::pin::pin!(life::live(&self.0));
         let ended = tokio::select! {
             ended = &mut life => ended,
+            never = seat::keep_label(&self.0) => match never {},
             () = stop => {
                 let _ = self.0.stopping.set(());
                 life.await

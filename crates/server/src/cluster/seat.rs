@@ -4,9 +4,11 @@
 //! dials it. That is all a node needs to rejoin with an emptied directory, and taking a seat from a
 //! peer never creates anything.
 
+use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shardroot_backup::origin_of;
 use shardroot_replication::CLUSTER_NAME_BYTES;
@@ -20,6 +22,8 @@ use tonic::Status;
 use super::{Settings, Shared, blocking, files, gossip};
 
 const FILE: &str = "member";
+
+const LABEL_CHECK: Duration = Duration::from_secs(5);
 
 const IN_NO_CLUSTER: &str = "it is in no cluster: start it with --cluster NAME";
 
@@ -66,14 +70,36 @@ pub(super) fn label(shared: &Shared, seat: &Seat) {
     let files = Files::new(shared.env.disk.clone(), 1);
     // An open store holds the lock for this process.
     let lock = || shared.lone_store().is_none().then(|| files.lock_writer()).transpose();
-    let cluster = seat.cluster.as_ref().map_or(0, |cluster| cluster.nonce);
-    let Seat { partition, generation, origin, .. } = *seat;
-    let label = Label { cluster, partition, generation, origin };
+    let label = label_of(seat);
     if Label::read(&files).ok().flatten() != Some(label)
         && let Err(error) = lock().and_then(|_lock| label.write(&files))
     {
         tracing::warn!("backups will not name their partition until the next start: {error}");
     }
+}
+
+/// Writes the label again whenever it is damaged, since backups of the directory fail meanwhile.
+pub(super) async fn keep_label(shared: &Shared) -> Infallible {
+    let label = label_of(shared.seat.wait().await);
+    loop {
+        tokio::time::sleep(LABEL_CHECK).await;
+        // An open store holds the lock for this process.
+        if shared.view.borrow().store.is_none() {
+            continue;
+        }
+        let files = Files::new(shared.env.disk.clone(), 1);
+        match blocking(move || label.mend(&files)).await {
+            Ok(false) => {}
+            Ok(true) => tracing::warn!("the label was damaged, and has been written again"),
+            Err(error) => tracing::warn!(%error, "could not mend the label"),
+        }
+    }
+}
+
+fn label_of(seat: &Seat) -> Label {
+    let cluster = seat.cluster.as_ref().map_or(0, |cluster| cluster.nonce);
+    let Seat { partition, generation, origin, .. } = *seat;
+    Label { cluster, partition, generation, origin }
 }
 
 fn fits(seat: &Seat, settings: &Settings) -> bool {

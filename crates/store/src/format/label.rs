@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Name, seal, unseal};
-use crate::Result;
 use crate::disk::{Files, Mode};
+use crate::{Error, Result};
 
 /// The partition that last served a store. A cluster's node writes it into its directory, and it
 /// goes along with copies, backups and restores, so that none of them seeds the wrong partition.
@@ -27,8 +27,17 @@ impl Label {
         let Some(file) = files.try_open(Name::Label, Mode::Read)? else { return Ok(None) };
         let label = unseal(&file.read_all()?);
         label.map(Some).ok_or_else(|| {
-            Name::Label.damaged("it is not whole, and a restart of its node writes it again")
+            Name::Label.damaged("it is not whole, and its node writes it again while it runs")
         })
+    }
+
+    /// Puts this label in place of one that is damaged, and says whether it was. It needs no draft,
+    /// since a crash can leave no worse than it found.
+    pub fn mend(&self, files: &Files) -> Result<bool> {
+        let Err(Error::Damaged { .. }) = Self::read(files) else { return Ok(false) };
+        // A write into a block that cannot be read would fail.
+        files.open(Name::Label, Mode::Write)?.set_size(0)?;
+        files.write_whole(Name::Label, &seal(self)).map(|()| true)
     }
 
     /// Gives the directory this label, durably. The caller holds the writer's lock.

@@ -1,11 +1,12 @@
 //! Damage that no peer can repair yet is worked round, and shown.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use super::faults::damage;
 use super::rig::{Rig, reports};
-use crate::support::{Node, Signal, eventually};
+use crate::support::{Node, Signal, eventually, shardroot};
 
 /// Long enough for the flipped byte to lie in its block.
 const VALUE: &str = "the quick brown fox jumps over a lazy dog";
@@ -65,4 +66,14 @@ fn a_purge_does_not_wait_for_the_scrub() {
         status["nodes"][0]["damage"].to_string().contains("logs/").then_some(())
     });
     node.call(["compact", "--purge", "--shard", "5"]).run().success();
+}
+
+#[test]
+fn a_running_node_mends_its_label() {
+    let rig = Rig::three(&[]);
+    let path = rig.path(0).join("label");
+    let label = fs::read(&path).unwrap();
+    fs::write(&path, &label[1..]).unwrap();
+    eventually("the label is whole", || (fs::read(&path).unwrap() == label).then_some(()));
+    shardroot(["backup", "--to"]).args([rig.path("place")]).dir(rig.path(0)).run().success();
 }
