@@ -39,6 +39,8 @@ fn idle_feeds_keep_no_batch() {
     for _ in 0..2 {
         store.commit(Commit::new().put(0, "key", vec![7; 2 << 20])).unwrap();
     }
+    // Observers hear of a root only after its caller has it.
+    store.close().unwrap();
     let env = Env::os(dir.path());
     let observer = Observer::open_in(env, ObserverOptions { memory: 1 << 20 }).unwrap();
     let mut feeds = [(); 3].map(|()| observer.feed(Cursor::after(0), &[]).unwrap());
