@@ -6,4 +6,5 @@ mod tail;
 mod verify;
 
 pub use proof::Proof;
+pub(crate) use verify::verify_segment;
 pub use verify::{Damage, Report, bytes_to_verify, files_of, verify, verify_file, verify_shard};

@@ -141,6 +141,18 @@ pub fn verify_file(snapshot: &Snapshot, file: Name) -> Result<Option<Damage>> {
     Ok(found.and_then(|mut found| found.damage.pop()))
 }
 
+/// Checks one segment, and that the next goes on from it. One that has left history is not damaged.
+pub(crate) fn verify_segment(snapshot: &Snapshot, segment: Name) -> Result<Vec<Damage>> {
+    let (mut damage, mut stretches) = (Vec::new(), Vec::new());
+    for name in history::segments(snapshot)?.into_iter().skip_while(|&it| it != segment).take(2) {
+        let found = Task::Segment(name).run(snapshot)?;
+        damage.extend(found.damage);
+        stretches.extend(found.stretch);
+    }
+    damage.extend(history::check_joins(snapshot, stretches)?);
+    Ok(damage)
+}
+
 /// How much [`verify`] would read now.
 pub fn bytes_to_verify(snapshot: &Snapshot) -> Result<u64> {
     Ok(all_tasks(snapshot)?.iter().map(Task::size).sum())

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use self::run::Run;
 use crate::env::Pool;
-use crate::format::Name;
+use crate::format::{Dir, Name};
 use crate::governor::{Backlog, Behind, Retry, ramp};
 use crate::reclaim::Reclaimer;
 use crate::shared::{Part, Shared};
@@ -182,6 +182,14 @@ impl Checkpointer {
         let mut ledger = self.shared.ledger.lock();
         ledger.version += 1;
         ledger.pages_outdated = ledger.version;
+    }
+
+    /// Has the manifest and its pages written anew if `error` is damage to them. All that they say
+    /// is in memory, until the store closes.
+    pub fn replace_if_damaged(&self, error: &Error) {
+        if matches!(error, Error::Damaged { file, .. } if file.starts_with(Dir::Manifests.path())) {
+            self.renew_pages();
+        }
     }
 
     /// The checkpoint that closes the store. Nothing else may be running.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::{Part, Shared};
-use crate::audit::verify_file;
+use crate::audit::{verify_file, verify_segment};
 use crate::core::Core;
 use crate::disk::Mode;
 use crate::env::Pool;
@@ -30,10 +30,10 @@ impl Shared {
         let &Error::Damaged { shard, ref file, .. } = error else { return };
         if self.damage.found.lock().insert(shard, error.clone()).is_none() {
             tracing::error!(%error, "found damage");
-            if shard.is_some() && !self.is_closing() {
-                // Without the note, the next run knows of it only once it comes across it.
-                drop(self.note_suspect(file));
-            }
+        }
+        if (suspect(file).is_some() || file == Dir::Commits.path()) && !self.is_closing() {
+            // Without the note, the next run knows of it only once it comes across it.
+            drop(self.note_suspect(file));
         }
         self.emit(Event::Damaged(shard));
     }
@@ -48,15 +48,24 @@ impl Shared {
         Ok(())
     }
 
-    /// Removes the list of suspects, unless some shard is known to be damaged.
+    /// Removes the list of suspects, unless some such file is known to be damaged.
     fn clear_suspects(&self) -> Result<()> {
         let mut suspects = self.damage.suspects.lock();
-        if !suspects.is_empty() && self.damage.found.lock().keys().all(Option::is_none) {
+        let is_listed =
+            |error: &Error| matches!(error, Error::Damaged { file, .. } if suspects.contains(file));
+        if !suspects.is_empty() && !self.damage.found.lock().values().any(is_listed) {
             self.files.remove(Name::Suspects)?;
             suspects.clear();
         }
         Ok(())
     }
+}
+
+/// The file at `path`, if it is of a kind that an open does not read by itself.
+fn suspect(path: &Path) -> Option<Name> {
+    let entry = path.file_name()?.to_str()?;
+    let dirs = [Dir::Logs, Dir::Tables, Dir::Commits];
+    dirs.into_iter().find_map(|dir| Name::parse(dir, entry).filter(|name| name.path() == path))
 }
 
 impl Core {
@@ -70,11 +79,11 @@ impl Core {
         let paths: BTreeSet<_> =
             String::from_utf8_lossy(&list).lines().map(PathBuf::from).collect();
         self.damage.suspects.lock().extend(paths.iter().cloned());
-        let name = |path: &PathBuf| {
-            let entry = path.file_name()?.to_str()?;
-            Name::parse(Dir::Logs, entry).or(Name::parse(Dir::Tables, entry))
-        };
-        let files: Vec<Name> = paths.iter().filter_map(name).collect();
+        let mut files: BTreeSet<Name> = paths.iter().filter_map(|path| suspect(path)).collect();
+        // A search that misses a record cannot say which segment should have had it.
+        if paths.contains(Dir::Commits.path()) {
+            files.extend(self.segments.all());
+        }
         self.spawn(Pool::Background, move |core| {
             if let Err(error) = core.recheck(files) {
                 tracing::warn!(%error, "could not check the files that were found damaged before");
@@ -82,16 +91,18 @@ impl Core {
         });
     }
 
-    fn recheck(&self, files: Vec<Name>) -> Result<()> {
+    fn recheck(&self, files: BTreeSet<Name>) -> Result<()> {
         let observer = Observer::open_in(self.env.clone(), ObserverOptions { memory: 1 << 20 })?;
         let snapshot = observer.snapshot()?;
         for file in files {
             if self.is_closing() {
                 return Ok(());
             }
-            verify_file(&snapshot, file)?
-                .into_iter()
-                .for_each(|damage| self.report(&damage.into()));
+            let found = match file {
+                Name::Segment { .. } => verify_segment(&snapshot, file)?,
+                _ => Vec::from_iter(verify_file(&snapshot, file)?),
+            };
+            found.into_iter().for_each(|damage| self.report(&damage.into()));
         }
         self.clear_suspects()
     }
@@ -113,6 +124,7 @@ impl Store {
     /// Takes note of an error from another reader of the store's files, if it is damage.
     pub fn report_damage(&self, error: &Error) {
         self.core.report(error);
+        self.core.checkpointer.replace_if_damaged(error);
     }
 
     /// Takes note that all of `shard` was read, and is whole.

@@ -6,6 +6,7 @@ use shardroot_sim::{
     CARRY_LIMITS, Call, CallKind, Fault, Model, Rig, Rng, SimDisk, Survival, tiny_options,
 };
 use shardroot_store::format::{Dir, Name};
+use shardroot_store::observer::{Cursor, Observer};
 use shardroot_store::{Commit, Error, Options, Scan, Store};
 
 use crate::{Context, on_commit_log, put_in, roomy_options, strike_once};
@@ -259,6 +260,37 @@ fn a_restart_forgets_damage_only_once_the_file_is_whole_again() {
     disk.flip_bit(table.path(), 20, 0);
     assert!(damage_after_a_restart().0.is_empty());
     assert_eq!(disk.size(Name::Suspects.path()), None);
+}
+
+#[test]
+fn a_restart_forgets_damage_to_history_only_once_it_is_whole_again() {
+    // In the second record's header, and in its body.
+    for offset in [4096 + 20, 4096 + 60] {
+        let options =
+            Options { history: Some(1 << 30), segment_bytes: 16 << 10, ..roomy_options(6, 150) };
+        let mut rig = Rig::opened(1, options);
+        (0..20).for_each(|_| _ = rig.commit(put_in([1])).unwrap().unwrap());
+        rig.close().unwrap();
+        let segment = rig.disk().names().into_iter().find(|it| it.dir() == Dir::Commits).unwrap();
+        rig.disk().flip_bit(segment.path(), offset, 0);
+        rig.open().unwrap();
+        let observer = Observer::open_in(rig.process.env(), Default::default()).unwrap();
+        let mut feed = observer.feed(Cursor::after(0), &[]).unwrap();
+        rig.store().report_damage(&(0..20).find_map(|_| feed.next(1).err()).unwrap());
+        let mut damage_after_a_restart = || {
+            rig.kill();
+            rig.open().unwrap();
+            rig.settle();
+            (rig.store().damage(), rig.disk())
+        };
+        damage_after_a_restart();
+        let (damage, disk) = damage_after_a_restart();
+        assert_eq!(damage.len(), 1);
+        assert_names(&damage[0], segment, Harm::Flip(offset, 0));
+        disk.flip_bit(segment.path(), offset, 0);
+        assert!(damage_after_a_restart().0.is_empty());
+        assert_eq!(disk.size(Name::Suspects.path()), None);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod bad_input;
 mod clocks;
 mod crashes;
 mod damage;
+mod damaged_pages;
 mod dates;
 mod decoders;
 mod epochs;
