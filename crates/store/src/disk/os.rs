@@ -493,12 +493,14 @@ mod tests {
         assert!(first.try_lock(Lock::Exclusive, 0..1).unwrap());
         let mut status = 0;
         // SAFETY: the child makes only calls that are safe after a fork, and never returns.
-        let child = unsafe { libc::fork() };
-        match child {
-            -1 => panic!("{}", io::Error::last_os_error()),
-            0 => unsafe { libc::_exit(libc::raise(libc::SIGSTOP)) },
-            _ => unsafe { libc::waitpid(child, &raw mut status, libc::WUNTRACED) },
+        let child = unsafe {
+            match libc::fork() {
+                -1 => panic!("{}", io::Error::last_os_error()),
+                0 => libc::_exit(libc::raise(libc::SIGSTOP)),
+                child => libc::waitpid(child, &raw mut status, libc::WUNTRACED),
+            }
         };
+        assert!(child > 0);
         assert!(!second.try_lock(Lock::Exclusive, 0..1).unwrap());
         // A killed process closes its descriptors, and unlocks nothing.
         forks::forget(first.file.as_raw_fd());
