@@ -185,9 +185,7 @@ impl Args {
         for entries in chunk.chunks((COMMIT_BYTES / largest).clamp(1, READ_KEYS)) {
             present::values(writer, entries, &mut |entry, found| {
                 match found {
-                    Some(found) if found.value == entry.value => {
-                        equal.extend(entry.age_s.map(|_| (entry, found.version)));
-                    }
+                    Some(found) if found.value == entry.value => equal.push((entry, found.version)),
                     Some(_) if !self.overwrite => bail!(
                         "key \"{}\" of shard {} has another value here: to replace it, add --overwrite",
                         entry.key.escape_ascii(),
@@ -199,12 +197,18 @@ impl Args {
             })?;
         }
         // The source may have written the same value again since an earlier load.
+        let (mut equal, ageless): (Vec<_>, Vec<_>) =
+            equal.into_iter().partition(|(entry, _)| entry.age_s.is_some());
         let ages = present::ages(writer, &equal)?;
         let elapsed = source.map_or(Duration::ZERO, DumpSource::elapsed);
         equal.retain(|(entry, _)| {
             let age = ages.get(&(entry.shard, entry.key.clone()));
             age.is_none_or(|age| Some(age.saturating_sub(elapsed).as_secs()) > entry.age_s)
         });
+        // With no age nothing tells that from a rerun, which should not write all keys again in vain.
+        if !ageless.is_empty() && (self.overwrite || !writer.retention()?.is_empty()) {
+            equal.extend(ageless);
+        }
         new.extend(equal.into_iter().map(|(entry, version)| Put { entry, renews: Some(version) }));
         Ok(new)
     }
