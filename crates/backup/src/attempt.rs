@@ -145,15 +145,15 @@ impl Attempt<'_> {
         // A purge ends only once no pin is older, so the snapshot is from after the one that it marks.
         let purge = purge_mark::read(&Files::new(snapshot.env().disk.clone(), 0))?;
         let copy = line::short_hash(&snapshot.catalog().overview.salt.to_le_bytes());
-        let was_purged = match last.as_ref().map(|last| (last, last.trailer)) {
-            // An unfinished first backup may have left packs.
-            None => purge.is_some(),
-            Some((_, noted)) if noted.and_then(|it| it.purge) != purge => true,
-            // A copy that was rebuilt has lost its mark. A purge would have ended its history too.
-            Some((last, Some(noted))) if noted.copy != copy && last.info == snapshot.info() => {
-                history::start(&snapshot)? >= last.head.seq.max(1)
-            }
-            Some(_) => false,
+        let noted = last.as_ref().and_then(|last| last.trailer);
+        // A copy that was rebuilt has lost its mark. A purge would have ended its history too.
+        let may_be_rebuilt = noted.is_none_or(|noted| noted.copy != copy);
+        let was_purged = match last.as_ref().filter(|last| last.info == snapshot.info()) {
+            _ if noted.and_then(|noted| noted.purge) != purge => true,
+            _ if !may_be_rebuilt => false,
+            Some(last) => history::start(&snapshot)? >= last.head.seq.max(1),
+            // An unfinished first backup may have left packs. Only a replica is ever rebuilt.
+            None => snapshot.catalog().overview.replicated && history::start(&snapshot)? > 0,
         };
         Ok(Scene { snapshot, owner, numbers, stock, last, contents, line, purge, copy, was_purged })
     }

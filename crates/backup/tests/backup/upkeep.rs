@@ -240,3 +240,22 @@ fn a_pack_that_is_refused_does_not_keep_the_others_from_being_read_back() {
     let (now, cycle) = (SystemTime::now(), Duration::from_secs(1));
     assert_eq!(read_back(&place, now..now + cycle, cycle, &Work::default()).unwrap().len(), 2);
 }
+
+#[test]
+fn a_replica_that_was_rebuilt_after_a_purge_uses_no_pack_of_an_interrupted_first_backup() {
+    let (mut subject, secret) = (Subject::new(1, 2), noise(7, 600));
+    let (place, rebuilt) = (subject.folder(), subject.path("rebuilt"));
+    subject.commit(Commit::new().put(0, "secret", secret.clone()).put(1, "other", "v"));
+    subject.store.compact(None).unwrap();
+    subject.try_backup(&place, NO_HISTORY).unwrap();
+    std::fs::remove_file(subject.path("place/backups/0000000001.backup")).unwrap();
+    subject.commit(Commit::new().delete(0, "secret"));
+    assert!(subject.store.purge(Some(0)).unwrap().held_by.is_empty());
+    image::copy(&image::Source::new(subject.snapshot()), &Env::os(&rebuilt), &[]).unwrap();
+    let (replica, _log) = Store::open_replica(Env::os(&rebuilt), Options::default(), drop).unwrap();
+    replica.close().unwrap();
+    let snapshot = Observer::open(&rebuilt).unwrap().snapshot().unwrap();
+    backup(snapshot, &place, NO_HISTORY, &Work::default()).unwrap();
+    prune(&place, keep(1), false).unwrap();
+    assert!(!holds(&subject.path("place"), &secret));
+}
