@@ -174,7 +174,13 @@ impl Fleet {
             map.placements.iter().partition(|it| it.partition == partition);
         let witnesses = others.iter().filter_map(|it| it.hosts.first()).take(3);
         let hosts = own.iter().flat_map(|it| &it.hosts).chain(witnesses);
-        let mut copies = join_all(hosts.map(|host| self.map_of(&host.addr))).await;
+        let addrs = Vec::from_iter(hosts.map(|host| host.addr.clone()));
+        self.learn_from(addrs.iter().map(String::as_str), map).await;
+    }
+
+    /// Adds to `map` the maps of those of `addrs` that answer, and are of its cluster.
+    pub async fn learn_from(&self, addrs: impl Iterator<Item = &str>, map: &mut ClusterMap) {
+        let mut copies = join_all(addrs.map(|addr| self.map_of(addr))).await;
         copies.retain(|copy| copy.as_ref().is_ok_and(|copy| copy.cluster == map.cluster));
         map::merge(map, copies.into_iter().flatten().flat_map(|copy| copy.placements));
     }

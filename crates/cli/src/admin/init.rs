@@ -1,7 +1,6 @@
 //! Creates a cluster from a topology.
 
 use anyhow::{Result, anyhow, bail, ensure};
-use shardroot_server::cluster::map;
 use shardroot_wire::pb::{ClusterId, ClusterMap, Description, Placement};
 
 use super::create::{self, Shards};
@@ -36,8 +35,8 @@ pub async fn init_as(
     let mut rest = nodes;
     for (number, machines) in (0..).zip(&topology.partitions) {
         let nodes = rest.split_off(..machines.len()).expect("every machine has answered");
-        let Some(placement) = map::placement(&map, number).filter(|it| create::is_on(it, machines))
-        else {
+        let placement = map.placements.iter_mut().find(|it| it.partition == number);
+        let Some(placement) = placement.filter(|it| create::is_on(it, machines)) else {
             bail!(
                 "cluster \"{}\" exists, and its partition {number} is not as in this topology: \
                  change a cluster with `cluster add-partition` and `cluster replace`",
@@ -55,6 +54,7 @@ pub async fn init_as(
             "{} holds a store: list it in a [[partition]] to say which number that has",
             founder.addr
         );
+        seeding::keep_to(placement, founder, overrides)?;
         founders.push((number, founder));
     }
     seeding::check_cluster(&founders, overrides)?;

@@ -92,15 +92,16 @@ impl Judges {
 
     /// Adds what they know to `map`.
     pub async fn hear(&self, fleet: &Fleet, map: &mut ClusterMap) {
-        let copies = self.copies(fleet, map).await;
-        map::merge(map, copies.into_iter().flat_map(|copy| copy.placements));
+        fleet.learn_from(self.0.iter().map(|host| host.addr.as_str()), map).await;
     }
 
     /// Makes sure that nobody else is giving out the new number of `plan`, which is in `map`.
     pub async fn reserve(&self, fleet: &Fleet, map: &ClusterMap, plan: &Placement) -> Result<()> {
         join_all(self.0.iter().map(|judge| fleet.share(&judge.addr, map))).await;
         let copies = self.copies(fleet, map).await;
-        let agree = copies.iter().filter(|copy| map::placement(copy, plan.partition) == Some(plan));
+        let held = copies.iter().filter_map(|copy| map::placement(copy, plan.partition));
+        // Each plan draws ids of its own.
+        let agree = held.filter(|held| held.hosts == plan.hosts);
         ensure!(
             self.is_majority(agree.count()),
             "cannot reserve the number {}: most of partition 0's nodes must be up, and nobody else \

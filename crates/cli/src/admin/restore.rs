@@ -5,12 +5,12 @@
 //! the nodes' directories are all the state that a second run needs.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use shardroot_backup::Found;
-use shardroot_wire::pb::{ClusterMap, Description, RestoreRequest, Role, StoreId};
+use shardroot_wire::pb::{ClusterMap, Description, Intent, RestoreRequest, Role, StoreId};
 
 use super::archive::Archive;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, STARTING};
@@ -146,14 +146,25 @@ impl Restore<'_> {
     fn plan_roots(&self, nodes: &[Description]) -> Result<Roots> {
         // An earlier run that had begun to create partitions gave all of them one generation. Those
         // that serve may have gone on since.
-        let is_resumed = block_on(init::existing(self.fleet, nodes))?.is_some_and(|map| {
+        let resumed = block_on(init::existing(self.fleet, nodes))?.filter(|map| {
             let generation = map.placements[0].generation;
             map.placements.iter().all(|it| it.generation == generation && generation > 0)
                 && map.placements.iter().any(|it| it.version == 0)
         });
+        let mut intents = resumed.iter().flat_map(|map| &map.placements).flat_map(|it| it.intent);
+        if let Some(other) = intents.find(|it| it.at_micros != self.intent().at_micros) {
+            let time = other.at_micros.map(|at| UNIX_EPOCH + Duration::from_micros(at));
+            bail!(
+                "nothing was changed: an earlier run has begun to restore these nodes {}. Run that \
+                 again, or empty all of their directories",
+                time.map_or("with no --at".into(), |it| {
+                    format!("with --at {}", humantime::format_rfc3339_micros(it))
+                })
+            );
+        }
         let is_started = |&number: &u32| {
             let group = self.group(nodes, number);
-            is_resumed && is_seated(group) && !is_orphaned(group)
+            resumed.is_some() && is_seated(group) && !is_orphaned(group)
         };
         let (started, wanted): (Vec<u32>, Vec<u32>) =
             (0..self.topology.partitions.len() as u32).partition(is_started);
@@ -225,8 +236,15 @@ impl Restore<'_> {
         }
         let latest = old.placements.iter().map(|it| it.generation).max().unwrap_or_default();
         let generation = create::generation_after(latest);
-        map.placements.iter_mut().for_each(|it| it.generation = generation);
+        for plan in &mut map.placements {
+            (plan.generation, plan.intent) = (generation, Some(self.intent()));
+        }
         map
+    }
+
+    fn intent(&self) -> Intent {
+        let micros = |at: SystemTime| at.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+        Intent { at_micros: self.at.map(|at| micros(at) as u64), ..Intent::default() }
     }
 
     /// The saved map may name nodes that an earlier run has restored, which are among `nodes`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use shardroot_wire::pb::{Description, Seat, StoreId};
+use shardroot_wire::pb::{Description, Placement, Seat, StoreId};
 
 /// Mistakes that an operator may declare to be none.
 #[derive(clap::Args, Clone, Copy, Default)]
@@ -19,6 +19,25 @@ pub struct Overrides {
     // them are gone for good: journal/epochs.md.
     #[arg(long)]
     pub accept_data_loss: bool,
+}
+
+/// Notes in `plan` what its `founder` holds, and refuses one with less than an earlier run saw.
+pub fn keep_to(plan: &mut Placement, founder: &Description, overrides: Overrides) -> Result<()> {
+    if founder.seat.is_some() {
+        return Ok(());
+    }
+    let (held, intent) =
+        (founder.seed.map_or(0, |seed| seed.seq), plan.intent.get_or_insert_default());
+    ensure!(
+        held >= intent.seq || overrides.accept_data_loss,
+        "partition {} would start {}, and an earlier run planned it from a store at seq {}: restore \
+         its backup on one of its nodes, or add --accept-data-loss",
+        plan.partition,
+        if held == 0 { "empty".into() } else { format!("at seq {held}") },
+        intent.seq
+    );
+    intent.seq = held;
+    Ok(())
 }
 
 /// Refuses a `founder` that holds the data of another partition than `number`.

@@ -49,7 +49,9 @@ impl Service {
             seat::found_on(shared, seat, found.await.map_err(status_of)?).await?;
             shared.absorb_map(map).await.map(drop)
         };
+        let founding = shared.founding.write().await;
         shared.take_seat(seat, prepare).await?;
+        drop(founding);
         let mut views = shared.view.subscribe();
         let _ = tokio::time::timeout(OPENING, views.wait_for(|view| view.store.is_some())).await;
         Ok(())
@@ -150,6 +152,8 @@ pub(super) fn refusal_status(refusal: Refusal) -> Status {
 }
 
 async fn describe(shared: &Arc<Shared>) -> Description {
+    let _settled =
+        if shared.seat.initialized() { None } else { Some(shared.founding.read().await) };
     let status = match shared.inbox() {
         Ok(inbox) => inbox.status().await,
         Err(_) => None,

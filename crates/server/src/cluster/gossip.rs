@@ -136,6 +136,7 @@ fn correction(seat: &Seat, hosts: Vec<pb::Host>, held: Option<Placement>) -> Opt
         version: held.version + 1,
         hosts,
         former,
+        intent: None,
     })
 }
 

@@ -168,7 +168,7 @@ mod tests {
 
     fn placed(partition: u32, generation: u64, version: u64, id: u64) -> Placement {
         let hosts = vec![pb::Host { id, ..<_>::default() }];
-        Placement { partition, generation, version, hosts, former: Vec::new() }
+        Placement { partition, generation, version, hosts, ..Placement::default() }
     }
 
     fn merged(placements: impl IntoIterator<Item = Placement>) -> ClusterMap {

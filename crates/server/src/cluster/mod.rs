@@ -47,7 +47,7 @@ use shardroot_wire::Tls;
 use shardroot_wire::pb::cluster_server::ClusterServer;
 use shardroot_wire::pb::peer_server::PeerServer;
 use shardroot_wire::pb::{self, Hello, Role, Seat};
-use tokio::sync::{Mutex, SetOnce, watch};
+use tokio::sync::{Mutex, RwLock, SetOnce, watch};
 use tonic::Status;
 use tonic::service::RoutesBuilder;
 use tonic::transport::Channel;
@@ -88,6 +88,8 @@ struct Shared {
     seat: SetOnce<Seat>,
     /// Held while a seat is being taken, or a lone store enrolled.
     seating: Mutex<()>,
+    /// Written while a store is readied to found a partition. Half way, the node is neither blank nor seated.
+    founding: RwLock<()>,
     /// Set once a lone store is ready for a replica to adopt it.
     enrolled: SetOnce<()>,
     /// Why a store in no cluster is no longer served. The process stays, since a supervisor would
@@ -129,6 +131,7 @@ impl Member {
         let shared = Shared {
             seat: SetOnce::new_with(seat::load(&*env.disk, &settings)?),
             seating: Mutex::default(),
+            founding: RwLock::default(),
             enrolled: SetOnce::new(),
             outgrown: SetOnce::new(),
             process: Process::new((env.random)()),

@@ -59,6 +59,9 @@ async fn add_before(
     let cluster = map.cluster.clone().unwrap_or_default();
     let nodes = create::meet(&fleet, &cluster.name, &args.nodes, args.patience.timeout.0).await?;
     judges.hear(&fleet, &mut map).await;
+    // An earlier run's plan may have reached only its founder.
+    let seated = nodes.iter().filter(|node| node.seat.is_some());
+    fleet.learn_from(seated.map(|node| node.addr.as_str()), &mut map).await;
     let earlier_run = map.placements.iter().find(|it| {
         let seated = nodes
             .iter()
@@ -66,7 +69,7 @@ async fn add_before(
             .any(|seat| it.hosts.iter().any(|host| host.id == seat.id));
         create::is_on(it, &args.nodes) && (it.version == 0 || seated)
     });
-    let plan = match (earlier_run, args.recreate) {
+    let mut plan = match (earlier_run, args.recreate) {
         (Some(placement), number) if number.is_none_or(|it| it == placement.partition) => {
             placement.clone()
         }
@@ -98,6 +101,7 @@ async fn add_before(
     if recreated && founder.seat.is_none() && !args.overrides.accept_data_loss {
         succession::check_not_empty(map::placement(&map, number), &nodes)?;
     }
+    seeding::keep_to(&mut plan, founder, args.overrides)?;
     let reports = census::take(&fleet, &map.placements).await?;
     let answers = || reports.iter().flatten().flat_map(|report| &report.answer);
     let seats: Vec<Seat> = answers().flat_map(|node| node.seat.clone()).collect();

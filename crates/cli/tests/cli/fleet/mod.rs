@@ -7,6 +7,7 @@ mod faults;
 mod growth;
 mod membership;
 mod recreation;
+mod reruns;
 mod rig;
 mod seats;
 mod slips;

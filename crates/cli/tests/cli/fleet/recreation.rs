@@ -9,7 +9,7 @@ use super::slips::{map_of, share};
 use crate::support::{Call, Signal, eventually, shardroot};
 
 /// Two lone partitions with a key each, and blank machines after them.
-fn two_of(machines: usize) -> Rig {
+pub fn two_of(machines: usize) -> Rig {
     let rig = Rig::blank(machines, &["--shards=8"]);
     rig.init(2, 1).run().success();
     rig.put(0, 0, "zero").run().success();
@@ -18,7 +18,7 @@ fn two_of(machines: usize) -> Rig {
 }
 
 /// Restores a new backup of the store of `from` on a machine of `rig`.
-fn seed(rig: &Rig, machine: usize, from: &std::path::Path) {
+pub fn seed(rig: &Rig, machine: usize, from: &std::path::Path) {
     let place = tempfile::tempdir().unwrap();
     eventually("the directory has the commit", || {
         let backup = shardroot(["backup", "--allow-stale", "--to"]).args([place.path()]).dir(from);
@@ -27,7 +27,7 @@ fn seed(rig: &Rig, machine: usize, from: &std::path::Path) {
     shardroot(["restore", "--from"]).args([place.path()]).dir(rig.path(machine)).run().success();
 }
 
-fn recreate(rig: &Rig, machines: &[usize]) -> Call {
+pub fn recreate(rig: &Rig, machines: &[usize]) -> Call {
     let nodes = machines.iter().map(|&it| format!("z{it}={}", rig.addr(it)));
     rig.call_at(0, &["cluster", "add-partition", "--recreate", "1"]).args(nodes)
 }

@@ -1,0 +1,74 @@
+//! A command that is run again finishes the plan that it began, and no other.
+
+use std::time::{Duration, SystemTime};
+
+use super::backups::{covers, put_and_back_up, restore, two_backed_up};
+use super::recreation::{recreate, seed, two_of};
+use super::rig::Rig;
+use crate::support::{Call, Signal, eventually};
+
+/// Blank nodes, of which the second refuses to create a store of 8 shards.
+fn with_the_second_failing() -> Rig {
+    let mut rig = Rig::blank(1, &[]);
+    rig.flags.push("--shards=16".into());
+    rig.start(1);
+    rig.flags.clear();
+    rig
+}
+
+/// Runs `command` until it has created only partition 0, and gives the second node an empty disk.
+fn fail_half_way(rig: &mut Rig, command: Call) {
+    command.run().fails_with("could not create partition 1");
+    rig.destroy(1);
+    rig.start(1);
+}
+
+#[test]
+fn init_does_not_start_a_partition_empty_that_was_planned_with_a_store() {
+    let (old, mut new) = (two_of(2), with_the_second_failing());
+    (0..2).for_each(|machine| seed(&new, machine, &old.path(machine)));
+    let first = new.init(2, 1);
+    fail_half_way(&mut new, first);
+    new.init(2, 1).run().fails_with("would start empty");
+    seed(&new, 1, &old.path(1));
+    new.init(2, 1).run().success();
+    assert_eq!(new.get(0, 1), "one");
+}
+
+#[test]
+fn a_restore_is_not_finished_to_another_time_than_it_began_with() {
+    let (all, old) = two_backed_up();
+    let time = SystemTime::now() + Duration::from_secs(1);
+    (0..2).for_each(|machine| covers(&old, machine, time + Duration::from_secs(1)));
+    put_and_back_up(&old, 0, 0, "a mistake", all.path());
+    drop(old);
+    let at = format!("--at={}", humantime::format_rfc3339_micros(time));
+    for (first, second) in [(None, Some(&at)), (Some(&at), None)] {
+        let mut new = with_the_second_failing();
+        let command = restore(&new, 2, 1, all.path()).args(first);
+        fail_half_way(&mut new, command);
+        restore(&new, 2, 1, all.path()).args(second).run().fails_with("an earlier run");
+        restore(&new, 2, 1, all.path()).args(first).run().success();
+        assert_eq!(new.get(0, 0), first.map_or("a mistake", |_| "zero"));
+    }
+}
+
+#[test]
+fn a_recreation_is_finished_though_only_its_founder_has_heard_of_it() {
+    let mut rig = two_of(2);
+    seed(&rig, 2, &rig.path(1));
+    rig.kill(1);
+    rig.start_all(3..5);
+    // Its store takes long enough to open that the command can be ended, and begun again, meanwhile.
+    rig.flags.push("--fsync-delay=200ms".into());
+    rig.start(2);
+    let manifests = || {
+        let files = rig.path(2).join("manifests").read_dir().unwrap();
+        Vec::from_iter(files.map(|it| it.unwrap().file_name()))
+    };
+    let (before, mut first) = (manifests(), recreate(&rig, &[2, 3, 4]).spawn());
+    eventually("the founder has begun", || (manifests() != before).then_some(()));
+    first.stop(Signal::KILL);
+    recreate(&rig, &[2, 3, 4]).run().success();
+    assert_eq!(rig.get(0, 1), "one");
+}
