@@ -5,11 +5,15 @@
 //! the same size queue by age, so only the head of each queue needs a look.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::policy::Budget;
 use crate::governor::Backoff;
 use crate::{Map, ShardId};
+
+/// A byte that a commit adds lowers the limit of all logs by up to this many.
+const TIGHTENING: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Flushes {
@@ -22,6 +26,8 @@ pub(super) struct Flushes {
     failed: BTreeSet<(Duration, ShardId)>,
     /// Bytes that all logs have ever grown by. Age is measured in these.
     clock: u64,
+    /// The last [`limit`](Self::limit), with `clock` and the commits' growth as they were then.
+    last_limit: Option<[u64; 3]>,
     /// The weight of all logs.
     total: u64,
     /// The part of it that is chosen for a flush.
@@ -57,6 +63,18 @@ impl Flushes {
     /// The weight that flushing can free, now or once the disk works.
     pub fn backlog(&self) -> u64 {
         self.total - self.damaged
+    }
+
+    /// What all logs may weigh, within `range`, now that commits have added `growth` bytes in all.
+    ///
+    /// A small commit must not flush much for the memory that reads have taken. So the limit rises
+    /// with the logs' weight, and falls only in step with the commits.
+    pub fn limit(&mut self, range: Range<u64>, growth: u64) -> u64 {
+        let [limit, clock, grown] = self.last_limit.unwrap_or([range.end, 0, 0]);
+        let limit = (limit + self.clock - clock).saturating_sub(TIGHTENING * (growth - grown));
+        let limit = limit.clamp(range.start, range.end);
+        self.last_limit = Some([limit, self.clock, growth]);
+        limit
     }
 
     /// The shards that must take no more commits, because nothing can free their logs. They may

@@ -181,10 +181,11 @@ impl Maintenance {
         // Reads make logs weigh more and the cache larger, but alone they must not cause a write.
         let spendable = self.spendable();
         let push_back = spendable.push_back().start;
-        let limit = match self.shared.governor.is_untouched() {
+        let wanted = match self.shared.governor.is_untouched() {
             true => push_back,
             false => spendable.logs(self.shared.forest.cache_memory()),
         };
+        let limit = planner.flushes.limit(wanted..push_back, self.shared.forest.log_growth());
         planner.choose_logs(limit, now);
         self.close_logs(&mut planner, now);
         let next_job = || planner.next_job(&self.shared.space, limit..push_back, now, is_idle);

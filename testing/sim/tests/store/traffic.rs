@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shardroot_sim::{CARRY_LIMITS, Call, CallKind, Rig, Survival};
 use shardroot_store::format::{Dir, Name};
-use shardroot_store::{Commit, Expect, Options, ShardId};
+use shardroot_store::{Commit, Expect, Options, Scan, ShardId};
 
 use crate::{on_log, put_in, roomy_options};
 
@@ -182,4 +182,21 @@ fn a_burst_during_a_checkpoint_does_not_drag_it_out() {
     (1000..1010).for_each(|key| put(&mut rig, key, 500 << 10));
     rig.world.run_for(Duration::from_secs(10));
     assert_eq!(rig.store().stats().replay_bytes, 0);
+}
+
+#[test]
+fn a_put_does_not_flush_other_shards_for_the_memory_that_reads_have_taken() {
+    let rig = Rig::opened(1, Options { memory: 8 << 20, ..roomy_options(64, 1 << 20) });
+    let store = rig.store();
+    for at in 0..2000 {
+        let put = |commit: Commit, key| commit.put(at % 64, format!("{key}/{at}"), vec![7; 500]);
+        store.commit((0..20).fold(Commit::new(), put)).unwrap();
+    }
+    rig.settle();
+    (0..64).for_each(|shard| _ = store.scan(Scan::all(shard)).unwrap());
+    let ((), calls) = rig.process.trace(|| {
+        store.commit(put_in([0])).unwrap();
+        rig.world.run_for(Duration::from_secs(60));
+    });
+    assert_eq!(shards_touched(&calls), [0].into());
 }
