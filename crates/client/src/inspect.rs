@@ -1,7 +1,7 @@
 //! Requests about a whole store or its nodes.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_util::TryFutureExt;
 use futures_util::future::join_all;
@@ -16,6 +16,8 @@ use crate::{Bytes, Client, Error, Head, Item, Result, Seq, ShardId};
 
 /// How long to wait for a serving node before asking one that may be behind.
 const SERVING_WAIT: Duration = Duration::from_millis(300);
+/// An answer by date that comes within this is taken as it is.
+const PROMPT: Duration = Duration::from_millis(250);
 
 /// How a partition is doing.
 #[derive(Clone, Debug)]
@@ -129,33 +131,41 @@ impl Client {
         self.find_date(time_micros, true).await
     }
 
+    /// With the date's age, the node need not believe a clock that is ahead. It counts the age back
+    /// from when it answers, so a slow answer may be late, and is asked for again. A delay that
+    /// repeats is added to the age.
     async fn find_date(&self, time_micros: u64, from_history: bool) -> Result<Seq> {
-        // With the age, the node need not believe a date from a clock that is ahead.
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let time_ago_micros = Some(now.saturating_sub(time_micros));
-        self.find_seq(pb::SeqAtRequest {
-            time_micros,
-            time_ago_micros,
-            from_history,
-            ..<_>::default()
-        })
-        .await
+        let (mut allowed, mut earlier) = (Duration::ZERO, Duration::ZERO);
+        loop {
+            let request = || {
+                let now = (UNIX_EPOCH.elapsed().unwrap_or_default() + allowed).as_micros() as u64;
+                let time_ago_micros = Some(now.saturating_sub(time_micros));
+                pb::SeqAtRequest { time_micros, time_ago_micros, from_history, ..<_>::default() }
+            };
+            let (seq, took) = self.find_seq(request).await?;
+            if from_history || took <= allowed + PROMPT {
+                return Ok(seq);
+            }
+            (allowed, earlier) = (earlier.min(took), took);
+        }
     }
 
     /// A `seq` whose commits are all at least `age` old. Expire by this: no clock that is wrong,
     /// this machine's included, makes it later.
     pub async fn seq_older_than(&self, age: Duration) -> Result<Seq> {
         let age_micros = Some(age.as_micros().try_into().unwrap_or(u64::MAX));
-        self.find_seq(pb::SeqAtRequest { age_micros, ..<_>::default() }).await
+        Ok(self.find_seq(|| pb::SeqAtRequest { age_micros, ..<_>::default() }).await?.0)
     }
 
-    async fn find_seq(&self, request: pb::SeqAtRequest) -> Result<Seq> {
+    /// The answer, and how long the attempt took that got it.
+    async fn find_seq(&self, request: impl Fn() -> pb::SeqAtRequest) -> Result<(Seq, Duration)> {
         let (route, request) = (self.route(), &request);
         let call = |node: Node| async move {
-            let request = pb::SeqAtRequest { header: route.header(), ..request.clone() };
+            let sent = Instant::now();
+            let request = pb::SeqAtRequest { header: route.header(), ..request() };
             let seq = node.rpc().seq_at(request).await?.into_inner().seq;
             route.seen.saw(seq);
-            Ok(seq)
+            Ok((seq, sent.elapsed()))
         };
         self.retry(route.reader(0), call).await
     }

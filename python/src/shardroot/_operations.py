@@ -25,6 +25,8 @@ T = TypeVar("T")
 # Thousands of years away in seconds, and long past in milliseconds. Taken as it is, such a time
 # would make an expiry delete everything.
 LATEST_TIME = 1e11
+# An answer by date that comes within this is taken as it is.
+PROMPT_SECONDS = 0.25
 
 
 class Partition:
@@ -90,28 +92,40 @@ class Partition:
     def seq_at(self, time: float) -> Operation[int]:
         if time > LATEST_TIME:
             raise ValueError(f"{time} is not a time: give seconds since 1970, not milliseconds")
-        # With the age, the node need not believe a date from a clock that is ahead.
-        age = max(0, clock.time() - max(0, time))
-        return self._find_seq(max(0, round(time * 1e6)), ago_micros=round(age * 1e6))
+        return self._find_date(max(0, time))
 
     def seq_older_than(self, seconds: float) -> Operation[int]:
         if not 0 <= seconds <= LATEST_TIME:
             raise ValueError(f"{seconds} is not an age: give seconds, from 0 up")
-        return self._find_seq(0, age_micros=round(seconds * 1e6))
+        return self._find_seq(lambda: store_pb2.SeqAtRequest(age_micros=round(seconds * 1e6)))
 
-    def _find_seq(
-        self, time_micros: int, *, ago_micros: int | None = None, age_micros: int | None = None
-    ) -> Operation[int]:
-        response = yield from self._call(
-            "SeqAt",
-            lambda: store_pb2.SeqAtRequest(
-                header=self._router.header(),
-                time_micros=time_micros,
-                time_ago_micros=ago_micros,
-                age_micros=age_micros,
-            ),
-            store_pb2.SeqAtResponse,
-        )
+    def _find_date(self, time: float) -> Operation[int]:
+        # With the age, the node need not believe a date from a clock that is ahead. It counts the
+        # age back from when it answers, so a slow answer may be late, and is asked for again. A
+        # delay that repeats is added to the age.
+        sent = allowed = took = 0.0
+
+        def request() -> store_pb2.SeqAtRequest:
+            nonlocal sent
+            sent, age = clock.monotonic(), max(0, clock.time() - time + allowed)
+            return store_pb2.SeqAtRequest(
+                time_micros=round(time * 1e6), time_ago_micros=round(age * 1e6)
+            )
+
+        while True:
+            seq = yield from self._find_seq(request)
+            earlier, took = took, clock.monotonic() - sent
+            if took <= allowed + PROMPT_SECONDS:
+                return seq
+            allowed = min(earlier, took)
+
+    def _find_seq(self, request: Callable[[], store_pb2.SeqAtRequest]) -> Operation[int]:
+        def with_header() -> Message:
+            asked = request()
+            asked.header.CopyFrom(self._router.header())
+            return asked
+
+        response = yield from self._call("SeqAt", with_header, store_pb2.SeqAtResponse)
         self._router.saw(response.seq)
         return int(response.seq)
 

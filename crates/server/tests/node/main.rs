@@ -4,6 +4,7 @@ mod api;
 mod bad_input;
 mod connections;
 mod damage;
+mod dates;
 mod failover;
 mod feeds;
 mod history;
