@@ -4,14 +4,13 @@
 //! the records up to it and the body of the last, and never a record beyond: that one may yet be
 //! replaced. With no node, it is the last root that recovery's own reading proves was returned.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::pin::{Fingerprint, look_again, moved_on};
 use super::source::{Context, Source};
 use super::status::{Stale, Status, is_recent};
 use crate::catalog::Info;
-use crate::core::Core;
 use crate::format::manifest::Manifest;
 use crate::format::record::{Header, Place, Position};
 use crate::layout::Layout;
@@ -35,8 +34,6 @@ pub(super) struct Sight {
 
 pub(super) struct Follower {
     context: Context,
-    /// The open store, for a node's own reads. They show what it has saved, returned or not.
-    own: Weak<Core>,
     /// The store, and the last root shown. `None` until the first poll.
     shown: Option<(Info, Head)>,
     trail: Option<Trail>,
@@ -104,9 +101,9 @@ impl Sight {
 
 impl Follower {
     /// Finds the store in the directory, and shows its root.
-    pub fn open(context: Context, own: Weak<Core>) -> Result<(Self, Info)> {
+    pub fn open(context: Context) -> Result<(Self, Info)> {
         let (shown, trail, needs_proof, known_runs) = Default::default();
-        let mut follower = Self { context, own, shown, trail, needs_proof, known_runs };
+        let mut follower = Self { context, shown, trail, needs_proof, known_runs };
         let info = follower.poll()?.source()?.0.overview.info;
         Ok((follower, info))
     }
@@ -180,7 +177,7 @@ impl Follower {
         Ok(match watermark::read(files)? {
             Some(mark) => {
                 // A store that is still open after the mark was read is the one that made it.
-                let own = self.own.upgrade().filter(|core| !core.is_closing());
+                let own = self.context.own();
                 let seq = own.map_or(mark.seq, |core| core.visible.load().seq);
                 (Keeper::Node { run: mark.run }, Some(Mark { seq, ..mark }))
             }

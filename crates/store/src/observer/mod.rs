@@ -30,7 +30,7 @@ mod turns;
 mod view;
 
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,7 +49,6 @@ use self::pin::{Pin, moved_on};
 use self::source::Context;
 use self::view::View;
 use crate::catalog::Info;
-use crate::core::Core;
 use crate::disk::Files;
 use crate::env::Env;
 use crate::{Answer, Error, Page, Read, Result, Scan, Seq, ShardId, Store, Versioned};
@@ -95,25 +94,25 @@ impl Observer {
 
     /// Opens the store on `env`'s disk.
     pub fn open_in(env: Env, options: ObserverOptions) -> Result<Self> {
-        Self::following(Context::new(env, &options), Weak::new())
+        Self::following(Context::new(env, &options))
     }
 
     /// Long reads for the process that has `store` open. Like the store's own reads, and unlike any
     /// other observer, it shows all that is saved, whether or not a commit has returned it.
     pub fn of_saved(store: &Store, options: ObserverOptions) -> Result<Self> {
-        let context = Context::new(store.env().clone(), &options);
-        Self::following(context.watched_by(&store.core.shared.files), Arc::downgrade(&store.core))
+        let own = Arc::downgrade(&store.core);
+        let context = Context { own, ..Context::new(store.env().clone(), &options) };
+        Self::following(context.watched_by(&store.core.shared.files))
     }
 
-    fn following(context: Context, own: Weak<Core>) -> Result<Self> {
+    fn following(context: Context) -> Result<Self> {
         // The usual failure is a lack of permission, and a bare "watermark" would not say where.
-        let (follower, info) =
-            Follower::open(context.clone(), own).map_err(|error| match error {
-                Error::Io { file, source } => {
-                    Error::Io { file: context.env.disk.location().join(file), source }
-                }
-                error => error,
-            })?;
+        let (follower, info) = Follower::open(context.clone()).map_err(|error| match error {
+            Error::Io { file, source } => {
+                Error::Io { file: context.env.disk.location().join(file), source }
+            }
+            error => error,
+        })?;
         Ok(Self(Arc::new(Shared {
             context,
             info,

@@ -211,7 +211,8 @@ impl Snapshot {
         starts.zip(ends).map(|(start, end)| Scan { start, end, ..Scan::all(shard) }).collect()
     }
 
-    /// How old its keys are now. Those written since the node's last checkpoint count as new.
+    /// How old its keys are now, at least. Unless it is [the store's own](super::Observer::of_saved),
+    /// those written since the node's last checkpoint count as new.
     pub fn ages(&self) -> Result<KeyAges> {
         let state = self.catalog().shard(RULES_SHARD);
         let (mut expiry, mut root) = (state.tables.expiry.clone(), state.flushed_root);
@@ -222,7 +223,8 @@ impl Snapshot {
             }
             root = log.root;
         }
-        let mut commits = self.catalog().overview.ages.clone();
+        let live = self.source().context.own().map(|store| store.ages());
+        let mut commits = live.unwrap_or_else(|| self.catalog().overview.ages.clone());
         commits.advance(&*self.env().clock, 0);
         Ok(KeyAges { commits, loads: expiry.loads() })
     }

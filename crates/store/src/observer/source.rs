@@ -1,6 +1,6 @@
 //! What an observer knows of the directory for as long as the same writer has it.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 
@@ -8,6 +8,7 @@ use super::ObserverOptions;
 use super::batches::Batches;
 use super::trees::Trees;
 use crate::catalog::Overview;
+use crate::core::Core;
 use crate::disk::Files;
 use crate::env::Env;
 use crate::format::Dir;
@@ -21,6 +22,8 @@ pub(super) struct Context {
     pub env: Env,
     pub files: Arc<Files>,
     pub memory: u64,
+    /// The open store, for a node's own reads. They show what it has saved, returned or not.
+    pub own: Weak<Core>,
 }
 
 /// The directory as one run of a node keeps it, or as the last one left it. After a restart it may
@@ -38,7 +41,12 @@ impl Context {
         // No file stays open between reads. An open file keeps its space after the node has removed
         // it, so a reader that hung with a cache of them could fill the node's disk.
         let files = Arc::new(Files::new(env.disk.clone(), 0));
-        Self { env, files, memory: options.memory }
+        Self { env, files, memory: options.memory, own: Weak::new() }
+    }
+
+    /// The store that these reads are for, while it is open.
+    pub fn own(&self) -> Option<Arc<Core>> {
+        self.own.upgrade().filter(|core| !core.is_closing())
     }
 
     /// Has its reads count among those of `node`, which is no fit leader if they hang.

@@ -40,14 +40,16 @@ pub(crate) struct LogPlace {
 
 impl View {
     /// The state at the pinned manifest, or at `old`'s root if that is later. Only the pages that
-    /// `old` lacks are read.
+    /// `old` lacks are read, or that the open store lacks if this is for its own reads.
     pub fn new(
         source: Arc<Source>,
         pin: &Pin,
         manifest: Manifest,
         old: Option<&View>,
     ) -> Result<Self> {
-        let shared = old.map(|old| (&old.base.manifest, &old.base.catalog));
+        let published = source.context.own().map(|store| store.published());
+        let shared = published.as_ref().map(|it| (&it.manifest, &it.catalog));
+        let shared = shared.or(old.map(|old| (&old.base.manifest, &old.base.catalog)));
         let checkpointed = manifest.catalog(source.files(), shared)?;
         let later = old.filter(|old| old.catalog.position().index > checkpointed.position().index);
         let mut catalog =

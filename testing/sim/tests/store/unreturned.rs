@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shardroot_sim::{Rig, Survival};
 use shardroot_store::format::Name;
+use shardroot_store::observer::Observer;
 use shardroot_store::{Cause, Commit, CommitError, Options, Scan, Store};
 
 use crate::node::{MINUTE, Node};
@@ -110,4 +111,16 @@ fn history_expires_after_a_crash_with_no_commit_after_it() {
     // Its log is first read now, from its own file and from the last segment.
     let all = node.store.scan(Scan { max_bytes: usize::MAX, ..Scan::all(1) }).unwrap();
     assert_eq!(all.entries.len(), 20);
+}
+
+#[test]
+fn a_nodes_own_snapshot_has_the_ages_that_no_checkpoint_has() {
+    let mut node = Node::new(roomy_options(2, 1 << 20));
+    let seq = node.store.commit(Commit::new().put(1, "key", "")).unwrap().seq;
+    node.machine.power_loss(Survival::Nothing);
+    node.reopen();
+    node.world.run_for(MINUTE);
+    let snapshot = Observer::of_saved(&node.store, Default::default()).unwrap().snapshot().unwrap();
+    let age = snapshot.ages().unwrap().of(seq);
+    assert!((MINUTE - SECOND..MINUTE + SECOND).contains(&age), "{age:?}");
 }
