@@ -9,6 +9,7 @@ use shardroot_server::{Access, Config, Tls, TlsFiles};
 use shardroot_wire::CONNECT_TIMEOUT;
 use shardroot_wire::pb::{self, store_client::StoreClient};
 use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
@@ -196,4 +197,36 @@ fn a_slow_lookup_does_not_use_up_the_time_to_connect() {
         tokio::task::spawn_blocking(|| std::thread::sleep(CONNECT_TIMEOUT * 3 / 2));
         StoreClient::new(channel).locate(pb::LocateRequest {}).await.unwrap();
     });
+}
+
+#[tokio::test]
+async fn a_node_ends_a_connection_once_its_own_certificate_has_expired() {
+    let site = Site::new();
+    let (serving, calling) = (site.files(Access::Peer), site.files(Access::Write));
+    let read = |path| fs::read_to_string(path).unwrap();
+    let key = |path| rcgen::KeyPair::from_pem(&read(path)).unwrap();
+    let issuer = key(serving.ca.with_extension("key"));
+    let issuer = rcgen::Issuer::from_ca_cert_pem(&read(serving.ca.clone()), issuer).unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (addr, caller) = (listener.local_addr().unwrap().to_string(), Tls::load(calling).unwrap());
+
+    // On a slow machine the certificate may expire before the handshake.
+    let mut accepted = None;
+    let connect = async || {
+        let mut params = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+        params.not_after = time::OffsetDateTime::now_utc() + Duration::from_secs(2);
+        let signed = params.signed_by(&key(serving.key.clone()), &issuer).unwrap();
+        fs::write(&serving.cert, signed.pem()).unwrap();
+        // Nothing wakes the caller after its first call, so it never checks.
+        let mut rpc = StoreClient::new(shardroot_wire::dial_untimed(&addr, Some(&caller)).unwrap());
+        tokio::spawn(async move { rpc.locate(pb::LocateRequest {}).await });
+        let socket = listener.accept().await.unwrap().0;
+        accepted = Tls::load(serving.clone()).unwrap().accept(socket).await.ok();
+        accepted.is_some()
+    };
+    eventually("it connects", connect).await;
+    let mut stream = accepted.unwrap();
+    let is_ended =
+        async || stream.write(&[]).await.is_err_and(|it| it.to_string().contains("this side"));
+    eventually("the node ends it", is_ended).await;
 }

@@ -4,6 +4,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::slice;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -16,7 +17,7 @@ use super::{Set, Tls};
 
 const CHECK_AFTER: Duration = Duration::from_millis(500);
 
-/// A TLS stream that fails when its peer's certificate expires, or its authority is removed.
+/// A TLS stream that fails when either side's certificate expires, or its peer's authority is removed.
 pub struct Trusted<S> {
     stream: S,
     tls: Tls,
@@ -27,6 +28,8 @@ pub struct Trusted<S> {
     name: Option<ServerName<'static>>,
     /// When the first of `chain` expires, as a Unix time.
     expires: i64,
+    /// The same for what this side presented. Most gRPC libraries look only in the handshake.
+    own_expires: i64,
     checked_at: Instant,
 }
 
@@ -38,9 +41,10 @@ impl<S: Unpin> Trusted<S> {
         chain: Vec<CertificateDer<'static>>,
         name: Option<ServerName<'static>>,
     ) -> Self {
-        let parsed = chain.iter().flat_map(|der| parse_x509_certificate(der));
-        let expires = parsed.map(|(_, it)| it.validity().not_after.timestamp()).min().unwrap_or(0);
-        Self { stream, tls, set, chain, name, expires, checked_at: Instant::now() }
+        // A chain may carry spare certificates that are out of date, and that its peer does not need.
+        let (expires, own_expires) =
+            (first_expiry(&chain), first_expiry(slice::from_ref(set.own())));
+        Self { stream, tls, set, chain, name, expires, own_expires, checked_at: Instant::now() }
     }
 
     /// The peer's certificate, then its intermediates.
@@ -52,6 +56,9 @@ impl<S: Unpin> Trusted<S> {
     fn checked(&mut self) -> io::Result<Pin<&mut S>> {
         if self.checked_at.elapsed() >= CHECK_AFTER {
             let (set, now) = (self.tls.current(), UnixTime::now());
+            if now.as_secs() as i64 > self.own_expires {
+                return Err(io::Error::other("this side's certificate has expired"));
+            }
             if !Arc::ptr_eq(&set, &self.set) || now.as_secs() as i64 > self.expires {
                 set.verify(&self.chain, self.name.as_ref(), now).map_err(io::Error::other)?;
             }
@@ -59,6 +66,11 @@ impl<S: Unpin> Trusted<S> {
         }
         Ok(Pin::new(&mut self.stream))
     }
+}
+
+fn first_expiry(chain: &[CertificateDer<'_>]) -> i64 {
+    let parsed = chain.iter().flat_map(|der| parse_x509_certificate(der));
+    parsed.map(|(_, it)| it.validity().not_after.timestamp()).min().unwrap_or(0)
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Trusted<S> {
