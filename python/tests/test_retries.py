@@ -92,6 +92,27 @@ def test_a_node_that_has_lost_what_was_seen_is_refused(node, connect, tmp_path):
     assert connect(node.addr).get(0, "n").value == b"1"
 
 
+def test_an_idle_client_notices_a_rollback(node, connect, tmp_path):
+    node.stop(signal.SIGTERM)
+    shutil.copytree(node.dir, tmp_path / "old")
+    node.start()
+    client = connect(node.addr, timeout=2)
+    client.commit(COUNT)
+    node.stop()
+    node.dir = tmp_path / "old"
+
+    def has_noticed():
+        """No request of the test's reaches the node."""
+        node.start()
+        time.sleep(2 * ROUTE_SECONDS)
+        node.stop()
+        with pytest.raises(Error) as raised:
+            client.get(0, "n")
+        return "rolled back" in str(raised.value)
+
+    eventually(has_noticed)
+
+
 def test_commits_apply_once_while_leaders_are_killed_and_paused(processes, connect, tmp_path):
     cluster = Cluster(processes, tmp_path, partitions=2)
     elsewhere = next(addr for addr, node in cluster.nodes.items() if node["partition"] == 0)

@@ -160,6 +160,7 @@ impl Route {
     async fn refresh_members(&self) {
         let (fleet, mut asked) = (&self.fleet, HashSet::new());
         for addr in self.candidates().iter().filter(|&addr| asked.insert(addr)) {
+            let seen = self.seen.seq();
             let Some(info) = fleet.locate(addr).await.ok().filter(serves) else { continue };
             if self.partition == 0 && fleet.config.partition.is_none() {
                 // While the given nodes are still there to ask. A request gets any error.
@@ -176,8 +177,20 @@ impl Route {
                 self.seen.saw(info.head.as_ref().map_or(0, |head| head.seq));
             }
             if info.role() == pb::Role::Leader {
+                if info.head.is_some_and(|head| head.seq < seen) && self.seen.check().is_ok() {
+                    self.look_for_rollback(addr).await;
+                }
                 return;
             }
+        }
+    }
+
+    /// A new leader may be behind for a moment. A read tells, before other commits hide a loss.
+    async fn look_for_rollback(&self, addr: &str) {
+        let Ok(mut rpc) = self.fleet.rpc(addr) else { return };
+        let read = rpc.read(pb::ReadRequest { header: self.header(), reads: Vec::new() });
+        if let Ok(Err(status)) = timeout(fleet::ASK_TIMEOUT, read).await {
+            self.failure(status);
         }
     }
 

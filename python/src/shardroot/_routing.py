@@ -12,8 +12,8 @@ from grpc import StatusCode
 from shardroot._cluster import Astray, Cluster, Stranger, is_blank, serves
 from shardroot._errors import Error, Invalid
 from shardroot._patience import REQUEST_GROWTH, Patience
-from shardroot._transport import Failure, Operation, Turn
-from shardroot.v1 import common_pb2, node_pb2
+from shardroot._transport import Call, Failure, Operation, Turn
+from shardroot.v1 import common_pb2, node_pb2, read_pb2
 
 T = TypeVar("T")
 
@@ -97,8 +97,7 @@ class Router:
                 try:
                     return (yield from attempt(route, patience.timeout(route.addr, REQUEST_GROWTH)))
                 except Failure as failure:
-                    if failure.trailers.get("shardroot-cause") == "rolled_back":
-                        self._rollback = str(failure)
+                    self._note_rollback(failure)
                     self._route = None
                     blamed = route.blame(failure)
                     yield from self.cluster.note_failure(route.addr, blamed, patience)
@@ -108,8 +107,23 @@ class Router:
         """Asks who the members are now, if that is due. A lone node is asked too: it may grow."""
         route, is_known = self._route, self._addrs or self.partition in self.cluster.members
         if is_known and (route is None or route.expires < time.monotonic()):
+            seen, patience = self._seen, Patience(self.cluster.timeout)
             with suppress(Error):
-                self._route = yield from self._find_leader(Patience(self.cluster.timeout))
+                route = self._route = yield from self._find_leader(patience)
+                if route and route.info.head.seq < seen and self._rollback is None:
+                    yield from self._look_for_rollback(route.addr, patience)
+
+    def _look_for_rollback(self, addr: str, patience: Patience) -> Operation[None]:
+        """A new leader may be behind for a moment. A read tells, before commits hide a loss."""
+        request = read_pb2.ReadRequest(header=self.header())
+        try:
+            yield Call(addr, "Read", request, read_pb2.ReadResponse, patience.timeout(addr))
+        except Failure as failure:
+            self._note_rollback(failure)
+
+    def _note_rollback(self, failure: Failure) -> None:
+        if failure.trailers.get("shardroot-cause") == "rolled_back":
+            self._rollback = str(failure)
 
     def _find_leader(self, patience: Patience) -> Operation[Route | None]:
         """Asks each known node once, and those that they name, until one claims to lead.

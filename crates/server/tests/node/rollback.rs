@@ -6,7 +6,7 @@ use shardroot_client::{Client, Cursor};
 use tempfile::TempDir;
 
 use crate::retries::copy_tree;
-use crate::support::{Rig, assert_says, numbered};
+use crate::support::{Rig, assert_says, eventually, impatient, numbered};
 
 /// A node at `seq` 1, and a copy of its directory.
 async fn with_copy() -> (Rig, TempDir) {
@@ -72,4 +72,21 @@ async fn forks_and_siblings_refuse_what_their_client_would() {
             assert_says(kin.get(1, "count").await, words);
         }
     }
+}
+
+#[tokio::test]
+async fn an_idle_client_notices_a_rollback() {
+    let (mut rig, old) = with_copy().await;
+    let client = rig.client_with(impatient());
+    rig.store.commit(numbered(1)).unwrap();
+    eventually("it has seen that", async || client.get(1, "count").await.is_ok()).await;
+    put_back(&mut rig, old).await;
+    // No request of the test's reaches the node.
+    let has_noticed = async || {
+        rig.proxy.point_at(Some(rig.node().addr()));
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        rig.proxy.kill();
+        client.get(1, "count").await.unwrap_err().to_string().contains("rolled back")
+    };
+    eventually("it has noticed", has_noticed).await;
 }
