@@ -40,3 +40,11 @@ def try_to_count(client):
 def hang(_, context):
     eventually(lambda: not context.is_active())
     return iter(())
+
+
+def with_trailers(forward, context):
+    try:
+        return forward()
+    except grpc.RpcError as error:
+        context.set_trailing_metadata(error.trailing_metadata())
+        context.abort(error.code(), error.details())

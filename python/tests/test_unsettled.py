@@ -1,14 +1,15 @@
-"""How later commits settle one that has its caller's identity, and was given up."""
+"""How later commits settle one that was given up."""
 
 import asyncio
 import threading
+from contextlib import suppress
 from functools import partial
 
 import pytest
 
 from conftest import eventually, serve_proxy
-from meddler import LARGE, Meddler, hang, try_to_count
-from shardroot import AsyncClient, Commit, Identity, Unknown
+from meddler import LARGE, Meddler, hang, try_to_count, with_trailers
+from shardroot import AsyncClient, Commit, Conflict, Identity, Refused, Unknown
 
 
 @pytest.fixture
@@ -94,3 +95,38 @@ def test_a_commit_is_settled_first_from_the_moment_that_its_task_is_cancelled(
             assert (await client.get(0, "k")).value == b"new"
 
     asyncio.run_coroutine_threadsafe(check(), loop).result()
+
+
+@pytest.mark.parametrize(
+    "steps",
+    ["restart later", "later restart", "conflict restart later restart", "void restart later"],
+)
+def test_finding_out_applies_no_commit_behind_a_later_one(node, proxy, connect, steps):
+    client, earlier = connect(proxy.addr, timeout=1), Commit().put(0, "k", "earlier")
+    eventually(partial(try_to_count, client))
+    proxy.once["Commit"] = [hang] * 100
+    with pytest.raises(Unknown) as unknown:
+        client.commit(earlier)
+    proxy.once["Commit"] = [with_trailers] * 1000
+
+    def is_decided(commit):
+        with suppress(Refused, Unknown):
+            with suppress(Conflict):
+                client.commit(commit)
+            return True
+
+    commits = {
+        "later": Commit().put(0, "k", "later"),
+        "conflict": Commit().if_present(0, "absent"),
+        "void": Commit(skip_unchanged=True).delete(0, "absent"),
+    }
+    for step in steps.split():
+        if step == "restart":
+            node.stop()
+            node.start()
+        else:
+            eventually(partial(is_decided, commits[step]))
+    other = connect(node.addr)
+    with pytest.raises(Refused, match="moved past"):
+        other.commit(earlier, unknown.value.identity)
+    assert other.get(0, "k").value == b"later"

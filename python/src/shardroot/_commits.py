@@ -66,7 +66,8 @@ class Sender:
         self.router = router
         self.identities = Identities()
         # Groups that were given up with a try on its way. The network may deliver it at any time,
-        # so no later commit is sent until it is decided, or can no longer run.
+        # so no later commit is sent until it is decided, or can no longer run. Those whose callers
+        # may send them again to find out stay until the store has saved that they are shut out.
         self.loose: set[Saving] = set()
         self.starts = count()
 
@@ -91,6 +92,9 @@ class Saving:
         self._is_running = True
         # Its place among the sender's groups, once it has all its commits.
         self._start = 0
+        # The fence and the `seq` at which a stand-in last shut it out. The node knows that only in
+        # memory, until it saves a commit that was sent afterward.
+        self._shut_at: tuple[int, int] | None = None
         # The try that settles it after that, which one later commit at a time looks after.
         self._upload: Stream | None = None
         self._upload_seconds = FIRST_UPLOAD_SECONDS
@@ -174,10 +178,15 @@ class Saving:
     def _attempt(self, route: Route, timeout: float) -> Operation[None]:
         loose = self._sender.loose
         covered = {it for it in list(loose) if self._covers(it)}
-        while left := [it for it in list(loose - covered) if it._may_precede(self)]:
-            yield from (earlier := self._choose(left))._settle(route, timeout)
-            earlier._forget()
+        fence = route.info.fence
+        while left := [it for it in list(loose - covered) if it._may_precede(self, fence)]:
+            if (yield from (earlier := self._choose(left))._settle(route, timeout)):
+                earlier._forget()
+        shut = [(it, at[1]) for it in list(loose) if (at := it._shut_at) and at[0] == fence]
         yield from self._send(route, timeout)
+        for earlier, seq in shut:
+            if any(isinstance(it, Receipt) and it.seq > seq for it in self._outcomes):
+                earlier._forget()
         if all(isinstance(it, Receipt | Conflict) for it in self._outcomes):
             for earlier in covered:
                 earlier._forget()
@@ -190,8 +199,10 @@ class Saving:
         totals = accumulate(0 if it._own_identity else it._bytes for it in left)
         return random.choice(left[: max(1, sum(total <= GROUP_BYTES for total in totals))])
 
-    def _may_precede(self, other: "Saving") -> bool:
+    def _may_precede(self, other: "Saving", fence: int) -> bool:
         """A running group that began later is concurrent with `other`, and may wait for it."""
+        if self._shut_at and self._shut_at[0] == fence:
+            return False
         return self is not other and not (self._is_running and self._start > other._start)
 
     def _forget(self) -> None:
@@ -214,15 +225,24 @@ class Saving:
         is_later = route.expires > sent.expires and route.info.term >= sent.info.term
         return is_later and route.info.fence != sent.info.fence
 
-    def _settle(self, route: Route, timeout: float) -> Operation[None]:
-        if self._is_fenced_off(route):
-            return
+    def _may_be_asked_after(self) -> bool:
+        """Whether it ended as unknown, and gave its callers identities that we made."""
+        return self._own_identity and not self._is_running and bool(self._undecided())
+
+    def _settle(self, route: Route, timeout: float) -> Operation[bool]:
+        """Keeps it from running under the route's fence, and says whether that holds for good."""
+        if self._is_fenced_off(route) and not self._may_be_asked_after():
+            return True
         yield from self._wait_for_own_tries(timeout)
         if None not in self._outcomes:
-            return
+            return True
         try:
             if self._own_identity:
-                yield from self._stand_in()._send(route, timeout)
+                yield from (stand_in := self._stand_in())._send(route, timeout)
+                [outcome] = stand_in._outcomes
+                if isinstance(outcome, Receipt) and self._may_be_asked_after():
+                    self._shut_at = route.info.fence, outcome.seq
+                    return False
             else:
                 yield from self._wait_for_upload(route, timeout)
         except Failure as failure:
@@ -230,6 +250,7 @@ class Saving:
             # without a verdict may be from the wrong node, and says nothing of the earlier try.
             if None in self._outcomes and failure.code != StatusCode.INVALID_ARGUMENT:
                 raise
+        return True
 
     def _wait_for_own_tries(self, timeout: float) -> Operation[None]:
         """A stand-in would supersede the commits whose callers still wait."""

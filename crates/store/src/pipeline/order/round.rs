@@ -194,7 +194,9 @@ impl<'a> Round<'a> {
         }
         let is_void =
             matches!(verdict, Verdict::Unchanged | Verdict::Failed(CommitError::Conflict(_)));
-        if is_void && reply.has_ops {
+        // The project's clients shut out lower numbers with an empty commit, and that must last.
+        let shuts_out = matches!(verdict, Verdict::Unchanged) && id.is_made_by_a_client();
+        if (is_void && reply.has_ops) || shuts_out {
             self.sequencer.note_used(id);
         }
     }

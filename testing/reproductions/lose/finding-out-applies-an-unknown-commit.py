@@ -1,0 +1,72 @@
+"""A Python commit that ended as `Unknown` must never apply after a later one of its client.
+
+A relay loses every connection that carries the first commit, until that ends as `Unknown`. The node
+is restarted, a later commit to the same key is saved, and the client then finds out about the
+first, as python.md says to. With `late` the restart follows the later commit. With `control` there
+is none.
+"""
+
+import socket
+import sys
+import threading
+from contextlib import suppress
+
+from rig import TMP, free_addrs, kill, need, serve, verdict
+from shardroot import Client, Commit, Refused, Unknown
+
+[addr] = free_addrs(1)
+node, _ = serve(TMP / "store", "--shards", 8, listen=addr)
+front = socket.create_server(("127.0.0.1", 0))
+mended = threading.Event()
+
+
+def carry(source: socket.socket, sink: socket.socket) -> None:
+    with suppress(OSError):
+        while (data := source.recv(65536)) and (mended.is_set() or b"EARLIER" not in data):
+            sink.sendall(data)
+    for end in source, sink:
+        with suppress(OSError):
+            end.shutdown(socket.SHUT_RDWR)
+
+
+def relay() -> None:
+    while True:
+        near, _ = front.accept()
+        try:
+            far = socket.create_connection(("127.0.0.1", int(addr.split(":")[1])))
+        except OSError:
+            near.close()
+            continue
+        for ends in (near, far), (far, near):
+            threading.Thread(target=carry, args=ends, daemon=True).start()
+
+
+def restart() -> None:
+    kill(node)
+    serve(TMP / "store", listen=addr)
+
+
+threading.Thread(target=relay, daemon=True).start()
+client = Client(f"127.0.0.1:{front.getsockname()[1]}", timeout=3)
+earlier = Commit().put(0, "k", "EARLIER")
+try:
+    client.commit(earlier)
+    need(False, "the first commit got through")
+except Unknown as error:
+    identity = error.identity
+mended.set()
+if not sys.argv[1:]:
+    restart()
+later = client.commit(Commit().put(0, "k", "later"))
+if "late" in sys.argv:
+    restart()
+try:
+    answer = f"a receipt with seq {client.commit(earlier, identity).seq}"
+except Refused as error:
+    answer = f"Refused({error.cause})"
+value = client.get(0, "k").value.decode()
+verdict(
+    value == "later",
+    f"the later commit has seq {later.seq}; finding out about the unknown one gave {answer}, "
+    f"and the key holds {value!r}",
+)
