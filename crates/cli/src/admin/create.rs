@@ -99,15 +99,27 @@ pub async fn recruit(fleet: &Fleet, map: &ClusterMap, machines: &[Machine]) -> R
     }
     let name = map.cluster.clone().unwrap_or_default().name;
     for node in meet(fleet, &name, machines, ASKING).await? {
+        check_not_restoring(&node)?;
         let is_blank = node.seat.is_none() && node.head.is_none();
         ensure!(is_blank, "{} holds a store: start it on an empty directory", node.addr);
     }
     Ok(plan(0, 0, machines).hosts)
 }
 
+fn check_not_restoring(node: &Description) -> Result<()> {
+    ensure!(
+        !node.restoring,
+        "nothing was changed, since {} has an unfinished restore: let that end or run it again, or \
+         empty its directory",
+        node.addr
+    );
+    Ok(())
+}
+
 /// The node to create a partition from: the one that an earlier try chose, or the one that holds
 /// a store, or the first.
 pub fn founder<'a>(placement: &Placement, nodes: &'a [Description]) -> Result<&'a Description> {
+    nodes.iter().try_for_each(check_not_restoring)?;
     let planned = |id| placement.hosts.iter().any(|host| host.id == id);
     for (node, seat) in nodes.iter().filter_map(|node| Some((node, node.seat.as_ref()?))) {
         if !planned(seat.id) {

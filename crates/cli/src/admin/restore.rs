@@ -155,8 +155,8 @@ impl Restore<'_> {
         if let Some(other) = intents.find(|it| it.at_micros != self.intent().at_micros) {
             let time = other.at_micros.map(|at| UNIX_EPOCH + Duration::from_micros(at));
             bail!(
-                "nothing was changed: an earlier run has begun to restore these nodes {}. Run that \
-                 again, or empty all of their directories",
+                "nothing was changed, since these nodes may hold other data: an earlier run began \
+                 to restore them {}. Run that again, or empty all of their directories",
                 time.map_or("with no --at".into(), |it| {
                     format!("with --at {}", humantime::format_rfc3339_micros(it))
                 })
@@ -198,7 +198,8 @@ impl Restore<'_> {
                 *found = Some(earlier);
             }
             if !holds(number, group, found.as_ref())? {
-                let blank = group.iter().find(|node| node.seat.is_none());
+                let blank = group.iter().filter(|node| node.seat.is_none());
+                let blank = blank.min_by_key(|node| !node.restoring);
                 let blank = blank.with_context(|| other_data(&group[0].addr, number))?;
                 restores.extend(found.map(|found| (number, blank.addr.clone(), found)));
             }

@@ -171,8 +171,10 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         Some(_) => standing.detail.as_deref().unwrap_or_default().into(),
         None => shared.blank_detail(),
     };
-    let (space, found) = blocking(move || {
-        (env.disk.space().unwrap_or_default(), blank.then(|| founding::find(&env)))
+    let (space, restoring, found) = blocking(move || {
+        // Asked first, so that a restore that ends meanwhile shows as one or the other.
+        let restoring = blank && founding::has_unfinished_restore(&env);
+        (env.disk.space().unwrap_or_default(), restoring, blank.then(|| founding::find(&env)))
     })
     .await;
     let (found, unreadable) = match found.transpose() {
@@ -213,6 +215,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         stall: standing.stall.as_deref().unwrap_or_default().into(),
         last_term,
         last_seq,
+        restoring,
     }
 }
 

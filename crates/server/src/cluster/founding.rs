@@ -36,6 +36,12 @@ pub(super) fn find(env: &Env) -> Result<Option<(Head, Seed)>> {
     Ok(Some((Observer::open_in(env.clone(), Default::default())?.poll()?.head, seed)))
 }
 
+/// Whether a restore into the directory runs, or was interrupted before it had a store.
+pub(super) fn has_unfinished_restore(env: &Env) -> bool {
+    let has = |dir: &Path| env.disk.list(dir).is_ok();
+    has(Path::new(image::WORKSHOP)) && !has(Dir::Manifests.path())
+}
+
 /// Makes or readies the store. One that is `recreated` may be any old copy of the lost one, and so
 /// may use its `seq`s again.
 pub(super) fn first_store(

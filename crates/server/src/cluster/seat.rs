@@ -19,7 +19,7 @@ use shardroot_wire::pb::{ClusterId, Hello, Seat, StoreId};
 use shardroot_wire::{Malformed, status_of};
 use tonic::Status;
 
-use super::{Settings, Shared, blocking, files, gossip};
+use super::{Settings, Shared, blocking, files, founding, gossip};
 
 const FILE: &str = "member";
 
@@ -220,14 +220,15 @@ impl Shared {
             gossip::exchange(self, held, from).await?;
         }
         let check_directory = async |seat: &mut Seat| {
-            let files = Files::new(self.env.disk.clone(), 1);
+            let (env, files) = (self.env.clone(), Files::new(self.env.disk.clone(), 1));
             let foreign = blocking(move || {
                 let has_store = files.list(Dir::Manifests).is_ok_and(|names| !names.is_empty());
-                has_store && matches!(files.size(Name::Replica), Ok(None))
+                founding::has_unfinished_restore(&env)
+                    || (has_store && matches!(files.size(Name::Replica), Ok(None)))
             });
             if foreign.await {
                 return Err(Status::failed_precondition(format!(
-                    "{} holds a store that is no copy of partition {}: empty it",
+                    "{} holds a store that is no copy of partition {}, or part of one: empty it",
                     self.dir().display(),
                     seat.partition
                 )));

@@ -72,3 +72,15 @@ fn a_recreation_is_finished_though_only_its_founder_has_heard_of_it() {
     recreate(&rig, &[2, 3, 4]).run().success();
     assert_eq!(rig.get(0, 1), "one");
 }
+
+#[test]
+fn a_node_with_an_unfinished_restore_is_not_taken_for_blank() {
+    let (all, old) = two_backed_up();
+    drop(old);
+    let new = Rig::blank(6, &[]);
+    std::fs::create_dir_all(new.path(1).join("restoring")).unwrap();
+    new.init(2, 3).args(["--timeout=1s"]).run().fails_with("has an unfinished restore");
+    assert!(!new.path(0).exists());
+    restore(&new, 2, 3, all.path()).run().success();
+    assert_eq!(new.get(1, 0), "zero");
+}
