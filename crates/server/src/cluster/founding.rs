@@ -43,13 +43,13 @@ pub(super) fn has_unfinished_restore(env: &Env) -> bool {
 }
 
 /// Makes or readies the store. One that is `recreated` may be any old copy of the lost one, and so
-/// may use its `seq`s again.
+/// may use its `seq`s again. It also gives the epoch that the store came in, which its backups have.
 pub(super) fn first_store(
     env: &Env,
     mut options: Options,
     expected: Option<Expected>,
     recreated: bool,
-) -> Result<Info> {
+) -> Result<(Info, u64)> {
     if let Some(Expected { seed, usual_shards, .. }) = expected {
         let found = find(env)?.map(|(_, found)| found);
         check(seed, found)?;
@@ -61,14 +61,13 @@ pub(super) fn first_store(
         store.commit(Commit::new()).ok();
         store.close().map(|()| store.info())
     };
-    if let Some(lost) = expected.and_then(|it| it.lost_epoch) {
-        open_and_close()?;
-        image::start_epoch_after(env, lost)?;
-    } else if recreated {
-        open_and_close()?;
-        image::start_epoch(env)?;
+    let came = open_and_close()?;
+    match expected.and_then(|it| it.lost_epoch) {
+        Some(lost) => image::start_epoch_after(env, lost)?,
+        None if recreated => image::start_epoch(env)?,
+        None => return Ok((came, came.epoch)),
     }
-    open_and_close()
+    Ok((open_and_close()?, came.epoch))
 }
 
 /// The directory may have changed since the command looked at it. An earlier try that failed later

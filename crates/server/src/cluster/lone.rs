@@ -70,7 +70,7 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
     if let Some(store) = store.as_ref().filter(|_| !shared.seat.initialized()) {
         let (cluster, listen) = (cluster.clone(), shared.settings.advertise.clone());
         let mut seat = Seat { cluster, id, addr, zone, listen, lone: true, ..Seat::default() };
-        seat::found_on(&shared, &mut seat, store.info()).await?;
+        seat::found_on(&shared, &mut seat, (store.info(), store.info().epoch)).await?;
         found_cluster(&shared, seat).await?;
     }
     let seat = shared.seat()?;

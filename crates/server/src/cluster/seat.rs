@@ -116,10 +116,15 @@ fn describe(seat: &Seat) -> String {
     format!("node {} of cluster \"{cluster}\", partition {}", seat.addr, seat.partition)
 }
 
-/// Makes `seat` that of the node whose store, of `info`, its partition starts from.
-pub(super) async fn found_on(shared: &Shared, seat: &mut Seat, info: Info) -> Result<(), Status> {
+/// Makes `seat` that of the node whose store, of `info`, its partition starts from. That store
+/// came in `epoch`.
+pub(super) async fn found_on(
+    shared: &Shared,
+    seat: &mut Seat,
+    (info, epoch): (Info, u64),
+) -> Result<(), Status> {
     let dir = shared.dir().to_owned();
-    let origin = blocking(move || origin_of(&dir, info.epoch)).await.map_err(status_of)?;
+    let origin = blocking(move || origin_of(&dir, epoch)).await.map_err(status_of)?;
     (seat.founder, seat.store, seat.origin) = (true, Some(store_id(info)), origin);
     Ok(())
 }

@@ -6,7 +6,10 @@ use std::time::{Duration, SystemTime};
 
 use tempfile::TempDir;
 
-use super::{backups, holder, metric, metrics_addr, put_and_back_up, restore, scheduled};
+use super::{
+    backups, holder, metric, metrics_addr, put_and_back_up, restore, scheduled, two_backed_up,
+};
+use crate::fleet::recreation::recreate;
 use crate::fleet::rig::Rig;
 use crate::support::{Signal, eventually, shardroot};
 
@@ -183,4 +186,16 @@ fn a_prune_that_fails_is_counted() {
     schedule(&mut rig, all.path());
     start_watched(&mut rig, 0, Rig::start_alone);
     fails(&rig, 0);
+}
+
+#[test]
+fn a_partition_that_is_recreated_from_its_place_s_owner_goes_on_in_that_place() {
+    let (all, mut rig) = two_backed_up();
+    let place = all.path().join("partition-1");
+    rig.destroy(1);
+    shardroot(["restore", "--from"]).args([&place]).dir(rig.path(2)).run().success();
+    shardroot(["backup", "--take-over", "--to"]).args([&place]).dir(rig.path(2)).run().success();
+    rig.start(2);
+    recreate(&rig, &[2]).run().success();
+    put_and_back_up(&rig, 0, 1, "later", all.path());
 }
