@@ -19,7 +19,7 @@ from unittest.mock import Mock
 import grpc
 import pytest
 
-from conftest import SHARDROOT, Cluster, Node, eventually, run, serve_proxy
+from conftest import SHARDROOT, Cluster, Node, eventually, free_addr, run, serve_proxy
 from meddler import COUNT, LARGE, Meddler, hang, try_to_count
 from shardroot import (
     AsyncClient,
@@ -31,7 +31,7 @@ from shardroot import (
     Unavailable,
     Unknown,
 )
-from shardroot._channels import Channels
+from shardroot._channels import REDIAL_SECONDS, Channels
 from shardroot._patience import ELECTION_SECONDS
 from shardroot._routing import ROUTE_SECONDS
 from shardroot._tls import RELOAD_SECONDS
@@ -346,7 +346,10 @@ def test_a_large_commit_with_an_identity_is_sent_again_once_and_for_as_long_as_i
 
 def test_a_connection_that_was_given_up_stays_open_for_its_calls(node, monkeypatch):
     channels = Channels(grpc, None)
-    channels.start(Call(node.addr, "Locate", node_pb2.LocateRequest(), node_pb2.NodeInfo, 100))
+    with channels.start(
+        Call(node.addr, "Locate", node_pb2.LocateRequest(), node_pb2.NodeInfo, 100)
+    ):
+        pass
     now = time.monotonic()
     with monkeypatch.context() as patch:
         for later, closed in (2, 0), (90, 0), (200, 1):
@@ -416,6 +419,11 @@ def test_a_key_that_grpc_cannot_use_is_refused(connect, tmp_path, start):
         connect("127.0.0.1:1", tls=Tls(tmp_path / "ca.pem", tmp_path / "write.pem", key))
 
 
+def fail(channels, call):
+    with suppress(grpc.RpcError), channels.start(call):
+        raise grpc.RpcError
+
+
 def test_a_connection_that_is_slow_to_open_gets_its_time_in_the_end(monkeypatch):
     clock, dialed = SimpleNamespace(monotonic=lambda: now), []
     monkeypatch.setattr("shardroot._channels.time", clock)
@@ -426,7 +434,7 @@ def test_a_connection_that_is_slow_to_open_gets_its_time_in_the_end(monkeypatch)
     )
     # Every call runs out, as while a name is being looked up.
     for now in range(40):  # noqa: B007
-        channels.start(call)
+        fail(channels, call)
         channels.redial(call.addr)
     assert max(later - earlier for earlier, later in pairwise(dialed)) > 10
 
@@ -434,5 +442,23 @@ def test_a_connection_that_is_slow_to_open_gets_its_time_in_the_end(monkeypatch)
     dialed.clear()
     for now in range(1000, 1004):  # noqa: B007
         channels.redial(call.addr)
-        channels.start(call)
+        fail(channels, call)
     assert dialed[:2] == [1000, 1001]
+
+
+def test_a_silent_connection_is_kept_until_a_new_one_answers(proxy, connect, monkeypatch):
+    client = connect(proxy.addr, timeout=20)
+    client.commit(COUNT)
+    time.sleep(REDIAL_SECONDS)
+    # As without a name server, no new connection gets anywhere.
+    dial, nowhere = Channels._dial, free_addr()
+    monkeypatch.setattr(Channels, "_dial", lambda self, _: dial(self, nowhere))
+    proxy.once["Commit"] = [hang]
+    assert client.commit(COUNT).seq == 2
+
+
+def test_a_feed_that_is_slow_to_open_keeps_its_connection(proxy, connect):
+    proxy.once["Watch"] = [hang]
+    next(connect(proxy.addr).watch(0))
+    first, second, *_ = [peer for name, peer in proxy.peers if name == "Watch"]
+    assert first == second

@@ -185,8 +185,8 @@ async def _wait(line: asyncio.Semaphore, seconds: float) -> bool:
 async def _perform(step: Step, channels: Channels[grpc.aio.Channel]) -> Any:
     match step:
         case Call():
-            call = channels.start(step)
-            return call if step.gives_stream else whole(await call)
+            with channels.start(step) as call:
+                return call if step.gives_stream else whole(await call)
         case Receive(stream, timeout):
             try:
                 async with asyncio.timeout(timeout):
@@ -197,6 +197,6 @@ async def _perform(step: Step, channels: Channels[grpc.aio.Channel]) -> Any:
         case Collect():
             return whole(await step.stream.call)
         case Redial():
-            return channels.redial(step.addr)
+            return channels.redial(step.addr, step.may_work)
         case Sleep():
             return await asyncio.sleep(step.seconds)

@@ -152,13 +152,14 @@ def _run(operation: Operation[T], channels: Channels[grpc.Channel]) -> T:
 def _perform(step: Step, channels: Channels[grpc.Channel]) -> Any:
     match step:
         case Call():
-            return whole(channels.start(step))
+            with channels.start(step) as reply:
+                return whole(reply)
         case Receive(stream, timeout):
             return next(stream.call, None) if timeout is None else _receive(stream.call, timeout)
         case Collect():
             return whole(step.stream.call.result())
         case Redial():
-            return channels.redial(step.addr)
+            return channels.redial(step.addr, step.may_work)
         case Turn():
             # Its caller's threads are the limit.
             return None

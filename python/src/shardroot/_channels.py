@@ -3,7 +3,8 @@
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, Generic, TypeVar
@@ -42,6 +43,7 @@ class _Shared(Generic[Channel]):
     made_at: float
     # The latest deadline of any of its calls.
     busy_until: float = 0
+    has_answered: bool = False
 
 
 class Channels(Generic[Channel]):
@@ -51,6 +53,10 @@ class Channels(Generic[Channel]):
         self._module = module
         self._certificates = Certificates(tls) if tls else None
         self._shared: dict[str, _Shared[Channel]] = {}
+        # Those that were given up for a silence. Their successors need a name server, which may be
+        # down, so until either answers they take turns. These are the addresses whose turn it is.
+        self._former: dict[str, _Shared[Channel]] = {}
+        self._going_back: set[str] = set()
         self._redial_after: dict[str, float] = {}
         # All that are open, each with the time from which it may be closed.
         self._open: dict[Channel, float] = {}
@@ -59,8 +65,9 @@ class Channels(Generic[Channel]):
         # The thread or task that follows the members. It starts with the first request.
         self.follower: Any = None
 
-    def start(self, call: Call) -> Any:
-        """Gives a `Stream`, or else what `Call.start` does."""
+    @contextmanager
+    def start(self, call: Call) -> Iterator[Any]:
+        """Gives a `Stream`, or else what `Call.start` does, to be awaited within."""
         with self._lock:
             if self.closed:
                 raise Closed
@@ -69,24 +76,57 @@ class Channels(Generic[Channel]):
                 # Those that are apart may last for good, so they are cut off, and start again.
                 apart = {it for it, end in self._open.copy().items() if end == math.inf}
                 self._open.update(dict.fromkeys(apart, 0.0))
-                for addr in list(self._shared):
-                    self._outdate(addr)
+                for held in self._shared, self._former:
+                    for addr in list(held):
+                        self._outdate(held, addr)
             release: Callable[[], None] = _keep
+            shared, is_back = None, call.addr in self._going_back
             if call.is_apart:
-                channel = self._dial(call.addr)
+                channel = call.succeeds.channel if call.succeeds else None
+                if channel is None or self._open.get(channel) != math.inf:
+                    channel = self._dial(call.addr)
                 # This takes no lock, since the garbage collector may call it.
                 release = partial(self._open.__setitem__, channel, 0.0)
             else:
                 now = time.monotonic()
-                if (shared := self._shared.get(call.addr)) is None:
+                former = self._former.get(call.addr) if is_back else None
+                if (shared := former or self._shared.get(call.addr)) is None:
                     shared = self._shared[call.addr] = _Shared(self._dial(call.addr), now)
                 shared.busy_until = max(shared.busy_until, now + (call.timeout or 0))
                 channel = shared.channel
-        started = call.start(channel)
-        return Stream(started, release) if call.gives_stream else started
+        if call.gives_stream:
+            yield Stream(call.start(channel), channel, release)
+            return
+        assert shared is not None
+        try:
+            yield call.start(channel)
+        except grpc.RpcError:
+            self._note_failure(call.addr, shared)
+            raise
+        if is_back or not shared.has_answered:
+            self._note_answer(call.addr, shared)
 
-    def redial(self, addr: str) -> None:
+    def _note_failure(self, addr: str, shared: _Shared[Channel]) -> None:
         with self._lock:
+            if shared is self._former.get(addr):
+                self._going_back.discard(addr)
+            elif addr in self._former:
+                self._going_back.add(addr)
+
+    def _note_answer(self, addr: str, shared: _Shared[Channel]) -> None:
+        with self._lock:
+            shared.has_answered = True
+            if shared is self._former.get(addr):
+                self._outdate(self._shared, addr)
+                self._shared[addr] = self._former.pop(addr)
+            elif shared is self._shared.get(addr):
+                self._outdate(self._former, addr)
+            self._going_back.discard(addr)
+
+    def redial(self, addr: str, may_work: bool = False) -> None:
+        with self._lock:
+            if not may_work:
+                self._outdate(self._former, addr)
             if (shared := self._shared.get(addr)) is None:
                 return
             age = time.monotonic() - shared.made_at
@@ -94,7 +134,12 @@ class Channels(Generic[Channel]):
                 has_lasted = age > 2 * LONGEST_REDIAL_SECONDS
                 longer = min(2 * least, LONGEST_REDIAL_SECONDS)
                 self._redial_after[addr] = REDIAL_SECONDS if has_lasted else longer
-                self._outdate(addr)
+                if may_work and shared.has_answered:
+                    assert addr not in self._former, "an answer ends the turns"
+                    self._former[addr] = self._shared.pop(addr)
+                    self._going_back.discard(addr)
+                else:
+                    self._outdate(self._shared, addr)
 
     def unused(self) -> list[Channel]:
         """Gives the channels that no call can be using, for closing."""
@@ -111,9 +156,9 @@ class Channels(Generic[Channel]):
             self.closed = True
             return list(self._open)
 
-    def _outdate(self, addr: str) -> None:
-        shared = self._shared.pop(addr)
-        self._open[shared.channel] = shared.busy_until
+    def _outdate(self, held: dict[str, _Shared[Channel]], addr: str) -> None:
+        if shared := held.pop(addr, None):
+            self._open[shared.channel] = shared.busy_until
 
     def _dial(self, addr: str) -> Any:
         if self._certificates is None:

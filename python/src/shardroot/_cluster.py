@@ -138,7 +138,7 @@ class Cluster:
         self.failed_at[addr] = time.monotonic()
         # A connection that stays open never looks its name up again.
         if failure.code in SUSPECT or isinstance(failure, Astray):
-            yield Redial(addr)
+            yield Redial(addr, may_work=failure.code == StatusCode.DEADLINE_EXCEEDED)
         patience.failed(addr, failure)
 
     def confirm_default(self, patience: Patience) -> Operation[None]:

@@ -22,6 +22,8 @@ class Feed:
         self._cursor = cursor
         self._shards = list(shards)
         self._stream: Stream | None = None
+        # Where the stream got no first batch in time. Its name may still be being looked up.
+        self._silent_at: str | None = None
         # It grows to the time that a batch has needed, as a large one does on a slow link.
         self._silence = SILENCE_SECONDS
 
@@ -49,14 +51,23 @@ class Feed:
             self._stream = None
 
     def _open(self, route: Route, timeout: float) -> Operation[store_pb2.ChangeBatch]:
-        self.close()
+        if self._stream is not None and self._silent_at == route.addr:
+            self._stream.call.cancel()
+        else:
+            self.close()
+        self._silent_at = None
         self._silence = max(SILENCE_SECONDS, timeout)
         header = self._router.header()
         request = store_pb2.WatchRequest(header=header, cursor=self._cursor, shards=self._shards)
         self._stream = stream = yield Call(
-            route.addr, "Watch", request, store_pb2.ChangeBatch, None
+            route.addr, "Watch", request, store_pb2.ChangeBatch, None, succeeds=self._stream
         )
-        return (yield from self._receive(stream, timeout))
+        try:
+            return (yield from self._receive(stream, timeout))
+        except Failure as failure:
+            if failure.code == StatusCode.DEADLINE_EXCEEDED:
+                self._silent_at = route.addr
+            raise
 
     def _receive(self, stream: Stream, timeout: float) -> Operation[store_pb2.ChangeBatch]:
         batch: store_pb2.ChangeBatch | None = yield Receive(stream, timeout)

@@ -27,6 +27,8 @@ class Call:
     """The method takes and gives streams. `request` is all that is sent."""
     in_background: bool = False
     """It gives a `Stream` at once, to `Collect` from when its call is done."""
+    succeeds: "Stream | None" = None
+    """It takes over the connection of this stream, which has ended and was not released."""
 
     @property
     def gives_stream(self) -> bool:
@@ -55,6 +57,7 @@ class Stream:
     """A call that is under way."""
 
     call: Any
+    channel: Any
     release: Callable[[], None]
 
     def cancel(self) -> None:
@@ -82,6 +85,8 @@ class Redial:
     """Has later calls to `addr` use a new connection."""
 
     addr: str
+    may_work: bool = False
+    """The old one was only silent, and is kept until the new one has answered."""
 
 
 @dataclass(frozen=True)
