@@ -8,11 +8,10 @@ under a rule of 16 s.
 
 **Cause.** The fix for 118 passed over an equal key that came with no age.
 
-**Fix.** It is put again as new if the destination has any retention rule, or with `--overwrite`, which is how a load is repeated
-after its source has changed.
+**Fix.** It is put again, as new.
 
-**Test.** `an_equal_key_without_an_age_is_renewed_where_its_age_may_count`. Without the fix the key keeps its age. Both testers'
-scripts exit 0.
+**Test.** `an_equal_key_without_an_age_counts_as_new`. Without the fix the key keeps its age. Both testers' scripts exit 0.
 
-**Cost.** Such a rerun writes every key again. A plain rerun on a store with no rule still writes nothing, so a rule that is set
-later counts from the first load.
+**What failed.** The first fix did so only under a retention rule or `--overwrite`: see 325.
+
+**Cost.** The rerun of a load without ages writes every key again.

@@ -7,9 +7,7 @@ use futures_util::future::{BoxFuture, ready};
 use futures_util::{FutureExt, TryFutureExt};
 use parking_lot::{Condvar, Mutex};
 use shardroot_client::{Client, Error};
-use shardroot_store::{
-    Answer, Cause, Commit, CommitError, Outcome, Read, Reads, Retention, Store, Stream,
-};
+use shardroot_store::{Answer, Cause, Commit, CommitError, Outcome, Read, Reads, Store, Stream};
 use tokio::sync::oneshot;
 
 use crate::args::{Create, Place, StoreArgs, Target};
@@ -117,13 +115,6 @@ impl Writer {
             Self::Store(store, streams) => streams.commit(store, commit),
             Self::Client { client, .. } => client.commit(commit).boxed(),
         }
-    }
-
-    pub fn retention(&self) -> Result<Vec<Retention>> {
-        Ok(match self {
-            Self::Store(store, _) => store.retention()?,
-            Self::Client { client, .. } => runtime::block_on(client.retention())?,
-        })
     }
 
     /// Reads at one root.

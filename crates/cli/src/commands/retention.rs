@@ -53,7 +53,7 @@ pub fn run(command: Command, out: Output) -> Result<()> {
         Command::Remove(rule) => rule.writer.with(|writer| {
             // A mistyped pattern must not look as if it had stopped the deleting.
             ensure!(
-                writer.retention()?.iter().any(|it| it.pattern == rule.pattern()),
+                rules(writer)?.iter().any(|it| it.pattern == rule.pattern()),
                 "no rule has the pattern {:?}: `shardroot retention list` prints them",
                 rule.keys
             );
@@ -61,12 +61,19 @@ pub fn run(command: Command, out: Output) -> Result<()> {
         }),
         Command::List(writer) => {
             let out = out.in_partition(writer.target.partition());
-            writer.with(Writer::retention)?.iter().try_for_each(|Retention { pattern, after }| {
+            writer.with(rules)?.iter().try_for_each(|Retention { pattern, after }| {
                 let line = Line { keys: Field::Keys(pattern), after: Span(*after).to_string() };
                 out.line_as(&line, || format!("{} after {}", pattern.escape_ascii(), line.after))
             })
         }
     }
+}
+
+fn rules(writer: &Writer) -> Result<Vec<Retention>> {
+    Ok(match writer {
+        Writer::Store(store, _) => store.retention()?,
+        Writer::Client { client, .. } => runtime::block_on(client.retention())?,
+    })
 }
 
 impl Rule {

@@ -225,17 +225,11 @@ fn a_whole_dump_without_ages_that_was_cut_does_not_load() {
 }
 
 #[test]
-fn an_equal_key_without_an_age_is_renewed_where_its_age_may_count() {
+fn an_equal_key_without_an_age_counts_as_new() {
     let dir = tempdir().unwrap();
     let node = Node::start(&dir, &["--shards=8"]);
-    let age_after = |key: &str, load: &[&str]| {
-        node.call(["load"]).input(entry(1, key, 20)).run().success();
-        let ageless = json!({"shard": 1, "key": key, "value": key}).to_string();
-        node.call(load).input(ageless).run().success();
-        column(node.call(["dump", "--prefix", key]), "age_s")[0].as_u64().unwrap() / DAY
-    };
-    assert!(age_after("rerun", &["load"]) > 0);
-    assert_eq!(age_after("repeated", &["load", "--overwrite"]), 0);
-    node.call(["retention", "set", "--keys=*", "--after=30d"]).run().success();
-    assert_eq!(age_after("under a rule", &["load"]), 0);
+    node.call(["load"]).input(entry(1, "k", 20)).run().success();
+    let ageless = json!({"shard": 1, "key": "k", "value": "k"}).to_string();
+    assert_eq!(node.call(["load"]).input(ageless).run().success().last()["unchanged"], 1);
+    assert!(column(node.call(["dump", "--ages"]), "age_s")[0].as_u64().unwrap() < DAY);
 }

@@ -205,10 +205,8 @@ impl Args {
             let age = ages.get(&(entry.shard, entry.key.clone()));
             age.is_none_or(|age| Some(age.saturating_sub(elapsed).as_secs()) > entry.age_s)
         });
-        // With no age nothing tells that from a rerun, which should not write all keys again in vain.
-        if !ageless.is_empty() && (self.overwrite || !writer.retention()?.is_empty()) {
-            equal.extend(ageless);
-        }
+        // With no age, nothing shows that it has not.
+        equal.extend(ageless);
         new.extend(equal.into_iter().map(|(entry, version)| Put { entry, renews: Some(version) }));
         Ok(new)
     }
