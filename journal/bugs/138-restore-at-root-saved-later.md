@@ -8,17 +8,22 @@ Found by: the tester of backups
 **Cause.** A root is dated by when its batch was made. No record says when it was saved, since that is known only after the record
 is written.
 
-**Fix.** None.
+**Fix.** None. An attempt failed, and no fix can be complete.
 
 **Test.** `wrong/restore-at-gives-a-root-saved-later` still exits 1.
 
-**What failed.** Nothing was built. The records cannot decide it. Take a follower that is paused while one last commit is made. In
-one run the other follower saves that commit at once, and in another it is paused too. The first follower ends with the same
-records in both, yet a restore to a time in the pause must have the commit in one and lack it in the other. Three ways round were
-weighed. A later batch's `returned_seq` is only a lower bound after an election, so it would drop a quiet store's last commit. A
-copy's own ages say when it saw the commit, which is also late after any crash or catch-up: to go by them gives early roots in
-silence, and to refuse by them blocks `cluster restore --at` just when it is needed. What is left is for the leader to write a
-second record once a slow commit is saved, which changes the format and breaks the rule of one record for a commit.
+**What failed.** A copy's ages say when it saw each commit saved, so `--at` was built to take the earlier of the roots by date and
+by age. The script then held. But a lone node that was killed just after a receipt, and was down for 8 s, sees that commit only as
+it starts again. A restore to the middle of the downtime exited 0 without that commit, which had been saved 4 s before. Today's
+code gives it. The script's control failed too, with "before the store's first commit". To lose a saved commit is worse than to
+keep one that had been sent, so this was undone. To refuse where the two roots differ would refuse those same restores, and with
+them any `cluster restore --at` that has such a partition.
+
+**Why no fix is complete.** A lone node writes a commit's record at time 0. In one run the sync returns at once, and in another
+after 8 s. In both, the power fails as soon as the receipt has left, and the machine is back at 20 s. The disks hold the same
+bytes, and so do all later backups. Yet a restore to 4 s must have the commit in the first run, and lack it in the second. To note
+the time before the receipt takes a second sync, which can stall in the same way. Replicas have the same pair of runs with no
+power cut: a paused follower ends with the same records whether the other saved the commit at once or was paused too.
 
 **Cost.** None.
 
