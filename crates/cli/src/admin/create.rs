@@ -181,7 +181,6 @@ pub async fn create(
     patience: Patience,
 ) -> Result<()> {
     let bar = crate::progress::items("creating partitions", founders.len() as u64);
-    let mut created = Vec::new();
     // The first goes alone. Of two commands at once, only one gets that node, and the other has
     // then changed nothing.
     for group in <[_; 2]>::from(founders.split_at(founders.len().min(1))) {
@@ -193,9 +192,9 @@ pub async fn create(
             create_one(fleet, &founder.addr, request, patience)
         });
         let placements = creations.buffer_unordered(64).inspect(|_| bar.inc(1));
-        created.extend(placements.try_collect::<Vec<_>>().await?);
+        let created: Vec<_> = placements.try_collect().await?;
+        map::merge(map, created);
     }
-    map::merge(map, created);
     fleet.spread(map).await;
     Ok(())
 }
@@ -277,5 +276,7 @@ mod tests {
         assert!(founder(&plan, &nodes).is_ok());
         nodes[1].seat = Some(Seat { id: 2, ..Seat::default() });
         assert!(founder(&plan, &nodes).is_err_and(|it| it.to_string().contains("empty all")));
+        nodes[1].last_index = 1;
+        assert_eq!(founder(&plan, &nodes).unwrap(), &nodes[1], "it may have saved commits");
     }
 }

@@ -79,7 +79,11 @@ pub async fn existing(fleet: &Fleet, nodes: &[Description]) -> Result<Option<Clu
     if let Some((other, _)) = seated.find(|(_, other)| other.cluster != seat.cluster) {
         bail!("{first} and {other} are in two clusters of one name: empty the directory of one");
     }
-    Ok(Some(fleet.map_of(first).await.map_err(|why| anyhow!("{first}: {why}"))?))
+    let mut map = fleet.map_of(first).await.map_err(|why| anyhow!("{first}: {why}"))?;
+    // A partition that an interrupted run created may be known only to a few nodes.
+    let others = nodes.iter().filter(|node| node.seat.is_some() && node.addr != *first);
+    fleet.learn_from(others.map(|node| node.addr.as_str()), &mut map).await;
+    Ok(Some(map))
 }
 
 fn check_alive(placement: &Placement, nodes: &[Description]) -> Result<()> {

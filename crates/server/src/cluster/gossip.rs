@@ -141,7 +141,13 @@ fn correction(seat: &Seat, hosts: Vec<pb::Host>, held: Option<Placement>) -> Opt
 }
 
 async fn announce(shared: &Arc<Shared>, seat: &Seat, placement: Placement) {
-    let others: Vec<_> = placement.hosts.iter().filter(|it| it.id != seat.id).cloned().collect();
+    let mut others = placement.hosts.clone();
+    // Its command may have died. One that finds only the plan would create it again on empty disks.
+    if placement.version == 1 && seat.partition != 0 {
+        let map = shared.load_map().await;
+        others.extend(map::placement(&map, 0).into_iter().flat_map(|first| first.hosts.clone()));
+    }
+    others.retain(|it| it.id != seat.id);
     let news = ClusterMap { cluster: seat.cluster.clone(), placements: vec![placement] };
     if let Err(status) = shared.absorb_map(news).await {
         tracing::warn!("cannot record the partition's nodes: {}", status.message());
