@@ -92,7 +92,7 @@ impl Args {
     ) -> FirstLine {
         let ends_at = last.filter(|_| !self.has_ages()).map(|(shard, key)| key_mark(*shard, key));
         let origin = at.and_then(|at| at.origin).filter(|_| self.has_ages());
-        let source = origin.map(|origin| DumpSource::new(origin, shards));
+        let source = origin.map(|origin| DumpSource::new(origin, shards, self.target.partition()));
         let cursor = at.filter(|_| self.cursor).map(|at| at.to_string());
         FirstLine { head, cursor, source, ends_at, last: is_empty && self.has_ages() }
     }

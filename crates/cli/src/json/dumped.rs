@@ -26,9 +26,12 @@ pub struct DumpLine {
 #[derive(Serialize)]
 pub struct DumpSource {
     /// Its id and epoch.
-    pub store: String,
+    store: String,
     /// Its shard count.
     pub shards: u32,
+    /// Its partition, if it was reached over the network. Two may be copies of one store.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    partition: Option<u32>,
     /// When it was made, as the boot and the uptime of the machine that printed it.
     clock: String,
 }
@@ -71,6 +74,7 @@ struct FirstLine {
     last: IgnoredAny,
     store: Option<String>,
     shards: Option<u32>,
+    partition: Option<u32>,
     clock: String,
     ends_at: Option<String>,
 }
@@ -82,10 +86,15 @@ pub fn key_mark(shard: ShardId, key: &[u8]) -> String {
 
 impl DumpSource {
     /// The store of `origin`, now.
-    pub fn new(Origin { id, epoch }: Origin, shards: u32) -> Self {
+    pub fn new(Origin { id, epoch }: Origin, shards: u32, partition: Option<u32>) -> Self {
         let clock = Env::os("").clock;
         let clock = format!("{:x}.{}", clock.boot(), clock.monotonic().as_micros());
-        Self { store: format!("{id:032x}.{epoch:x}"), shards, clock }
+        Self { store: format!("{id:032x}.{epoch:x}"), shards, partition, clock }
+    }
+
+    /// Whether nothing tells its store from that of `other`.
+    pub fn is(&self, other: &Self) -> bool {
+        self.store == other.store && self.partition.zip(other.partition).is_none_or(|(a, b)| a == b)
     }
 
     /// Time that has surely passed since then. No wall clock can prove any.
@@ -112,9 +121,13 @@ impl DumpLine {
                 .ok()
                 .filter(|first: &FirstLine| first.store.is_some() == first.shards.is_some())
                 .ok_or("this is not the first line of a dump: give what `dump` printed")?;
-            let FirstLine { store, shards, clock, ends_at, .. } = first;
-            let source =
-                store.zip(shards).map(|(store, shards)| DumpSource { store, shards, clock });
+            let FirstLine { store, shards, partition, clock, ends_at, .. } = first;
+            let source = store.zip(shards).map(|(store, shards)| DumpSource {
+                store,
+                shards,
+                partition,
+                clock,
+            });
             return Ok(Self { entry: None, source, is_last: raw.last, ends_at });
         }
         let entry = Dumped {

@@ -126,10 +126,10 @@ impl Args {
             Writer::Store(store, _) => Some(store.info().into()),
             Writer::Client { client, .. } => client.cursor(0).and_then(|cursor| cursor.origin),
         };
-        let shards = writer.shards();
+        let (shards, partition) = (writer.shards(), self.writer.target.partition());
         ensure!(
             self.same_store
-                || origin.is_none_or(|it| DumpSource::new(it, shards).store != source.store),
+                || origin.is_none_or(|it| !DumpSource::new(it, shards, partition).is(source)),
             "this dump is of the store that it would be loaded into, so nothing would move: name \
              another with --partition, or add --same-store"
         );

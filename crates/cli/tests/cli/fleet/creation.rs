@@ -301,3 +301,18 @@ fn an_old_node_cannot_claim_an_emptied_machine_of_the_new_partition() {
     [5, 6].into_iter().for_each(|machine| rig.signal(machine, Signal::CONT));
     assert_eq!(rig.get(4, 1), "new");
 }
+
+#[test]
+fn keys_move_between_partitions_that_were_split_from_one_store() {
+    let rig = Rig::blank(2, &[]);
+    let put = ["put", "--create", "--shards=8", "--shard=1", "k", "of both"];
+    shardroot(put).dir(rig.path(0)).run().success();
+    copy_dir(&rig.path(0), &rig.path(1));
+    rig.init(2, 1).args(["--renumber"]).run().success();
+    rig.put(0, 0, "moved").run().success();
+    let dump = rig.call(&["dump", "--ages", "--partition=0"]).run().success().stdout;
+    let load = |partition| rig.call(&["load", "--overwrite", partition]).input(dump.clone()).run();
+    load("--partition=0").fails_with("--same-store");
+    load("--partition=1").success();
+    assert_eq!(rig.get(0, 1), "moved");
+}
