@@ -68,7 +68,8 @@ impl Line {
     ) -> io::Result<(Self, DropGuard)> {
         let cut = CancellationToken::new();
         let adjust = |it: Endpoint| it.keep_alive_timeout(patience).executor(Tasks(cut.clone()));
-        let line = Self::with(addr, tls, Some(CONNECT_TIMEOUT), STREAM_WINDOW, adjust)?;
+        let line =
+            Self::with(addr, tls, Some(CONNECT_TIMEOUT), STREAM_WINDOW, Arc::default(), adjust)?;
         Ok((line, cut.drop_guard()))
     }
 
@@ -83,7 +84,7 @@ impl Line {
         limit: Option<Duration>,
         window: u32,
     ) -> io::Result<Self> {
-        Self::with(addr, tls, limit, window, |endpoint| endpoint)
+        Self::with(addr, tls, limit, window, Arc::default(), |endpoint| endpoint)
     }
 
     fn with(
@@ -91,6 +92,7 @@ impl Line {
         tls: Option<&Tls>,
         limit: Option<Duration>,
         window: u32,
+        received: Arc<AtomicU64>,
         adjust: impl FnOnce(Endpoint) -> Endpoint,
     ) -> io::Result<Self> {
         let invalid = || {
@@ -117,8 +119,7 @@ impl Line {
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(limit);
 
-        let (tls, name, received) = (tls.cloned(), name.to_owned(), Arc::<AtomicU64>::default());
-        let counter = received.clone();
+        let (tls, name, counter) = (tls.cloned(), name.to_owned(), received.clone());
         let channel = endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
             let (tcp, tls, name, counter) =
                 (tcp.clone(), tls.clone(), name.clone(), counter.clone());
@@ -145,6 +146,17 @@ pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
 /// The same from one node to another, which then does not shrink its windows for a crowd of clients.
 pub fn dial_peer(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
     Ok(Line::new(addr, tls, Some(CONNECT_TIMEOUT), PEER_STREAM_WINDOW)?.channel)
+}
+
+/// As [`dial_peer`], for large answers, behind which that of a ping may wait for long. The caller
+/// tells a dead peer by `received`, which rises with every byte, and each second while it is idle.
+pub fn dial_peer_for_bulk(
+    addr: &str,
+    tls: Option<&Tls>,
+    received: Arc<AtomicU64>,
+) -> io::Result<Channel> {
+    let adjust = |it: Endpoint| it.keep_alive_timeout(Duration::from_secs(300));
+    Ok(Line::with(addr, tls, Some(CONNECT_TIMEOUT), PEER_STREAM_WINDOW, received, adjust)?.channel)
 }
 
 /// As [`dial_peer`], with no time limits.

@@ -103,6 +103,8 @@ struct Shared {
     damage: parking_lot::Mutex<BTreeMap<ShardId, Error>>,
     /// See [`Metered`].
     received: Arc<AtomicU64>,
+    /// The bytes that have come on the connections of this node's own fetches.
+    fetched: Arc<AtomicU64>,
     /// The roots that peers are fetching.
     pins: source::Pins,
     /// Set when the node is told to stop. A leader still needs its links, to hand over.
@@ -141,6 +143,7 @@ impl Member {
             view: watch::Sender::default(),
             damage: parking_lot::Mutex::default(),
             received: Arc::default(),
+            fetched: Arc::default(),
             pins: source::Pins::default(),
             stopping: SetOnce::new(),
             closed: SetOnce::new(),

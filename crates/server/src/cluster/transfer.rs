@@ -1,9 +1,14 @@
 //! A connection on which a closed store fetches parts of a peer's image.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
 use futures_util::{StreamExt, stream};
 use shardroot_replication::Member;
 use shardroot_replication::life::{self, Opening};
 use shardroot_store::Bytes;
+use shardroot_wire::dial_peer_for_bulk;
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{Chunk, FetchRequest, Seat};
 use tokio::sync::mpsc;
@@ -11,7 +16,11 @@ use tonic::{Status, Streaming};
 
 use super::{PEER_MESSAGE_BYTES, Shared};
 
+/// A source is dead once none of its connections has brought a byte for this many seconds.
+const SILENT_SECONDS: u32 = 4;
+
 pub struct Line {
+    fetched: Arc<AtomicU64>,
     asks: mpsc::UnboundedSender<FetchRequest>,
     chunks: Streaming<Chunk>,
 }
@@ -29,14 +38,38 @@ impl Line {
         let (asks, mut asked) = mpsc::unbounded_channel();
         let outgoing =
             stream::iter([opening]).chain(stream::poll_fn(move |it| asked.poll_recv(it)));
-        let channel = shared.dial(&peer.address)?;
+        let fetched = shared.fetched.clone();
+        let channel =
+            dial_peer_for_bulk(&peer.address, shared.settings.tls.as_ref(), fetched.clone())?;
         let mut client = PeerClient::new(channel).max_decoding_message_size(PEER_MESSAGE_BYTES);
-        let mut line = Self { asks, chunks: client.fetch(outgoing).await?.into_inner() };
+        let chunks = unless_silent(&fetched, client.fetch(outgoing)).await?.into_inner();
+        let mut line = Self { fetched, asks, chunks };
         line.next().await.map(|first| (line, first.data))
     }
 
     async fn next(&mut self) -> Result<Chunk, Status> {
-        self.chunks.message().await?.ok_or_else(|| Status::unavailable("it stopped"))
+        let chunk = unless_silent(&self.fetched, self.chunks.message()).await?;
+        chunk.ok_or_else(|| Status::unavailable("it stopped"))
+    }
+}
+
+/// Waits for `answer` for as long as `fetched` rises. On a slow link, one connection may starve for a while.
+async fn unless_silent<T>(
+    fetched: &AtomicU64,
+    answer: impl Future<Output = Result<T, Status>>,
+) -> Result<T, Status> {
+    let silence = async {
+        let mut seconds = 0;
+        while seconds < SILENT_SECONDS {
+            let before = fetched.load(Ordering::Relaxed);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            seconds = if fetched.load(Ordering::Relaxed) == before { seconds + 1 } else { 0 };
+        }
+    };
+    tokio::select! {
+        biased;
+        answer = answer => answer,
+        () = silence => Err(Status::unavailable("it does not answer")),
     }
 }
 
