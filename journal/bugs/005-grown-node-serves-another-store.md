@@ -18,4 +18,4 @@ the limits that have no fix: the disk is the same as that of a node which never 
 
 **What failed.** Nothing was tried before this.
 
-**Cost.** An unrelated lone store stops too, if it listens on the address of a member of partition 0.
+**Cost.** An unrelated lone store stops too, if it listens on the address of a member of partition 0. See 291 for former members.

@@ -15,7 +15,8 @@ to change. `init` creates its first partition alone, so that only one of two cha
 
 **Test.** `replacements::*` and `reservations::a_repair_does_not_pass_for_the_restart` in `testing/cluster-sim` each failed without the fix.
 `a_version_that_could_never_be_corrected_is_not_kept` and `a_seat_that_no_replica_could_open_in_is_not_taken` in `crates/server` cover the first two.
-`fleet::seats::two_inits_at_once_make_one_cluster` races two commands. It cannot force their order, and was not run without the fix.
+`fleet::seats::two_inits_at_once_make_one_cluster` races two commands, and `an_init_seats_no_other_node_until_it_has_its_first_partition`
+holds one back. Both failed without the fix.
 
 **What failed.** Nothing was tried before this.
 

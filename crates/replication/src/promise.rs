@@ -91,7 +91,10 @@ impl Claim {
         let file = files.try_open(Name::Replica, Mode::Read)?;
         let bytes = match file.map(|file| file.read_all()).transpose() {
             // As with wrong bytes, it counts as missing.
-            Err(Error::Damaged { .. }) => Vec::new(),
+            Err(error @ Error::Damaged { .. }) => {
+                config.process.wait_out(&error, env.clock.monotonic())?;
+                Vec::new()
+            }
             read => read?.unwrap_or_default(),
         };
         let slots = bytes.chunks(SLOT).enumerate();

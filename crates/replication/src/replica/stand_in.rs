@@ -16,9 +16,9 @@ use shardroot_store::{Error, Options, Result, ShardId, Store, image};
 
 use super::inbox::Inbox;
 use super::memory_disk::MemoryDisk;
-use crate::NodeId;
 use crate::log::Log;
 use crate::membership::Membership;
+use crate::{Config, NodeId};
 
 /// Long enough for peers that can elect a leader to do so.
 const RETRY: Duration = Duration::from_secs(10);
@@ -41,9 +41,18 @@ pub(super) struct StandIn {
 }
 
 /// Opens the store in `env`, or a stand-in if only a peer's image can mend that store.
-pub(super) fn open_store(env: &Env, options: Options, me: NodeId, inbox: &Inbox) -> Result<Opened> {
-    let options = Options { create: true, ..options };
+pub(super) fn open_store(
+    env: &Env,
+    options: Options,
+    config: &Config,
+    inbox: &Inbox,
+) -> Result<Opened> {
+    let (options, me) = (Options { create: true, ..options }, config.me.id);
     let opened = open_with_log(env.clone(), options, me, inbox);
+    match &opened {
+        Ok(_) => config.process.note_readable(),
+        Err(error) => config.process.wait_out(error, env.clock.monotonic())?,
+    }
     let retry_at =
         opened.as_ref().is_err_and(Error::is_unreadable).then(|| env.clock.monotonic() + RETRY);
     let (why, shard, is_dismantled) = match opened {

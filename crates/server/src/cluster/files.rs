@@ -8,8 +8,8 @@ use std::path::Path;
 use prost::Message;
 use shardroot_store::disk::{Disk, Mode};
 
-/// Reads the message in `path`, or gives `None` if there is no such file. Damage, which no retry
-/// can mend, is [`InvalidData`](io::ErrorKind::InvalidData).
+/// Reads the message in `path`, or gives `None` if there is no such file. Damage is
+/// [`InvalidData`](io::ErrorKind::InvalidData).
 pub fn read<M: Message + Default>(disk: &dyn Disk, path: &Path) -> io::Result<Option<M>> {
     let file = match disk.open(path, Mode::Read) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -23,6 +23,11 @@ pub fn read<M: Message + Default>(disk: &dyn Disk, path: &Path) -> io::Result<Op
         Some((hash, body)) if blake3::hash(body) == *hash => Ok(Some(M::decode(body)?)),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is damaged")),
     }
+}
+
+/// Whether a [`read`] failed because the disk gave no bytes. That may pass, unlike wrong bytes.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<io::Error>())
 }
 
 /// Makes `path` hold `message` durably, in one step. The directory must exist.

@@ -14,6 +14,7 @@ use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
 use shardroot_wire::{PROTOCOL_VERSION, check_version};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
+use tonic::transport::Channel;
 
 use super::{Shared, blocking, lone, map, seat};
 
@@ -50,6 +51,24 @@ pub async fn fetch_naming(shared: &Arc<Shared>, seat: &Seat, from: &str) -> Resu
         }
         sleep(WITNESS_TIMEOUT / 20).await;
     }
+}
+
+/// Whether the node in `seat` has left its partition, though the peer at `from` calls it so. That
+/// peer may have been away, so one more is asked. It writes nothing.
+pub async fn has_left(shared: &Arc<Shared>, seat: &Seat, from: &str) -> bool {
+    let ask = async |addr: &str| {
+        let client = PeerClient::new(shared.dial(addr).ok()?);
+        timeout(WITNESS_TIMEOUT, call(&client, seat, 0, Vec::new())).await.ok()?.ok()?
+    };
+    let Some(mut map) = ask(from).await else { return false };
+    let hosts = map::placement(&map, seat.partition).map(|it| it.hosts.clone()).unwrap_or_default();
+    let others = hosts.iter().filter(|host| host.addr != from && host.addr != seat.addr);
+    let answers: FuturesUnordered<_> = others.map(|host| ask(&host.addr)).collect();
+    if let Some(theirs) = answers.filter_map(std::future::ready).next().await {
+        map::merge(&mut map, theirs.placements);
+    }
+    let latest = map::placement(&map, seat.partition).filter(|it| it.generation == seat.generation);
+    latest.is_some_and(|it| it.former.contains(&seat.addr)) && map::host(&map, seat).is_none()
 }
 
 /// Runs `calls` until `enough` of them have succeeded, or all have ended.
@@ -165,21 +184,28 @@ async fn exchange_or_log(shared: &Arc<Shared>, seat: &Seat, addr: &str) {
 /// Leaves this node and the one at `addr` with the merge of their maps.
 pub async fn exchange(shared: &Arc<Shared>, seat: &Seat, addr: &str) -> Result<(), Status> {
     let client = PeerClient::new(shared.dial(addr)?);
-    let call = async |digest, placements| {
-        let cluster = seat.cluster.clone();
-        let request = pb::GossipRequest { version: PROTOCOL_VERSION, cluster, digest, placements };
-        let response = timeout(CALL_TIMEOUT, client.clone().gossip(request)).await;
-        let response = response.map_err(|_| Status::unavailable("it did not answer"))?;
-        Ok::<_, Status>(response?.into_inner().map)
-    };
     let digest = *shared.map.digest.borrow();
-    let Some(theirs) = call(digest, Vec::new()).await? else { return Ok(()) };
+    let Some(theirs) = call(&client, seat, digest, Vec::new()).await? else { return Ok(()) };
     let their_digest = map::digest(&theirs);
     let merged = shared.absorb_map(ClusterMap { cluster: seat.cluster.clone(), ..theirs }).await?;
     if map::digest(&merged) != their_digest {
-        call(map::digest(&merged), merged.placements).await?;
+        call(&client, seat, map::digest(&merged), merged.placements).await?;
     }
     Ok(())
+}
+
+/// Gives a node `placements`, and brings back its map unless that has `digest`.
+async fn call(
+    client: &PeerClient<Channel>,
+    seat: &Seat,
+    digest: u64,
+    placements: Vec<Placement>,
+) -> Result<Option<ClusterMap>, Status> {
+    let cluster = seat.cluster.clone();
+    let request = pb::GossipRequest { version: PROTOCOL_VERSION, cluster, digest, placements };
+    let response = timeout(CALL_TIMEOUT, client.clone().gossip(request)).await;
+    let response = response.map_err(|_| Status::unavailable("it did not answer"))?;
+    Ok(response?.into_inner().map)
 }
 
 /// The other side of [`exchange`].

@@ -14,7 +14,7 @@ use shardroot_wire::pb::Seat;
 
 use super::driver::{Driver, member};
 use super::transfer::Line;
-use super::{Shared, blocking, gossip, lone, map};
+use super::{Shared, blocking, gossip, lone, map, seat};
 
 /// The size of one request for part of an image.
 const REQUEST_BYTES: u64 = 512 << 10;
@@ -33,6 +33,7 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
             return Ok(());
         }
         seat = shared.seat.wait() => seat,
+        Err(why) = seat::read_again(shared) => return Err(Error::Invalid(why)),
     };
     let mut store = std::pin::pin!(run(shared, seat));
     tokio::select! {

@@ -85,7 +85,7 @@ pub(super) struct MapFile {
 
 impl MapFile {
     /// A damaged copy counts as empty, and gossip fills it again. One that cannot be read may be
-    /// whole, and may say that this node must not serve, so that is an error.
+    /// whole, and may say that this node must not serve, so that is an error unless the spare is whole.
     pub fn open(disk: Arc<dyn Disk>) -> shardroot_store::Result<Self> {
         let file = disk.location().join(FILE);
         let spare = files::read::<ClusterMap>(&*disk, Path::new(SPARE)).ok().flatten();
@@ -95,7 +95,10 @@ impl MapFile {
                 is_whole &= map.is_some();
                 without_runaways(map.or(spare).unwrap_or_default())
             }
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            Err(error)
+                if error.kind() == io::ErrorKind::InvalidData
+                    && (spare.is_some() || !files::is_unreadable(&error)) =>
+            {
                 tracing::warn!(
                     "{} is damaged, so taking its spare, or fetching it again",
                     file.display()
@@ -237,6 +240,21 @@ mod tests {
         file.absorb(merged([placed(1, 0, 1, 8)])).unwrap();
         let kept = open(dir.path()).unwrap().load();
         assert_eq!(kept.placements, [placed(0, 1, 1, 7), placed(1, 0, 1, 8)]);
+    }
+
+    #[test]
+    fn a_copy_whose_reads_fail_needs_its_spare() {
+        let dir = tempfile::tempdir().unwrap();
+        let map = open(dir.path()).unwrap().absorb(merged([placed(0, 1, 1, 7)])).unwrap();
+        // Its first page gives EIO.
+        let spoil = |name| {
+            let path = dir.path().join(name);
+            fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", path))
+        };
+        spoil(FILE).unwrap();
+        assert_eq!(open(dir.path()).unwrap().load(), map);
+        spoil(SPARE).unwrap();
+        assert!(open(dir.path()).is_err());
     }
 
     #[test]

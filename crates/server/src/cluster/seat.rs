@@ -64,6 +64,25 @@ pub(super) fn load(disk: &dyn Disk, settings: &Settings) -> Result<Option<Seat>>
     }
 }
 
+/// Takes the directory's own seat once a file that seemed damaged can be read after all. No peer
+/// may ever call, since all may be waiting likewise.
+pub(super) async fn read_again(shared: &Arc<Shared>) -> Result<(), String> {
+    loop {
+        let (seating, disk) = (shared.seating.lock().await, shared.env.disk.clone());
+        match blocking(move || files::read::<Seat>(&*disk, Path::new(FILE))).await {
+            Ok(Some(seat)) if !shared.seat.initialized() => {
+                shared.check_settings(&seat)?;
+                gossip::check_in(shared, &seat).await?;
+                let _ = shared.seat.set(seat);
+                return Ok(());
+            }
+            Ok(_) => return Ok(()),
+            Err(_) => drop(seating),
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
 /// Labels the directory with the partition of `seat`, unless it says so already. A node serves
 /// without a label too, as it must on a full disk.
 pub(super) fn label(shared: &Shared, seat: &Seat) {
@@ -218,6 +237,11 @@ impl Shared {
 
     /// Takes the seat that the peer at `from` expects, if this node is blank.
     pub(super) async fn join(self: &Arc<Self>, from: &str, seat: Seat) -> Result<(), Status> {
+        // An old copy of the partition's own store must stop at once, whoever calls.
+        let is_copy = self.lone_store().is_some_and(|it| Some(store_id(it.info())) == seat.store);
+        if !self.seat.initialized() && !is_copy && gossip::has_left(self, &seat, from).await {
+            return Err(Status::failed_precondition(format!("{} has left", describe(&seat))));
+        }
         self.stop_if_outgrown(from, &seat);
         let is_outgrown = self.lone_store().is_some();
         if let Some(held) = self.seat.get().filter(|held| is_outgrown || supersedes(held, &seat)) {
