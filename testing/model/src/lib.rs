@@ -31,6 +31,9 @@ pub struct Bounds {
     /// A restart may also end a repair, which drops any part of the log.
     #[arg(long)]
     pub repairs: bool,
+    /// A node may vote before it has written the term, and forget that when it restarts.
+    #[arg(long)]
+    pub hangs: bool,
 }
 
 /// A rule to drop.
@@ -42,6 +45,10 @@ pub enum Weakening {
     CountUntrustedAcks,
     /// Any majority elects, trusted or not.
     CountUntrustedVotes,
+    /// A vote that is not on its voter's disk counts as a trusted one.
+    TrustUnwrittenVotes,
+    /// Such a vote counts though no other voter but the candidate has written the term.
+    OneDiskRecordsATerm,
     /// A leader vouches for a node with that node as part of its majority.
     VouchOnAMajority,
     /// A node is trusted as soon as it is vouched for.

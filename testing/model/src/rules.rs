@@ -11,6 +11,8 @@ pub enum Step {
     Campaign { node: usize },
     /// A request for a vote arrives.
     Vote { reign: usize, node: usize },
+    /// It arrives at a node whose disk has hung, and which answers all the same.
+    VoteUnwritten { reign: usize, node: usize },
     /// A candidate counts its votes.
     Win { reign: usize },
     /// A leader adds an entry.
@@ -104,7 +106,12 @@ impl Partition {
             } else {
                 let late = self.weakened(Weakening::VoteInAnEarlierElection);
                 let asked = others().filter(|&node| late || reign.asked & only(node) != 0);
-                steps.extend(asked.map(|node| Step::Vote { reign: at, node }));
+                for node in asked {
+                    steps.push(Step::Vote { reign: at, node });
+                    steps.extend(
+                        self.bounds.hangs.then_some(Step::VoteUnwritten { reign: at, node }),
+                    );
+                }
             }
             if reign.live && reign.won {
                 steps.push(Step::Commit { reign: at });
@@ -179,7 +186,13 @@ impl Partition {
         let mut state = before.clone();
         match step {
             Step::Campaign { node } => self.campaign(&mut state, node)?,
-            Step::Vote { reign, node } => self.vote(&mut state, reign, node)?,
+            Step::Vote { reign, node } => self.vote(&mut state, reign, node, true)?,
+            Step::VoteUnwritten { reign, node } => {
+                let Node { term, written, .. } = state.nodes[node];
+                (state.reigns[reign].term > term).then_some(())?;
+                self.vote(&mut state, reign, node, false)?;
+                state.nodes[node].written = written.or(Some(term));
+            }
             Step::Win { reign } => self.win(&mut state, reign)?,
             Step::Propose { reign, voters } => propose(&mut state, reign, voters),
             Step::Append { reign, node, len } => self.append(&mut state, reign, node, len)?,
@@ -226,7 +239,7 @@ impl Partition {
         Some(())
     }
 
-    fn vote(&self, state: &mut State, at: usize, node: usize) -> Option<()> {
+    fn vote(&self, state: &mut State, at: usize, node: usize, is_written: bool) -> Option<()> {
         let Reign { term, node: candidate, .. } = state.reigns[at];
         (term >= state.nodes[node].term).then_some(())?;
         state.hear(node, term);
@@ -238,7 +251,9 @@ impl Partition {
         if (!voter.voted || again) && is_complete {
             voter.voted = true;
             if reign.live {
-                record_vote(reign, node, voter.trusted);
+                let is_kept = is_written || self.weakened(Weakening::TrustUnwrittenVotes);
+                record_vote(reign, node, voter.trusted && is_kept);
+                reign.unwritten_votes |= if is_written { 0 } else { only(node) };
                 let is_blank = voter.log.end() == 0 && voter.witnessed == (0, 0);
                 reign.blank_votes |= if is_blank { only(node) } else { 0 };
             }
@@ -247,13 +262,18 @@ impl Partition {
     }
 
     /// A candidate needs a quorum of trusted votes, or the vote of every voter, at most one of
-    /// them blank.
+    /// them blank. A vote that is not written counts only beside two that are, and with no change under way.
     fn win(&self, state: &mut State, at: usize) -> Option<()> {
         let Reign { node, log, .. } = &state.reigns[at];
         let is_complete = self.satisfies(&state.nodes[*node as usize], log);
         let reign = &mut state.reigns[at];
         let voters = self.voters(&reign.log);
-        let unanimous = voters.all() & !reign.votes == 0 && reign.blank_votes.count_ones() <= 1;
+        let is_recorded = reign.unwritten_votes == 0
+            || ((reign.votes & !reign.unwritten_votes).count_ones() >= 2
+                && voters.incoming == voters.outgoing)
+            || self.weakened(Weakening::OneDiskRecordsATerm);
+        let unanimous =
+            voters.all() & !reign.votes == 0 && reign.blank_votes.count_ones() <= 1 && is_recorded;
         let counted = if self.weakened(Weakening::CountUntrustedVotes) {
             reign.votes
         } else {
@@ -265,7 +285,7 @@ impl Partition {
             reign.vouch(node, reign.log.end() + 1);
         }
         (reign.votes, reign.trusted_votes, reign.blank_votes) = (0, 0, 0);
-        (reign.won, reign.asked) = (true, 0);
+        (reign.won, reign.asked, reign.unwritten_votes) = (true, 0, 0);
         let (node, voters) = (reign.node as usize, reign.log.voters());
         state.trust(node);
         propose(state, at, voters);

@@ -96,6 +96,8 @@ impl Log {
 pub struct Node {
     /// The highest term that it remembers.
     pub term: u8,
+    /// The term on its disk, if that has hung and is behind.
+    pub written: Option<u8>,
     /// Whether its vote in that term is spent.
     pub voted: bool,
     /// Whether it has caught up since it last started.
@@ -129,6 +131,8 @@ pub struct Reign {
     pub trusted_votes: Set,
     /// Those of them that held nothing.
     pub blank_votes: Set,
+    /// Those of them that had not written the term.
+    pub unwritten_votes: Set,
     /// The nodes that have not restarted since the bid began. It asks only those starts.
     pub asked: Set,
     /// How many entries each node has acknowledged.
@@ -179,7 +183,7 @@ impl State {
     pub fn healthy(nodes: usize, voters: Set) -> Self {
         let log = Log([Entry { term: 1, voters: Voters::settled(voters) }].into_iter().collect());
         let node =
-            Node { term: 1, voted: true, trusted: true, log: log.clone(), witnessed: (0, 0) };
+            Node { term: 1, voted: true, trusted: true, log: log.clone(), ..Node::default() };
         let leader = Reign {
             term: 1,
             log: log.clone(),
@@ -218,8 +222,9 @@ impl State {
         }
     }
 
-    /// Tells `node` of `term`.
+    /// Tells `node` of `term`, which it writes.
     pub fn hear(&mut self, node: usize, term: u8) {
+        self.nodes[node].written = None;
         if term > self.nodes[node].term {
             self.nodes[node].term = term;
             self.nodes[node].voted = false;
@@ -238,8 +243,8 @@ impl State {
     /// Starts `node` again, untrusted. Messages for its earlier start no longer reach it.
     pub fn restart(&mut self, node: usize) {
         self.depose(node);
-        self.nodes[node].trusted = false;
-        self.nodes[node].voted = true;
+        let Node { term, written, trusted, voted, .. } = &mut self.nodes[node];
+        (*term, *trusted, *voted) = (written.take().unwrap_or(*term), false, true);
         for reign in &mut self.reigns {
             reign.forget_vouch(node);
             reign.asked &= !only(node);

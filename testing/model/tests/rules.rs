@@ -6,11 +6,15 @@ use stateright::Model;
 const THREADS: usize = 2;
 
 fn bounds(campaigns: u8, restarts: u8, changes: u8) -> Bounds {
-    Bounds { campaigns, restarts, changes, commit_below: 0, repairs: false }
+    Bounds { campaigns, restarts, changes, commit_below: 0, repairs: false, hangs: false }
 }
 
 fn with_repairs(bounds: Bounds) -> Bounds {
     Bounds { repairs: true, ..bounds }
+}
+
+fn with_hangs(bounds: Bounds) -> Bounds {
+    Bounds { hangs: true, ..bounds }
 }
 
 #[test]
@@ -22,6 +26,8 @@ fn the_rules_hold() {
         (3, Bounds { commit_below: 2, ..bounds(1, 2, 0) }),
         (3, with_repairs(Bounds { commit_below: 2, ..bounds(1, 2, 0) })),
         (2, with_repairs(bounds(1, 2, 1))),
+        (3, with_hangs(bounds(2, 2, 0))),
+        (2, with_hangs(bounds(2, 2, 0))),
     ] {
         let report = Partition::new(3, voters, bounds).explore(THREADS);
         assert_eq!(report.failure, None, "{voters} voters, {bounds:?}");
@@ -57,6 +63,8 @@ fn each_rule_is_needed() {
         (Weakening::TrustTheDisk, 3, bounds(1, 1, 0)),
         (Weakening::CountUntrustedAcks, 3, bounds(1, 1, 0)),
         (Weakening::CountUntrustedVotes, 3, bounds(2, 1, 0)),
+        (Weakening::TrustUnwrittenVotes, 3, with_hangs(bounds(2, 2, 0))),
+        (Weakening::OneDiskRecordsATerm, 2, with_hangs(bounds(2, 2, 0))),
         (Weakening::VouchOnAMajority, 3, bounds(1, 1, 0)),
         (Weakening::TrustBeforeCatchingUp, 3, bounds(2, 1, 0)),
         (Weakening::VoteAgainInATerm, 3, bounds(2, 1, 0)),

@@ -39,6 +39,8 @@ pub(super) struct Election {
 struct Grant {
     trusted: bool,
     blank: bool,
+    /// The voter's disk has hung, so a restart would make it forget the term.
+    unwritten: bool,
 }
 
 /// Whether a message's term is only one that someone would bid for.
@@ -189,6 +191,7 @@ impl Replica {
         round: Round,
         granted: bool,
         blank: bool,
+        unwritten: bool,
     ) {
         if !granted {
             if envelope.term > self.raft.term {
@@ -208,7 +211,8 @@ impl Replica {
         if envelope.term != term {
             return;
         }
-        self.election.grants.insert(envelope.from, Grant { trusted: envelope.trusted, blank });
+        let grant = Grant { trusted: envelope.trusted, blank, unwritten };
+        self.election.grants.insert(envelope.from, grant);
         if !self.has_won() {
             return;
         }
@@ -222,7 +226,7 @@ impl Replica {
     }
 
     fn grant_of(&self, id: NodeId) -> Option<Grant> {
-        let own = Grant { trusted: self.trusted, blank: false };
+        let own = Grant { trusted: self.trusted, blank: false, unwritten: false };
         if id == self.me() { Some(own) } else { self.election.grants.get(&id).copied() }
     }
 
@@ -276,7 +280,11 @@ impl Replica {
             self.electorate().voters().map(|id| self.grant_of(id)).collect();
         let Some(grants) = grants else { return false };
         let blank = grants.iter().filter(|grant| grant.blank).count();
-        if self.membership.is_empty() {
+        // The term must outlive one lost disk, in any election that could follow.
+        let written = grants.iter().filter(|grant| !grant.unwritten).count();
+        if written < grants.len() && (written < 2 || self.electorate().is_joint()) {
+            false
+        } else if self.membership.is_empty() {
             // A new partition. A voter that holds anything shows that it is not new.
             blank + 1 == grants.len()
         } else {

@@ -46,7 +46,7 @@ pub(super) struct Tracked {
     pub round: u64,
     /// How much of the log it must hold to be trusted.
     pub vouch: Option<u64>,
-    /// When it last answered as a trusted node, or was first tracked.
+    /// When it last answered as a trusted node that can take entries, or was first tracked.
     pub useful: Duration,
     pub damaged: bool,
     pub verdict: Verdict,

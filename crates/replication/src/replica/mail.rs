@@ -28,7 +28,8 @@ impl Replica {
             Body::Hello(_) => unreachable!("handled above"),
             Body::Vote { round, last } => self.receive_vote(&envelope, round, last),
             Body::Voted { round, granted, blank } => {
-                self.receive_voted(&envelope, round, granted, blank);
+                let unwritten = trailer.is_some_and(|it| it.is_hung);
+                self.receive_voted(&envelope, round, granted, blank, unwritten);
             }
             // Any reply tells a deposed leader of the later term.
             Body::Beat(_) if envelope.term < self.raft.term => self.send_echo(envelope.from, 0),
@@ -160,7 +161,11 @@ impl Replica {
         let Some(peer) = self.peers.get(to) else { return };
         let is_hello = matches!(body, Body::Hello(_));
         let Some(to_incarnation) = peer.incarnation.or(is_hello.then_some(0)) else { return };
-        let (from, from_incarnation, trusted) = (self.me(), self.incarnation, self.trusted);
+        // A hung disk must not hold up an election that needs every voter. Its vote may be forgotten,
+        // so it counts only there, where the others' disks record the term.
+        let is_unwritten_vote = matches!(body, Body::Voted { .. }) && self.has_a_hung_promise();
+        let trusted = self.trusted && !is_unwritten_vote;
+        let (from, from_incarnation) = (self.me(), self.incarnation);
         let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };
         let address = peer.member.address.clone();
         let trailer = match body {
@@ -169,6 +174,7 @@ impl Replica {
                 Some(Trailer { votes_alone, is_disproved, ..Trailer::default() })
             }
             Body::Echo(_) => Some(self.echo_trailer()),
+            _ if is_unwritten_vote => Some(Trailer { is_hung: true, ..Trailer::default() }),
             Body::Beat(_) => {
                 self.ages_for(to).map(|ages| Trailer { ages: Some(ages), ..<_>::default() })
             }
@@ -176,7 +182,7 @@ impl Replica {
         };
         let message = Message::encode(envelope, &body, trailer, batches);
         let output = Output::Send { to, address, message };
-        self.outbox.hold(if is_hello { 0 } else { self.raft.term }, output);
+        self.outbox.hold(if is_hello || is_unwritten_vote { 0 } else { self.raft.term }, output);
     }
 
     pub(super) fn send_raft_messages(&mut self) {

@@ -128,9 +128,9 @@ impl Replica {
         config: Config,
         post: impl Fn(Input) + Send + Sync + 'static,
     ) -> Result<Self> {
-        let (claim, me) = (Claim::check(&env, &config)?, config.me.id);
-        Self::start(env.clone(), config, post, |inbox| {
-            Ok((open_store(&env, options, me, inbox)?, claim.take()?))
+        let claim = Claim::check(&env, &config)?;
+        Self::start(env.clone(), config.clone(), post, |inbox| {
+            Ok((open_store(&env, options, &config, inbox)?, claim.take()?))
         })
     }
 
@@ -225,7 +225,7 @@ impl Replica {
         self.retry_own_store();
         if self.failure.is_none() {
             self.follow_the_disk();
-            self.watch_reads();
+            self.watch_for_hangs();
             self.advance_requests();
             self.campaign_if_due();
             self.advance_reads();

@@ -19,7 +19,7 @@ const MOST_DOUBLINGS: u32 = 6;
 /// After this long, a leader that has given way is given the benefit of no more doubt than at first.
 const FORGOTTEN: Duration = Duration::from_secs(3600);
 
-/// A read of the disk has hung when it takes this long.
+/// A read of the disk, or the write of a term, has hung when it takes this long.
 const HUNG: Duration = Duration::from_secs(5);
 
 /// How this node itself fares.
@@ -28,6 +28,8 @@ pub(super) struct Vitals {
     received: u64,
     /// Since when some read of the disk has been under way.
     reading_since: Option<Duration>,
+    /// Since when its term has been waiting for the disk.
+    promising_since: Option<Duration>,
     /// When it last gave way because its entries reached nobody, and how often it has.
     gave_way: Option<(Duration, u32)>,
     pub room: super::room::Room,
@@ -73,13 +75,20 @@ impl Replica {
         }
     }
 
-    pub(super) fn watch_reads(&mut self) {
+    pub(super) fn watch_for_hangs(&mut self) {
+        let since = self.vitals.promising_since.unwrap_or(self.now);
+        let is_unwritten = self.promise.durable().term < self.raft.term;
+        self.vitals.promising_since = is_unwritten.then_some(since);
         let since = self.vitals.reading_since.unwrap_or(self.now);
         self.vitals.reading_since = (!self.log().have_reads_returned()).then_some(since);
     }
 
     pub(super) fn has_a_hung_read(&self) -> bool {
         self.vitals.reading_since.is_some_and(|since| self.now >= since + HUNG)
+    }
+
+    pub(super) fn has_a_hung_promise(&self) -> bool {
+        self.vitals.promising_since.is_some_and(|since| self.now >= since + HUNG)
     }
 
     /// This node was not running, which says nothing about its disk or its followers.

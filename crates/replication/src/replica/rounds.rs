@@ -120,7 +120,8 @@ impl Replica {
         let Some(tracked) = leader.followers.get_mut(&from) else { return };
         tracked.round = tracked.round.max(echo.round);
         tracked.damaged |= echo.damaged;
-        if trusted {
+        // One that is sent for an image, and cannot close its store, goes on answering.
+        if trusted && matches!(tracked.verdict, Verdict::Pending | Verdict::Follow) {
             tracked.useful = now;
         }
         tracked.met.get_or_insert_with(|| leader.rounds.next(!trusted));

@@ -119,3 +119,42 @@ fn a_live_node_is_replaced_while_another_is_dead() {
     cluster.start(new);
     cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
 }
+
+/// It must write before it closes its store, so it goes on answering as a trusted node.
+#[test]
+fn a_follower_whose_disk_hangs_is_demoted_though_it_was_sent_for_a_repair() {
+    let (mut cluster, [_, hung, _]) = loaded(12);
+    cluster.nodes[hung].process.pause();
+    assert_eq!(cluster.request(hung, Request::Repair(0)), Ok(()));
+    cluster.wait_for("a repair", |it| it.nodes[hung].waiting().contains("fetching an image"));
+    cluster.wait_for("a demotion", |it| !votes(it, hung));
+    cluster.nodes[hung].process.resume();
+    cluster.finish();
+}
+
+/// Nothing is written, so nobody can tell, and the others then need its vote.
+#[test]
+fn a_restart_is_survived_beside_a_follower_whose_disk_has_hung_while_idle() {
+    for seed in 0..12 {
+        let (mut cluster, [leader, hung, other]) = loaded(seed);
+        cluster.stop_clients();
+        cluster.run_for(ms(3000));
+        cluster.nodes[hung].process.pause();
+        cluster.run_for(ms(20_000));
+        assert!(votes(&cluster, hung));
+        let restarted = [leader, other][seed as usize % 2];
+        cluster.kill(restarted);
+        cluster.run_for(ms(2000));
+        cluster.start(restarted);
+        cluster.add_client(ms(10));
+        await_commit(&mut cluster);
+        cluster.wait_for("a demotion", |it| it.leader().is_some() && !votes(it, hung));
+        if seed % 3 == 0 {
+            // It forgets the term that it has voted in.
+            cluster.kill(hung);
+            cluster.start(hung);
+        }
+        cluster.nodes[hung].process.resume();
+        cluster.finish();
+    }
+}
