@@ -8,8 +8,10 @@ Found by: the review of 5e87bd0
 **Cause.** The writes belong to the earlier commit. Its checkpoint waits for its root to be returned, since observers must be able
 to read the last returned one, and the empty commit returns it.
 
-**Fix.** None. Checkpointing earlier needs a new format, since released observers take a manifest as proof of a return. Even then,
-dropping the old root once the new one is returned changes the disk. Never doing so would keep a full disk full.
+**Fix.** None is possible without breaking another promise. Say that the earlier commit deleted keys. Until a commit returns its root, observers must be able to read the
+root before it, so the files with those keys must stay. After that, their space must come back by itself, which removes files. If the commit that returns the root is an empty one, and
+no other follows, then either the disk changes after it or the space never comes back. Checkpointing earlier would move some of the writes and not these. It also needs a new format, since released
+observers take a manifest as proof of a return.
 
 **Test.** `promise/empty-commit-writes` still shows it.
 

@@ -12,9 +12,11 @@ Found by: the review of 5e87bd0
 **Test.** `catalog::clients::tests::busy_clients_do_not_push_out_a_quiet_ones_receipt`. On the old code the receipt was gone.
 `promise/last-receipt-is-forgotten` holds.
 
-**What failed.** A store from 0.1.0 that had dropped a name still answers *unknown* to each new name that sends no `since`. No fix
-is safe: 0.1.0 kept nothing of the names that it dropped, so a new name and a dropped one look the same, and running a dropped
-one's retry would apply it twice.
+**What failed.** A store from 0.1.0 that had dropped a name still answers *unknown* to each new name that sends no `since`, as 0.1.0 itself did. No fix is possible.
+Take two such stores with the same commits, where one was saved under the name `x` in the first and under `y` in the second, and 0.1.0 then dropped that name. It kept one
+flag and nothing of the name, and roots do not cover identities, so once history has expired the two hold the same. A commit under `x` is then a retry in the first,
+and must not run. So it cannot run in the second. Waiting does not help, since a retry may come at any time. The clients cannot add `since` to a caller's identity, since an
+earlier process may have sent it.
 
 **Cost.** None measured.
 

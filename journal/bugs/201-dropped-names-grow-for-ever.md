@@ -8,10 +8,13 @@ manifests.
 
 **Cause.** The store keeps 16 bytes for every dropped name, with no bound, since it must never run a forgotten identity again.
 
-**Fix.** None. It was found late, and no fix was tried. The finder proposes a bound, past which a new name without `since` is refused. That would stop
-programs that work today.
+**Fix.** None. The changes for bug 195 took the peak from about 330 to 236 MiB, and the growth is as before.
 
 **Test.** `promise/dropped-names-grow-for-ever` exits 1.
+
+**What failed.** No bounded table can do what is asked. A new name's first commit must run, and an old name's retry must not, and without `since` nothing else tells them apart. So the store
+must tell any two sets of names apart, and its size grows with their number. A bound would in the end answer every new name *unknown*, which is the fault that
+`fixed/client-names-run-out` guards against. The traces could be read from disk as they are needed, which would bound the memory and not the disk. That was not built.
 
 **Cost.** None.
 

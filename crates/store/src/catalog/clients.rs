@@ -4,13 +4,14 @@
 //! answered *unknown*, never run again and never called refused. A new client must not be taken for
 //! a dropped one. One that sends `since` proves that itself; the others leave [`Traces`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Pages;
+use super::receipts::Receipts;
 use super::traces::{Trace, Traces};
 use crate::format::batch::Summary;
 use crate::format::{Digest, checksum};
@@ -46,7 +47,7 @@ pub struct Client {
     pub(crate) last_seq: Seq,
     /// Every saved number from here up is in `receipts`.
     pub(crate) floor: u64,
-    pub(crate) receipts: VecDeque<(u64, Receipt, Digest)>,
+    pub(crate) receipts: Receipts,
 }
 
 /// What is known of the clients that were dropped from the table and left no trace.
@@ -94,9 +95,9 @@ impl Clients {
     /// The receipt and digest of the commit that was saved under `id`, if it is remembered.
     pub fn receipt(&self, id: &Identity) -> Option<(Receipt, Digest)> {
         let receipts = &self.get(&id.client)?.receipts;
-        let at = receipts.binary_search_by_key(&id.number, |&(number, ..)| number).ok()?;
-        let (_, receipt, digest) = receipts[at];
-        Some((receipt, digest))
+        let at = receipts.partition_point(|&(number, ..)| number < id.number);
+        let &(number, receipt, digest) = receipts.get(at)?;
+        (number == id.number).then_some((receipt, digest))
     }
 
     /// Whether the lack of a receipt proves that `id` was not saved.
@@ -125,7 +126,7 @@ impl Clients {
                     highest,
                     last_seq: 0,
                     floor: 0,
-                    receipts: VecDeque::new(),
+                    receipts: Receipts::default(),
                 })
             }));
             // Once a client has left `since` out, it is protected as one that never sends it.
@@ -134,9 +135,9 @@ impl Clients {
                 self.counts = [self.counts[0] + 1, self.counts[1] - 1];
             }
             (client.highest, client.last_seq) = (highest, summary.head.seq);
-            client.receipts.extend(
-                saved.commits.iter().map(|it| (it.number, summary.receipt(it.place), it.digest)),
-            );
+            for it in &saved.commits {
+                client.receipts.push((it.number, summary.receipt(it.place), it.digest));
+            }
             let settled = client.receipts.partition_point(|&(number, ..)| number < settled_below);
             let dropped = settled.max(client.receipts.len().saturating_sub(CLIENT_RECEIPTS));
             client.drop_receipts(dropped);
@@ -177,7 +178,7 @@ impl Clients {
     /// busy ones cannot push out a quiet one's.
     fn shed_receipts(&mut self) {
         let earlier = |client: &Client| client.receipts.len().saturating_sub(1);
-        let spare = self.all().flat_map(|(_, client)| client.receipts.range(..earlier(client)));
+        let spare = self.all().flat_map(|(_, client)| client.receipts.iter().take(earlier(client)));
         let mut seqs = Vec::from_iter(spare.map(|(_, receipt, _)| receipt.seq));
         let (_, &mut last, _) = seqs.select_nth_unstable(self.receipts - ALL_RECEIPTS / 8 * 7 - 1);
         let shed = |(name, client): (&Bytes, &Arc<Client>)| {
@@ -206,12 +207,10 @@ impl Clients {
 
 impl Client {
     fn drop_receipts(&mut self, count: usize) {
-        if let Some((number, ..)) = self.receipts.drain(..count).next_back() {
+        if let Some((number, ..)) = count.checked_sub(1).and_then(|at| self.receipts.get(at)) {
             self.floor = number.saturating_add(1);
         }
-        if self.receipts.capacity() > 8 * self.receipts.len().max(1) {
-            self.receipts.shrink_to(2 * self.receipts.len());
-        }
+        self.receipts.drop_oldest(count);
     }
 }
 

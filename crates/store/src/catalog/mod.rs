@@ -8,6 +8,7 @@ mod ages;
 mod clients;
 mod page;
 mod points;
+mod receipts;
 mod shard;
 mod stopwatch;
 mod timeline;

@@ -103,7 +103,7 @@ impl Versioned for BTreeMap<Bytes, Arc<catalog::Client>> {
     fn upgrade(old: Self::V1) -> Self {
         let upgrade = |Client { transient, first, highest, last_seq, floor, receipts }| {
             let undigested = |(number, receipt)| (number, receipt, Digest::UNKNOWN);
-            let receipts = receipts.into_iter().map(undigested).collect();
+            let receipts = Vec::from_iter(receipts.into_iter().map(undigested)).into();
             Arc::new(catalog::Client { transient, first, highest, last_seq, floor, receipts })
         };
         old.into_iter().map(|(name, client)| (name, upgrade(client))).collect()

@@ -41,8 +41,10 @@ use crate::{Cause, Error, Memory, Result, Seq, ShardId};
 
 /// A batch takes up to this much from the queue, and as much again of parked commits.
 const BATCH: Load = Load { commits: 4096, weight: 4 << 20 };
-/// Clients that the sequencer keeps in mind before it prunes them.
-const CLIENTS_KEPT: usize = 1 << 17;
+/// Clients that the sequencer keeps in mind before it prunes those that the ledger has too.
+const CLIENTS_KEPT: usize = 1 << 15;
+/// Clients whose last commit saved nothing, before it forgets those.
+const FAILED_KEPT: usize = 1 << 16;
 
 pub(super) struct Sequencer {
     /// The last batch that was ordered.
@@ -163,7 +165,7 @@ impl Sequencer {
         }
         self.clients.retain(|_, client| client.saved_by.is_none_or(|index| index > saved_index));
         let failed = self.clients.values().filter(|client| client.saved_by.is_none()).count();
-        let crowded = failed > CLIENTS_KEPT / 2;
+        let crowded = failed > FAILED_KEPT;
         if crowded {
             // A failure may hide an earlier commit that the ledger does not have yet.
             let Self { clients, used, .. } = self;
@@ -295,7 +297,7 @@ mod tests {
     fn failed_clients_are_forgotten_while_batches_are_in_flight() {
         let last = Position { index: 9, ..Position::default() };
         let mut sequencer = Sequencer::new(last, LastDate::default(), 1, Memory::new(0));
-        for number in 0..CLIENTS_KEPT as u64 {
+        for number in 0..2 * FAILED_KEPT as u64 {
             let name = Bytes::from(number.to_string());
             let last_batch = if number == 0 { 9 } else { 8 };
             let failed =

@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
-use super::{CLIENTS_KEPT, Sequencer};
+use super::{FAILED_KEPT, Sequencer};
 use crate::Identity;
 use crate::format::batch::ClientCommits;
 use crate::pipeline::Pipeline;
 
 /// So many clients can wait for a record. Pruning spares them, and must still free enough.
-const MOST_OWED: usize = CLIENTS_KEPT / 4;
+const MOST_OWED: usize = FAILED_KEPT / 2;
 /// What a record needs at most for one listing, beside the name.
 const LISTING_BYTES: u64 = 16;
 
