@@ -36,6 +36,9 @@ pub struct StoreArgs {
     /// of the disk]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     pub pin_cap: Option<Size>,
+    /// Write on ext4 with fast_commit, though a power loss there can take saved commits
+    #[arg(long)]
+    pub allow_fast_commit: bool,
     /// Added to every fsync, for test rigs
     // It gains nothing, and only slows commits. Turn it on to make a fast disk stand in for a slow
     // one in a test: journal/overlapping-syncs.md.
@@ -66,6 +69,7 @@ impl StoreArgs {
             history_age: self.history.and_then(|history| history.age).map(|age| age.0),
             carry_limit: self.carry_limit.map_or(defaults.carry_limit, |size| size.0),
             pin_cap: self.pin_cap.map(|size| size.0),
+            allow_fast_commit: self.allow_fast_commit,
             ..defaults
         }
     }
@@ -117,6 +121,7 @@ impl StoreArgs {
             flag("--history", self.history),
             flag("--carry-limit", self.carry_limit),
             flag("--pin-cap", self.pin_cap),
+            Vec::from_iter(self.allow_fast_commit.then(|| "--allow-fast-commit".into())),
             flag("--fsync-delay", self.fsync_delay),
         ]
         .concat()

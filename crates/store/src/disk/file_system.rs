@@ -36,7 +36,7 @@ pub(super) struct FileSystem {
     /// `None` unless it is ext4 and the kernel says.
     has_journal: Option<bool>,
     skips_flushes: bool,
-    commits_fast: bool,
+    pub commits_fast: bool,
 }
 
 impl FileSystem {

@@ -95,6 +95,10 @@ pub trait Disk: Send + Sync {
     fn watch(&self) -> io::Result<Option<Arc<dyn Watch>>> {
         Ok(None)
     }
+    /// Whether the file system is known to be ext4 with `fast_commit`.
+    fn commits_fast(&self) -> bool {
+        false
+    }
     /// What the promises assume of the file system, and is known not to hold here.
     fn unmet_assumptions(&self) -> Vec<String> {
         Vec::new()

@@ -116,6 +116,11 @@ impl OsDisk {
         self.open_untouched(path, OFlags::RDONLY | OFlags::DIRECTORY, 0)
     }
 
+    /// As it is now: some of that shows only after a sync.
+    fn file_system(&self) -> FileSystem {
+        self.open_dir(Path::new("")).and_then(|dir| FileSystem::of(dir.as_fd())).unwrap_or_default()
+    }
+
     fn stat(&self, path: &Path) -> io::Result<Stat> {
         Ok(self.at(path, |dir, path| statat(dir, path, AtFlags::empty()))?)
     }
@@ -274,9 +279,12 @@ impl Disk for OsDisk {
         Ok(Some(watch))
     }
 
+    fn commits_fast(&self) -> bool {
+        self.file_system().commits_fast
+    }
+
     fn unmet_assumptions(&self) -> Vec<String> {
-        let file_system = self.open_dir(Path::new("")).and_then(|dir| FileSystem::of(dir.as_fd()));
-        let mut unmet = file_system.unwrap_or_default().unmet_assumptions();
+        let mut unmet = self.file_system().unmet_assumptions();
         unmet.extend(self.current_watch().and_then(|watch| watch.unmet_assumption()));
         unmet
     }
