@@ -4,6 +4,7 @@
 //! does. So it checks each root, keeps times and receipts, and needs little memory for a long run.
 
 use std::sync::mpsc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -22,6 +23,9 @@ use crate::{Error, Place, Result};
 /// Batches are gathered into runs of about this size.
 const RUN_BYTES: usize = 8 << 20;
 
+/// The seconds between tries at history that the disk will not give.
+const READ_PAUSES: [u64; 3] = [1, 3, 6];
+
 /// Adds every later batch to the history that has been `begun`. The inner error says why the store
 /// cannot give them all, which must not keep its state from being backed up.
 pub fn copy(
@@ -30,7 +34,8 @@ pub fn copy(
     packer: &Packer,
     meter: &Meter,
 ) -> Result<Result<History, String>> {
-    match copy_runs(snapshot, begun.end(), packer, meter) {
+    let is_unreadable = |error: &Error| matches!(error, Error::Store(it) if it.is_unreadable());
+    match patiently(|| copy_runs(snapshot, begun.end(), packer, meter), is_unreadable) {
         Ok(runs) => Ok(Ok(History { runs: [begun.runs, runs].concat(), ..begun })),
         Err(Error::Store(store::Error::TooOld { oldest })) => Ok(Err(format!(
             "history starts after seq {oldest}; back up more often, or keep more (--history)"
@@ -58,8 +63,19 @@ pub fn batch_after(snapshot: &Snapshot, seq: Seq) -> Result<Option<Batch>> {
 }
 
 fn next_batch(snapshot: &Snapshot, seq: Seq) -> store::Result<Option<Batch>> {
-    let mut feed = snapshot.feed(Cursor::at(snapshot.info(), seq), &[])?;
-    Ok(feed.next_batch()?.map(|(_, batch)| batch))
+    let read = || snapshot.feed(Cursor::at(snapshot.info(), seq), &[])?.next_batch();
+    Ok(patiently(read, store::Error::is_unreadable)?.map(|(_, batch)| batch))
+}
+
+/// Gives a read error time to pass, since a backup goes on without history that is damaged.
+fn patiently<T, E>(read: impl Fn() -> Result<T, E>, may_pass: impl Fn(&E) -> bool) -> Result<T, E> {
+    for pause in READ_PAUSES {
+        match read() {
+            Err(error) if may_pass(&error) => std::thread::sleep(Duration::from_secs(pause)),
+            read => return read,
+        }
+    }
+    read()
 }
 
 /// Whether the store shows that it did not pass through `earlier`, an image of no higher `seq`.

@@ -29,7 +29,7 @@ impl Run {
     /// The run that found the store `closed_at` that record, if history has its first.
     pub fn after_close(closed_at: &Position, reader: &mut Reader) -> Result<Option<Self>> {
         let first = match reader.next(closed_at) {
-            Err(Error::Damaged { .. }) => None,
+            Err(error @ Error::Damaged { .. }) if !error.is_unreadable() => None,
             first => first?,
         };
         Ok(first.map(|(record, _)| {
@@ -39,7 +39,7 @@ impl Run {
     }
 }
 
-/// The runs, oldest first. A damaged list has none.
+/// The runs, oldest first. A list with wrong bytes has none.
 pub(crate) fn read(files: &Files) -> Result<Vec<Run>> {
     let bytes = files.try_open(Name::Runs, Mode::Read)?.map(|file| file.read_all()).transpose()?;
     Ok(bytes.and_then(|bytes| format::unseal(&bytes)).unwrap_or_default())

@@ -9,4 +9,5 @@ mod moments;
 mod restoring;
 mod slow;
 mod support;
+mod unreadable;
 mod upkeep;

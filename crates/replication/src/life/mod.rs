@@ -10,6 +10,7 @@ mod fetch;
 mod pace;
 mod source;
 
+use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -25,6 +26,9 @@ use crate::{Member, Output, Role, Status};
 
 /// The time between tries to open a store, or to fetch one.
 const RETRY: Duration = Duration::from_secs(1);
+
+/// Read errors that come back within this time of having passed are repaired after all.
+const RELAPSE: Duration = Duration::from_secs(60);
 
 /// What a node's life takes from the world.
 #[expect(async_fn_in_trait, reason = "a simulation's futures are not `Send`, and a server's are")]
@@ -102,6 +106,8 @@ pub enum Exit {
         from: Member,
         /// Shards to fetch whole.
         damaged: Vec<ShardId>,
+        /// If all that is wrong is that some files could not be read: those.
+        unreadable: Vec<PathBuf>,
         /// The entry that an image must pass, to be of any use.
         past: Option<u64>,
     },
@@ -111,8 +117,8 @@ impl Exit {
     /// The exit that `output` asks for, if it asks for one.
     pub fn of(output: Output) -> Option<Self> {
         match output {
-            Output::FetchImage { from, reason, damaged, past } => {
-                Some(Self::Fetch { why: reason, from, damaged, past })
+            Output::FetchImage { from, reason, damaged, unreadable, past } => {
+                Some(Self::Fetch { why: reason, from, damaged, unreadable, past })
             }
             Output::Restart { reason, after } => Some(Self::Restart { why: reason, after }),
             Output::Send { .. } | Output::Redial(_) | Output::Changed(_) => None,
@@ -124,6 +130,7 @@ impl Exit {
 /// needs an operator, such as another node's directory.
 pub async fn live(host: &impl Host, env: &Env, fetching: Fetching) -> Result<()> {
     let fetcher = Fetcher::new(env.clone(), fetching);
+    let mut errors_passed_at = None;
     loop {
         let exit = match drive(host, env).await {
             Err(error @ (Error::Io { .. } | Error::Unavailable(_))) if !is_stopping(host) => {
@@ -134,7 +141,12 @@ pub async fn live(host: &impl Host, env: &Env, fetching: Fetching) -> Result<()>
         let (Exit::Restart { why, .. } | Exit::Fetch { why, .. }) = &exit else { return Ok(()) };
         tracing::warn!("the store is closed for now: {why}");
         host.show(why.clone());
-        if unless(host.stopping(), recover(host, &fetcher, exit)).await.is_none() {
+        let mend = async {
+            if !have_errors_passed(host, env, &exit, &mut errors_passed_at).await {
+                recover(host, &fetcher, exit).await;
+            }
+        };
+        if unless(host.stopping(), mend).await.is_none() {
             return Ok(());
         }
     }
@@ -167,12 +179,32 @@ async fn caught_up(host: &impl Host) {
     }
 }
 
+/// Whether `exit` is for files that can be read again. An image would end this copy's history, and
+/// storage that all copies share can fail for a moment on all of them.
+async fn have_errors_passed(
+    host: &impl Host,
+    env: &Env,
+    exit: &Exit,
+    last_time: &mut Option<Duration>,
+) -> bool {
+    let Exit::Fetch { unreadable, .. } = exit else { return false };
+    let (disk, files, now) = (env.disk.clone(), unreadable.clone(), env.clock.monotonic());
+    let have_passed = !files.is_empty()
+        && last_time.is_none_or(|last| now > last + RELAPSE)
+        && host.blocking(move || files.iter().all(|file| disk.is_readable(file))).await;
+    if have_passed {
+        tracing::info!("its files can be read again, so it needs no repair");
+        *last_time = Some(now);
+    }
+    have_passed
+}
+
 /// Does what must be done before the store is opened again.
 async fn recover(host: &impl Host, fetcher: &Fetcher, exit: Exit) {
     match exit {
         Exit::Stopped => {}
         Exit::Restart { after, .. } => host.sleep(after).await,
-        Exit::Fetch { why, from, damaged, past } => {
+        Exit::Fetch { why, from, damaged, past, .. } => {
             match fetcher.fetch(host, &from, &damaged, past).await {
                 Ok(()) => host.installed(&damaged),
                 // The store is opened again, since its peers may be waiting for this node's vote.

@@ -1,6 +1,7 @@
-//! What is wrong with a replica's own copy. Only an image mends it, and that ends this start.
+//! What is wrong with a replica's own copy. It lasts until this start ends, as it does for an image.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 
 use shardroot_store::ShardId;
 
@@ -11,16 +12,31 @@ pub(super) struct Damage {
     pub stand_in: Option<StandIn>,
     /// The shards that wait for a repair. `None` is the manifest or the commit log.
     found: BTreeSet<Option<ShardId>>,
+    /// The files that could not be read. `None` once anything else is wrong.
+    unreadable: Option<BTreeSet<PathBuf>>,
 }
 
 impl Damage {
     pub fn new(stand_in: Option<StandIn>) -> Self {
         let found = stand_in.iter().filter(|it| !it.is_dismantled).map(|it| it.shard).collect();
-        Self { stand_in, found }
+        Self { unreadable: stand_in.is_none().then(BTreeSet::new), stand_in, found }
     }
 
     pub fn add(&mut self, shard: Option<ShardId>) {
         self.found.insert(shard);
+        self.unreadable = None;
+    }
+
+    pub fn add_unreadable(&mut self, shard: Option<ShardId>, file: PathBuf) {
+        self.found.insert(shard);
+        if let Some(files) = &mut self.unreadable {
+            files.insert(file);
+        }
+    }
+
+    /// The files that could not be read, if that is all that is wrong.
+    pub fn only_unreadable(&self) -> Vec<PathBuf> {
+        self.unreadable.iter().flatten().cloned().collect()
     }
 
     pub fn needs_repair(&self) -> bool {

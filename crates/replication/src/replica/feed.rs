@@ -32,6 +32,9 @@ pub(super) const MESSAGES_IN_FLIGHT: usize = 64;
 /// No message is sent to a follower that has yet to acknowledge this many bytes of entries.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
 
+/// How long history may be unreadable before a follower is sent for an image, which ends its own.
+const READ_PATIENCE: Duration = Duration::from_secs(10);
+
 /// Roughly what a commit adds to its entry.
 const USUAL_COMMIT_BYTES: u64 = 512;
 
@@ -43,6 +46,8 @@ pub(super) struct Feed {
     reading: bool,
     /// No history is read before then, after a read has failed.
     rest_until: Duration,
+    /// Since when the disk has failed those reads.
+    unreadable_since: Option<Duration>,
     allowance: Allowance,
     /// The last index and the size of each message that is in flight.
     in_flight: VecDeque<(u64, usize)>,
@@ -294,9 +299,12 @@ impl Replica {
             return;
         }
         let wanted = self.next_to_send(id) == Some(range.start);
-        let rest_until = self.now + self.config.timing.election;
+        let (now, rest_until) = (self.now, self.now + self.config.timing.election);
         let Some(feed) = self.tracked(id).map(|tracked| &mut tracked.feed) else { return };
         feed.reading = false;
+        let is_unreadable = entries.as_ref().is_err_and(Error::is_unreadable);
+        feed.unreadable_since = is_unreadable.then(|| feed.unreadable_since.unwrap_or(now));
+        let may_pass = feed.unreadable_since.is_some_and(|since| now < since + READ_PATIENCE);
         match entries {
             _ if !wanted => {}
             Ok(entries) => {
@@ -306,7 +314,7 @@ impl Replica {
                 feed.allowance.spend(entries.iter().map(log::weight).sum());
                 self.send_entries(id, entries);
             }
-            Err(Error::TooOld { .. } | Error::Damaged { .. }) => {
+            Err(Error::TooOld { .. } | Error::Damaged { .. }) if !may_pass => {
                 self.set_verdict(id, Verdict::Behind)
             }
             Err(error) => {

@@ -208,10 +208,10 @@ impl Replica {
         let due = self.follower.image_asked.is_none_or(|asked| self.now >= asked + IMAGE_REMINDER);
         if let Some(peer) = self.peers.get(leader).filter(|_| due) {
             self.follower.image_asked = Some(self.now);
-            let damaged = self.damage.shards();
+            let (damaged, unreadable) = (self.damage.shards(), self.damage.only_unreadable());
             let (from, past) =
                 (peer.member.clone(), self.is_only_behind().then(|| self.committed().index));
-            self.outbox.push(Output::FetchImage { from, reason, damaged, past });
+            self.outbox.push(Output::FetchImage { from, reason, damaged, unreadable, past });
         }
     }
 }

@@ -315,7 +315,8 @@ impl Shared {
     fn show_closed(&self, why: String) {
         let standing = Standing { detail: Some(why.into()), ..self.standing_by() };
         let before = self.view.send_replace(View { standing, ..View::default() });
-        for error in before.store.iter().flat_map(Store::damage) {
+        // What could not be read may be readable by then, and the next open checks that.
+        for error in before.store.iter().flat_map(Store::damage).filter(|it| !it.is_unreadable()) {
             if let Error::Damaged { shard: Some(shard), .. } = error {
                 self.damage.lock().insert(shard, error);
             }

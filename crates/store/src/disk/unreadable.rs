@@ -4,9 +4,10 @@
 //! damage makes a replica give up its copy, which a passing fault must not.
 
 use std::io;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use super::File;
+use super::{Disk, File, Mode, STEP_BYTES};
 
 /// A read is repeated this often, unless that takes long: a drive may spend seconds on each try.
 const TRIES: usize = 32;
@@ -27,6 +28,24 @@ impl dyn File + '_ {
             if tries == TRIES || first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE
             {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, error));
+            }
+        }
+    }
+}
+
+impl dyn Disk + '_ {
+    /// Whether the file at `path` can all be read at the first try, or has gone.
+    pub fn is_readable(&self, path: &Path) -> bool {
+        let file = match self.open(path, Mode::Read) {
+            Ok(file) => file,
+            Err(error) => return error.kind() == io::ErrorKind::NotFound,
+        };
+        let (mut buffer, mut offset) = (vec![0; STEP_BYTES as usize], 0);
+        loop {
+            match file.read_at(&mut buffer, offset) {
+                Ok(0) => return true,
+                Ok(count) => offset += count as u64,
+                Err(_) => return false,
             }
         }
     }

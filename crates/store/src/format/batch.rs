@@ -142,7 +142,7 @@ impl Summary {
         Receipt { seq, root: self.head.root, root_seq: self.head.seq }
     }
 
-    /// The date of its commits in the feed: its `time`, unless it [keeps](Self::keep_date) an earlier
+    /// The date of its commits in the feed: its `time`, unless it keeps an earlier
     /// batch's later date.
     pub fn date(&self) -> u64 {
         let before_last = self.op_shards.split_last().map_or(&[][..], |(_, before)| before);

@@ -204,8 +204,16 @@ impl Follower {
         manifest.overview.info.epoch = manifest.overview.info.epoch.max(epoch);
         let source = Source::new(self.context.clone(), manifest.overview);
         // After the manifest, since a run is listed before its first.
-        let listed = runs::read(files)?;
-        let runs = Some(listed.iter().map(|run| run.id).chain(mark.map(|mark| mark.run)).collect());
+        let listed = match source.overview.replicated {
+            true => Ok(Vec::new()),
+            false => runs::read(files),
+        };
+        let ids = match &listed {
+            Ok(listed) => listed.iter().map(|run| run.id).collect(),
+            Err(error) if error.is_unreadable() => self.known_runs.clone(),
+            Err(error) => return Err(error.clone()),
+        };
+        let runs = Some(ids.into_iter().chain(mark.map(|mark| mark.run)).collect());
         let closed_at = manifest.closed.then_some(source.overview.position);
         let (reader, tie) = (source.reader(), Tie::Holds);
         let mut trail = Trail { keeper, reader, source, at, tie, runs, closed_at, end };
@@ -216,9 +224,7 @@ impl Follower {
                 && if is_short {
                     trail.walk_to(shown)?
                 } else {
-                    let mut later = listed.iter().filter(|run| !self.known_runs.contains(&run.id));
-                    let went_back = later.any(|run| run.start < shown.seq);
-                    trail.reach(shown, self.needs_proof || went_back)?
+                    self.leads_on(&mut trail, shown, listed)?
                 };
             trail.tie = match holds {
                 true => Tie::Holds,
@@ -231,6 +237,22 @@ impl Follower {
             }
         }
         Ok(trail)
+    }
+
+    /// Whether `trail`, which is past `shown`, went through it.
+    fn leads_on(&self, trail: &mut Trail, shown: Head, listed: Result<Vec<Run>>) -> Result<bool> {
+        let is_known = |id| self.known_runs.contains(&id);
+        match listed {
+            Ok(listed) => {
+                let went_back = listed.iter().any(|run| !is_known(run.id) && run.start < shown.seq);
+                trail.reach(shown, self.needs_proof || went_back)
+            }
+            Err(_) if matches!(trail.keeper, Keeper::Node { run } if is_known(run)) => {
+                trail.reach(shown, self.needs_proof)
+            }
+            // Without the list, only history can tell a restart from a swap.
+            Err(error) => trail.reach(shown, true)?.then_some(true).ok_or(error),
+        }
     }
 }
 

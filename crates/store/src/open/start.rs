@@ -117,6 +117,7 @@ impl Opening {
             closer: Mutex::default(),
         });
         core.recheck_suspects();
+        core.watch_unreadable();
         core.reclaimer.survey_history(&tail.durable);
         core.recovery.damaged.iter().for_each(|error| core.report(error));
         core.tick();
@@ -155,10 +156,12 @@ fn hash_tree(layout: &Layout, tail: &Tail) -> Result<HashTree> {
     Ok(hash_tree)
 }
 
-/// The oldest record that history still has.
+/// The oldest record that history still has. The segments before it expire, so one whose first
+/// header cannot be read must not take the later ones with it.
 fn first_index(segments: &Segments, layout: &mut Layout) -> u64 {
-    let segment = segments.all().first().map_or(0, |name| name.segment_number());
-    let oldest = layout.reader.header(Place { segment, offset: 0 }).ok().flatten();
+    let oldest = segments.all().into_iter().find_map(|name| {
+        layout.reader.header(Place { segment: name.segment_number(), offset: 0 }).ok().flatten()
+    });
     let after_manifest = layout.checkpointed.position().index + 1;
     oldest.map_or(after_manifest, |header| header.index.min(after_manifest))
 }

@@ -7,6 +7,7 @@ mod conversion;
 mod entries;
 mod recent;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -59,6 +60,8 @@ pub enum Event {
     Full,
     /// Saved bytes are wrong: a shard's, or else the manifest's or the commit log's.
     Damaged(Option<ShardId>),
+    /// The disk would not give saved bytes of this file. That is damage too, unless it passes.
+    Unreadable(Option<ShardId>, PathBuf),
 }
 
 /// How far the log reaches.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -16,6 +17,9 @@ use crate::observer::{Observer, ObserverOptions};
 use crate::replica::Event;
 use crate::{Error, Result, ShardId, Store};
 
+/// How often a file that could not be read is tried again.
+const REREAD: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub(crate) struct KnownDamage {
     /// The latest finding in each shard, and under `None` the latest in the files that all share.
@@ -28,14 +32,27 @@ impl Shared {
     /// Notes `error` if it is damage. Replication hears of it, since a peer can repair it.
     pub fn report(&self, error: &Error) {
         let &Error::Damaged { shard, ref file, .. } = error else { return };
-        if self.damage.found.lock().insert(shard, error.clone()).is_none() {
+        let mut found = self.damage.found.lock();
+        let known = found.get(&shard);
+        if known.is_none() {
             tracing::error!(%error, "found damage");
+        }
+        // A read error may pass, and must not take a shard's wrong bytes off the list then.
+        if known.is_none_or(|it| shard.is_none() || it.is_unreadable() || !error.is_unreadable()) {
+            found.insert(shard, error.clone());
+        }
+        drop(found);
+        // An image replaces none of the small files at the top.
+        if Dir::ALL[1..].iter().any(|dir| file.starts_with(dir.path())) {
+            self.emit(match error.is_unreadable() {
+                true => Event::Unreadable(shard, file.clone()),
+                false => Event::Damaged(shard),
+            });
         }
         if (suspect(file).is_some() || file == Dir::Commits.path()) && !self.is_closing() {
             // Without the note, the next run knows of it only once it comes across it.
             drop(self.note_suspect(file));
         }
-        self.emit(Event::Damaged(shard));
     }
 
     /// It makes no sync, since any thread may find damage.
@@ -69,6 +86,24 @@ fn suspect(path: &Path) -> Option<Name> {
 }
 
 impl Core {
+    /// From now on, forgets the read errors that have passed.
+    pub fn watch_unreadable(self: &Arc<Self>) {
+        self.spawn_after(REREAD, Pool::Background, |core| {
+            let found = core.damage.found.lock().clone();
+            for (shard, error) in found.iter().filter(|(_, error)| error.is_unreadable()) {
+                if let Error::Damaged { file, .. } = error
+                    && !core.is_closing()
+                    && core.env.disk.is_readable(file)
+                {
+                    // Wrong bytes may have been found meanwhile.
+                    let mut found = core.damage.found.lock();
+                    found.retain(|key, now| key != shard || !now.is_unreadable());
+                }
+            }
+            core.watch_unreadable();
+        });
+    }
+
     /// Has the files in which an earlier run found damage checked again, so that a restart does not
     /// pass for a repair.
     pub fn recheck_suspects(self: &Arc<Self>) {

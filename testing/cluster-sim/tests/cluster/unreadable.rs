@@ -1,6 +1,9 @@
 //! A disk that answers some reads with errors.
 
-use shardroot_cluster_sim::ms;
+use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_sim::{CallKind, Fault};
+use shardroot_store::disk::{Files, Mode};
+use shardroot_store::format::{Dir, Name};
 
 use crate::{await_commit, loaded};
 
@@ -31,5 +34,84 @@ fn a_copy_is_given_up_only_when_it_stays_unreadable() {
         cluster.nodes[node].process.clear_hook();
         cluster.finish();
         assert_eq!(cluster.counts.contains_key("images installed"), is_replaced, "{lasts:?}");
+    }
+}
+
+/// Has a reader on `node` meet a log that it cannot read, until the process's hook is cleared.
+fn meet_read_error(cluster: &Cluster, node: usize) {
+    let node = &cluster.nodes[node];
+    let files = Files::new(node.process.env().disk, 1);
+    let log = files.list(Dir::Logs).unwrap()[0];
+    node.process.set_hook(move |call| match call.kind {
+        CallKind::Read if call.name() == Some(log) => Fault::Fail,
+        _ => Fault::None,
+    });
+    let error = files.open(log, Mode::Read).unwrap().read(0, 1).unwrap_err();
+    node.store().unwrap().report_damage(&error);
+}
+
+/// With no client, so that no flush takes the log away.
+fn at_rest() -> (Cluster, usize) {
+    let (mut cluster, _) = loaded(1);
+    cluster.finish();
+    let leader = cluster.await_health();
+    (cluster, (leader + 1) % 3)
+}
+
+fn meet_passing_error(cluster: &mut Cluster, nodes: &[usize]) {
+    for &node in nodes {
+        meet_read_error(cluster, node);
+        cluster.nodes[node].process.clear_hook();
+    }
+    cluster.run_for(ms(1000));
+    cluster.await_health();
+}
+
+#[test]
+fn a_read_error_that_has_passed_on_all_copies_costs_none_its_history() {
+    let (mut cluster, _) = at_rest();
+    meet_passing_error(&mut cluster, &[0, 1, 2]);
+    assert_eq!(cluster.counts.get("images installed"), None);
+}
+
+#[test]
+fn a_read_error_that_lasts_or_soon_returns_is_repaired() {
+    let (mut cluster, follower) = at_rest();
+    meet_read_error(&cluster, follower);
+    cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
+
+    let (mut cluster, follower) = at_rest();
+    (0..2).for_each(|_| meet_passing_error(&mut cluster, &[follower]));
+    assert_eq!(cluster.counts["images installed"], 1);
+}
+
+#[test]
+fn a_follower_waits_for_history_that_its_leader_cannot_read_but_not_for_ever() {
+    for (outage, takes_image) in [(3000, false), (15_000, true)] {
+        let mut cluster = Cluster::new(1);
+        cluster.options.history = Some(1 << 30);
+        cluster.create();
+        cluster.add_client(ms(10));
+        let leader = cluster.await_health();
+        cluster.kill((leader + 1) % 3);
+        cluster.run_for(ms(4000));
+        for node in [leader, (leader + 2) % 3] {
+            // A restart takes the entries out of its memory.
+            cluster.kill(node);
+            cluster.start(node);
+            cluster.nodes[node].process.set_hook(|call| match (call.kind, call.name()) {
+                (CallKind::Read, Some(Name::Segment { number: 1, .. })) => Fault::Fail,
+                _ => Fault::None,
+            });
+        }
+        cluster.start((leader + 1) % 3);
+        cluster.run_for(ms(outage));
+        cluster.nodes.iter().for_each(|node| node.process.clear_hook());
+        cluster.await_health();
+        assert_eq!(
+            cluster.counts.contains_key("images installed"),
+            takes_image,
+            "after {outage} ms"
+        );
     }
 }

@@ -32,6 +32,7 @@ mod sweeps;
 mod threads;
 mod traffic;
 mod unchanged;
+mod unreadable;
 mod unreturned;
 mod unsynced;
 mod windows;

@@ -1,0 +1,77 @@
+//! A read error may pass, so nothing is given up for it.
+
+use shardroot_sim::{CallKind, Fault, Process};
+use shardroot_store::format::{Dir, Name};
+use shardroot_store::observer::Observer;
+use shardroot_store::{Options, Scan};
+
+use super::node::{MINUTE, Node};
+use super::{put_in, roomy_options};
+
+fn fail_reads_of(process: &Process, file: Name) {
+    process.set_hook(move |call| match call.kind {
+        CallKind::Read if call.name() == Some(file) => Fault::Fail,
+        _ => Fault::None,
+    });
+}
+
+fn first_in(node: &Node, dir: Dir) -> Name {
+    node.machine.disk().names().into_iter().find(|name| name.dir() == dir).unwrap()
+}
+
+fn open_again(node: &mut Node, options: Options, unreadable: Name) {
+    node.store.close().unwrap();
+    node.process = node.machine.process();
+    fail_reads_of(&node.process, unreadable);
+    node.store = shardroot_store::Store::open_in(node.process.env(), options).unwrap();
+}
+
+#[test]
+fn an_open_that_cannot_read_the_oldest_segment_keeps_the_later_ones() {
+    let options =
+        Options { history: Some(1 << 30), segment_bytes: 16 << 10, ..roomy_options(1, 0) };
+    let mut node = Node::new(options.clone());
+    (0..20).for_each(|_| _ = node.store.commit(put_in([0])).unwrap());
+    let oldest = first_in(&node, Dir::Commits);
+    open_again(&mut node, options, oldest);
+    node.process.clear_hook();
+    node.world.run_for(MINUTE);
+    let start = node.observer().history_start().unwrap();
+    assert!(start <= 4, "history starts after {start}");
+}
+
+#[test]
+fn a_table_that_can_be_read_again_is_no_longer_called_damaged() {
+    let mut node = Node::new(roomy_options(1, 0));
+    node.store.commit(put_in([0])).unwrap();
+    node.store.compact(None).unwrap();
+    let table = first_in(&node, Dir::Tables);
+    open_again(&mut node, roomy_options(1, 0), table);
+    node.store.scan(Scan::all(0)).unwrap_err();
+    node.world.run_for(2 * MINUTE);
+    assert_eq!(node.store.damage().len(), 1);
+    node.process.clear_hook();
+    node.world.run_for(2 * MINUTE);
+    assert!(node.store.damage().is_empty());
+}
+
+#[test]
+fn an_observer_needs_the_list_of_runs_only_to_rule_out_a_swap() {
+    let mut node = Node::new(roomy_options(1, 0));
+    node.store.commit(put_in([0])).unwrap();
+    node.store.checkpoint().unwrap();
+    let process = node.machine.process();
+    let early = Observer::open_in(process.env(), Default::default()).unwrap();
+    fail_reads_of(&process, Name::Runs);
+    let observer = Observer::open_in(process.env(), Default::default()).unwrap();
+    assert!(observer.get(0, b"key").unwrap().value.is_some());
+
+    node.store.close().unwrap();
+    node.reopen();
+    node.store.commit(put_in([0])).unwrap();
+    node.store.purge(None).unwrap();
+    node.world.run_for(MINUTE);
+    assert!(early.poll().unwrap().stale.is_some());
+    process.clear_hook();
+    assert_eq!(early.poll().unwrap().stale, None);
+}
