@@ -23,4 +23,6 @@ five times in a row.
 
 **An older test changed.** `pace::a_leader_with_a_slow_full_or_failing_disk_gives_way` left the leader 800 KiB. When the timing shifted, its seed
 reclaimed 500 KiB of history before any put was refused. The disk was then above its floor, and the leader rightly stayed. It now leaves 400 KiB,
-with the same time limit.
+with the same time limit. The case of 800 KiB is a test of its own, `a_leader_whose_disk_is_all_but_full_refuses_nothing_and_pauses_for_under_100_ms`.
+It has the old seed and three more, and applies the 100 ms to the pause in commits, which is what callers see. That seed's leader stays for 6 s and
+refuses nothing. With handovers made up to a second late, the test failed with a pause of 917 ms.

@@ -216,6 +216,21 @@ fn a_leader_with_a_slow_full_or_failing_disk_gives_way() {
     }
 }
 
+/// Its history may give way first, and lift it over the floor. It then need not hand over yet.
+#[test]
+fn a_leader_whose_disk_is_all_but_full_refuses_nothing_and_pauses_for_under_100_ms() {
+    for seed in 0..4 {
+        let (mut cluster, [leader, ..]) = loaded(seed);
+        let start = cluster.world.now();
+        cluster.nodes[leader].machine.disk().set_free(800 << 10);
+        cluster.wait_for("another leader", |it| it.leader().is_some_and(|it| it != leader));
+        await_commit(&mut cluster);
+        let pause = cluster.history.longest_gap(start, cluster.world.now());
+        assert!(pause < ms(100), "seed {seed}: {pause:?}");
+        assert_eq!(cluster.counts.get("refused"), None, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_failing_leader_that_names_the_wrong_heir_costs_no_timeout() {
     let (mut cluster, [leader, heir, other]) = loaded(2);
