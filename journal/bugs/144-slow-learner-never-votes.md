@@ -7,7 +7,7 @@ Found by: a tester who followed other testers' leads
 
 **Cause.** Promotion asked for what had been committed 100 to 200 ms before.
 
-**Fix.** It asks for what was committed 3 s before. Drains, repairs and handovers still ask for the stricter measure.
+**Fix.** It asks for what was committed 3 s before. Drains and handovers still ask for the stricter measure, and repairs do at first (326).
 
 **Test.** `progress::a_learner_that_keeps_pace_a_second_behind_votes_again`: without the fix it was never promoted. The reproduction holds.
 

@@ -17,10 +17,12 @@ use shardroot_store::env::Pool;
 use shardroot_store::{Error, LogEntry, Result};
 
 use super::allowance::Allowance;
+use super::leader::Tracked;
 use super::{Replica, TOP_GEAR};
 use crate::NodeId;
 use crate::driver::News;
 use crate::log::{self, Position};
+use crate::membership::Health;
 use crate::message::{Body, Echo, Verdict};
 
 /// The most bytes of entries in one message, unless a single entry is larger.
@@ -103,9 +105,17 @@ impl Replica {
     /// repair begins once a quorum holds all of that without it. It then costs no copy of a commit.
     pub(super) fn advance_repairs(&mut self) {
         let Some(leader) = &self.leader else { return };
-        let waiting =
-            leader.followers.iter().filter(|(_, it)| it.damaged && it.verdict == Verdict::Follow);
-        let next = waiting.map(|(&id, _)| id).find(|&id| self.can_spare(id));
+        let is_due = |id: NodeId, tracked: &Tracked| {
+            let since = tracked.damaged_since.filter(|_| tracked.verdict == Verdict::Follow)?;
+            // In the end, commits that wait for a slow voter are better than a copy that stays damaged.
+            let is_overdue = self.now >= since + self.config.timing.demotion;
+            let health = |id| match self.health(id) {
+                Health::Slow if is_overdue => Health::Good,
+                health => health,
+            };
+            self.membership.can_spare(id, &health).then_some(id)
+        };
+        let next = leader.followers.iter().find_map(|(&id, tracked)| is_due(id, tracked));
         // An heir must be fed to the end, and a membership on its way may need this follower.
         let next = next.filter(|_| leader.handover.is_none() && !leader.proposing);
         let Some(leader) = &mut self.leader else { return };

@@ -112,8 +112,9 @@ impl Replica {
     /// Whether `id` could not serve all reads either.
     fn is_damaged(&self, id: NodeId) -> bool {
         let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));
-        tracked
-            .is_some_and(|it| it.damaged || it.flow.trailer.as_ref().is_some_and(|it| it.is_hung))
+        tracked.is_some_and(|it| {
+            it.damaged_since.is_some() || it.flow.trailer.as_ref().is_some_and(|it| it.is_hung)
+        })
     }
 
     /// Takes no more commits, and gives those in flight `grace` to be answered.

@@ -48,7 +48,8 @@ pub(super) struct Tracked {
     pub vouch: Option<u64>,
     /// When it last answered as a trusted node that can take entries, or was first tracked.
     pub useful: Duration,
-    pub damaged: bool,
+    /// When it first said that it is damaged.
+    pub damaged_since: Option<Duration>,
     pub verdict: Verdict,
     pub feed: Feed,
     pub flow: Flow,

@@ -158,3 +158,15 @@ fn a_restart_is_survived_beside_a_follower_whose_disk_has_hung_while_idle() {
         cluster.finish();
     }
 }
+
+#[test]
+fn a_repair_goes_ahead_beside_a_voter_that_keeps_pace_a_second_behind() {
+    let (mut cluster, [_, slow, damaged]) = loaded(13);
+    cluster.network.late.insert(slow);
+    cluster.run_for(ms(2000));
+    assert_eq!(cluster.status().unwrap().members[slow].healthy, Some(false));
+    assert_eq!(cluster.request(damaged, Request::Repair(0)), Ok(()));
+    cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
+    cluster.network.late.clear();
+    cluster.finish();
+}
