@@ -10,10 +10,10 @@ Found by: the review of 5e87bd0
 **Fix.** Such a commit is answered *unknown*. The message names the `seq` that was saved under the identity.
 
 **Test.** The format test of 0.1.0's files sends a true retry and a different commit, and requires *unknown* for both. It used to
-require the receipt for the retry. The reproduction shows the old receipts; the ported test was not run on the old code.
+require the receipt for the retry. With the fix taken out, it and the test of 0.1.0's backups fail, with the old receipt.
 `lose/upgraded-identity-drops-commit` holds. The upgrade test of the binary was ported likewise.
 
 **What failed.** Comparing with history was considered and not built. History has neither a commit's conditions nor the amount of
 an `add`, and it expires, so it could not tell a retry either.
 
-**Cost.** A true retry of a commit that 0.1.0 saved no longer gets its receipt.
+**Cost.** A true retry of a commit that 0.1.0 saved no longer gets its receipt, unless a client made its identity (bug 245).
