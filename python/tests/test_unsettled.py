@@ -5,11 +5,14 @@ import threading
 from contextlib import suppress
 from functools import partial
 
+import grpc
 import pytest
 
 from conftest import eventually, serve_proxy
 from meddler import LARGE, Meddler, hang, try_to_count, with_trailers
 from shardroot import AsyncClient, Commit, Conflict, Identity, Refused, Unknown
+from shardroot._routing import Route
+from shardroot.v1 import node_pb2
 
 
 @pytest.fixture
@@ -130,3 +133,38 @@ def test_finding_out_applies_no_commit_behind_a_later_one(node, proxy, connect, 
     with pytest.raises(Refused, match="moved past"):
         other.commit(earlier, unknown.value.identity)
     assert other.get(0, "k").value == b"later"
+
+
+def test_a_try_at_a_deposed_leader_fences_off_no_earlier_one(proxy, connect):
+    def in_term(term):
+        def locate(forward, _):
+            info = node_pb2.NodeInfo.FromString(forward())
+            info.term, info.fence = term, info.fence ^ (term != 5)
+            return info.SerializeToString()
+
+        return [locate] * 1000
+
+    def hold(forward, context):
+        held.append(forward)
+        proxy.once["Locate"] = in_term(4)
+        context.abort(grpc.StatusCode.UNAVAILABLE, "it is on its way")
+
+    client, held, proxy.once["Locate"] = connect(proxy.addr, timeout=3), [], in_term(5)
+    eventually(partial(try_to_count, client))
+    proxy.once["Commit"] = [hold, *[with_trailers] * 1000]
+    with pytest.raises(Unknown):
+        client.commit(Commit().put(0, "k", "earlier"), Identity("a", 1))
+    proxy.once["Locate"] = in_term(5)
+    eventually(partial(try_to_count, client))
+    client.commit(Commit().put(0, "k", "later"))
+    held[0]()
+    assert client.get(0, "k").value == b"later"
+
+
+def test_an_answer_that_was_asked_for_earlier_fences_nothing_off():
+    def route(fence, asked_at, answered_at):
+        return Route("db1:7400", node_pb2.NodeInfo(fence=fence), asked_at, answered_at)
+
+    sent = route(2, 10, 11)
+    assert route(3, 12, 13).fences_off(sent)
+    assert not route(1, 9, 13).fences_off(sent)

@@ -46,7 +46,7 @@ pub(crate) struct Request {
     may_be_void: bool,
     /// Its time has run out, and only its identity is left.
     is_hollow: bool,
-    /// The term and the fence of its last attempt.
+    /// The term and the fence of its last attempt, unless an earlier one went to a later leader.
     sent_under: (u64, u64),
     done: Box<dyn FnOnce(Outcome) + Send>,
 }
@@ -134,7 +134,9 @@ impl Traffic for Commits {
     fn add(&mut self, window: &mut Window<Request>, batch: &mut EncodedBatch) {
         let settled_below = window.first_index();
         let Some((number, _, request)) = window.advance() else { return };
-        request.sent_under = self.under;
+        if self.under.0 >= request.sent_under.0 {
+            request.sent_under = self.under;
+        }
         if request.may_be_void {
             self.traceless = Some((number, self.client(request).clone()));
         }
@@ -229,5 +231,39 @@ fn unsaved(may_have_been_sent: bool, cause: Cause, why: String) -> CommitError {
         CommitError::Unknown(cause, why)
     } else {
         CommitError::Refused(cause, why)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_wire::Line;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_attempt_at_a_deposed_leader_fences_off_no_earlier_one() {
+        let (mut commits, mut window, deadline) = (Commits::new(), Window::new(), Instant::now());
+        let request = Request {
+            commit: Commit::new().put(0, "k", "v").into(),
+            is_empty: false,
+            foreign: false,
+            may_be_void: false,
+            is_hollow: false,
+            sent_under: (0, 0),
+            done: Box::new(drop),
+        };
+        window.push(Slot { request, cost: 1, deadline, sends: 0, is_named: true });
+        let mut is_sent_in = |term| {
+            let info = pb::NodeInfo { term, fence: 100 + term, ..Default::default() };
+            let line = Line::dial("127.0.0.1:1", None).unwrap();
+            window.rewind();
+            commits.restart(&Node { addr: String::new(), line, info }, &mut window);
+            let mut batch = EncodedBatch { head: Default::default(), commits: Vec::new() };
+            commits.add(&mut window, &mut batch);
+            window.take_late(deadline, |_| true);
+            !batch.commits.is_empty()
+        };
+        assert_eq!([5, 4, 5, 6].map(&mut is_sent_in), [true, true, true, false]);
     }
 }

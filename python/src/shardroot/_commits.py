@@ -86,8 +86,8 @@ class Saving:
         self._own_identity = identity is None
         # An identity from the caller may have been sent before.
         self._in_doubt = identity is not None
-        # Where the last try went that may still be on its way.
-        self._sent_under: Route | None = None
+        # Where the tries went that may still be on their way, by their fences.
+        self._sent_under: dict[int, Route] = {}
         # Whether any caller still waits.
         self._is_running = True
         # Its place among the sender's groups, once it has all its commits.
@@ -123,7 +123,7 @@ class Saving:
         """Leaves a commit out of all later tries, since its caller has gone on without it."""
         if self._outcomes[at] is not None:
             return
-        if self._sent_under is None:
+        if not self._sent_under:
             self._outcomes[at] = CANCELLED
         else:
             self._withdrawn.add(at)
@@ -153,9 +153,8 @@ class Saving:
             self._sender.loose.add(self)
 
     def _repeats(self, earlier: "Saving") -> bool:
-        """Whether `earlier` is over, and left the same commit and identity under the same fence."""
-        ours, theirs = self._sent_under, earlier._sent_under
-        if earlier._is_running or not (ours and theirs) or ours.info.fence != theirs.info.fence:
+        """Whether `earlier` is over, and left the same commit and identity under these fences."""
+        if earlier._is_running or not self._sent_under.keys() <= earlier._sent_under.keys():
             return False
         return self._batch.commits == earlier._batch.commits
 
@@ -220,10 +219,7 @@ class Saving:
 
     def _is_fenced_off(self, route: Route) -> bool:
         """After an election or a restart no earlier try can run, and nobody wants a new one."""
-        if (sent := self._sent_under) is None:
-            return True
-        is_later = route.expires > sent.expires and route.info.term >= sent.info.term
-        return is_later and route.info.fence != sent.info.fence
+        return all(map(route.fences_off, self._sent_under.values()))
 
     def _may_be_asked_after(self) -> bool:
         """Whether it ended as unknown, and gave its callers identities that we made."""
@@ -324,7 +320,7 @@ class Saving:
         batch.header.CopyFrom(self._router.header())
         batch.fence = route.info.fence
         send = self._send_one if len(places) == 1 else self._send_many
-        before, self._sent_under = self._sent_under, route
+        before, self._sent_under = self._sent_under, {route.info.fence: route} | self._sent_under
         try:
             yield from send(route.addr, batch, places, timeout)
         except Failure as failure:

@@ -31,7 +31,18 @@ class Route:
 
     addr: str
     info: node_pb2.NodeInfo
-    expires: float
+    # It said so at some time between these.
+    asked_at: float
+    answered_at: float
+
+    @property
+    def is_old(self) -> bool:
+        return self.answered_at + ROUTE_SECONDS < time.monotonic()
+
+    def fences_off(self, sent: "Route") -> bool:
+        """Whether no try that went by `sent` can run any more. Either node's word may be stale."""
+        is_later = self.asked_at > sent.answered_at and self.info.term >= sent.info.term
+        return is_later and self.info.fence != sent.info.fence
 
     def blame(self, failure: Failure) -> Failure:
         """A balancer may give a call to any node. Only a search can tell that the store is gone."""
@@ -91,7 +102,7 @@ class Router:
         while True:
             self.check()
             route = self._route
-            if route is None or route.expires < time.monotonic():
+            if route is None or route.is_old:
                 route = self._route = yield from self._find_leader(patience)
             if route is not None:
                 try:
@@ -106,7 +117,7 @@ class Router:
     def refresh(self) -> Operation[None]:
         """Asks who the members are now, if that is due. A lone node is asked too: it may grow."""
         route, is_known = self._route, self._addrs or self.partition in self.cluster.members
-        if is_known and (route is None or route.expires < time.monotonic()):
+        if is_known and (route is None or route.is_old):
             seen, patience = self._seen, Patience(self.cluster.timeout)
             with suppress(Error):
                 route = self._route = yield from self._find_leader(patience)
@@ -141,6 +152,7 @@ class Router:
         while waiting := self._unasked(own, others, asked, lost):
             addr = min(waiting, key=lambda addr: cluster.failed_at.get(addr, 0))
             asked.add(addr)
+            asked_at = time.monotonic()
             try:
                 info = yield from cluster.locate(addr, patience)
                 if info.partition != partition:
@@ -154,7 +166,7 @@ class Router:
                 elif info.generation < cluster.generation(partition):
                     patience.problem = f"{addr} is left over from before it was recreated"
                 elif info.role == node_pb2.ROLE_LEADER and serves(info):
-                    return self._adopt(addr, info)
+                    return self._adopt(addr, info, asked_at)
                 else:
                     lost &= not serves(info)
                     is_there |= not is_blank(info)
@@ -191,7 +203,7 @@ class Router:
         named = [info.leader, *self.cluster.mapped(self.partition), *info.members]
         return list(filter(None, named))
 
-    def _adopt(self, addr: str, info: node_pb2.NodeInfo) -> Route:
+    def _adopt(self, addr: str, info: node_pb2.NodeInfo, asked_at: float) -> Route:
         origin = info.store_id, info.epoch
         if (known := self.cluster.origins.setdefault(self.partition, origin)) != origin:
             found, used = (f"store {id} at epoch {epoch}" for id, epoch in (origin, known))
@@ -199,7 +211,7 @@ class Router:
         self._addrs = [addr, *info.members]
         self.cluster.failed_at.pop(addr, None)
         self.saw(info.head.seq)
-        return Route(addr, info, time.monotonic() + ROUTE_SECONDS)
+        return Route(addr, info, asked_at, time.monotonic())
 
 
 def _replaced(what: str) -> Invalid:
