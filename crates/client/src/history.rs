@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shardroot_wire::{parse_all, parse_cursor, pb};
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 
 use crate::route::{Node, Route};
@@ -19,14 +20,18 @@ pub struct Watch {
     is_named: bool,
     cursor: Cursor,
     shards: Vec<ShardId>,
-    open: Option<(Node, Streaming<pb::ChangeBatch>)>,
+    open: Option<Open>,
+    /// It has a task of its own, so that a caller who keeps cancelling its wait still gets there.
+    opening: Option<AbortOnDropHandle<Result<(pb::ChangeBatch, Open)>>>,
 }
+
+type Open = (Node, Streaming<pb::ChangeBatch>);
 
 impl Client {
     /// Follows the commits after `from` that change any of `shards`, or all if none is given.
     pub fn watch(&self, from: Cursor, shards: Vec<ShardId>) -> Watch {
         let (route, is_named) = (self.route().clone(), self.is_named);
-        Watch { route, is_named, cursor: from, shards, open: None }
+        Watch { route, is_named, cursor: from, shards, open: None, opening: None }
     }
 
     /// The cursor after `seq`, which must come from an answer to this client. Unlike a bare `seq`
@@ -56,7 +61,8 @@ impl Client {
 
 impl Watch {
     /// The next changes, and the cursor to resume from after them. While there are none, it gives
-    /// an empty list a few times a second. After an error, calling again goes on from the same place.
+    /// an empty list a few times a second. After an error, calling again goes on from the same place,
+    /// as it does after a cancellation.
     pub async fn next(&mut self) -> Result<(Vec<Change>, Cursor)> {
         let batch = match self.receive().await {
             Some(batch) => batch,
@@ -88,16 +94,31 @@ impl Watch {
     }
 
     async fn reopen(&mut self) -> Result<pb::ChangeBatch> {
-        let (route, cursor, shards) = (&self.route, self.cursor, &self.shards);
-        let call = |node: Node| async move {
-            let (cursor, shards) = (cursor.to_string(), shards.clone());
-            let request = pb::WatchRequest { header: route.header(), cursor, shards };
-            let mut batches = node.rpc().watch(request).await?.into_inner();
-            let first = batches.message().await?;
-            Ok((first.ok_or(Error::Unavailable("the feed ended".into()))?, (node, batches)))
-        };
-        let (first, open) = route.stream(self.is_named, call).await?;
+        let opening = self.opening.get_or_insert_with(|| {
+            let work = open(self.route.clone(), self.is_named, self.cursor, self.shards.clone());
+            AbortOnDropHandle::new(self.route.fleet.runtime.spawn(work))
+        });
+        let opened = opening.await;
+        self.opening = None;
+        let (first, open) = opened.map_err(|_| Error::stopped())??;
         self.open = Some(open);
         Ok(first)
     }
+}
+
+async fn open(
+    route: Arc<Route>,
+    is_named: bool,
+    cursor: Cursor,
+    shards: Vec<ShardId>,
+) -> Result<(pb::ChangeBatch, Open)> {
+    let (route, shards) = (&route, &shards);
+    let call = |node: Node| async move {
+        let (cursor, shards) = (cursor.to_string(), shards.clone());
+        let request = pb::WatchRequest { header: route.header(), cursor, shards };
+        let mut batches = node.rpc().watch(request).await?.into_inner();
+        let first = batches.message().await?;
+        Ok((first.ok_or(Error::Unavailable("the feed ended".into()))?, (node, batches)))
+    };
+    route.stream(is_named, call).await
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures_util::TryStreamExt;
 use futures_util::future::join_all;
+use futures_util::{FutureExt, TryStreamExt};
 use http_body_util::{BodyExt, Full};
 use prost::Message;
 use shardroot_client::{Bytes, Commit, Config, Cursor};
@@ -130,4 +130,13 @@ async fn a_batch_that_cannot_be_parsed_is_not_skipped() {
         seqs.extend(feed.next().await.unwrap().0.iter().map(|change| change.seq));
     }
     assert_eq!(seqs, [1, 2]);
+}
+
+#[tokio::test]
+async fn a_feed_opens_for_a_caller_that_keeps_cancelling_its_wait() {
+    let rig = Rig::start().await;
+    rig.store.commit(numbered(0)).unwrap();
+    let mut feed = rig.client().watch(Cursor::after(0), Vec::new());
+    let has_it = async || feed.next().now_or_never().is_some_and(|it| it.unwrap().1.seq == 1);
+    eventually("the commit comes", has_it).await;
 }
