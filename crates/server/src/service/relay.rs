@@ -4,7 +4,6 @@
 //! read barrier, so its answer holds all that was saved before the call.
 
 use std::collections::hash_map::{Entry, HashMap};
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures_util::stream::FuturesUnordered;
@@ -37,26 +36,18 @@ pub(super) type Copy = StoreClient<Channel>;
 pub(super) struct Relay {
     channels: Mutex<HashMap<String, Channel>>,
     turns: Semaphore,
-    /// The first and the last time that a copy was asked for history in vain, with no long gap.
-    absence: Mutex<Option<Range<Instant>>>,
+    /// When each copy was first asked for history in vain, since it last answered.
+    away: Mutex<HashMap<String, Instant>>,
 }
 
 impl Relay {
     pub fn new() -> Self {
-        Self {
-            channels: Mutex::default(),
-            turns: Semaphore::new(RELAYS),
-            absence: Mutex::default(),
-        }
+        Self { channels: Mutex::default(), turns: Semaphore::new(RELAYS), away: Mutex::default() }
     }
 
-    /// Notes that a copy did not answer when it was `asked`, and says whether it may soon be back.
-    fn may_return(&self, asked: Instant) -> bool {
-        let mut absence = self.absence.lock();
-        let lasting = absence.take().filter(|it| asked < it.end + HISTORY_WAIT);
-        let since = lasting.map_or(asked, |it| it.start);
-        *absence = Some(since..Instant::now());
-        asked < since + HISTORY_WAIT
+    /// Notes that `addr` did not answer when it was `asked`, and says whether it may soon be back.
+    fn may_return(&self, addr: &str, asked: Instant) -> bool {
+        asked < *self.away.lock().entry(addr.to_owned()).or_insert(asked) + HISTORY_WAIT
     }
 }
 
@@ -99,14 +90,15 @@ impl Service {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        let dial = |addr: &String| shardroot_wire::dial(addr, self.tls.as_ref());
-        let channels = self.others().iter().map(dial).collect::<Result<_, _>>()?;
+        let dial =
+            |addr: String| shardroot_wire::dial(&addr, self.tls.as_ref()).map(|it| (addr, it));
+        let channels = self.others().into_iter().map(dial).collect::<Result<_, _>>()?;
         self.ask_all(channels, store, lack, ask).await
     }
 
     async fn ask_all<T, F>(
         &self,
-        channels: Vec<Channel>,
+        channels: Vec<(String, Channel)>,
         store: &Store,
         damage: Status,
         ask: impl Fn(Copy, Option<pb::Header>) -> F,
@@ -117,22 +109,25 @@ impl Service {
         let _turn = self.relay.turns.acquire().await;
         let header = Some(self.relayed_header(store));
         let copy = |channel| Copy::new(channel).max_decoding_message_size(usize::MAX);
-        let copies = channels.into_iter().map(copy);
-        let mut calls: FuturesUnordered<_> = copies.map(|copy| ask(copy, header.clone())).collect();
-        let (mut failure, asked) = (None, Instant::now());
-        while let Some(answer) = calls.next().await {
+        let call = |(addr, channel)| ask(copy(channel), header.clone()).map(|it| (addr, it));
+        let mut calls: FuturesUnordered<_> = channels.into_iter().map(call).collect();
+        let (mut failures, asked) = (Vec::new(), Instant::now());
+        while let Some((addr, answer)) = calls.next().await {
+            if answer.as_ref().err().is_none_or(is_lack) {
+                self.relay.away.lock().remove(&addr);
+            }
             match answer {
                 Ok(answer) => {
                     self.metrics.relayed_reads.inc();
                     return Ok(answer.into_inner());
                 }
                 Err(status) if is_lack(&status) => {}
-                Err(status) => failure = Some(status),
+                Err(status) => failures.push((addr, status)),
             }
         }
         // History is gone from all copies in time, and a node that is away must not hide that for long.
-        let failure = failure.filter(|_| is_damage(&damage) || self.relay.may_return(asked));
-        let Some(failure) = failure else { return Err(damage) };
+        failures.retain(|(addr, _)| is_damage(&damage) || self.relay.may_return(addr, asked));
+        let Some((_, failure)) = failures.pop() else { return Err(damage) };
         let (damage, failure) = (damage.message(), failure.message());
         Err(Status::unavailable(format!("{damage}; another copy did not answer: {failure}")))
     }
@@ -156,7 +151,7 @@ impl Service {
         members.iter().filter(|&member| **member != *addr).cloned().collect()
     }
 
-    fn other_copies(&self) -> Result<Vec<Channel>, Status> {
+    fn other_copies(&self) -> Result<Vec<(String, Channel)>, Status> {
         let (others, mut channels) = (self.others(), self.relay.channels.lock());
         channels.retain(|addr, _| others.contains(addr));
         for addr in others {
@@ -165,7 +160,7 @@ impl Service {
                 place.insert(channel);
             }
         }
-        Ok(channels.values().cloned().collect())
+        Ok(Vec::from_iter(channels.clone()))
     }
 }
 
