@@ -16,7 +16,8 @@ unless it denies the role. A connection that times out or garbles is replaced.
 `test_a_connection_that_garbles_is_replaced` force each case, and failed without the fix. No run of the two reproductions gave a skip or a wrong
 verdict. With grpcio 1.86.1, `wrong/fork-makes-feed-skip-commits` exited 0 in its one run, and `wrong/fork-gives-wrong-verdicts` in three of three.
 With 1.80.1 they did so in two of three and two of five. The other runs could not tell: the process or a child hung after a fork, or ended with no
-verdict. That is left: see 156.
+verdict. In five later runs of each with 1.86.1, the first held every time, and the second four times: once the process itself
+crashed in a fork. That is left: see 156.
 
 **Cost.** `ChangeBatch.after_seq`, and the trailer on streams too. Nodes of 0.2.0 send neither, so their feeds are not checked. A blocking feed starts
 a timer's thread for each batch. Speed was not measured.

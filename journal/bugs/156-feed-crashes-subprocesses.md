@@ -5,6 +5,8 @@ Found by: a tester who followed other testers' leads
 
 **How it showed.** With grpcio 1.86.1, 120 to 149 of 500 children died of SIGABRT or SIGSEGV before their `exec`.
 
+In 15 runs of the scripts of 99 and 100, which fork some thousand times each, the parent crashed once and hung once.
+
 **Cause.** gRPC's own fork handlers start its threads in the child. Those that aborted said `ev_epoll1_linux.cc:1121 Check failed: next_worker->state
 == KICKED`, after "Other threads are currently calling into gRPC". No code of the client runs there, and `subprocess` runs no Python hooks.
 
@@ -18,6 +20,6 @@ allows, and it would change gRPC for the whole process. What is left is a transp
 
 **Cost.** None.
 
-Known issue: while a Python client has a call or a feed open, a child that its process forks can crash or hang, as with `subprocess` and `user=` or `preexec_fn=`. Start such children with plain `subprocess` or `spawn`, or set `GRPC_ENABLE_FORK_SUPPORT=0` if no child makes a client.
+Known issue: while a Python client has a call or a feed open, a child that its process forks can crash or hang, as with `subprocess` and `user=` or `preexec_fn=`. So can the process itself, rarely. Start such children with plain `subprocess` or `spawn`, or set `GRPC_ENABLE_FORK_SUPPORT=0` if no child makes a client.
 
 Expected to fail: stuck/feed-crashes-subprocesses
