@@ -301,6 +301,8 @@ impl Attempt<'_> {
         held.add_lists(progress.unfinished.read(self.place, stock, ours, full)?);
         if scene.was_purged {
             progress.before_purge.take_if(|(mark, _)| *mark != scene.purge);
+            // The commits that an earlier try copied may have what was purged, too.
+            progress.history.take_if(|_| progress.before_purge.is_none());
             let all = || (scene.purge, stock.0.keys().copied().collect());
             let (_, old) = progress.before_purge.get_or_insert_with(all);
             // To use one chunk of a pack is to keep all that shares it.

@@ -3,11 +3,12 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use shardroot_backup::{Error, Scope, Work, backup};
+use shardroot_backup::{Error, Scope, Work, backup, prune};
 use shardroot_store::{Commit, Options};
 
 use crate::faulty::{hooked, plain};
-use crate::support::{Subject, noise};
+use crate::support::{Subject, keep, noise};
+use crate::upkeep::holds;
 
 /// One job, which tells `read` of each step's bytes.
 fn watched(read: impl Fn(u64) + Send + Sync + 'static) -> Work {
@@ -111,4 +112,23 @@ fn a_backup_that_is_run_again_does_not_read_a_table_of_several_chunks_again() {
     let work = watched(|bytes| panic!("{bytes} bytes were read again"));
     backup(snapshot, &plain(&objects), scope, &work).unwrap();
     subject.try_restore(&plain(&objects), None).unwrap();
+}
+
+#[test]
+fn history_that_was_copied_before_a_purge_is_not_kept() {
+    let options = Options { pin_cap: Some(0), ..Options::creating() };
+    let (mut subject, secret) = (Subject::with(2, options), noise(7, 600));
+    subject.commit(Commit::new().put(0, "k", noise(0, 100_000)).put(1, "secret", secret.clone()));
+    subject.store.compact(None).unwrap();
+    subject.commit(Commit::new().delete(1, "secret"));
+    let (place, store, large) = (subject.folder(), subject.store.clone(), AtomicU64::new(0));
+    // The purge ends the pin, and makes no commit.
+    let work = watched(move |bytes| {
+        if bytes > 50_000 && large.fetch_add(1, Ordering::SeqCst) == 1 {
+            while !store.purge(Some(1)).unwrap().held_by.is_empty() {}
+        }
+    });
+    backup(subject.snapshot(), &place, Scope::default(), &work).unwrap();
+    prune(&place, keep(1), false).unwrap();
+    assert!(!holds(&subject.path("place"), &secret));
 }

@@ -20,7 +20,7 @@ use crate::support::{Subject, keep, noise};
 const NO_HISTORY: Scope = Scope { skip_history: true, full: false, take_over: false };
 
 /// Whether any file under `dir` has `bytes`.
-fn holds(dir: &std::path::Path, bytes: &[u8]) -> bool {
+pub fn holds(dir: &std::path::Path, bytes: &[u8]) -> bool {
     dir.read_dir().unwrap().map(|entry| entry.unwrap().path()).any(|path| match path.is_dir() {
         true => holds(&path, bytes),
         false => std::fs::read(path).unwrap().windows(bytes.len()).any(|it| it == bytes),
