@@ -39,6 +39,10 @@ pub fn succession_storm(seed: u64) -> BTreeMap<&'static str, u64> {
         storm.cluster.count(name);
         blow(&mut storm, node);
     }
+    if rng.bool() {
+        storm.cluster.count("replays stranded among former members");
+        storm.strand_replay();
+    }
     std::mem::take(&mut storm.end().counts)
 }
 
@@ -87,6 +91,28 @@ impl Storm {
         }
         (0..3).for_each(|node| self.cluster.start(node));
         let span = ms(self.cluster.rng.u64(..8000));
+        self.cluster.run_for(span);
+        others.iter().for_each(|&other| self.cluster.network.rejoin(other));
+    }
+
+    /// As above, but the link is slow, so that the replay ends where it is cut. The node then forgets
+    /// what its peers have told it, and meets only former members for longer than it listens.
+    fn strand_replay(&mut self) {
+        let (node, others) = self.veteran();
+        let end = self.cluster.status().expect("it has a leader").membership_index;
+        let index = self.cluster.rng.u64(1..=end);
+        self.cluster.empty_disk(node);
+        self.cluster.start(node);
+        self.cluster.network.rate = Some(100 << 10);
+        self.cluster.wait_for("a replay", |cluster| {
+            cluster.nodes[node].status().is_some_and(|it| it.saved_index >= index)
+        });
+        self.cluster.kill(node);
+        self.cluster.network.rate = None;
+        others.iter().for_each(|&other| self.cluster.network.isolate(other));
+        self.cluster.run_for(ms(500));
+        (0..3).for_each(|node| self.cluster.start(node));
+        let span = ms(self.cluster.rng.u64(4000..8000));
         self.cluster.run_for(span);
         others.iter().for_each(|&other| self.cluster.network.rejoin(other));
     }

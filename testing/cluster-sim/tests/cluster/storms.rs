@@ -47,6 +47,7 @@ fn every_promise_holds_among_former_members() {
         "emptied spares",
         "replaced machines that were never wiped",
         "replays cut short",
+        "replays stranded among former members",
         "old disks among former members",
     ] {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
