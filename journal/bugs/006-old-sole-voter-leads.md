@@ -16,10 +16,25 @@ terms at random, so that its entries cannot pass for those that it made and forg
 without the fix the old disk led in both. Both reproductions hold. `growth::a_sole_voter_leads_again_wherever_a_power_cut_strikes_its_election` now
 waits out the listening before each cut, or it would miss the election.
 
-**What failed.** What is left has no fix. A sole voter whose learners are dead must serve, and its disk is the same as the copy's.
+**What failed.** A sole voter was made to wait without a limit, until each of its learners had answered. That was built and run, and the old disk of
+the expected failure no longer led. But six stories of faults failed, in which a sound sole voter restarts beside a dead learner, such as
+`growth::one_new_node_does_not_vote_without_the_other_and_restarts_need_neither` and `epochs::every_replica_comes_to_the_new_epoch_and_keeps_it`.
+A forced recovery's survivor would need another recovery, and a new epoch, after each restart. Nor would it close the bug: a disk may name no learner,
+and those that it names may have been replaced without their knowledge.
+
+**Why no fix is complete.** Take a sole voter A, and copy its disk. In one run A restarts on that disk, and the other nodes have died or know no more
+than before. In another, A goes on, gets two new peers and saves commits with them. A sole voter is its own quorum, so no node that the copy names
+need hear of any of that. Then A restarts on the copy, while the new peers are cut off. Its disk and every message that it gets are the same in both
+runs, and a clock cannot tell a long stop from an old copy. So whatever it does in one run it does in the other. In the first it must lead by itself,
+since only a restart has happened to the one node that counts. In the second it must not. No protocol keeps both promises, and a longer wait only moves
+the line. The one complete cure is that no sole voter ever restarts without an operator. A lone node is the same case (5).
+
+The skipped terms repeat the true history's once in 1,024 times. With that forced, and after the old disk had saved commits, the node either said that
+it had diverged, or refused its leader's next entry at every opening. From reading, if both had also made the same number of entries in that term, it
+could serve its own until the next commit.
 
 **Cost.** A sole voter's restart takes 3 s longer while any of its learners is down, blank or fetching.
 
-Known issue: a disk that is put back from when its node voted alone serves old data if no member reaches it for 3 s after its start, and what it saves is lost. It stops when one does. Give such a node an empty directory and never a snapshot.
+Known issue: a disk that is put back from when its node voted alone serves old data if no member reaches it for 3 s after its start, and what it saves is lost. It stops when one does, but for a chance of under one in a thousand. Give such a node an empty directory and never a snapshot.
 
 Expected to fail: testing/cluster-sim/tests/cluster/old_logs.rs::an_old_disk_of_a_sole_voter_never_leads

@@ -15,7 +15,8 @@ that ends before a commit which any peer has reported.
 
 **Test.** `old_logs::half_a_replay_*` in `testing/cluster-sim`: without the fix an old log was elected in both. The model has a new start with a spare
 and a replaced machine, and fails with `ReplayUnwitnessed`. With this fix and those of 6 and 95 taken out, 4 of the 60 new storms among former members
-failed, with stale reads or a stale observer. With only this one out, none of the 60 did. Both reproductions hold.
+failed, with stale reads or a stale observer. With only this one out, none of the 60 did at first. Half of them now end with a replay over a slow link that is cut
+and stranded among former members, and 6 of the 60 then fail, with stale reads. Both reproductions hold.
 
 **What failed.** At first every voter heeded its peers' reports. A node that had led from an old disk, at a higher term, then kept two trusted voters
 from electing each other. The model also lacked the rule against two blank votes, which it had never needed.

@@ -11,6 +11,7 @@ entry still outranked the true log.
 **Fix.** A sole voter compares with the end of its log.
 
 **Test.** Seeds 8 to 11 of `old_logs::one_that_has_led_does_not_outrank_members_that_start_after_it`, which failed without the fix. The reproduction holds.
+`one_that_has_only_just_won_gives_way_to_members_that_need_its_vote` has the calls arrive before that entry is synced, and passed with no more change.
 
 **What failed.** Nothing was tried before this.
 

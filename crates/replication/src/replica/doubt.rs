@@ -57,11 +57,11 @@ impl Replica {
     }
 
     /// It asks whether a commit is held, not which is later: an old disk may have led a higher term.
-    pub(super) fn rival(&self) -> Option<&Peer> {
+    pub(super) fn rivals(&self) -> impl Iterator<Item = &Peer> {
         // Within an epoch, voters never fall to one. So beside several, a sole voter is the old disk.
         let has_grown = self.membership.voters().count() > 1;
-        let peers = self.peers_in_epoch().filter(|peer| !(peer.votes_alone && has_grown));
-        peers.filter(|peer| !peer.has_followed).find(|peer| self.lacks(peer.report.committed))
+        let peers = self.peers_in_epoch().filter(move |peer| !(peer.votes_alone && has_grown));
+        peers.filter(|peer| !peer.has_followed && self.lacks(peer.report.committed))
     }
 
     /// Takes note that `id` holds this leader's log up to `index`. Once that covers the win, what
@@ -99,7 +99,8 @@ impl Replica {
         {
             return None;
         }
-        let rival = self.doubt.disproved_by.as_ref().or(self.rival().map(|peer| &peer.member));
+        let rival =
+            self.doubt.disproved_by.as_ref().or(self.rivals().next().map(|peer| &peer.member));
         if let Some(rival) = rival {
             return Some(Objection::Rival(rival));
         } else if !is_doubtful {
@@ -142,7 +143,7 @@ impl Replica {
 
     /// Acts on the peers' reports, after such a win.
     pub(super) fn heed_rivals(&mut self) {
-        let Some(rival) = self.rival().filter(|_| self.may_have_won()) else { return };
+        let Some(rival) = self.rivals().next().filter(|_| self.may_have_won()) else { return };
         // A commit of a later term may be a true successor's, which this node has yet to get.
         // A sole voter has committed its whole log, whether or not a crash has hidden that.
         let committed = if self.votes_alone() { self.last() } else { self.committed() };

@@ -271,7 +271,7 @@ impl Replica {
                 "{member} holds more of the log: run this there, or stop that node to go on without it"
             )));
         }
-        if let Some(rival) = self.rival().and_then(|rival| self.reachable(rival.member.id)) {
+        if let Some(rival) = self.rivals().find_map(|rival| self.reachable(rival.member.id)) {
             return Err(Refusal::Invalid(format!(
                 "{} has saved commits that this node lacks, though its log ends in an earlier \
                  term. One of the two has an old disk: stop that node, and run this again",

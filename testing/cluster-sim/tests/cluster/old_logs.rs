@@ -354,3 +354,49 @@ fn nor_does_it_count_on_that_node() {
     assert_eq!(cluster.request(0, Request::ForceRecover), Ok(()));
     cluster.commit_nothing();
 }
+
+#[test]
+fn a_recovery_heeds_a_rival_that_answers_though_another_has_gone() {
+    let (mut cluster, Past { disks: [_, old], .. }) = succeeded(11);
+    cluster.stop_clients();
+    MEMBERS.into_iter().for_each(|node| cluster.kill(node));
+    cluster.swap_disk(VETERAN, old);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.history = Default::default();
+    // Its log comes to end in a later term than theirs.
+    for _ in 0..5 {
+        let leader = cluster.await_health();
+        assert_eq!(cluster.request(leader, Request::HandOver(None)), Ok(()));
+    }
+    cluster.await_health();
+    (0..3).for_each(|node| cluster.kill(node));
+    [VETERAN, MEMBERS[0], MEMBERS[1]].into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(ms(1000));
+    cluster.kill(MEMBERS[0]);
+    cluster.run_for(ms(1000));
+    let refusal = cluster.request(VETERAN, Request::ForceRecover).unwrap_err().to_string();
+    assert!(refusal.contains("has saved commits that this node lacks"), "{refusal}");
+}
+
+/// Their calls arrive while its first entry is on its way to the disk.
+#[test]
+fn one_that_has_only_just_won_gives_way_to_members_that_need_its_vote() {
+    for seed in 0..4 {
+        let (mut cluster, old) = grown(seed);
+        cluster.stop_clients();
+        cluster.run_for(ms(1000));
+        let head = cluster.nodes[1].store().unwrap().head();
+        (1..3).for_each(|node| cluster.kill(node));
+        cluster.network.isolate(0);
+        cluster.swap_disk(0, old);
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.wait_for("it to win", |it| it.nodes[0].status().is_some_and(|it| it.trusted));
+        cluster.nodes[0].process.pause();
+        cluster.network.heal();
+        cluster.run_for(ms(500));
+        cluster.nodes[0].process.resume();
+        cluster.wait_for("a member to lead", |it| it.leader().is_some_and(|node| node != 0));
+        let leader = cluster.leader().unwrap();
+        assert_eq!(cluster.nodes[leader].store().unwrap().head(), head, "seed {seed}");
+    }
+}
