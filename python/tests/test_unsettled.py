@@ -102,7 +102,14 @@ def test_a_commit_is_settled_first_from_the_moment_that_its_task_is_cancelled(
 
 @pytest.mark.parametrize(
     "steps",
-    ["restart later", "later restart", "conflict restart later restart", "void restart later"],
+    [
+        "restart later",
+        "later restart",
+        "conflict restart later restart",
+        "void restart later",
+        "refusal restart later",
+        "refusal later restart",
+    ],
 )
 def test_finding_out_applies_no_commit_behind_a_later_one(node, proxy, connect, steps):
     client, earlier = connect(proxy.addr, timeout=1), Commit().put(0, "k", "earlier")
@@ -111,6 +118,12 @@ def test_finding_out_applies_no_commit_behind_a_later_one(node, proxy, connect, 
     with pytest.raises(Unknown) as unknown:
         client.commit(earlier)
     proxy.once["Commit"] = [with_trailers] * 1000
+
+    def disk_error(_, context):
+        context.set_trailing_metadata(
+            [("shardroot-error", "refused"), ("shardroot-cause", "disk_error")]
+        )
+        context.abort(grpc.StatusCode.FAILED_PRECONDITION, "a batch before it failed")
 
     def is_decided(commit):
         with suppress(Refused, Unknown):
@@ -127,6 +140,10 @@ def test_finding_out_applies_no_commit_behind_a_later_one(node, proxy, connect, 
         if step == "restart":
             node.stop()
             node.start()
+        elif step == "refusal":
+            proxy.once["Commit"].insert(0, disk_error)
+            while disk_error in proxy.once["Commit"]:
+                is_decided(commits["conflict"])
         else:
             eventually(partial(is_decided, commits[step]))
     other = connect(node.addr)

@@ -95,6 +95,7 @@ class Saving:
         # The fence and the `seq` at which a stand-in last shut it out. The node knows that only in
         # memory, until it saves a commit that was sent afterward.
         self._shut_at: tuple[int, int] | None = None
+        self._refused_stand_ins = 0
         # The try that settles it after that, which one later commit at a time looks after.
         self._upload: Stream | None = None
         self._upload_seconds = FIRST_UPLOAD_SECONDS
@@ -234,13 +235,8 @@ class Saving:
             return True
         try:
             if self._own_identity:
-                yield from (stand_in := self._stand_in())._send(route, timeout)
-                [outcome] = stand_in._outcomes
-                if isinstance(outcome, Receipt) and self._may_be_asked_after():
-                    self._shut_at = route.info.fence, outcome.seq
-                    return False
-            else:
-                yield from self._wait_for_upload(route, timeout)
+                return (yield from self._shut_out(route, timeout))
+            yield from self._wait_for_upload(route, timeout)
         except Failure as failure:
             # What no node would take must not hold up all that comes after it. Any other failure
             # without a verdict may be from the wrong node, and says nothing of the earlier try.
@@ -259,12 +255,24 @@ class Saving:
             yield Sleep(pause)
             pause = min(2 * pause, LONGEST_POLL_SECONDS)
 
-    def _stand_in(self) -> "Saving":
-        """What to have decided, so that no earlier try of this group can run afterward."""
-        # The store runs no number below one that it has decided.
-        empty = Saving(self._sender, self._is_named, self._identity_of(len(self._outcomes)))
+    def _shut_out(self, route: Route, timeout: float) -> Operation[bool]:
+        """Has an empty stand-in decided, since the store then runs no lower number."""
+        spent = self._refused_stand_ins
+        empty = Saving(self._sender, self._is_named, self._identity_of(len(self._outcomes) + spent))
         empty.add(Commit())
-        return empty
+        yield from empty._send(route, timeout)
+        match empty._outcomes[0]:
+            case Receipt(seq=seq) if self._may_be_asked_after():
+                self._shut_at = route.info.fence, seq
+                return False
+            case Refused(cause="superseded"):
+                # By what the store has saved, unless another call has sent a later stand-in.
+                return spent == self._refused_stand_ins
+            case Refused() as refusal:
+                # It does not last, and a repeat would get the same. No later commit may go yet.
+                self._refused_stand_ins = max(self._refused_stand_ins, spent + 1)
+                raise refusal
+        return True
 
     def _wait_for_upload(self, route: Route, timeout: float) -> Operation[None]:
         """A caller's numbers are not ours to use, so its commit itself must be decided. That may
