@@ -44,7 +44,10 @@ impl Authority {
         let read = |path: &Path| fs::read_to_string(path).map_err(|error| blame(path, error));
         let pair = KeyPair::from_pem(&read(&key)?).map_err(|error| blame(&key, error))?;
         let pem = read(&cert)?;
-        let (_, first) = parse_x509_pem(pem.as_bytes()).map_err(|error| blame(&cert, error))?;
+        // Editors put a byte order mark before it.
+        let start = pem.find("-----BEGIN").unwrap_or(0);
+        let (_, first) =
+            parse_x509_pem(&pem.as_bytes()[start..]).map_err(|error| blame(&cert, error))?;
         let first = first.parse_x509().map_err(|error| blame(&cert, error))?;
         if first.public_key().subject_public_key.data != pair.public_key_raw() {
             let advice = "it is not the key of the first certificate in ca.pem, so nobody would \

@@ -40,6 +40,15 @@ fn another_authority_s_key_signs_nothing() {
 }
 
 #[test]
+fn an_authority_with_a_byte_order_mark_still_renews() {
+    let certs = tempfile::tempdir().unwrap();
+    shardroot(["certs"]).dir(&certs).run().success();
+    let path = certs.path().join("ca.pem");
+    fs::write(&path, format!("\u{feff}{}", fs::read_to_string(&path).unwrap())).unwrap();
+    shardroot(["certs"]).dir(&certs).run().success();
+}
+
+#[test]
 fn certificates_carry_their_roles_and_can_be_renewed_under_a_running_node() {
     let (certs, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let make = || shardroot(["certs"]).dir(&certs);
