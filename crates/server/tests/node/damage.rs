@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use shardroot_client::{Client, Commit, Cursor, Error, Scan};
-use shardroot_server::{Listener, Node, Replica, Standing};
+use shardroot_server::{Config, Listener, Node, Replica, Standing};
 use shardroot_store::format::Dir;
 use shardroot_store::{Options, Store};
 use shardroot_wire::pb::{self, Role, store_client::StoreClient};
@@ -195,13 +195,31 @@ async fn a_feed_waits_for_a_while_for_the_only_copy_that_has_its_history() {
         store.commit(Commit::new()).unwrap();
         store.purge(None).unwrap();
     }
+    let away = copies.nodes[2].addr().to_string();
     copies.nodes.pop().unwrap().shutdown().await;
     let channel = shardroot_wire::dial(&copies.nodes[0].addr().to_string(), None).unwrap();
-    let request = pb::WatchRequest { cursor: "0".into(), ..Default::default() };
-    let mut batches = StoreClient::new(channel).watch(request).await.unwrap().into_inner();
-    let first = batches.message().await.unwrap_err();
-    assert_eq!(first.code(), tonic::Code::Unavailable, "{first}");
+    let first_error = async || {
+        let request = pb::WatchRequest { cursor: "0".into(), ..Default::default() };
+        let batches = StoreClient::new(channel.clone()).watch(request).await;
+        batches.unwrap().into_inner().message().await.unwrap_err()
+    };
+    assert_eq!(first_error().await.code(), tonic::Code::Unavailable);
 
     let mut feed = copies.client().watch(Cursor::after(0), Vec::new());
     eventually("it is given up", async || matches!(feed.next().await, Err(Error::TooOld(_)))).await;
+
+    // Once it has answered again, its next absence is a new one.
+    let mut back = None;
+    let config = || Config { listen: away.clone(), ..loopback() };
+    eventually("its port is free", async || {
+        back = Listener::bind(config()).await.ok();
+        back.is_some()
+    })
+    .await;
+    let standing = Standing { role: Role::Follower, ..Standing::default() };
+    let node = back.unwrap().serve(Arc::new(Fixed(copies.stores[2].clone(), standing)));
+    feed.next().await.unwrap();
+    drop(feed);
+    node.shutdown().await;
+    assert_eq!(first_error().await.code(), tonic::Code::Unavailable);
 }
