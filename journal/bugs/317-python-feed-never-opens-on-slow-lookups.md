@@ -8,9 +8,9 @@ Found by: the tester of the clients and connectors
 **Cause.** Since the fixes of 68 and 155, each try dialled anew, and gRPC needs about 10 s for such a lookup, since it asks again. The client also
 gave up its shared connection.
 
-**Fix.** A try that gets no first batch in time passes its connection on to the next. The fix of 316 keeps the shared one.
+**Fix.** A try that gets no first batch in time passes its connection on to a later one: see 331. The fix of 316 keeps the shared one.
 
-**Test.** `test_a_feed_that_is_slow_to_open_keeps_its_connection` saw two connections without the fix. `stuck/python-feed-never-opens-on-slow-lookups`
+**Test.** `test_a_feed_that_is_slow_to_open_tries_two_connections_in_turn`, in its first form, saw no connection used again without the fix. `stuck/python-feed-never-opens-on-slow-lookups`
 exits 0.
 
 **What failed.** With the fix of 316 alone, the feed opened after 18 to 21 s.

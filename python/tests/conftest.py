@@ -114,8 +114,19 @@ class Cluster:
         run(SHARDROOT, "cluster", "replace", old, new, "--addr", old)
         return new
 
-    def kill_and_restart(self, addr):
+    def kill(self, addr):
+        """Returns once its address is free, which a signal does not wait for."""
+
+        def is_free():
+            host, port = addr.split(":")
+            with suppress(OSError), socket.create_server((host, int(port))):
+                return True
+
         self.signal(addr, signal.SIGKILL)
+        eventually(is_free)
+
+    def kill_and_restart(self, addr):
+        self.kill(addr)
         time.sleep(0.3)
         process = self.processes.start(self.nodes[addr]["argv"])
         self.nodes[addr]["pid"] = process.pid

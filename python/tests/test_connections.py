@@ -159,7 +159,7 @@ def test_a_stranger_at_a_retired_address_is_passed_over(processes, connect, tmp_
     client.commit(COUNT)
     cluster.replace(seed, tmp_path)
     time.sleep(2 * ROUTE_SECONDS)
-    cluster.signal(seed, signal.SIGKILL)
+    cluster.kill(seed)
     stranger = Node(processes, tmp_path / "theirs", "--shards", "64")
     stranger.stop()
     stranger.addr = seed
@@ -457,8 +457,9 @@ def test_a_silent_connection_is_kept_until_a_new_one_answers(proxy, connect, mon
     assert client.commit(COUNT).seq == 2
 
 
-def test_a_feed_that_is_slow_to_open_keeps_its_connection(proxy, connect):
-    proxy.once["Watch"] = [hang]
-    next(connect(proxy.addr).watch(0))
-    first, second, *_ = [peer for name, peer in proxy.peers if name == "Watch"]
-    assert first == second
+def test_a_feed_that_is_slow_to_open_tries_two_connections_in_turn(proxy, connect, monkeypatch):
+    monkeypatch.setattr("shardroot._routing.REQUEST_GROWTH", 2)
+    client, proxy.once["Watch"] = connect(proxy.addr), [hang] * 2
+    next(client.watch(0))
+    peers = [peer for name, peer in proxy.peers if name == "Watch"]
+    assert len(set(peers)) == 2 < len(peers)

@@ -22,8 +22,9 @@ class Feed:
         self._cursor = cursor
         self._shards = list(shards)
         self._stream: Stream | None = None
-        # Where the stream got no first batch in time. Its name may still be being looked up.
-        self._silent_at: str | None = None
+        # The last tries that got no first batch in time, and where they went. Each connection
+        # may be dead, or still be looking its name up, so two take turns.
+        self._silent: list[tuple[str, Stream]] = []
         # It grows to the time that a batch has needed, as a large one does on a slow link.
         self._silence = SILENCE_SECONDS
 
@@ -49,13 +50,16 @@ class Feed:
         if self._stream is not None:
             self._stream.cancel()
             self._stream = None
+        self._drop_silent()
+
+    def _drop_silent(self) -> None:
+        while self._silent:
+            self._silent.pop()[1].cancel()
 
     def _open(self, route: Route, timeout: float) -> Operation[store_pb2.ChangeBatch]:
-        if self._stream is not None and self._silent_at == route.addr:
-            self._stream.call.cancel()
-        else:
+        if self._stream is not None or any(addr != route.addr for addr, _ in self._silent):
             self.close()
-        self._silent_at = None
+        self._stream = self._silent.pop(0)[1] if len(self._silent) == 2 else None
         self._silence = max(SILENCE_SECONDS, timeout)
         header = self._router.header()
         request = store_pb2.WatchRequest(header=header, cursor=self._cursor, shards=self._shards)
@@ -63,11 +67,15 @@ class Feed:
             route.addr, "Watch", request, store_pb2.ChangeBatch, None, succeeds=self._stream
         )
         try:
-            return (yield from self._receive(stream, timeout))
+            batch = yield from self._receive(stream, timeout)
         except Failure as failure:
             if failure.code == StatusCode.DEADLINE_EXCEEDED:
-                self._silent_at = route.addr
+                stream.call.cancel()
+                self._silent.append((route.addr, stream))
+                self._stream = None
             raise
+        self._drop_silent()
+        return batch
 
     def _receive(self, stream: Stream, timeout: float) -> Operation[store_pb2.ChangeBatch]:
         batch: store_pb2.ChangeBatch | None = yield Receive(stream, timeout)
