@@ -12,6 +12,7 @@ from conftest import eventually, serve_proxy
 from meddler import LARGE, Meddler, hang, try_to_count, with_trailers
 from shardroot import AsyncClient, Commit, Conflict, Identity, Refused, Unknown
 from shardroot._routing import Route
+from shardroot._transport import Failure
 from shardroot.v1 import node_pb2
 
 
@@ -185,3 +186,28 @@ def test_an_answer_that_was_asked_for_earlier_fences_nothing_off():
     sent = route(2, 10, 11)
     assert route(3, 12, 13).fences_off(sent)
     assert not route(1, 9, 13).fences_off(sent)
+
+
+def test_finding_out_about_one_commit_of_a_group_frees_no_other(node, monkeypatch):
+    earlier, check = Commit().put(0, "k", "earlier"), Commit().if_present(1, "absent")
+
+    def lose(self, *_):
+        yield from ()
+        raise Failure("it was lost", grpc.StatusCode.UNAVAILABLE, {})
+
+    async def run():
+        async with AsyncClient(node.addr, timeout=3) as client:
+            await client.info()
+            with monkeypatch.context() as patch:
+                patch.setattr("shardroot._commits.Saving._send_many", lose)
+                commits = map(client.commit, (earlier, check))
+                first, second = await asyncio.gather(*commits, return_exceptions=True)
+            with pytest.raises(Conflict):
+                await client.commit(check, second.identity)
+            node.stop()
+            node.start()
+            await client.commit(Commit().put(0, "k", "later"))
+            with pytest.raises(Refused, match="moved past"):
+                await client.commit(earlier, first.identity)
+
+    asyncio.run(run())

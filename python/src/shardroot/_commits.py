@@ -189,7 +189,8 @@ class Saving:
                 earlier._forget()
         if all(isinstance(it, Receipt | Conflict) for it in self._outcomes):
             for earlier in covered:
-                earlier._forget()
+                if not earlier._may_be_asked_after():
+                    earlier._forget()
 
     @staticmethod
     def _choose(left: list["Saving"]) -> "Saving":
@@ -223,7 +224,11 @@ class Saving:
         return all(map(route.fences_off, self._sent_under.values()))
 
     def _may_be_asked_after(self) -> bool:
-        """Whether it ended as unknown, and gave its callers identities that we made."""
+        """Whether it ended as unknown, and gave its callers identities that we made.
+
+        No new fence and no answer in the node's memory stops those. So such a group is forgotten
+        only once the store has saved that it has moved past a stand-in.
+        """
         return self._own_identity and not self._is_running and bool(self._undecided())
 
     def _settle(self, route: Route, timeout: float) -> Operation[bool]:
@@ -233,9 +238,9 @@ class Saving:
         yield from self._wait_for_own_tries(timeout)
         if None not in self._outcomes:
             return True
+        if self._own_identity:
+            return (yield from self._shut_out(route, timeout))
         try:
-            if self._own_identity:
-                return (yield from self._shut_out(route, timeout))
             yield from self._wait_for_upload(route, timeout)
         except Failure as failure:
             # What no node would take must not hold up all that comes after it. Any other failure
