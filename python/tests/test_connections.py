@@ -447,7 +447,8 @@ def test_a_connection_that_is_slow_to_open_gets_its_time_in_the_end(monkeypatch)
 
 
 def test_a_silent_connection_is_kept_until_a_new_one_answers(proxy, connect, monkeypatch):
-    client = connect(proxy.addr, timeout=20)
+    monkeypatch.setattr("shardroot._channels.LONGEST_REDIAL_SECONDS", REDIAL_SECONDS)
+    client = connect(proxy.addr.replace("127.0.0.1", "localhost"), timeout=20)
     client.commit(COUNT)
     time.sleep(REDIAL_SECONDS)
     # As without a name server, no new connection gets anywhere.
@@ -455,6 +456,24 @@ def test_a_silent_connection_is_kept_until_a_new_one_answers(proxy, connect, mon
     monkeypatch.setattr(Channels, "_dial", lambda self, _: dial(self, nowhere))
     proxy.once["Commit"] = [hang]
     assert client.commit(COUNT).seq == 2
+
+
+def test_a_connection_that_stays_silent_gets_only_short_tries(proxy, connect, monkeypatch):
+    monkeypatch.setattr("shardroot._channels.LONGEST_REDIAL_SECONDS", REDIAL_SECONDS)
+
+    def note(forward, context):
+        limits.append(context.time_remaining())
+        return hang(forward, context)
+
+    client, limits = connect(proxy.addr.replace("127.0.0.1", "localhost"), timeout=8), []
+    client.commit(COUNT)
+    time.sleep(REDIAL_SECONDS)
+    dial, nowhere = Channels._dial, free_addr()
+    monkeypatch.setattr(Channels, "_dial", lambda self, _: dial(self, nowhere))
+    proxy.once["Read"], proxy.once["Locate"] = [hang], [note] * 100
+    with pytest.raises(Unavailable):
+        client.get(0, "n")
+    assert max(eventually(lambda: limits)) < 1.5
 
 
 def test_a_feed_that_is_slow_to_open_tries_two_connections_in_turn(proxy, connect, monkeypatch):

@@ -1,24 +1,29 @@
 """The connections of one client and its siblings."""
 
 import math
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, Generic, TypeVar
 
 import grpc
 
 from shardroot._tls import Certificates, Tls
-from shardroot._transport import Call, Closed, Stream
+from shardroot._transport import Call, Closed, Failure, Stream
 
 Channel = TypeVar("Channel")
 
 # A connection is not given up for a failure until it is this old, since many calls fail together.
 # The age doubles while each new one fails too, since it may need that long to look its name up.
 REDIAL_SECONDS, LONGEST_REDIAL_SECONDS = 1.0, 16.0
+# How long a call may take on a connection that was given up. It keeps the new one waiting.
+FORMER_SECONDS = 1.0
+# An address that needs no name server.
+NUMERIC = re.compile(r"([\d.]+|\[.*\]):\d+")
 
 OPTIONS = [
     ("grpc.max_receive_message_length", -1),
@@ -80,7 +85,7 @@ class Channels(Generic[Channel]):
                     for addr in list(held):
                         self._outdate(held, addr)
             release: Callable[[], None] = _keep
-            shared, is_back = None, call.addr in self._going_back
+            shared = former = None
             if call.is_apart:
                 channel = call.succeeds.channel if call.succeeds else None
                 if channel is None or self._open.get(channel) != math.inf:
@@ -89,7 +94,9 @@ class Channels(Generic[Channel]):
                 release = partial(self._open.__setitem__, channel, 0.0)
             else:
                 now = time.monotonic()
-                former = self._former.get(call.addr) if is_back else None
+                # One whose failure only its caller sees cannot end the turn.
+                if call.addr in self._going_back and not call.gives_stream:
+                    former = self._former.get(call.addr)
                 if (shared := former or self._shared.get(call.addr)) is None:
                     shared = self._shared[call.addr] = _Shared(self._dial(call.addr), now)
                 shared.busy_until = max(shared.busy_until, now + (call.timeout or 0))
@@ -98,12 +105,17 @@ class Channels(Generic[Channel]):
             yield Stream(call.start(channel), channel, release)
             return
         assert shared is not None
+        if former:
+            call = replace(call, timeout=min(call.timeout or 0, FORMER_SECONDS))
         try:
             yield call.start(channel)
-        except grpc.RpcError:
+        except grpc.RpcError as error:
             self._note_failure(call.addr, shared)
+            if former and Failure.of(error).code == grpc.StatusCode.DEADLINE_EXCEEDED:
+                # That is no reason to give the next try more time.
+                raise Failure.cut_off() from None
             raise
-        if is_back or not shared.has_answered:
+        if former or not shared.has_answered:
             self._note_answer(call.addr, shared)
 
     def _note_failure(self, addr: str, shared: _Shared[Channel]) -> None:
@@ -134,7 +146,7 @@ class Channels(Generic[Channel]):
                 has_lasted = age > 2 * LONGEST_REDIAL_SECONDS
                 longer = min(2 * least, LONGEST_REDIAL_SECONDS)
                 self._redial_after[addr] = REDIAL_SECONDS if has_lasted else longer
-                if may_work and shared.has_answered:
+                if may_work and shared.has_answered and not NUMERIC.fullmatch(addr):
                     assert addr not in self._former, "an answer ends the turns"
                     self._former[addr] = self._shared.pop(addr)
                     self._going_back.discard(addr)
