@@ -78,7 +78,9 @@ async fn add_before(
                 bail!("the cluster has no partition {number}: leave --recreate out to add one");
             };
             succession::check(&fleet, lost, &nodes, args.overrides).await?;
-            create::plan(number, create::generation_after(lost.generation), &args.nodes)
+            let plan = create::plan(number, create::generation_after(lost.generation), &args.nodes);
+            // One that was only planned was still to start from some store.
+            Placement { intent: lost.intent, ..plan }
         }
         (_, None) => extend(&map, &args.nodes)?,
     };

@@ -84,3 +84,15 @@ fn a_node_with_an_unfinished_restore_is_not_taken_for_blank() {
     restore(&new, 2, 3, all.path()).run().success();
     assert_eq!(new.get(1, 0), "zero");
 }
+
+#[test]
+fn a_plan_that_is_moved_to_other_machines_still_needs_its_store() {
+    let (old, mut new) = (two_of(2), with_the_second_failing());
+    (0..2).for_each(|machine| seed(&new, machine, &old.path(machine)));
+    let first = new.init(2, 1);
+    fail_half_way(&mut new, first);
+    new.start(2);
+    recreate(&new, &[2]).run().fails_with("would start empty");
+    seed(&new, 2, &old.path(1));
+    recreate(&new, &[2]).args(["--renumber"]).run().success();
+}
