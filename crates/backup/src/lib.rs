@@ -54,7 +54,7 @@ pub use check::{Checked, Damage, Listed, State, check, label, list, read_back};
 pub use error::{Error, Result};
 pub use latest::{Latest, Look};
 pub use lease::{Covered, Holder, Lease};
-pub use line::origin_of;
+pub use line::{is_origin, origin_of};
 pub use place::{Place, is_url};
 pub use prune::{Keep, Pruned, prune};
 pub use restore::{Found, Restored, Target, restore};

@@ -26,6 +26,9 @@ use crate::{Error, Place, Result, history};
 const ANOTHER_COPY: &str = "holds the backups of another copy of this store";
 /// The epoch of a store that was never restored or recovered.
 const FIRST_EPOCH: u64 = 1;
+/// What an origin has of each of a volume's three names.
+const MARK_BITS: u32 = 12;
+const MARK_MASK: u64 = (1 << MARK_BITS) - 1;
 
 /// Where a backup was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,8 +64,18 @@ struct Directory(u64, Option<SystemTime>);
 ///
 /// All the partition's nodes carry it, so they can go on with that directory's backups even once it
 /// is lost. A partition that is founded on a copy of the directory has another origin.
+///
+/// It is the directory's hash, with the volume's marks added to its low bits. Releases up to 0.2.0
+/// add none.
 pub fn origin_of(dir: &Path, epoch: u64) -> shardroot_store::Result<u64> {
-    Ok(Directory::of(dir)?.origin(epoch))
+    let Volume { device, path, disk } = Volume::of(dir)?.marks();
+    let marks = device | path << MARK_BITS | disk.unwrap_or(0) << (2 * MARK_BITS);
+    Ok(Directory::of(dir)?.origin(epoch) ^ marks)
+}
+
+/// Whether [`origin_of`] gave `origin` for this very directory, which may have been renamed since.
+pub fn is_origin(origin: u64, dir: &Path, epoch: u64) -> shardroot_store::Result<bool> {
+    Ok(Directory::of(dir)?.is_origin(origin, epoch, Some(Volume::of(dir)?)))
 }
 
 impl Directory {
@@ -74,6 +87,14 @@ impl Directory {
     /// The epoch tells the founder's store from one that is restored into its directory later.
     fn origin(self, epoch: u64) -> u64 {
         short_hash(&record::serialized(&(self, epoch)))
+    }
+
+    fn is_origin(self, origin: u64, epoch: u64, volume: Option<Volume>) -> bool {
+        let marks = origin ^ self.origin(epoch);
+        let [device, path, disk] = [0, 1, 2].map(|nth| (marks >> (nth * MARK_BITS)) & MARK_MASK);
+        let founder = Volume { device, path, disk: Some(disk).filter(|&it| it > 0) };
+        let is_elsewhere = marks > 0 && volume.is_some_and(|it| it.marks().is_other_than(founder));
+        marks >> (3 * MARK_BITS) == 0 && !is_elsewhere
     }
 }
 
@@ -87,6 +108,12 @@ impl Volume {
     /// The same, on `disk`.
     pub fn on(self, disk: Option<u64>) -> Self {
         Self { disk, ..self }
+    }
+
+    /// The same in [`MARK_BITS`] each, none of them 0.
+    fn marks(self) -> Self {
+        let mark = |value: u64| 1 + short_hash(&value.to_le_bytes()) % MARK_MASK;
+        Self { device: mark(self.device), path: mark(self.path), disk: self.disk.map(mark) }
     }
 
     fn is_other_than(self, other: Self) -> bool {
@@ -148,6 +175,10 @@ impl Owner {
         self.directory == other.directory && !is_elsewhere
     }
 
+    fn is_origin(&self, origin: u64, epoch: u64) -> bool {
+        self.directory.is_origin(origin, epoch, self.volume)
+    }
+
     fn seat(&self) -> Option<Label> {
         self.label.filter(|_| self.seated)
     }
@@ -165,7 +196,7 @@ impl Owner {
                 Ordering::Less => Some("has a backup from after this partition was recovered"),
                 // A lone node's directory can be copied with its seat, and then be written.
                 Ordering::Equal if !self.replicated && !is_same_directory => {
-                    let is_founder = ours.origin == self.directory.origin(epoch);
+                    let is_founder = self.is_origin(ours.origin, epoch);
                     (!(is_founder && earlier.replicated)).then_some(ANOTHER_COPY)
                 }
                 _ => None,
@@ -174,7 +205,7 @@ impl Owner {
         match (self.seat(), earlier.seat()) {
             _ if is_same_directory => None,
             (Some(_), Some(_)) => Some("holds the backups of another partition or cluster"),
-            (Some(ours), None) if ours.origin == earlier.directory.origin(last.info.epoch) => None,
+            (Some(ours), None) if earlier.is_origin(ours.origin, last.info.epoch) => None,
             // A replica is never written but by its partition.
             _ if self.replicated && earlier.replicated && same_epoch => None,
             _ => Some(ANOTHER_COPY),

@@ -53,6 +53,13 @@ pub async fn check(
             seq_of(ahead)
         );
     }
+    if let Some(apart) = old.iter().flat_map(|it| &it.answer).find(|it| may_have_left(it, new)) {
+        bail!(
+            "{} still has partition {number}, and may have other commits than these nodes, since that \
+             was restored or recovered: use `cluster force-recover`, or add --accept-data-loss",
+            apart.addr
+        );
+    }
     if let Some(closed) = old.iter().find(|report| report.is_closed()) {
         bail!(
             "{closed}. It may have more of partition {number} than these nodes: wait until it has \
@@ -81,6 +88,21 @@ pub fn check_not_empty(lost: Option<&Placement>, new: &[Description]) -> Result<
         lost.partition
     );
     Ok(())
+}
+
+/// Whether `old`, whose `seq` is no higher, may be on another course than the seed among `new`.
+/// A `seq` says nothing across epochs, and a restored store does not know which one it came from.
+fn may_have_left(old: &Description, new: &[Description]) -> bool {
+    let seeds = new.iter().filter_map(|node| Some((node, node.seed?)));
+    let Some((seat, (node, seed))) = old.seat.as_ref().zip(seeds.max_by_key(|it| it.1.seq)) else {
+        return false;
+    };
+    let shows = |it: &Description| it.head.as_ref().is_some_and(|head| head.seq == seed.seq);
+    if shows(old) && shows(node) {
+        return old.head != node.head;
+    }
+    let was_recovered = seat.store.is_some_and(|first| old.epoch > first.epoch);
+    seq_of(old) > 0 && (seat.generation > seed.generation || was_recovered)
 }
 
 /// The last commit that `node` holds. Release 0.2.0 gives only its root.

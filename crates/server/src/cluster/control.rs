@@ -184,7 +184,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     let detail = (unreadable.as_ref()).map_or(detail, |why| {
         format!("it has no seat, and cannot read the store in its directory: {why}")
     });
-    let open = store.clone();
+    let (open, epoch) = (store.clone(), store.as_ref().map_or(0, |store| store.info().epoch));
     let (damage, sync_latency) = blocking(move || {
         let damage = open.iter().flat_map(Store::damage).map(|it| it.to_string()).collect();
         (damage, open.map(|store| store.stats().sync_latency).unwrap_or_default())
@@ -216,6 +216,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         last_term,
         last_seq,
         restoring,
+        epoch,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use shardroot_backup::origin_of;
+use shardroot_backup::is_origin;
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::format::{Dir, Label};
@@ -25,13 +25,14 @@ pub(super) fn find(env: &Env) -> Result<Option<(Head, Seed)>> {
     };
     let (info, label) = (durable.info(), Label::read(&Files::new(env.disk.clone(), 0))?);
     let was_open = durable.status().stale.is_some() && !durable.catalog().overview.replicated;
-    let origin = origin_of(env.disk.location(), info.epoch)?;
+    let is_own = |label: Label| is_origin(label.origin, env.disk.location(), info.epoch);
     let seed = Seed {
         store: Some(seat::store_id(info)),
         partition: label.map(|label| label.partition),
         seq: durable.head().seq,
         cluster: label.map(|label| label.cluster),
-        copied_open: was_open && label.is_some_and(|label| label.origin != origin),
+        copied_open: was_open && label.map(is_own).transpose()? == Some(false),
+        generation: label.map_or(0, |label| label.generation),
     };
     Ok(Some((Observer::open_in(env.clone(), Default::default())?.poll()?.head, seed)))
 }

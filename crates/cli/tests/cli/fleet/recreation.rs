@@ -198,3 +198,43 @@ fn a_survivor_s_last_commit_before_a_crash_stops_a_recreation() {
     let recreate = ["cluster", "add-partition", "--recreate=0", &format!("z={}", rig.addr(3))];
     rig.call_at(leader, &recreate).run().fails_with("at seq 2, and these nodes only at 1");
 }
+
+#[test]
+fn a_survivor_of_a_later_epoch_stops_a_recreation_from_a_higher_seq() {
+    for is_forced in [false, true] {
+        let mut rig = Rig::blank(7, &["--shards=8"]);
+        let recreate = |rig: &Rig, seed: usize, machines: &[usize]| {
+            let nodes = machines.iter().map(|&it| format!("z{it}={}", rig.addr(it)));
+            rig.call_at(seed, &["cluster", "add-partition", "--recreate=0"]).args(nodes)
+        };
+        rig.init(1, 3).run().success();
+        rig.put(0, 0, "kept").run().success();
+        seed(&rig, 3, &rig.path(0));
+        rig.kill(0);
+        (0..2).for_each(|_| drop(rig.put(1, 0, "given up").run().success()));
+        let last = rig.put(1, 0, "given up").run().success().last();
+        eventually("it shows all", || {
+            let shown = shardroot(["observe"]).dir(rig.path(1)).run().lines().pop();
+            shown.filter(|it| it["seq"] == last["seq"])
+        });
+        seed(&rig, 6, &rig.path(1));
+        (1..3).for_each(|machine| rig.destroy(machine));
+        rig.start(0);
+        if is_forced {
+            let force = ["cluster", "force-recover", "--partition=0", "--accept-data-loss"];
+            rig.call_at(0, &force).run().success();
+            for (old, new) in [(1, 4), (2, 5)] {
+                rig.call_at(0, &["cluster", "replace", &rig.addr(old), &rig.addr(new)])
+                    .run()
+                    .success();
+            }
+        } else {
+            recreate(&rig, 0, &[3, 4, 5]).run().success();
+        }
+        let survivor = if is_forced { 0 } else { 3 };
+        rig.put(survivor, 0, "new").run().success();
+        [4, 5, survivor].into_iter().for_each(|machine| rig.kill(machine));
+        rig.start(survivor);
+        recreate(&rig, survivor, &[6]).run().fails_with("may have other commits");
+    }
+}
