@@ -1,24 +1,24 @@
 # 92. Five nodes of 900 wrote 38 s after the load
 
-Status: open
+Status: fixed
 Found by: the review of 5e87bd0
 
 **How it showed.** The rig's check of rest failed on 900 machines of one core. Nothing recorded which files were written.
 
-**Cause.** Not shown. The likeliest is work that was still due. In that run the last partition was healthy 24 s after the load.
+**Cause.** The rig showed it on one machine once all three nodes shared one core, with the rig's own limits: in one run of 5e87bd0, and in one of two
+runs of later code. The late writes were to the logs. An idle store gives back the space that each of its 4,096 logs has booked, and did so one file
+after another. Each takes a `ftruncate`, which can wait for the disk, and in a failing run about 30 were done each second. That work also held the
+checkpointer's turn, so no checkpoint came for 42 s either, against the promised 10. The nodes wrote 0.8 to 7 MB in the rig's window. The 900
+machines recorded no files, so that they had this cause is inferred, from the like amounts.
 
-**Fix.** None.
+**Fix.** More than 64 logs are left to 16 jobs of their own, which no checkpoint waits for.
 
-**Test.** The rig ran once more on one machine: three nodes, each held to one core, with the customer's load, a pause and an emptied disk, and a watch
-on their directories. The load ended at second 86 of the watch. The two whole nodes flushed and checkpointed until 95. The emptied one fetched until
-95, replayed and was promoted by 99, and then wrote tables and manifests for the logs that it had fetched until 114. Nothing was written after that,
-and the check passed.
+**Test.** `many_logs_give_their_space_back_at_once_and_hold_up_no_checkpoint` in `crates/store`: without the fix a second log never began.
+`promise/slow-discards-delay-rest` makes each `ftruncate` take 15 ms. Before the fix 1,503 logs were still booked after 43 s, and 1.3 MB was written
+in the window. Now none are, and nothing is. In two more runs of the rig on one core the last writes were at second 5, and with a kill at second 19.
+That second run skipped two of its faults, since the starved partition was not healthy in time.
 
-**What failed.** So a node that catches up late goes on absorbing for some 15 s, which after 24 s would reach the check. That fits, and is no proof:
-four runs on one machine have not repeated the failure.
+**What failed.** Four runs with a core for each node showed nothing, and the guess was a late catch-up. `promise/starved-nodes-write-at-rest` never
+failed, perhaps because its 15 s of load end before space is booked.
 
-**Cost.** None.
-
-Known issue: on overloaded nodes, background work may go on for more than 38 s after the last commit. It was seen once, on 5 of 900 machines, and its cause is not shown.
-
-Expected to fail: promise/starved-nodes-write-at-rest (race). It makes the same check of three starved nodes, and has never been seen to fail.
+**Cost.** Up to 16 truncations at once on an idle store. They stop at the next commit. A close still gives the space back one file at a time.

@@ -1,13 +1,16 @@
 //! Under lasting load, logs have space booked past their ends. An idle store keeps none of it.
 
-use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
-use shardroot_store::env::raise_descriptor_limit;
+use shardroot_store::disk::{Disk, File, Mode, OsDisk, Space};
+use shardroot_store::env::{Env, raise_descriptor_limit};
 use shardroot_store::{Commit, Options, Store};
 
 const SHARDS: u32 = 800;
@@ -87,6 +90,67 @@ fn booked_space_comes_back_at_rest_after_a_crash() {
     store.checkpoint().unwrap();
     store.abandon();
     let store = Store::open(dir.path(), Options::default()).unwrap();
+    repeat_until(|| booked_logs(dir.path()) == 0, || ());
+    store.close().unwrap();
+    assert_whole(dir.path(), commits);
+}
+
+/// A disk that takes its time over giving space back, as one that discards does.
+struct Gated {
+    disk: OsDisk,
+    waiting: AtomicUsize,
+    is_open: AtomicBool,
+}
+
+impl Disk for Gated {
+    fn unbook(&self, path: &Path) {
+        self.waiting.fetch_add(1, SeqCst);
+        repeat_until(|| self.is_open.load(SeqCst), || ());
+        self.disk.unbook(path);
+    }
+    fn location(&self) -> &Path {
+        self.disk.location()
+    }
+    fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>> {
+        self.disk.open(path, mode)
+    }
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        self.disk.create_dir(path)
+    }
+    fn list(&self, path: &Path) -> io::Result<Vec<String>> {
+        self.disk.list(path)
+    }
+    fn size(&self, path: &Path) -> io::Result<u64> {
+        self.disk.size(path)
+    }
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.disk.remove(path)
+    }
+    fn sync_dir(&self, path: &Path) -> io::Result<()> {
+        self.disk.sync_dir(path)
+    }
+    fn space(&self) -> io::Result<Space> {
+        self.disk.space()
+    }
+}
+
+#[test]
+fn many_logs_give_their_space_back_at_once_and_hold_up_no_checkpoint() {
+    let dir = tempfile::tempdir().unwrap();
+    let (store, commits) = loaded(dir.path());
+    store.checkpoint().unwrap();
+    store.abandon();
+    let (waiting, is_open) = Default::default();
+    let disk = Arc::new(Gated { disk: OsDisk::new(dir.path()), waiting, is_open });
+    let env = Env { disk: disk.clone(), ..Env::os(dir.path()) };
+    let store = Store::open_in(env, Options::default()).unwrap();
+    repeat_until(|| disk.waiting.load(SeqCst) > 1, || ());
+    put_in(&store, BUSY..BUSY + 1, 0);
+    store.checkpoint().unwrap();
+    disk.is_open.store(true, SeqCst);
     repeat_until(|| booked_logs(dir.path()) == 0, || ());
     store.close().unwrap();
     assert_whole(dir.path(), commits);

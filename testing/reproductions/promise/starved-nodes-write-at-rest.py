@@ -1,7 +1,6 @@
 """Overloaded nodes should have come to rest 38 s after their load, as the fleet's rig requires.
 
-Three nodes share one core, and one is paused for a part of the load. Five nodes of 900 machines
-have failed this check, and no run on one machine has.
+Three nodes share one core, and one is paused for a part of the load.
 """
 
 import os

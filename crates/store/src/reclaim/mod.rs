@@ -28,6 +28,11 @@ use crate::governor::{Backlog, Retry};
 use crate::runs::{self, Run};
 use crate::shared::{Part, Published, Shared};
 
+/// Giving a log's booked space back may wait for the disk, and a checkpoint for the run that does
+/// it. So more logs than this are left to jobs of their own, of which there are this many.
+const FEW_BOOKINGS: usize = 64;
+const CANCELLERS: usize = 16;
+
 pub(crate) struct Reclaimer {
     shared: Arc<Shared>,
     /// Locked before any of the others.
@@ -46,6 +51,8 @@ pub(crate) struct Reclaimer {
 struct Schedule {
     retry: Retry,
     last_roll: Duration,
+    /// How many jobs are giving booked space back.
+    cancellers: usize,
 }
 
 impl Part for Reclaimer {
@@ -135,8 +142,23 @@ impl Reclaimer {
 
     /// Gives back booked space for as long as the store is idle. A low disk gets all of it, or it
     /// would be low again a moment later.
-    fn cancel_bookings(&self) {
+    fn cancel_bookings(self: &Arc<Self>) {
         let was_low = self.shared.space.look().is_low();
+        if was_low || self.shared.logs.bookings() <= FEW_BOOKINGS {
+            return self.cancel_while_due(was_low);
+        } else if !self.shared.is_idle() {
+            return;
+        }
+        let running = std::mem::replace(&mut self.schedule.lock().cancellers, CANCELLERS);
+        for _ in running..CANCELLERS {
+            self.spawn(Pool::Checkpoint, |this| {
+                this.cancel_while_due(false);
+                this.schedule.lock().cancellers -= 1;
+            });
+        }
+    }
+
+    fn cancel_while_due(&self, was_low: bool) {
         let is_due = || (was_low || self.shared.is_idle()) && !self.shared.is_closing();
         while is_due() && self.shared.logs.cancel_a_booking() {}
     }

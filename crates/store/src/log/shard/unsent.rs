@@ -105,6 +105,11 @@ impl ShardLogs {
         self.booked.lock().insert((shard, first_seq));
     }
 
+    /// How many log files may have space booked.
+    pub fn bookings(&self) -> usize {
+        self.booked.lock().len()
+    }
+
     /// Gives back what one log file has booked and not used. False if none had any.
     pub fn cancel_a_booking(&self) -> bool {
         let Some((shard, first_seq)) = self.booked.lock().pop_first() else { return false };
