@@ -185,6 +185,15 @@ mod tests {
     }
 
     #[test]
+    fn a_full_backup_does_not_wait_for_its_users_lock_on_the_place() {
+        let folder = tempfile::tempdir().unwrap();
+        let of_user = File::open(folder.path()).unwrap();
+        of_user.lock().unwrap();
+        let place = Place::open(folder.path().to_str().unwrap()).unwrap();
+        assert!(place.lock(File::try_lock_shared).is_some());
+    }
+
+    #[test]
     fn giving_room_back_spares_a_full_backup_that_the_newest_record_does_not_know_of() {
         let folder = tempfile::tempdir().unwrap();
         let place = Place::open(folder.path().to_str().unwrap()).unwrap();

@@ -60,6 +60,11 @@ impl Folder {
         }
     }
 
+    /// Opens the directory `dir`, which is made if it is missing.
+    pub fn open_dir(&self, dir: &str) -> io::Result<fs::File> {
+        fs::File::open(self.0.location().join(self.make_dir_for(&format!("{dir}/"))?))
+    }
+
     /// Writes an object whose name no one else uses, taking turns with the reads of `snapshot`.
     /// It appears whole and synced, but its name is durable only after [`sync`](Self::sync).
     pub fn put_pack(&self, object: &str, bytes: &[u8], snapshot: &Snapshot) -> io::Result<()> {

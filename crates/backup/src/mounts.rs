@@ -3,6 +3,7 @@
 //! Such a volume leaves a plain folder behind, and a backup may not write in the store's directory.
 //! So a mount point is known from `/etc/fstab`, or from a list that this user's backups keep.
 
+use std::collections::HashMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
@@ -10,21 +11,27 @@ use std::{env, fs};
 use crate::{Error, Result};
 
 const EXPECTED: &str = "/etc/fstab";
-const MOUNTED: &str = "/proc/self/mounts";
+const MOUNTED: &str = "/proc/self/mountinfo";
 /// How those two spell a path's blanks.
 const ESCAPES: [(&str, &str); 4] =
     [("\\", r"\134"), (" ", r"\040"), ("\t", r"\011"), ("\n", r"\012")];
 
-/// Fails if `folder` would be a new place on the disk beneath a mount point.
-pub fn expect_mounted(folder: &Path) -> Result<()> {
-    let (Some(folder), Ok(mounted)) = (resolved(folder), table(MOUNTED)) else { return Ok(()) };
-    let expected = table(EXPECTED).unwrap_or_default();
+/// Fails if `folder` would be a new place on the disk beneath a mount point. The user has `given`
+/// it, or the one above it.
+pub fn expect_mounted(folder: &Path, given: &Path) -> Result<()> {
+    let (Some(folder), Ok(mounted)) = (resolved(folder), volumes()) else { return Ok(()) };
+    let (expected, given) = (expected(&mounted), given.canonicalize().ok());
     let seen = list_of_seen().and_then(|list| table(list).ok()).unwrap_or_default();
     let is_absent = |point: &&Path| {
-        let is_bare = || fs::read_dir(point).map_or(true, |mut entries| entries.next().is_none());
-        // One that has files may have been a mount point only for another process, or long ago.
+        // A plain file is often left there, to say that nothing is mounted.
+        let is_bare = || {
+            let mut entries = fs::read_dir(point).into_iter().flatten().flatten();
+            !entries.any(|entry| entry.path().is_dir())
+        };
+        let is_meant = || folder.exists() || given.as_ref().is_some_and(|given| given != point);
+        // One that has folders may have been a mount point only for another process, or long ago.
         match lists(&expected, point) {
-            true => !folder.exists() || is_bare(),
+            true => !is_meant() || is_bare(),
             false => lists(&seen, point) && is_bare(),
         }
     };
@@ -41,10 +48,10 @@ pub fn expect_mounted(folder: &Path) -> Result<()> {
 
 /// Notes the mount point of the volume that has `folder`, unless that is known already.
 pub fn remember(folder: &Path) -> io::Result<()> {
-    let (folder, mounted) = (folder.canonicalize()?, table(MOUNTED)?);
+    let (folder, mounted) = (folder.canonicalize()?, volumes()?);
     let point = below_root(&folder).find(|point| lists(&mounted, point));
     let Some((point, list)) = point.zip(list_of_seen()) else { return Ok(()) };
-    if [table(EXPECTED), table(&list)].iter().flatten().any(|known| lists(known, point)) {
+    if lists(&expected(&mounted), point) || table(&list).is_ok_and(|seen| lists(&seen, point)) {
         return Ok(());
     }
     fs::create_dir_all(list.parent().expect("it is in a folder"))?;
@@ -58,16 +65,44 @@ fn list_of_seen() -> Option<PathBuf> {
     Some(state.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("shardroot/volumes"))
 }
 
+/// Where volumes are mounted. A folder that is bound onto itself, as systemd does for
+/// `ReadWritePaths=`, is none.
+fn volumes() -> io::Result<Vec<PathBuf>> {
+    let text = text_of(MOUNTED)?;
+    let fields = |line| <[&str; 5]>::try_from(Vec::from_iter(str::split(line, ' ').take(5))).ok();
+    let mounts: HashMap<_, _> = text.lines().filter_map(fields).map(|it| (it[0], it)).collect();
+    let is_on_itself = |&[id, parent, device, root, point]: &[&str; 5]| {
+        let &[above, _, its_device, its_root, its_point] = mounts.get(parent)?;
+        let beneath = Path::new(its_root).join(Path::new(point).strip_prefix(its_point).ok()?);
+        Some(id != above && device == its_device && beneath == Path::new(root))
+    };
+    Ok(mounts.values().filter(|it| is_on_itself(it) != Some(true)).map(|it| path(it[4])).collect())
+}
+
+/// Where volumes should be, with no links. Those that are `mounted` are left alone: one may hang.
+fn expected(mounted: &[PathBuf]) -> Vec<PathBuf> {
+    let points = table(EXPECTED).unwrap_or_default().into_iter().filter(|it| it.is_absolute());
+    points.filter_map(|it| if lists(mounted, &it) { Some(it) } else { resolved(&it) }).collect()
+}
+
 /// The second field of each line.
 fn table(file: impl AsRef<Path>) -> io::Result<Vec<PathBuf>> {
-    let bytes = fs::read(file)?;
-    let text = String::from_utf8_lossy(&bytes);
+    let text = text_of(file)?;
     let lines = text.lines().filter(|line| !line.trim_start().starts_with('#'));
-    Ok(lines.filter_map(|line| line.split_ascii_whitespace().nth(1)).map(PathBuf::from).collect())
+    Ok(lines.filter_map(|line| line.split_ascii_whitespace().nth(1)).map(path).collect())
+}
+
+fn text_of(file: impl AsRef<Path>) -> io::Result<String> {
+    Ok(String::from_utf8_lossy(&fs::read(file)?).into_owned())
 }
 
 fn lists(table: &[PathBuf], point: &Path) -> bool {
-    table.contains(&spelled(point).into())
+    table.contains(&PathBuf::from(&*point.to_string_lossy()))
+}
+
+fn path(spelled: &str) -> PathBuf {
+    let plain = |text: String, (plain, escaped): &(&str, &str)| text.replace(escaped, plain);
+    ESCAPES.iter().rfold(spelled.into(), plain).into()
 }
 
 fn spelled(point: &Path) -> String {

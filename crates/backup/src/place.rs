@@ -82,8 +82,13 @@ impl Place {
 
     /// As [`open`](Self::open), but a missing folder is made, unless its volume is not mounted.
     pub fn create(text: &str) -> Result<Self> {
+        Self::create_within(text, text)
+    }
+
+    /// `given` is the folder that the user named: `text`, or the one above it.
+    fn create_within(given: &str, text: &str) -> Result<Self> {
         if !is_url(text) && !text.is_empty() && !Path::new(text).is_file() {
-            mounts::expect_mounted(Path::new(text))?;
+            mounts::expect_mounted(Path::new(text), Path::new(given))?;
             OsDisk::new(text).create_dir(Path::new("")).map_err(failure(text))?;
         }
         Self::open(text)
@@ -104,7 +109,7 @@ impl Place {
 
     /// As [`of_partition`](Self::of_partition), but a missing folder is made.
     pub fn create_for_partition(all: &str, partition: u32) -> Result<Self> {
-        let made = || Self::create(&partition_name(all, partition)?);
+        let made = || Self::create_within(all, &partition_name(all, partition)?);
         Self::of_partition(all, partition)?.map_or_else(made, Ok)
     }
 
@@ -270,9 +275,10 @@ impl Place {
         put.map_err(self.write_failure(object))
     }
 
-    /// Holds a lock on the place until the file is dropped. `None` if `how` fails, and in a bucket.
+    /// Holds a lock on the packs until the file is dropped. `None` if `how` fails, and in a bucket.
+    /// The place's own folder is left to its user, who may run this under `flock` on it.
     pub(crate) fn lock<E>(&self, how: fn(&fs::File) -> Result<(), E>) -> Option<fs::File> {
-        let folder = self.folder.as_ref().and_then(|_| fs::File::open(&self.name).ok());
+        let folder = self.folder.as_ref().and_then(|it| it.open_dir(pack::DIR).ok());
         folder.filter(|folder| how(folder).is_ok())
     }
 

@@ -10,7 +10,21 @@ import os
 import subprocess
 import time
 
-from rig import TMP, call, lines, mount, need, next_line, put, run, spawn, system, verdict
+from rig import (
+    TMP,
+    call,
+    lines,
+    mount,
+    need,
+    next_line,
+    put,
+    run,
+    spawn,
+    stop,
+    system,
+    verdict,
+    within,
+)
 
 os.environ["XDG_STATE_HOME"] = str(TMP / "state")
 store = TMP / "store"
@@ -22,15 +36,26 @@ system("umount", by_hand)
 
 listed = TMP / "listed"
 listed.mkdir()
-(TMP / "fstab").write_text(f"/dev/disk/by-label/absent {listed}/ ext4 nofail 0 2\n")
+# One that the table names through a link, and one that is bound onto itself, as systemd does.
+linked, bound = TMP / "linked", mount("bound", "--rbind", TMP / "bound")
+linked.mkdir()
+(TMP / "link").symlink_to(linked)
+named = (f"{listed}/", TMP / "link", bound)
+(TMP / "fstab").write_text("".join(f"LABEL=absent {it} ext4 nofail 0 2\n" for it in named))
+points = (by_hand, listed, linked, bound)
+markers = [point / "NOT_MOUNTED" for point in points]
 system("mount", "--bind", TMP / "fstab", "/etc/fstab")
 
-places = [point / name for point in (by_hand, listed) for name in ("p0", "another/p0", "")]
+places = [point / name for point in points for name in ("p0", "another/p0", "")]
 exits = [call("backup", "--dir", store, "--to", place).returncode for place in places]
+for marker in markers:
+    marker.touch()
+exits += [call("backup", "--dir", store, "--to", place).returncode for place in places]
 serve = ("serve", "--dir", store, "--listen", "127.0.0.1:0", "--backup-to", listed)
-need(next_line(spawn(*serve, "--backup-every", "1s", stdout=subprocess.PIPE)), "no node")
+node = spawn(*serve, "--backup-every", "1s", stdout=subprocess.PIPE)
+need(next_line(node), "no node")
 time.sleep(2)
-beneath = [*by_hand.iterdir(), *listed.iterdir()]
+beneath = [it for point in points for it in point.iterdir() if it not in markers]
 if 0 in exits or beneath:
     verdict(False, f"with the volumes gone, backup exits {exits}, and makes {beneath}")
 
@@ -39,4 +64,10 @@ if 0 in exits or beneath:
 mount("listed", "-t", "tmpfs", "volume")
 for place in (by_hand / "meant", listed / "p0"):
     run("backup", "--dir", store, "--to", place, "--allow-stale")
-verdict(True, f"with the volumes gone, backup exits {exits}")
+stop(node)
+(linked / "meant").mkdir()
+spawn(*serve[:-1], linked / "meant", "--backup-every", "1s")
+is_made = within(60, lambda: list(linked.rglob("*.backup")))
+verdict(
+    is_made, f"a node {'backs up' if is_made else 'does not back up'} to the folder made for it"
+)
