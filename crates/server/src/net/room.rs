@@ -15,8 +15,10 @@ const MAIN_ROOM: usize = 3 * MAX_MESSAGE_BYTES;
 /// More room for those of an ordinary batch's size, so that they never queue behind the largest.
 const SIDE_ROOM: usize = 16 << 20;
 const ORDINARY: usize = 2 << 20;
-/// How long a message may hold room while none of it comes, or in all while others wait.
+/// How long a message may hold room while none of it comes.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// While others wait, it may also fall only that far behind this many bytes a second.
+const LEAST_RATE: f64 = (16 << 10) as f64;
 /// A message that has held room for `PATIENCE`, and since come at fewer bytes a second, is slow.
 const SLOW_RATE: f64 = (4 << 20) as f64;
 /// How long to wait before asking again whether to give way.
@@ -107,13 +109,13 @@ impl Held {
             if let Ok(more) = timeout_at(due, &mut more).await {
                 return Ok(more);
             }
-            self.may_stay(asked)?;
+            self.may_stay(received, asked)?;
             due = Instant::now() + PATIENCE;
         }
     }
 
-    /// Judges a slow message, of which nothing has come since `heard`.
-    fn may_stay(&mut self, heard: Instant) -> Result<(), Status> {
+    /// Judges a slow message, of which `received` bytes have come, and none since `heard`.
+    fn may_stay(&mut self, received: usize, heard: Instant) -> Result<(), Status> {
         if heard.elapsed() >= ARRIVAL_TIMEOUT {
             return Err(Status::unavailable("the request stopped arriving: send it again"));
         }
@@ -123,7 +125,8 @@ impl Held {
         if self.slow_seat.is_none() {
             self.slow_seat = self.room.slow_seat.clone().try_acquire_owned().ok();
         }
-        if self.slow_seat.is_none() || self.since.elapsed() >= ARRIVAL_TIMEOUT {
+        let allowed = ARRIVAL_TIMEOUT + Duration::from_secs_f64(received as f64 / LEAST_RATE);
+        if self.slow_seat.is_none() || self.since.elapsed() >= allowed {
             let why = "overloaded: the request came too slowly while others waited; send it again";
             return Err(Status::unavailable(why));
         }
@@ -163,10 +166,25 @@ mod tests {
         let slow = &mut held[0];
         slow.since -= ARRIVAL_TIMEOUT;
         slow.await_more(MAX_MESSAGE_BYTES, sleep(PATIENCE)).await.unwrap();
-        assert!(slow.may_stay(slow.since).unwrap_err().message().contains("stopped arriving"));
+        assert!(slow.may_stay(0, slow.since).unwrap_err().message().contains("stopped arriving"));
 
         let mut waiting = pin!(reserve());
         assert!(waiting.as_mut().now_or_never().is_none());
-        assert!(slow.may_stay(Instant::now()).unwrap_err().message().contains("too slowly"));
+        assert!(slow.may_stay(0, Instant::now()).unwrap_err().message().contains("too slowly"));
+    }
+
+    #[tokio::test]
+    async fn one_slow_message_may_take_as_long_as_it_needs_while_others_wait() {
+        let rooms = Rooms::new();
+        let reserve = async || rooms.reserve(MAX_MESSAGE_BYTES, &Holders::default()).await.unwrap();
+        let mut held = [reserve().await, reserve().await, reserve().await];
+        let mut waiting = pin!(reserve());
+        assert!(waiting.as_mut().now_or_never().is_none());
+        let mut stays = Vec::new();
+        for slow in &mut held {
+            slow.since -= ARRIVAL_TIMEOUT;
+            stays.push(slow.await_more(MAX_MESSAGE_BYTES / 2, sleep(PATIENCE)).await.is_ok());
+        }
+        assert_eq!(stays, [true, false, false]);
     }
 }
