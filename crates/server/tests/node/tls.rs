@@ -201,6 +201,15 @@ fn a_slow_lookup_does_not_use_up_the_time_to_connect() {
 
 #[tokio::test]
 async fn a_node_ends_a_connection_once_its_own_certificate_has_expired() {
+    assert_ends_as_own_chain_expires(false).await;
+}
+
+#[tokio::test]
+async fn a_node_ends_a_connection_once_its_own_intermediate_has_expired() {
+    assert_ends_as_own_chain_expires(true).await;
+}
+
+async fn assert_ends_as_own_chain_expires(is_intermediate: bool) {
     let site = Site::new();
     let (serving, calling) = (site.files(Access::Peer), site.files(Access::Write));
     let read = |path| fs::read_to_string(path).unwrap();
@@ -214,9 +223,16 @@ async fn a_node_ends_a_connection_once_its_own_certificate_has_expired() {
     let mut accepted = None;
     let connect = async || {
         let mut params = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
-        params.not_after = time::OffsetDateTime::now_utc() + Duration::from_secs(2);
-        let signed = params.signed_by(&key(serving.key.clone()), &issuer).unwrap();
-        fs::write(&serving.cert, signed.pem()).unwrap();
+        let mut middle = rcgen::CertificateParams::default();
+        middle.distinguished_name.push(rcgen::DnType::CommonName, "middle");
+        middle.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        let brief = if is_intermediate { &mut middle } else { &mut params };
+        brief.not_after = time::OffsetDateTime::now_utc() + Duration::from_secs(2);
+        let middle_key = rcgen::KeyPair::generate().unwrap();
+        let above = middle.signed_by(&middle_key, &issuer).unwrap();
+        let middle = rcgen::Issuer::new(middle, middle_key);
+        let signed = params.signed_by(&key(serving.key.clone()), &middle).unwrap();
+        fs::write(&serving.cert, signed.pem() + &above.pem()).unwrap();
         // Nothing wakes the caller after its first call, so it never checks.
         let mut rpc = StoreClient::new(shardroot_wire::dial_untimed(&addr, Some(&caller)).unwrap());
         tokio::spawn(async move { rpc.locate(pb::LocateRequest {}).await });

@@ -80,6 +80,11 @@ impl Set {
         &self.chain[0]
     }
 
+    /// That, and then its intermediates.
+    pub fn own_chain(&self) -> &[CertificateDer<'static>] {
+        &self.chain
+    }
+
     /// Verifies a `chain` as a handshake would: as that of the node called `name`, or of a caller.
     pub fn verify(
         &self,

@@ -4,7 +4,6 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::slice;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -42,8 +41,11 @@ impl<S: Unpin> Trusted<S> {
         name: Option<ServerName<'static>>,
     ) -> Self {
         // A chain may carry spare certificates that are out of date, and that its peer does not need.
-        let (expires, own_expires) =
-            (first_expiry(&chain), first_expiry(slice::from_ref(set.own())));
+        // Only the peer knows which it does need, so a new handshake must say when another expires.
+        let (mut own, now) = (expiries(set.own_chain()), UnixTime::now().as_secs() as i64);
+        let leaf = own.next().unwrap_or(0);
+        let own_expires = own.filter(|&expires| expires >= now).fold(leaf, i64::min);
+        let expires = expiries(&chain).min().unwrap_or(0);
         Self { stream, tls, set, chain, name, expires, own_expires, checked_at: Instant::now() }
     }
 
@@ -68,9 +70,9 @@ impl<S: Unpin> Trusted<S> {
     }
 }
 
-fn first_expiry(chain: &[CertificateDer<'_>]) -> i64 {
+fn expiries(chain: &[CertificateDer<'_>]) -> impl Iterator<Item = i64> {
     let parsed = chain.iter().flat_map(|der| parse_x509_certificate(der));
-    parsed.map(|(_, it)| it.validity().not_after.timestamp()).min().unwrap_or(0)
+    parsed.map(|(_, it)| it.validity().not_after.timestamp())
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Trusted<S> {
