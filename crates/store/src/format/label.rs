@@ -27,7 +27,10 @@ impl Label {
         let Some(file) = files.try_open(Name::Label, Mode::Read)? else { return Ok(None) };
         let label = unseal(&file.read_all()?);
         label.map(Some).ok_or_else(|| {
-            Name::Label.damaged("it is not whole, and its node writes it again while it runs")
+            Name::Label.damaged(
+                "it is not whole. A cluster's node writes it again while it runs. In any other \
+                 store, stop the node and remove it: it only names the partition that the store came from",
+            )
         })
     }
 
