@@ -4,7 +4,8 @@
 //! A restart goes on from that root or a later one, and an older copy from an earlier one. So each
 //! run that commits must be listed before history drops its records. One that follows a crash is
 //! listed as it opens. The open of a closed store may write nothing, so that run is listed before its
-//! first checkpoint of a new root. If it crashes first, the next open lists it by its first record.
+//! first manifest that has a new root, or no longer says that the store is closed. If it crashes first,
+//! the next open lists it by its first record.
 
 use crate::disk::{Files, Mode};
 use crate::format::record::Position;

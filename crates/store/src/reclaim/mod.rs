@@ -90,7 +90,7 @@ impl Reclaimer {
         // A checkpoint that makes room must not wait for this, so a failure leaves it to the next.
         self.unlisted.lock().take_if(|run| {
             !overview.replicated
-                && overview.position.head.seq > run.start
+                && (overview.position.head.seq > run.start || !manifest.closed)
                 && runs::add(&self.shared.files, [*run]).is_ok()
         });
     }

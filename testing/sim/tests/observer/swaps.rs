@@ -237,6 +237,25 @@ fn a_copy_is_noticed_though_its_first_run_made_no_checkpoint() {
 }
 
 #[test]
+fn a_copy_is_noticed_though_its_first_run_checkpointed_only_before_its_commits() {
+    let mut stage = Stage::new(2, Options { checkpoint_bytes: 64 << 20, ..tiny(150) });
+    stage.save(2);
+    stage.close().unwrap();
+    let older = stage.disk().copy();
+    stage.open().unwrap();
+    let (head, mut seat) = (stage.save(3), stage.seat());
+    let (store, node) = take_over(&mut stage, older, 0);
+    store.purge(None).unwrap();
+    (0..5).for_each(|_| _ = store.commit(Commit::new().put(0, "other", "course")).unwrap());
+    node.kill();
+    let disk = stage.disk();
+    let (store, _node) = take_over(&mut stage, disk, 60);
+    store.purge(None).unwrap();
+    stage.world.run_for(SECOND);
+    assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced));
+}
+
+#[test]
 fn a_crash_before_the_first_checkpoint_is_not_taken_for_a_swap() {
     for joins_at in 0..3 {
         let mut stage = Stage::new(2, Options { checkpoint_bytes: 64 << 20, ..tiny(150) });
