@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use super::Stopwatch;
 use super::points::{Points, SECOND, SPACING};
-use crate::Seq;
 use crate::env::Clock;
+use crate::{Seq, format};
 
 /// Where the stopwatch of a store that had only dates starts. Every other stays far below, so the
 /// points before this are those that rest on dates.
 const END_OF_DATES: u64 = 1 << 62;
+
+/// Ages in microseconds, each with the last `seq` that has it.
+type List = Vec<(u64, Seq)>;
 
 /// Maps an age to a `seq`. Whatever the store deletes for its age is judged by this, and never by
 /// a date, so no setting of any wall clock makes a commit look older than it is.
@@ -62,32 +65,41 @@ impl Ages {
         }
     }
 
-    /// Its ages now, in a form that another copy of the same history can adopt.
+    /// Its ages now, in a form that another copy of the same history can adopt. If some rest on dates,
+    /// a second list has those, with the time counted since. Earlier releases read only the first.
     pub fn export(&self, clock: &dyn Clock) -> Bytes {
         let now = self.stopwatch.resume(clock).micros();
-        let mut ages: Vec<(u64, Seq)> = Vec::new();
-        for &(time, seq) in self.points.all().iter().rev() {
-            let age = now.saturating_sub(time.max(self.start()));
-            if ages.last().is_none_or(|&(younger, _)| age - younger > age / (2 * SPACING)) {
-                ages.push((age, seq));
+        let list = |most: u64| {
+            let mut ages = List::new();
+            for &(time, seq) in self.points.all().iter().rev() {
+                let age = now.saturating_sub(time).min(most);
+                if ages.last().is_none_or(|&(younger, _)| age - younger > age / (2 * SPACING)) {
+                    ages.push((age, seq));
+                }
             }
+            ages
+        };
+        let (counted, mut bytes) = (now - self.start(), Vec::new());
+        format::serialize(&list(counted), &mut bytes);
+        if self.start() > 0 {
+            format::serialize(&(counted, list(u64::MAX)), &mut bytes);
         }
-        postcard::to_stdvec(&ages).expect("numbers can be encoded").into()
+        bytes.into()
     }
 
     /// Raises the ages of the commits that it knows to those `exported`, and says whether that adds
     /// much. A copy that replays commits sees them long after they were made.
     pub(crate) fn adopt(&mut self, exported: &[u8]) -> bool {
-        let Ok(mut theirs) = postcard::from_bytes::<Vec<(u64, Seq)>>(exported) else {
-            return false;
+        let Ok((sure, rest)) = postcard::take_from_bytes::<List>(exported) else { return false };
+        let (least_now, mut theirs) = match postcard::from_bytes::<(u64, List)>(rest) {
+            Ok((counted, dated)) => (END_OF_DATES.saturating_add(counted), dated),
+            Err(_) => (0, sure),
         };
         // A later commit's age holds for the earlier ones too.
         let known = self.points.last().1;
         theirs.iter_mut().for_each(|(_, seq)| *seq = known.min(*seq));
         let adds = |&(age, seq): &(u64, Seq)| {
-            seq > 0
-                && self.of(seq)
-                    < Duration::from_micros((age - age / SPACING).saturating_sub(SECOND))
+            seq > 0 && self.dated_age(seq) < (age - age / SPACING).saturating_sub(SECOND)
         };
         if !theirs.iter().any(adds) {
             return false;
@@ -95,7 +107,7 @@ impl Ages {
         let now = self.stopwatch.micros();
         theirs.extend(self.points.all().iter().map(|&(time, seq)| (now.saturating_sub(time), seq)));
         theirs.sort_unstable_by(|left, right| right.cmp(left));
-        let now = now.max(theirs[0].0);
+        let now = now.max(theirs[0].0).max(least_now);
         (self.stopwatch, self.points) = (self.stopwatch.set_to(now), Points::default());
         for (age, seq) in theirs {
             if seq > self.points.last().1 {
@@ -116,12 +128,14 @@ impl Ages {
 
     /// The least age that commit `seq` had at the last [`advance`](Self::advance).
     pub(crate) fn of(&self, seq: Seq) -> Duration {
+        Duration::from_micros(self.dated_age(seq).min(self.stopwatch.micros() - self.start()))
+    }
+
+    /// The same in microseconds, if dates are believed.
+    fn dated_age(&self, seq: Seq) -> u64 {
         let points = self.points.all();
         let noted = points.get(points.partition_point(|point| point.1 < seq));
-        let age = |&(time, _): &(u64, Seq)| {
-            self.stopwatch.micros().saturating_sub(time.max(self.start()))
-        };
-        Duration::from_micros(noted.map_or(0, age))
+        noted.map_or(0, |point| self.stopwatch.micros().saturating_sub(point.0))
     }
 
     /// A `seq` whose commits were all at least `age` old when this was last brought up to date.
@@ -179,6 +193,32 @@ mod tests {
         assert_eq!(ages.of(1), Duration::from_secs(120));
         let older = [120, 121].map(|age| ages.seq_older_than(Duration::from_secs(age)));
         assert_eq!(older, [101, 0]);
+    }
+
+    struct Stopped;
+
+    impl Clock for Stopped {
+        fn monotonic(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn wall_micros(&self) -> u64 {
+            0
+        }
+    }
+
+    #[test]
+    fn a_copy_that_replays_commits_learns_their_dates_and_counts_them_as_its_peer_does() {
+        let mut peer = dated(100, |_| 0);
+        peer.stopwatch = peer.stopwatch.set_to(peer.stopwatch.micros() + 10 * SECOND);
+        let (exported, [young, old]) = (peer.export(&Stopped), [10, 60].map(Duration::from_secs));
+        assert_eq!(postcard::from_bytes(&exported), Ok(vec![(10 * SECOND, 101_u64)]));
+        for mut copy in [dated(20, |_| 0), Ages::default()] {
+            copy.advance(&Stopped, 101);
+            assert!(copy.adopt(&exported) && !copy.adopt(&exported));
+            assert_eq!(copy.seq_dated_before(old), 51);
+            assert_eq!([young, old].map(|age| copy.seq_older_than(age)), [101, 0]);
+        }
     }
 
     #[test]
