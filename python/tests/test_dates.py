@@ -4,9 +4,11 @@ import signal
 import threading
 import time
 
+import grpc
 import pytest
 
-from shardroot import Commit
+from conftest import serve_proxy
+from shardroot import Commit, Unavailable
 
 
 @pytest.mark.parametrize("outage", ["pause", "restart"])
@@ -28,3 +30,31 @@ def test_a_wait_does_not_make_seq_at_late(node, connect, monkeypatch, outage):
     back.start()
     assert client.seq_at(date) <= old
     back.join()
+
+
+class SlowingProxy(grpc.GenericRpcHandler):
+    """Passes calls on to a node, and holds each `SeqAt` for longer than the last."""
+
+    def __init__(self, channel):
+        self.channel, self.asked = channel, 0
+
+    def service(self, details):
+        def forward(request, context):
+            if details.method.endswith("/SeqAt"):
+                self.asked += 1
+                time.sleep(0.3 * self.asked)
+            return self.channel.unary_unary(details.method)(request)
+
+        return grpc.unary_unary_rpc_method_handler(forward)
+
+
+@pytest.fixture
+def proxy(node):
+    yield from serve_proxy(SlowingProxy, node, threads=4)
+
+
+def test_asking_again_ends_with_the_timeout(proxy, connect):
+    with pytest.raises(Unavailable):
+        connect(proxy.addr, timeout=2).seq_at(time.time())
+    # The first four take three seconds.
+    assert proxy.asked <= 4

@@ -131,10 +131,14 @@ impl Client {
         self.find_date(time_micros, true).await
     }
 
+    async fn find_date(&self, time_micros: u64, from_history: bool) -> Result<Seq> {
+        self.route().in_time(self.find_date_promptly(time_micros, from_history)).await
+    }
+
     /// With the date's age, the node need not believe a clock that is ahead. It counts the age back
     /// from when it answers, so a slow answer may be late, and is asked for again. A delay that
     /// repeats is added to the age.
-    async fn find_date(&self, time_micros: u64, from_history: bool) -> Result<Seq> {
+    async fn find_date_promptly(&self, time_micros: u64, from_history: bool) -> Result<Seq> {
         let (mut allowed, mut earlier) = (Duration::ZERO, Duration::ZERO);
         loop {
             let request = || {
@@ -146,7 +150,7 @@ impl Client {
             if from_history || took <= allowed + PROMPT {
                 return Ok(seq);
             }
-            (allowed, earlier) = (earlier.min(took), took);
+            (allowed, earlier) = (allowed.max(earlier.min(took)), took);
         }
     }
 

@@ -299,6 +299,11 @@ impl Route {
                 };
             }
         };
+        self.in_time(attempts).await
+    }
+
+    /// Gives `attempts` the client's timeout.
+    pub async fn in_time<T>(&self, attempts: impl Future<Output = Result<T>>) -> Result<T> {
         timeout(self.fleet.config.timeout, attempts).await.map_err(|_| self.timed_out())?
     }
 

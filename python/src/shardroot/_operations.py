@@ -8,6 +8,7 @@ from operator import index
 from typing import Any, Self, TypeVar
 
 from google.protobuf.message import Message
+from grpc import StatusCode
 
 from shardroot import _results
 from shardroot._cluster import Astray, Cluster
@@ -97,35 +98,35 @@ class Partition:
     def seq_older_than(self, seconds: float) -> Operation[int]:
         if not 0 <= seconds <= LATEST_TIME:
             raise ValueError(f"{seconds} is not an age: give seconds, from 0 up")
-        return self._find_seq(lambda: store_pb2.SeqAtRequest(age_micros=round(seconds * 1e6)))
+        asked = store_pb2.SeqAtRequest(age_micros=round(seconds * 1e6))
+        return self._ask(lambda route, timeout: self._find_seq(route, timeout, asked))
 
     def _find_date(self, time: float) -> Operation[int]:
         # With the age, the node need not believe a date from a clock that is ahead. It counts the
         # age back from when it answers, so a slow answer may be late, and is asked for again. A
         # delay that repeats is added to the age.
-        sent = allowed = took = 0.0
+        allowed = took = 0.0
 
-        def request() -> store_pb2.SeqAtRequest:
-            nonlocal sent
+        def attempt(route: Route, timeout: float) -> Operation[int]:
+            nonlocal allowed, took
             sent, age = clock.monotonic(), max(0, clock.time() - time + allowed)
-            return store_pb2.SeqAtRequest(
+            asked = store_pb2.SeqAtRequest(
                 time_micros=round(time * 1e6), time_ago_micros=round(age * 1e6)
             )
-
-        while True:
-            seq = yield from self._find_seq(request)
+            seq = yield from self._find_seq(route, timeout, asked)
             earlier, took = took, clock.monotonic() - sent
-            if took <= allowed + PROMPT_SECONDS:
-                return seq
-            allowed = min(earlier, took)
+            if took > allowed + PROMPT_SECONDS:
+                allowed = max(allowed, min(earlier, took))
+                raise Failure("its answer was too slow to rely on", StatusCode.UNAVAILABLE, {})
+            return seq
 
-    def _find_seq(self, request: Callable[[], store_pb2.SeqAtRequest]) -> Operation[int]:
-        def with_header() -> Message:
-            asked = request()
-            asked.header.CopyFrom(self._router.header())
-            return asked
+        return self._ask(attempt)
 
-        response = yield from self._call("SeqAt", with_header, store_pb2.SeqAtResponse)
+    def _find_seq(
+        self, route: Route, timeout: float, asked: store_pb2.SeqAtRequest
+    ) -> Operation[int]:
+        asked.header.CopyFrom(self._router.header())
+        response = yield Call(route.addr, "SeqAt", asked, store_pb2.SeqAtResponse, timeout)
         self._router.saw(response.seq)
         return int(response.seq)
 
