@@ -18,6 +18,8 @@ testers had read in the code:
 - A batch that was refused took its listings with it. They are now owed again.
 - A clean close dropped them. A lone store now puts them in the manifest, if the close writes one anyway.
 
+A tester then read that a commit which the state made invalid, as the limit on rules can, was not listed either. It now is, with a test that failed before.
+
 The gate also charges listings for their room. An identity that one of the project's clients made is still listed only once its answer is due.
 Those repeat only what had no answer, and listing them sooner would turn conflicts in flight at a failover into refusals.
 

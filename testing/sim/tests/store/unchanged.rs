@@ -1,7 +1,7 @@
 //! A commit that was answered and changed nothing does not run when it is sent again.
 
 use shardroot_sim::{CallKind, Fault, Survival};
-use shardroot_store::{Cause, Commit, CommitError, Expect};
+use shardroot_store::{Cause, Commit, CommitError, Expect, limits};
 
 use crate::node::{MINUTE, Node};
 use crate::roomy_options;
@@ -82,6 +82,18 @@ fn a_used_number_outlasts_a_batch_that_is_refused() {
         crash(&mut node);
         assert_superseded(&node, claim("bob"));
     }
+}
+
+#[test]
+fn a_repeat_does_not_run_once_the_limit_that_made_it_invalid_allows_it() {
+    let mut node = Node::new(roomy_options(4, 1 << 20));
+    let rule = |commit: Commit, at| commit.set_retention(format!("{at}/"), MINUTE);
+    node.store.commit((0..limits::RULES).fold(Commit::new(), rule)).unwrap();
+    let one_more = rule(Commit::new(), limits::RULES).id("bob", 1);
+    assert!(matches!(node.store.commit(one_more.clone()), Err(CommitError::Invalid(_))));
+    node.store.commit(Commit::new().remove_retention("0/")).unwrap();
+    crash(&mut node);
+    assert_superseded(&node, one_more);
 }
 
 #[test]

@@ -192,8 +192,11 @@ impl<'a> Round<'a> {
             client.slot = Some((*round, draft.identify(id, reply.digest, &client.name, slot)));
             (client.saved_by, client.last_batch) = (Some(*index + 1), *index + 1);
         }
-        let is_void =
-            matches!(verdict, Verdict::Unchanged | Verdict::Failed(CommitError::Conflict(_)));
+        let is_void = matches!(
+            verdict,
+            Verdict::Unchanged
+                | Verdict::Failed(CommitError::Conflict(_) | CommitError::Invalid(_))
+        );
         // The project's clients shut out lower numbers with an empty commit, and that must last.
         let shuts_out = matches!(verdict, Verdict::Unchanged) && id.is_made_by_a_client();
         if (is_void && reply.has_ops) || shuts_out {
