@@ -9,6 +9,6 @@ Found by: the review of 5e87bd0
 
 **Fix.** `open/descriptors.rs` makes both shares. Connections keep theirs. The store gets seven eighths of the rest, less 64.
 
-**Test.** `open::descriptors::tests::a_busy_store_and_all_its_connections_fit_in_any_limit`. The old shares add up to 125% of a small limit.
+**Test.** `open::descriptors::tests::a_busy_store_and_all_its_connections_fit_in_any_limit`. With the store's old share it fails at a limit of 256.
 
 **Cost.** The store keeps fewer files open: 1,728 in place of 3,008 at a limit of 4,096, and 39,780 in place of 49,088 at 65,536. Speed was not measured.

@@ -9,6 +9,7 @@ Found by: the tester of the disk's and observers' fixes
 
 **Fix.** It asks how much space the file takes, and punches only if that is more than it should.
 
-**Test.** `history::logs_whose_pin_ended_while_the_store_was_closed_are_trimmed_once` in the simulator's `observer` suite, and `promise/restart-keeps-dead-log-bytes`.
+**Test.** `history::logs_whose_pin_ended_while_the_store_was_closed_are_trimmed_once` in the simulator's `observer` suite: with the fix taken out, 17 commits
+take 26.7 MB. Also `promise/restart-keeps-dead-log-bytes`.
 
 **Cost.** None.
