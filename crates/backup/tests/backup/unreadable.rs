@@ -2,8 +2,8 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use shardroot_backup::{Scope, Work, backup};
 use shardroot_sim::{CallKind, Fault, World};
@@ -65,14 +65,11 @@ fn a_read_error_that_passes_leaves_no_gap_in_the_backups() {
     let back_up = |snapshot| backup(snapshot, &place, Scope::default(), &Work::default());
     let first = back_up(snapshot_after_a_commit()).unwrap();
 
-    let (snapshot, failed) = (snapshot_after_a_commit(), AtomicUsize::new(0));
+    let (snapshot, first_read) = (snapshot_after_a_commit(), OnceLock::new());
+    let is_failing =
+        move || first_read.get_or_init(Instant::now).elapsed() < Duration::from_secs(1);
     reader.set_hook(move |call| match (call.kind, call.name()) {
-        // Enough to outlast the store's own tries in the check of the course, and then in the copy.
-        (CallKind::Read, Some(Name::Segment { .. }))
-            if failed.fetch_add(1, Ordering::Relaxed) < 128 =>
-        {
-            Fault::Fail
-        }
+        (CallKind::Read, Some(Name::Segment { .. })) if is_failing() => Fault::Fail,
         _ => Fault::None,
     });
     assert_eq!(back_up(snapshot).unwrap().from_seq, first.head.seq);
