@@ -338,6 +338,11 @@ impl Merges {
         }
     }
 
+    /// See [`Merge::entry_memory`].
+    pub fn entry_memory(&self, shard: ShardId, merge: &Merge) -> u64 {
+        merge.entry_memory(&self.shards[&shard].tables)
+    }
+
     /// A step has ended, and left the merge as `merge`.
     pub fn stepped(&mut self, shard: ShardId, merge: Merge, now: Duration) {
         self.change(shard, now, |state| {

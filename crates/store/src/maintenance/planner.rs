@@ -60,6 +60,8 @@ pub(super) struct Planner {
     next_review: Duration,
     next_retry_for_room: Duration,
     running: Workers,
+    /// What the running merge steps hold for their largest entries.
+    entry_memory: u64,
     most: Workers,
 }
 
@@ -79,7 +81,8 @@ pub(super) struct Closing {
 
 pub(super) enum Job {
     Flush(ShardId, Seq, Booking),
-    Merge(ShardId, Merge),
+    /// With the memory that its largest entries take.
+    Merge(ShardId, Merge, u64),
     Review(ShardId, Unreviewed),
 }
 
@@ -115,6 +118,7 @@ impl Planner {
             next_review: now,
             next_retry_for_room: now,
             running: Workers::default(),
+            entry_memory: 0,
             most,
         }
     }
@@ -315,14 +319,19 @@ impl Planner {
         let late = lateness.div_duration_f64(WAIT_PER_WORKER);
         let is_deep = self.merges.deepest() as u64 >= TOO_DEEP.start;
         let mergers = if hurry || is_deep { usize::MAX } else { 1 + late as usize };
-        while self.running.merges < mergers.min(self.most.merges) && !level.awaits_removals() {
+        while self.running.merges < mergers.min(self.most.merges)
+            && self.entry_memory < budget.merge_entries()
+            && !level.awaits_removals()
+        {
             let (shard, merge) = self.merges.next(&book, now)?;
             let Some(merge) = merge else {
                 self.advance_compactions(shard, Progress::Failed(NoRoom::AtAll.into()), now);
                 continue;
             };
             self.running.merges += 1;
-            return Some(Job::Merge(shard, merge));
+            let memory = self.merges.entry_memory(shard, &merge);
+            self.entry_memory += memory;
+            return Some(Job::Merge(shard, merge, memory));
         }
         None
     }
@@ -351,7 +360,10 @@ impl Planner {
     pub fn job_ended(&mut self, job: Job) {
         match job {
             Job::Flush(..) => self.running.flushes -= 1,
-            Job::Merge(..) => self.running.merges -= 1,
+            Job::Merge(.., memory) => {
+                self.running.merges -= 1;
+                self.entry_memory -= memory;
+            }
             Job::Review(..) => self.running.reviews -= 1,
         }
     }

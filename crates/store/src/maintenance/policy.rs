@@ -56,6 +56,11 @@ impl Budget {
         self.0 / 8
     }
 
+    /// No further merge step starts while the running ones hold this much for their largest entries.
+    pub fn merge_entries(self) -> u64 {
+        (self.0 / 16).max(16 << 20)
+    }
+
     /// Less garbage than this is not worth a write.
     pub fn least_garbage(self) -> u64 {
         (self.0 / 16).min(4 << 10)

@@ -91,6 +91,14 @@ impl Merge {
         self.bytes_left(tables).min(partly_passed + table_bytes)
     }
 
+    /// The memory that its largest entries take in a step: a block of each run, and a few copies
+    /// on the way out. A block holds at least one entry, however large.
+    pub fn entry_memory(&self, tables: &TableSet) -> u64 {
+        let largest = |run: &Run| run.tables.iter().map(|table| u64::from(table.largest)).max();
+        let of_runs = tables.window(&self.runs).0.iter().filter_map(largest);
+        of_runs.clone().sum::<u64>() + 4 * of_runs.max().unwrap_or(0)
+    }
+
     /// Whether `stretch` still fits `tables`. If an input expired during the step, the delete that
     /// hid it may be gone too, and the step's copy of it would come back to life.
     pub fn accepts(&self, stretch: &Stretch, tables: &TableSet) -> bool {
