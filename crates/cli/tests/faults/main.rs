@@ -65,6 +65,9 @@ fn ext4_with_fast_commit_takes_commits_only_on_request_and_can_always_be_read() 
     put().run().fails_with("tune2fs");
     let get = shardroot(["get", "--shard", "1", "k"]).dir(mount.path());
     assert_eq!(get.run().success().last()["value"], "v");
+    let (place, restored) = (tempfile::tempdir().unwrap(), mount.path().join("restored"));
+    shardroot(["backup", "--to"]).args([place.path()]).dir(mount.path()).run().success();
+    shardroot(["restore", "--from"]).args([place.path()]).dir(restored).run().success();
 }
 
 fn kill_writers(dir: &Path) {

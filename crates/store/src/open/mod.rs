@@ -144,8 +144,8 @@ fn check(files: &Files, catalog: &Catalog, options: &Options, replicated: bool) 
     if files.disk().commits_fast() && !options.allow_fast_commit {
         return Err(Error::Invalid(format!(
             "{dir} is on ext4 with fast_commit, where a power loss can take saved commits: unmount \
-             it and run `tune2fs -O ^fast_commit`, or accept that with --allow-fast-commit. Reads \
-             and backups with --dir work as it is"
+             it and run `tune2fs -O ^fast_commit`, or accept that with --allow-fast-commit. `get`, \
+             `scan`, `dump` and `backup` with --dir work as it is"
         )));
     }
     if catalog.overview.replicated && !replicated {
