@@ -8,19 +8,25 @@ and 349 against 256 under repeated kills.
 
 **Cause.** A block was taken for a light read by its compressed size, so dozens of threads decoded megabytes each. A scan also holds
 one block of each run. Each remembered conflict
-quoted its whole key, escaped. The third is not traced.
+quoted its whole key, escaped. While such values were written, a heap profile showed 192 MiB in the input blocks of merges that ran at once, and over 100 MiB in their
+output buffers. The third is not traced.
 
 **Fix.** A block is judged by the size of its body, and scans that hold blocks of over 2 MiB take turns. A conflict quotes 128 bytes of its key.
+No further merge step starts while the running ones hold 1/16 of the budget for their largest entries.
 
 **Test.** `a_block_that_is_small_only_while_it_is_compressed_is_no_light_read` and `a_conflict_quotes_only_the_start_of_a_long_key` in
 `crates/store/tests/held_memory.rs`. `promise/conflicts-hold-memory` holds, at 53 MiB. Both fail without their fixes.
-The turns have no test but `promise/large-values-memory`, whose reads peak at 267 MiB with them and 504 without. It still fails for its writes,
-at 439 against 384. `promise/memory-after-crashes` still fails too, at 261 against 256 in 2 of 24 lives.
+The turns have no test but `promise/large-values-memory`, whose reads peak at 267 MiB with them and 504 without. Its writes
+peaked at 439 MiB against 384, and now at 343 and 361 in two runs. `merges_of_large_values_take_turns` in `crates/store/tests/merge_memory.rs` takes 49 MiB, and
+about 160 without the limit. 150 dumps that nobody read took a node with a budget of 128 MiB from 38 to 125 MiB, so a dump no longer holds 7 MB.
 
-**What failed.** Turns for merges as well gave 402 MiB, still too much, and a merge rests while it would hold the turn. They were taken out.
+`promise/memory-after-crashes` still fails, at up to 286 MiB against 256 in 8 of 24 lives.
 
-**Cost.** Scans over values of more than 2 MiB run one at a time. Speed was not measured.
+**What failed.** Turns inside the merges gave 402 MiB, and a merge rests while it would hold the turn. They were taken out. A heap profile of a
+node under repeated kills hung in its harness, and gave nothing.
 
-Known issue: while it writes values of megabytes, or when it is killed again and again under load, a node can pass `--memory` plus 128 MiB. Leave it twice the budget.
+**Cost.** Scans over values of more than 2 MiB run one at a time, and so do merges of such values. Speed was not measured.
 
-Expected to fail: promise/large-values-memory (race)
+Known issue: when it is killed again and again under load, a node can pass `--memory` plus 128 MiB. So could one merge of many runs with values of megabytes. Leave it twice the budget.
+
+Expected to fail: promise/memory-after-crashes (race)

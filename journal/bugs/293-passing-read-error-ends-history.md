@@ -26,3 +26,4 @@ Every other place that acts on damage was read for the same mistake. Four had it
 **What failed.** Spreading the tries of each read over seconds was weighed and not built. It would slow every read of a real bad sector, and only move the limit.
 
 **Cost.** Such a replica still closes its store once, and a leader hands over. If the error ends between that read and the fetch, one copy takes an image.
+A replica that the partition cannot spare counts as damaged until it can be spared, or restarts.

@@ -14,6 +14,7 @@ const RUNS: usize = 6;
 const VALUE: usize = 4 << 20;
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "it waits for real threads")]
 fn merges_of_large_values_take_turns() {
     let dir = tempfile::tempdir().unwrap();
     let options = Options { shards: Some(SHARDS), memory: 16 << 20, ..Options::creating() };
