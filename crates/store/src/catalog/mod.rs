@@ -25,6 +25,7 @@ pub(crate) use page::ShardPage;
 pub(crate) use points::Points;
 pub use shard::{LogFile, ShardState};
 pub use stopwatch::Stopwatch;
+pub(crate) use timeline::PATIENCE_MICROS;
 pub use timeline::Timeline;
 pub(crate) use traces::Trace;
 

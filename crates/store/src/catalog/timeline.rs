@@ -6,12 +6,16 @@ use super::points::{Points, SECOND};
 use crate::Seq;
 use crate::format::record::Position;
 
+/// A clock that is behind by no more than this is always waited for.
+pub(crate) const PATIENCE_MICROS: u64 = 120 * SECOND;
+
 /// When the store reached each `seq`. An answer errs toward an earlier `seq`: by about a second,
 /// or 2% of the date's age if that is more.
 ///
 /// When dates go back, either the new ones are wrong or the ones that they overtook were. The
 /// later dates stand until the clock has stayed behind them for longer than they lasted themselves.
 /// So a clock that is wrong for a while, either way, leaves the dates around that stretch alone.
+/// Dates that are only a little ahead always stand, as they do in the feed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
     pub(crate) points: Points,
@@ -36,7 +40,8 @@ impl Timeline {
         }
         let since = self.behind_since.map_or(now, |since| since.min(now));
         let overtaken = self.points.all().get(self.points.count_by(since));
-        if overtaken.is_some_and(|first| now - since <= self.points.last().0 - first.0) {
+        let is_near = (1..=PATIENCE_MICROS).contains(&self.points.last().0.saturating_sub(now));
+        if is_near || overtaken.is_some_and(|first| now - since <= self.points.last().0 - first.0) {
             self.behind_since = Some(since);
         } else {
             // The commits whose dates were in doubt count as made now, but after the latest date
@@ -49,8 +54,13 @@ impl Timeline {
         }
     }
 
+    /// The latest date that stands, once `last` is in.
+    pub(crate) fn latest(&self, last: &Position) -> u64 {
+        last.time.max(self.points.last().0)
+    }
+
     pub(crate) fn seq_at(&self, wall_micros: u64, last: &Position) -> Seq {
-        match wall_micros >= last.time.max(self.points.last().0) {
+        match wall_micros >= self.latest(last) {
             true => last.head.seq,
             false => self.points.seq_by(wall_micros),
         }

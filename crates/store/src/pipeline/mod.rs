@@ -118,7 +118,7 @@ impl Pipeline {
         hash_tree: HashTree,
     ) -> Arc<Self> {
         let memory = shared.governor.memory.clone();
-        let date = order::LastDate::read(&shared, last.head.seq, last.time);
+        let date = order::LastDate::read(&shared, last.head.seq);
         Arc::new(Self {
             shared,
             releaser,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shardroot_sim::Fault;
 use shardroot_store::observer::{Cursor, Observer};
-use shardroot_store::{Commit, Options, Seq};
+use shardroot_store::{Commit, Error, Options, Seq};
 
 use super::node::{MINUTE, Node, YEAR};
 use super::roomy_options;
@@ -60,6 +60,25 @@ fn dates_wait_for_a_clock_that_went_back_a_little_also_through_a_restart() {
         node.check_searches();
         node.check_last_date_is_the_clocks();
     }
+}
+
+#[test]
+fn a_kept_date_outlasts_the_history_that_had_it() {
+    let mut node = with_history();
+    for (jump, commits) in [(0, 2), (100, 1), (-100, 5)] {
+        node.commit_after_jump(jump * SECOND, commits);
+    }
+    let kept = node.dates().pop().unwrap();
+    node.store.purge(None).unwrap();
+    node.store.close().unwrap();
+    node.reopen();
+    node.commit_after_jump(0, 1);
+    let observer = node.observer();
+    let changes = observer.feed(Cursor::after(8), &[]).unwrap().next(usize::MAX).unwrap();
+    assert_eq!(changes[0].wall_micros, kept);
+    let purged = observer.seq_at(kept - 1);
+    assert!(matches!(purged, Err(Error::TooOld { oldest: 8 })), "{purged:?}");
+    assert_eq!(observer.seq_at(kept).unwrap(), 9);
 }
 
 #[test]

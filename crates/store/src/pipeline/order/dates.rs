@@ -4,23 +4,23 @@
 //! that a clock went back.
 
 use crate::Seq;
+use crate::catalog::PATIENCE_MICROS;
 use crate::format::batch::Summary;
 use crate::log::Reader;
 use crate::shared::Shared;
-
-/// A clock that is behind by no more than this is always waited for.
-const PATIENCE_MICROS: u64 = 120_000_000;
 
 /// The date of the last batch with commits.
 #[derive(Default)]
 pub(crate) struct LastDate(u64);
 
 impl LastDate {
-    /// As the record of commit `seq` has it. Without that record, what the clock said must do.
-    pub fn read(shared: &Shared, seq: Seq, time: u64) -> Self {
-        let mut reader = Reader::new(shared.files.clone(), &shared.published().manifest.overview);
+    /// As the record of commit `seq` has it. Without that record, the manifest's timeline does.
+    pub fn read(shared: &Shared, seq: Seq) -> Self {
+        let overview = &shared.published().manifest.overview;
+        let latest = overview.timeline.latest(&overview.position);
+        let mut reader = Reader::new(shared.files.clone(), overview);
         let found = if seq == 0 { Ok(None) } else { reader.find(|it| it.seq >= seq) };
-        Self(found.ok().flatten().map_or(time, |(record, _)| record.summary.date()))
+        Self(found.ok().flatten().map_or(latest, |(record, _)| record.summary.date()))
     }
 
     /// Hears of the next batch.
@@ -36,7 +36,7 @@ impl LastDate {
         let far = summary.time.saturating_add(PATIENCE_MICROS);
         let is_believed = || {
             let overview = &shared.ledger.lock().catalog.overview;
-            overview.timeline.points.last().0.max(overview.position.time) > summary.time
+            overview.timeline.latest(&overview.position) > summary.time
         };
         if self.0 <= far || is_believed() {
             summary.keep_date(self.0);
