@@ -8,7 +8,7 @@ use prost::Message;
 use rayon::prelude::*;
 use shardroot_backup::{Error, Found, Lease, Place, Target};
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ClusterMap, Head, Placement};
+use shardroot_wire::pb::{ClusterMap, Description, Head, Placement, Seat};
 
 /// What a cluster's nodes keep under their `--backup-to`.
 pub struct Archive {
@@ -36,7 +36,11 @@ impl Archive {
         for &number in &numbers {
             if map::placement(&map, number).is_none() {
                 let unnamed = unnamed_partition(from, number, &map);
-                let unnamed = unnamed.with_context(|| format!("{from}/partition-{number}"))?;
+                let unnamed = unnamed.with_context(|| {
+                    format!(
+                        "no map names {from}/partition-{number}: to go without it, move it away"
+                    )
+                })?;
                 map::merge(&mut map, unnamed);
             }
         }
@@ -53,16 +57,17 @@ impl Archive {
     }
 
     /// The root to restore for each of `partitions`: its newest, or that of a time. One with no
-    /// backup, or with no commit by that time, is left out.
+    /// backup, or with no commit by that time, is left out. `nodes` are to get them.
     pub fn roots(
         &self,
         partitions: &[u32],
         at: Option<SystemTime>,
         accept_data_loss: bool,
+        nodes: &[Description],
     ) -> Result<BTreeMap<u32, Found>> {
         let root = |&number: &u32| {
             let found = self
-                .root(number, at, accept_data_loss)
+                .root(number, at, accept_data_loss, nodes)
                 .with_context(|| format!("partition {number}"))?;
             Ok(found.map(|found| (number, found)))
         };
@@ -84,6 +89,7 @@ impl Archive {
         number: u32,
         at: Option<SystemTime>,
         accept_data_loss: bool,
+        nodes: &[Description],
     ) -> Result<Option<Found>> {
         let Some(place) = Place::of_partition(&self.from, number)? else { return Ok(None) };
         let target = match (Target::last_left(&place)?, at) {
@@ -94,7 +100,14 @@ impl Archive {
         };
         let Some(found) = target.map_or(Ok(None), |it| it.find(&place))? else { return Ok(None) };
         let served = map::placement(&self.map, number).filter(|it| it.version > 0);
-        let is_outdated = |generation| served.is_some_and(|it| it.generation > generation);
+        // The later generation may be an earlier run's, with nothing but this root.
+        let is_restored = |placement: &Placement| {
+            let is_member = |seat: &Seat| placement.hosts.iter().any(|host| host.id == seat.id);
+            let mut members = nodes.iter().filter(|node| node.seat.as_ref().is_some_and(is_member));
+            members.any(|node| node.head == Some(found.head.into()))
+        };
+        let is_outdated =
+            |generation| served.is_some_and(|it| it.generation > generation && !is_restored(it));
         let nonce = self.map.cluster.as_ref().map(|cluster| cluster.nonce);
         match found.label {
             Some(label) if Some(label.cluster) != nonce => {

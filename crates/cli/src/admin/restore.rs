@@ -41,14 +41,14 @@ pub struct Restore<'a> {
 type Roots = BTreeMap<u32, Option<Found>>;
 
 impl Restore<'_> {
-    /// The roots of `partitions`. It calls no node.
-    pub fn roots(&self, partitions: &[u32]) -> Result<BTreeMap<u32, Found>> {
+    /// The roots of `partitions`. It calls no node, and goes by what `nodes` have said.
+    pub fn roots(&self, partitions: &[u32], nodes: &[Description]) -> Result<BTreeMap<u32, Found>> {
         let (saved, given) = (self.archive.map.placements.len(), self.topology.partitions.len());
         ensure!(
             saved == given,
             "the backups are of {saved} partitions, and this topology has {given}: give it as many"
         );
-        let roots = self.archive.roots(partitions, self.at, self.accept_data_loss)?;
+        let roots = self.archive.roots(partitions, self.at, self.accept_data_loss, nodes)?;
         ensure!(
             self.at.is_none() || !roots.is_empty() || partitions.len() < saved,
             "that time is before the cluster's first commit: check the date, and its offset from UTC"
@@ -169,7 +169,7 @@ impl Restore<'_> {
         let (started, wanted): (Vec<u32>, Vec<u32>) =
             (0..self.topology.partitions.len() as u32).partition(is_started);
         self.check_stores(&started, nodes)?;
-        let mut roots = self.roots(&wanted)?;
+        let mut roots = self.roots(&wanted, nodes)?;
         Ok(wanted.into_iter().map(|number| (number, roots.remove(&number))).collect())
     }
 
@@ -214,7 +214,7 @@ impl Restore<'_> {
 
     /// Refuses to finish a cluster whose `created` partitions came from other backups than these.
     fn check_stores(&self, created: &[u32], nodes: &[Description]) -> Result<()> {
-        for (number, found) in self.archive.roots(created, None, true)? {
+        for (number, found) in self.archive.roots(created, None, true, nodes)? {
             let mut seats = self.group(nodes, number).iter().flat_map(|node| &node.seat);
             if let Some(seat) = seats.find(|seat| !is_store_of(seat.store, &found)) {
                 bail!(other_data(&seat.addr, number));

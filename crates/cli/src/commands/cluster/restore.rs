@@ -71,7 +71,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         patience: args.patience,
     };
     let (map, roots) = match args.dry_run {
-        true => (restore.plan(), restore.roots(&Vec::from_iter(0..topology.listed as u32))?),
+        true => (restore.plan(), restore.roots(&Vec::from_iter(0..topology.listed as u32), &[])?),
         false => restore.run()?,
     };
     for placement in &map.placements {

@@ -2,9 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
+use prost::Message;
+use shardroot_backup::{Lease, Place};
+
 use super::backups::{covers, put_and_back_up, restore, two_backed_up};
 use super::recreation::{recreate, seed, two_of};
 use super::rig::Rig;
+use super::slips::map_of;
 use crate::support::{Call, Signal, eventually};
 
 /// Blank nodes, of which the second refuses to create a store of 8 shards.
@@ -95,4 +99,21 @@ fn a_plan_that_is_moved_to_other_machines_still_needs_its_store() {
     recreate(&new, &[2]).run().fails_with("would start empty");
     seed(&new, 2, &old.path(1));
     recreate(&new, &[2]).args(["--renumber"]).run().success();
+}
+
+#[test]
+fn a_restore_can_be_run_again_before_its_partitions_have_backed_up() {
+    let (all, old) = two_backed_up();
+    drop(old);
+    let mut new = Rig::blank(2, &[]);
+    restore(&new, 2, 1, all.path()).run().success();
+    // As a new node does when it takes the lease.
+    let place = Place::of_partition(all.path().to_str().unwrap(), 0).unwrap().unwrap();
+    let (number, lease) = Lease::read(&place).unwrap();
+    let map = map_of(&new, 0).encode_to_vec();
+    assert!(Lease { map, ..lease.unwrap() }.succeed(&place, number).unwrap());
+    restore(&new, 2, 1, all.path()).run().success();
+    new.destroy(0);
+    new.start(0);
+    restore(&new, 2, 1, all.path()).run().fails_with("after its newest backup");
 }
