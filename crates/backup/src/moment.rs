@@ -39,6 +39,10 @@ impl Target {
                 }
                 before = None;
             }
+            // An empty store's backup has no commit to say since when there was a store.
+            if record.head.seq == 0 && record.line <= 1 && before.is_none() && time < record.time {
+                return Ok(None);
+            }
             if seq < record.head.seq {
                 after = Some((record, seq));
                 break;

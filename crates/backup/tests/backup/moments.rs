@@ -8,7 +8,7 @@ use shardroot_backup::{Place, Target, Work, prune, restore};
 use shardroot_store::observer::Observer;
 
 use crate::lines::{back_up, put, scene};
-use crate::support::{assert_invalid, keep};
+use crate::support::{Subject, assert_invalid, keep};
 use crate::upkeep::lease;
 
 /// A time that is well after the last commit, and well before the next backup.
@@ -92,4 +92,15 @@ fn a_take_over_keeps_the_idle_time_that_only_the_lease_knew_of() {
     restore_seq(&place, 1, &second);
     back_up(&second, &place, true).unwrap();
     assert_eq!(Target::at(&place, time).unwrap().seq, Some(3));
+}
+
+#[test]
+fn a_time_before_the_first_backup_of_an_empty_store_is_refused() {
+    let time = SystemTime::now() - Duration::from_hours(1);
+    let mut subject = Subject::new(1, 2);
+    let place = subject.folder();
+    subject.backup(&place);
+    subject.work(3);
+    subject.backup(&place);
+    assert_invalid(Target::at(&place, time), "before the store's first commit");
 }
