@@ -8,8 +8,8 @@ pack beside it was not named. A schedule tries such a share again for ever.
 
 **Cause.** Only a missing pack and a bad sector counted as damage.
 
-**Fix.** While the place still answers, any pack that cannot be read counts, so the next backup copies its data again.
+**Fix.** A pack that is refused for good counts too, so the next backup copies its data again: see 352.
 
 **Test.** `a_pack_that_is_refused_does_not_keep_the_others_from_being_read_back`. Without the fix it gets the error.
 
-**Cost.** A passing error, or an archived object, has one pack copied again.
+**Cost.** An archived pack is copied again. Any other error still has its share tried again.

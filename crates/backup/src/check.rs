@@ -160,17 +160,11 @@ pub fn read_back(
         turn.checked_sub(start).unwrap_or_else(|| cycle - start + turn) < to.saturating_sub(from)
     };
     let (packs, no_uses) = (newest.needs.0.par_iter().map(|(pack, _)| pack), HashMap::new());
-    let damage_of = |pack, meter: &Meter| match check_pack(place, pack, &no_uses, meter) {
-        // A restore would be refused it too, unless the whole place has failed.
-        Err(Error::Place(why)) => {
-            Numbers::list(place)?;
-            Damage::of(Error::damaged(pack, why), []).map(Some)
-        }
-        damage => Ok(damage?.into_iter().next()),
-    };
-    let mut found: Vec<Damage> = work.run_in_background(|meter| {
-        packs.filter(has_turn).filter_map(|&pack| damage_of(pack, meter).transpose()).collect()
+    let found: Vec<Vec<Damage>> = work.run_in_background(|meter| {
+        packs.filter(has_turn).map(|&pack| check_pack(place, pack, &no_uses, meter)).collect()
     })?;
+    let mut found =
+        Vec::from_iter(found.into_iter().filter_map(|damage| damage.into_iter().next()));
     if !found.is_empty() {
         // A later backup and a prune may have done away with a pack meanwhile.
         let needs = newest_readable(place, &Numbers::list(place)?)?.unwrap_or(newest).needs;

@@ -345,11 +345,15 @@ impl Place {
         folder.remove_drafts(dir, abandoned).map_err(failure(&self.name))
     }
 
-    /// For reads: a missing object is damage, and so is a bad sector.
+    /// For reads: a missing object is damage, and so are a bad sector and a pack that is refused.
     fn failure(&self, object: &str) -> impl FnOnce(object_store::Error) -> Error {
         move |error| match error {
             object_store::Error::NotFound { .. } => Error::damaged(object, "it is missing"),
             error if is_bad_sector(&error) => Error::damaged(object, "the disk cannot read it"),
+            // A record that is refused says more of the caller's rights than of the backup.
+            error if object.starts_with(pack::DIR) && is_refused(&error) => {
+                Error::damaged(object, format!("it cannot be read: {}", root_cause(&error)))
+            }
             error => self.write_failure(object)(error),
         }
     }
@@ -385,6 +389,13 @@ fn root_cause<'a>(error: &'a (dyn StdError + 'static)) -> &'a (dyn StdError + 's
 
 fn is_broken_connection(error: &(dyn StdError + 'static)) -> bool {
     error.is::<HttpError>() || error.source().is_some_and(is_broken_connection)
+}
+
+/// Whether a read would fail again however long one waited, as that of an archived object does.
+fn is_refused(error: &object_store::Error) -> bool {
+    let code = root_cause(error).downcast_ref().and_then(io::Error::raw_os_error);
+    matches!(error, object_store::Error::PermissionDenied { .. })
+        || matches!(code, Some(libc::EACCES | libc::EPERM | libc::ELOOP))
 }
 
 fn is_bad_sector(error: &object_store::Error) -> bool {

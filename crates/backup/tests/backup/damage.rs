@@ -179,3 +179,14 @@ fn a_backup_whose_packs_vanish_while_it_runs_does_not_look_complete() {
     assert_eq!(subject.backup(&place).number, 4);
     assert_eq!(subject.try_restore(&place, None).unwrap(), 19);
 }
+
+#[test]
+fn backups_go_on_though_the_packs_of_the_last_are_refused() {
+    let (mut subject, objects) = (Subject::new(1, 2), std::sync::Arc::default());
+    subject.work(3);
+    subject.backup(&crate::faulty::plain(&objects));
+    let place = crate::faulty::refusing(&objects, "packs/0000000001-");
+    subject.work(3);
+    subject.backup(&place);
+    assert_eq!(subject.try_restore(&place, None).unwrap(), 6);
+}

@@ -24,6 +24,7 @@ struct Hooked {
     hook: Hook,
     requests: Arc<AtomicUsize>,
     unreadable: Option<Path>,
+    refused: Option<&'static str>,
     deletes: bool,
     /// A request that may not go ahead fails as one does whose connection is reset.
     resets: bool,
@@ -40,6 +41,11 @@ pub fn hooked(
 /// A way to `objects` on which reading `object` fails, as it does in a folder at a bad sector.
 pub fn with_bad_sector(objects: &Arc<InMemory>, object: &str) -> Place {
     Hooked { unreadable: Some(object.into()), ..Hooked::new(objects, Arc::new(|_| true)) }.place()
+}
+
+/// A way to `objects` that may not read those whose names begin with `prefix`.
+pub fn refusing(objects: &Arc<InMemory>, prefix: &'static str) -> Place {
+    Hooked { refused: Some(prefix), ..Hooked::new(objects, Arc::new(|_| true)) }.place()
 }
 
 /// A way to `objects` with keys that may not delete.
@@ -63,6 +69,7 @@ impl Hooked {
             hook,
             requests: Arc::default(),
             unreadable: None,
+            refused: None,
             deletes: true,
             resets: false,
         }
@@ -105,6 +112,10 @@ impl ObjectStore for Hooked {
         if self.unreadable.as_ref() == Some(path) {
             let source = std::io::Error::from_raw_os_error(libc::EIO).into();
             return Err(object_store::Error::Generic { store: "memory", source });
+        }
+        if self.refused.is_some_and(|prefix| path.as_ref().starts_with(prefix)) {
+            let (path, source) = (path.to_string(), "it is archived".into());
+            return Err(object_store::Error::PermissionDenied { path, source });
         }
         self.objects.get_opts(path, how).await
     }
