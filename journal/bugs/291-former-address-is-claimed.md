@@ -12,7 +12,7 @@ call of bug 5, and stopped serving.
 it refuses the call. An old copy of the partition's own store still closes at once.
 
 **Test.** `fleet::seats::a_node_that_missed_a_replacement_leaves_the_former_members_machine_alone`. Without the fix it failed at its first half, which
-is bug 294. The lone store's half was run only with the fix.
+is bug 294. The second half was run by hand on the code before the fix, and the lone store refused its put.
 
 **What failed.** Nothing was tried before this.
 
