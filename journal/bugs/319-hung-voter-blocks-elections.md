@@ -13,7 +13,8 @@ such a disk sooner.
 that are written, and with no change of voters under way, so the term outlives one lost disk. The new leader then demotes the node.
 
 **Test.** `progress::a_restart_is_survived_beside_a_follower_whose_disk_has_hung_while_idle`: without the fix no commit came. The model has such votes
-under `--hangs`, and fails with `TrustUnwrittenVotes` and with `OneDiskRecordsATerm`.
+under `--hangs`, and fails with `TrustUnwrittenVotes` and with `OneDiskRecordsATerm`. No storm hangs a disk for 5 s, so a scratch build sent
+one new vote in five that way: 1,000 seeds passed. With one in two, five seeds ran out of time for an election, and none broke another check.
 
 **What failed.** At first any such vote counted as an untrusted one. The model then found one term led twice: with two voters, and with two hung disks.
 With the rule of two written votes it found the same during a promotion, among 34 million states. With both rules it finds nothing there, among 41

@@ -170,3 +170,17 @@ fn a_repair_goes_ahead_beside_a_voter_that_keeps_pace_a_second_behind() {
     cluster.network.late.clear();
     cluster.finish();
 }
+
+#[test]
+fn a_live_node_is_replaced_beside_a_voter_that_keeps_pace_a_second_behind() {
+    let (mut cluster, [leader, slow, old]) = loaded(14);
+    cluster.network.late.insert(slow);
+    cluster.run_for(ms(2000));
+    let new = cluster.add_node();
+    cluster.start(new);
+    let request = Request::Replace { old: id(old), new: cluster.nodes[new].config.me.clone() };
+    assert_eq!(cluster.request(leader, request), Ok(()));
+    cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
+    cluster.network.late.clear();
+    cluster.finish();
+}
