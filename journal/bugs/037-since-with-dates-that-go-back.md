@@ -30,6 +30,8 @@ They cannot be kept from that for good. One commit under a clock that is a year 
 `too_old` for all that time. So dates over two minutes ahead are given up once the timeline has found them wrong. The search then ends at
 a commit dated up to T whose successor is not, and there may be two of those.
 
-Known issue: after a leader's clock was over two minutes ahead and was set right, `watch --since` may start before that stretch, and so give more commits than asked, or after it, and skip its wrongly dated ones. Resume by cursor.
+Known issue: after a leader's clock was over two minutes ahead and was set right, `watch --since` may start before that stretch, and so give more commits than asked, or after it, and skip its wrongly dated ones. It may also skip commits that a leader of an earlier release dated back. Resume by cursor.
 
 Expected to fail: testing/sim/tests/store/dates.rs::a_search_starts_after_the_last_commit_dated_by_then_also_where_dates_were_given_up
+
+Expected to fail: testing/sim/tests/store/dates.rs::a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour

@@ -33,6 +33,6 @@ A refusal was not made the default there. Whole machines have such a root, the o
 **Cost.** A node on ext4 with `fast_commit` does not start until the feature is off or the flag is given. The counters move only at a mount's first sync,
 so a cleanly closed store on a fresh mount still opens.
 
-Known issue: on ext4 with no journal a power loss can take saved commits, and the node only warns. `fast_commit` is refused, but goes unseen until a mount's first sync. Use `tune2fs -O has_journal,^fast_commit`.
+Known issue: on ext4 with no journal a power loss can take saved commits, and the node only warns. `fast_commit` is refused, but goes unseen until a mount's first sync, so a node may start there and be refused at its next open. Use `tune2fs -O has_journal,^fast_commit`.
 
 Expected to fail: lose/saves-on-ext4-with-no-journal

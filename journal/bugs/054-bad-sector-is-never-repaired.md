@@ -11,7 +11,7 @@ Found by: the review of 5e87bd0
 other calls, it is damage. That covers every file of the store, the promise, and the cluster's files. Recovery never drops records that it
 merely cannot read. A node that could not open its store for this reason tries again every 10 s while it has no leader.
 
-**Test.** `damage::a_read_that_fails_once_is_repeated_and_one_that_goes_on_failing_is_damage`, and in the cluster's simulator
+**Test.** `damage::a_read_that_fails_once_is_repeated_and_one_that_goes_on_failing_is_damage`, which gets a plain I/O error without the fix, and in the cluster's simulator
 `unreadable::two_nodes_that_could_not_read_their_stores_for_a_while_need_no_operator`, which fails without the retry of the open.
 `stuck/bad-sector-is-never-repaired` holds. It had to be ported: it required that the leader stay for 2 s, and now that node finds the damage in
 the background and hands over.

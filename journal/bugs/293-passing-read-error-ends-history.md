@@ -15,7 +15,7 @@ Every other place that acts on damage was read for the same mistake. Four had it
 
 - A leader that could not read its history sent the follower for an image. It now tries for 10 s first.
 - A backup went on without that history, which left a gap. It now tries for 10 s first.
-- An open that could not read the oldest segment's first header let all of history expire. It now goes by the next segment.
+- An open that could not read the oldest segment's first header let all of history expire. It now keeps it (bug 358).
 - `status` went on naming the file. A store now reads it again every minute.
 
 **Test.** In the cluster's simulator, `unreadable::a_read_error_that_has_passed_on_all_copies_costs_none_its_history` and
@@ -25,5 +25,5 @@ Every other place that acts on damage was read for the same mistake. Four had it
 
 **What failed.** Spreading the tries of each read over seconds was weighed and not built. It would slow every read of a real bad sector, and only move the limit.
 
-**Cost.** Such a replica still closes its store once, and a leader hands over. If the error ends between that read and the fetch, one copy takes an image.
+**Cost.** Such a replica still closes its store once, and a leader hands over. See also bug 360.
 A replica that the partition cannot spare counts as damaged until it can be spared, or restarts.

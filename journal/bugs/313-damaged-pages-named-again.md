@@ -1,6 +1,6 @@
 # 313. A lone node went on naming a damaged file of pages, and then did not open
 
-Status: fixed
+Status: partly fixed
 Found by: the testers of the core and of the disk's fixes, as leads
 
 **How it showed.** The `.pages` files were emptied under a running node. It saved a commit, made a checkpoint and stopped. No command could then open
@@ -12,6 +12,13 @@ came of a report of such damage either.
 **Fix.** A checkpoint shares nothing with a file that is too short; it asked for the sizes already. Once the scrub or a reader reports damage to a
 manifest or its pages, the next checkpoint writes them all again. A close reads them, and does the same.
 
-**Test.** The three tests of `damaged_pages` in the simulator's `store` suite fail without the fix. The case above opens, after a stop and after a kill.
+**Test.** The first three tests of `damaged_pages` in the simulator's `store` suite fail without the fix. The case above opens, after a stop and after a kill.
 
-**Cost.** A close reads the catalog once. Not measured. A node that crashes before any of this has found the damage still does not open.
+**What failed.** Checking the shared pages at each checkpoint was not built. It would read every shard's state each time, which promise 4 forbids, and
+damage after the last checkpoint would do the same harm.
+
+**Cost.** A close reads the catalog once. Not measured.
+
+Known issue: a lone node that crashes before the scrub or a reader has found wrong bytes in a `.pages` file does not open, though it had those pages in memory. Run three copies, or restore a backup.
+
+Expected to fail: testing/sim/tests/store/damaged_pages.rs::a_store_that_crashes_opens_though_nothing_had_found_the_damage

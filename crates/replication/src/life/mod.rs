@@ -27,6 +27,9 @@ use crate::{Member, Output, Role, Status};
 /// The time between tries to open a store, or to fetch one.
 const RETRY: Duration = Duration::from_secs(1);
 
+/// How long files must stay unreadable before they are fetched.
+const READ_PATIENCE: Duration = Duration::from_secs(10);
+
 /// Read errors that come back within this time of having passed are repaired after all.
 const RELAPSE: Duration = Duration::from_secs(60);
 
@@ -179,8 +182,8 @@ async fn caught_up(host: &impl Host) {
     }
 }
 
-/// Whether `exit` is for files that can be read again. An image would end this copy's history, and
-/// storage that all copies share can fail for a moment on all of them.
+/// Whether `exit` is for files that can soon be read again. An image would end this copy's history,
+/// and storage can fail for a moment on all copies, at once or in turn.
 async fn have_errors_passed(
     host: &impl Host,
     env: &Env,
@@ -188,15 +191,22 @@ async fn have_errors_passed(
     last_time: &mut Option<Duration>,
 ) -> bool {
     let Exit::Fetch { unreadable, .. } = exit else { return false };
-    let (disk, files, now) = (env.disk.clone(), unreadable.clone(), env.clock.monotonic());
-    let have_passed = !files.is_empty()
-        && last_time.is_none_or(|last| now > last + RELAPSE)
-        && host.blocking(move || files.iter().all(|file| disk.is_readable(file))).await;
-    if have_passed {
-        tracing::info!("its files can be read again, so it needs no repair");
-        *last_time = Some(now);
+    let start = env.clock.monotonic();
+    if unreadable.is_empty() || last_time.is_some_and(|last| start <= last + RELAPSE) {
+        return false;
     }
-    have_passed
+    loop {
+        let (disk, files) = (env.disk.clone(), unreadable.clone());
+        if host.blocking(move || files.iter().all(|file| disk.is_readable(file))).await {
+            tracing::info!("its files can be read again, so it needs no repair");
+            *last_time = Some(start);
+            return true;
+        }
+        if env.clock.monotonic() >= start + READ_PATIENCE {
+            return false;
+        }
+        host.sleep(RETRY).await;
+    }
 }
 
 /// Does what must be done before the store is opened again.

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use super::Opening;
 use super::repair::Repaired;
 use super::resume::Tail;
-use crate::Result;
 use crate::checkpoint::Checkpointer;
 use crate::core::Core;
 use crate::format::Name;
@@ -28,6 +27,7 @@ use crate::shared::{Published, Shared};
 use crate::stats::Counters;
 use crate::tree::Forest;
 use crate::watermark::Watermark;
+use crate::{Error, Result};
 
 impl Opening {
     pub fn start(self, mut layout: Layout, repaired: Repaired) -> Result<Arc<Core>> {
@@ -156,12 +156,20 @@ fn hash_tree(layout: &Layout, tail: &Tail) -> Result<HashTree> {
     Ok(hash_tree)
 }
 
-/// The oldest record that history still has. The segments before it expire, so one whose first
-/// header cannot be read must not take the later ones with it.
+/// The oldest record that history still has. The segments before it expire, so a first header with
+/// wrong bytes must not take the later ones with it, nor one that cannot be read now even its own.
 fn first_index(segments: &Segments, layout: &mut Layout) -> u64 {
-    let oldest = segments.all().into_iter().find_map(|name| {
-        layout.reader.header(Place { segment: name.segment_number(), offset: 0 }).ok().flatten()
-    });
     let after_manifest = layout.checkpointed.position().index + 1;
-    oldest.map_or(after_manifest, |header| header.index.min(after_manifest))
+    for name in segments.all() {
+        match layout.reader.header(Place { segment: name.segment_number(), offset: 0 }) {
+            Ok(Some(header)) => return header.index.min(after_manifest),
+            Ok(None) => {}
+            Err(error @ Error::Damaged { .. }) if !error.is_unreadable() => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot tell where history starts");
+                return 1;
+            }
+        }
+    }
+    after_manifest
 }

@@ -75,6 +75,16 @@ fn a_read_error_that_has_passed_on_all_copies_costs_none_its_history() {
 }
 
 #[test]
+fn a_read_error_of_seconds_on_one_copy_does_not_cost_it_its_history() {
+    let (mut cluster, follower) = at_rest();
+    meet_read_error(&cluster, follower);
+    cluster.run_for(ms(5000));
+    cluster.nodes[follower].process.clear_hook();
+    cluster.await_health();
+    assert_eq!(cluster.counts.get("images installed"), None);
+}
+
+#[test]
 fn a_read_error_that_lasts_or_soon_returns_is_repaired() {
     let (mut cluster, follower) = at_rest();
     meet_read_error(&cluster, follower);

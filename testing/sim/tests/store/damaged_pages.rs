@@ -51,3 +51,14 @@ fn a_store_that_is_closed_opens_though_nothing_had_found_the_damage() {
         rig.recover();
     }
 }
+
+#[test]
+#[should_panic(expected = "the store does not open")]
+fn a_store_that_crashes_opens_though_nothing_had_found_the_damage() {
+    let (mut rig, pages) = with_a_cold_page();
+    rig.disk().write(pages.path(), &vec![1; rig.disk().size(pages.path()).unwrap() as usize]);
+    rig.commit(put_in([0])).unwrap().unwrap();
+    rig.store().checkpoint().unwrap();
+    rig.kill();
+    rig.recover();
+}

@@ -93,6 +93,21 @@ fn dates_wait_for_a_clock_that_is_far_behind() {
 }
 
 #[test]
+#[should_panic(expected = "later commits are skipped")]
+fn a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour() {
+    let node = with_history();
+    for (jump, commits) in [(0, 2), (3600, 2), (-3600, 20)] {
+        node.machine.jump_wall_clock(jump * SECOND);
+        for _ in 0..commits {
+            node.store.commit(Commit::new().put(0, "key", "value")).unwrap();
+        }
+    }
+    node.world.run_for(5 * MINUTE);
+    let start = node.observer().seq_at(node.machine.wall_micros()).unwrap();
+    assert!(start <= 2, "later commits are skipped");
+}
+
+#[test]
 fn dates_that_were_far_ahead_are_given_up_and_no_later_commit_is_skipped() {
     let node = with_history();
     let start = node.machine.wall_micros();

@@ -27,7 +27,7 @@ fn open_again(node: &mut Node, options: Options, unreadable: Name) {
 }
 
 #[test]
-fn an_open_that_cannot_read_the_oldest_segment_keeps_the_later_ones() {
+fn an_open_that_cannot_read_the_oldest_segment_keeps_all_of_history() {
     let options =
         Options { history: Some(1 << 30), segment_bytes: 16 << 10, ..roomy_options(1, 0) };
     let mut node = Node::new(options.clone());
@@ -36,8 +36,7 @@ fn an_open_that_cannot_read_the_oldest_segment_keeps_the_later_ones() {
     open_again(&mut node, options, oldest);
     node.process.clear_hook();
     node.world.run_for(MINUTE);
-    let start = node.observer().history_start().unwrap();
-    assert!(start <= 4, "history starts after {start}");
+    assert_eq!(node.observer().history_start().unwrap(), 0);
 }
 
 #[test]
