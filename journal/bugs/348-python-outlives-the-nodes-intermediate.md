@@ -12,4 +12,4 @@ the node's own authorities would not do: its callers may trust others.
 
 **Test.** `a_node_ends_a_connection_once_its_own_intermediate_has_expired` gave up without the fix. The tester's script holds.
 
-**Cost.** When a spare certificate expires, connections are made anew once.
+**Cost.** When a spare certificate expires, connections are made anew (see bug 364).

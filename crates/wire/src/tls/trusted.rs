@@ -40,11 +40,9 @@ impl<S: Unpin> Trusted<S> {
         chain: Vec<CertificateDer<'static>>,
         name: Option<ServerName<'static>>,
     ) -> Self {
-        // A chain may carry spare certificates that are out of date, and that its peer does not need.
-        // Only the peer knows which it does need, so a new handshake must say when another expires.
         let (mut own, now) = (expiries(set.own_chain()), UnixTime::now().as_secs() as i64);
         let leaf = own.next().unwrap_or(0);
-        let own_expires = own.filter(|&expires| expires >= now).fold(leaf, i64::min);
+        let own_expires = own.map(|expires| doubted_after(expires, now)).fold(leaf, i64::min);
         let expires = expiries(&chain).min().unwrap_or(0);
         Self { stream, tls, set, chain, name, expires, own_expires, checked_at: Instant::now() }
     }
@@ -68,6 +66,14 @@ impl<S: Unpin> Trusted<S> {
         }
         Ok(Pin::new(&mut self.stream))
     }
+}
+
+/// When a connection that is made `now` must end, for an intermediate of its own that `expires`.
+///
+/// Only the peer knows whether it needs that one, and it looks only in a handshake. If it has taken
+/// one that is out of date, that is a spare, or its clock is behind. So it is asked ever more seldom.
+fn doubted_after(expires: i64, now: i64) -> i64 {
+    if expires >= now { expires } else { now + (now - expires) / 4 }
 }
 
 fn expiries(chain: &[CertificateDer<'_>]) -> impl Iterator<Item = i64> {
@@ -112,5 +118,27 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Trusted<S> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_whose_clock_is_behind_judges_the_chain_soon_after_it_expires_by_that_clock() {
+        const EXPIRES: i64 = 1_800_000_000;
+        let handshakes = || {
+            (1..).scan(EXPIRES - 1000, |now, count: u32| {
+                *now = doubted_after(EXPIRES, *now) + 1;
+                Some((count, *now - EXPIRES))
+            })
+        };
+        for behind in [0, 3, 60, 3600] {
+            let (_, late) = handshakes().find(|&(_, late)| late > behind).unwrap();
+            assert!(late <= behind + behind / 4 + 1, "{late} s for {behind}");
+        }
+        let (in_a_year, _) = handshakes().find(|&(_, late)| late > 365 * 86_400).unwrap();
+        assert!(in_a_year < 100, "a spare certificate costs {in_a_year} connections");
     }
 }
