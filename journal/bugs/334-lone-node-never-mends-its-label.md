@@ -1,4 +1,4 @@
-# 334. A lone store with a damaged `label` was told that its node would mend it
+# 334. A lone store with a damaged `label` could not be backed up
 
 Status: fixed
 Found by: the tester of the store's fixes
@@ -7,12 +7,11 @@ Found by: the tester of the store's fixes
 
 **Cause.** The fix of 206 has a cluster's node write the label from its seat. A lone node has no seat, and no second copy.
 
-**Fix.** Only the advice: the error now says to stop the node and remove the file. Like other damage to a lone store, it needs an operator. The node does not remove it by itself,
-since the label keeps a store from seeding the wrong partition.
+**Fix.** A lone store's backup goes on without a damaged label, with a warning, and names no partition. `verify` still names the file, and now says what helps: to stop the node and remove it.
+The node does not remove it by itself, so the directory is still refused as a partition's seed until someone has looked.
 
-**Test.** `fleet::damage::a_lone_store_with_a_damaged_label_is_told_what_helps` requires the new words, and follows them. The tester's script waits for the node to mend the file, which it still does not. With
-those steps added, it holds, and the store's earlier backups go on.
+**Test.** `fleet::damage::a_lone_store_with_a_damaged_label_is_backed_up_and_told_what_helps`. Its earlier form showed the same backup fail before this fix. The tester's script holds.
 
-**What failed.** The first advice was only to remove the file. A running node then stopped taking commits, as it does when any of its files is removed.
+**What failed.** The first fix changed only the advice, and backups still failed. Its first wording was only to remove the file. A running node then stopped taking commits, as it does when any of its files is removed.
 
-**Cost.** None.
+**Cost.** A store that is restored from such a backup has no label, so nothing stops it from seeding the wrong partition.

@@ -145,10 +145,19 @@ impl Owner {
     pub fn of(snapshot: &Snapshot) -> Result<Self> {
         let disk = &snapshot.env().disk;
         let dir = disk.location();
+        let replicated = snapshot.catalog().overview.replicated;
+        let label = match Label::read(&Files::new(disk.clone(), 0)) {
+            // Nothing mends a lone store's, and its data needs a backup all the more.
+            Err(error @ shardroot_store::Error::Damaged { .. }) if !replicated => {
+                tracing::warn!(%error, "the backup will name no partition");
+                None
+            }
+            label => label?,
+        };
         Ok(Self {
-            label: Label::read(&Files::new(disk.clone(), 0))?,
+            label,
             seated: dir.join("member").try_exists().map_err(failed(dir))?,
-            replicated: snapshot.catalog().overview.replicated,
+            replicated,
             directory: Directory::of(dir)?,
             volume: Some(Volume::of(dir)?),
         })

@@ -79,13 +79,15 @@ fn a_running_node_mends_its_label() {
 }
 
 #[test]
-fn a_lone_store_with_a_damaged_label_is_told_what_helps() {
+fn a_lone_store_with_a_damaged_label_is_backed_up_and_told_what_helps() {
     let dir = tempfile::tempdir().unwrap();
     let (store, place) = (dir.path().join("store"), dir.path().join("place"));
     shardroot(["put", "--create", "--shard", "1", "k", "v"]).dir(&store).run().success();
     let back_up = || shardroot(["backup", "--to"]).args([&place]).dir(&store).run();
     fs::write(store.join("label"), "garbled").unwrap();
-    back_up().fails_with("stop the node and remove it");
-    fs::remove_file(store.join("label")).unwrap();
     back_up().success();
+    let verify = || shardroot(["verify"]).dir(&store).run();
+    assert!(verify().lines().iter().any(|it| it.to_string().contains("stop the node and remove")));
+    fs::remove_file(store.join("label")).unwrap();
+    verify().success();
 }
