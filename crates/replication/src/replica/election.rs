@@ -160,6 +160,8 @@ impl Replica {
         // it asks no more of them than that entry: whatever came later was saved without it.
         let learner = self.membership.seat(self.me()).filter(|seat| !seat.votes());
         let enough = learner.is_some_and(|seat| last >= seat.demoted_at) || self.is_disproved();
+        // Nor can a node lead whose log has hung on its way to the disk.
+        let enough = enough || self.end_before_a_hang().is_some_and(|end| last >= end);
         let last = if enough { last.max(self.last()) } else { last };
 
         let kind = match round {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::Replica;
+use crate::log::Position;
 use crate::message::{Echo, Trailer, Verdict};
 use crate::{NodeId, Output};
 
@@ -19,7 +20,7 @@ const MOST_DOUBLINGS: u32 = 6;
 /// After this long, a leader that has given way is given the benefit of no more doubt than at first.
 const FORGOTTEN: Duration = Duration::from_secs(3600);
 
-/// A read of the disk, or the write of a term, has hung when it takes this long.
+/// A read of the disk, or a write, has hung when it takes this long.
 const HUNG: Duration = Duration::from_secs(5);
 
 /// How this node itself fares.
@@ -30,6 +31,8 @@ pub(super) struct Vitals {
     reading_since: Option<Duration>,
     /// Since when its term has been waiting for the disk.
     promising_since: Option<Duration>,
+    /// How much of the log is on the disk, and since when more has been waiting.
+    appending_since: Option<(u64, Duration)>,
     /// When it last gave way because its entries reached nobody, and how often it has.
     gave_way: Option<(Duration, u32)>,
     pub room: super::room::Room,
@@ -76,6 +79,10 @@ impl Replica {
     }
 
     pub(super) fn watch_for_hangs(&mut self) {
+        let (persisted, last) = (self.raft.raft_log.persisted, self.raft.raft_log.last_index());
+        let waiting = self.vitals.appending_since.filter(|&(index, _)| index == persisted);
+        self.vitals.appending_since =
+            (persisted < last).then(|| waiting.unwrap_or((persisted, self.now)));
         let since = self.vitals.promising_since.unwrap_or(self.now);
         let is_unwritten = self.promise.durable().term < self.raft.term;
         self.vitals.promising_since = is_unwritten.then_some(since);
@@ -89,6 +96,13 @@ impl Replica {
 
     pub(super) fn has_a_hung_promise(&self) -> bool {
         self.vitals.promising_since.is_some_and(|since| self.now >= since + HUNG)
+    }
+
+    /// Where the log would end after a power loss, or its commits, if the rest has hung on its way
+    /// to the disk. No leader has counted this node's copy of that rest.
+    pub(super) fn end_before_a_hang(&self) -> Option<Position> {
+        self.vitals.appending_since.filter(|&(_, since)| self.now >= since + HUNG)?;
+        self.position(self.raft.raft_log.persisted.max(self.raft.raft_log.committed))
     }
 
     /// This node was not running, which says nothing about its disk or its followers.

@@ -3,6 +3,7 @@
 use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::Request;
 use shardroot_store::Commit;
+use shardroot_store::env::Pool;
 
 use crate::{await_commit, id, loaded};
 
@@ -183,4 +184,31 @@ fn a_live_node_is_replaced_beside_a_voter_that_keeps_pace_a_second_behind() {
     cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
     cluster.network.late.clear();
     cluster.finish();
+}
+
+/// Its log is the longest, but the end of that is only in its memory.
+#[test]
+fn a_leader_whose_disk_hangs_on_an_entry_that_reached_nobody_lets_the_others_elect() {
+    for seed in 0..6 {
+        let (mut cluster, [hung, sound @ ..]) = loaded(seed);
+        cluster.stop_clients();
+        cluster.run_for(ms(1000));
+        sound.into_iter().for_each(|node| cluster.kill(node));
+        let last = |it: &Cluster| it.nodes[hung].status().unwrap().last_index;
+        let (before, process) = (last(&cluster), cluster.nodes[hung].process.clone());
+        // Its jobs stop before the entry is synced.
+        process.set_job_delay(Pool::Wait, ms(3_600_000));
+        let store = cluster.nodes[hung].store().unwrap().clone();
+        store.submit(Commit::new().put(0, "unsaved", "v"), drop);
+        cluster.wait_for("an entry", |it| last(it) > before);
+        process.pause();
+        cluster.run_for(ms(2000));
+        sound.into_iter().for_each(|node| cluster.start(node));
+        cluster.add_client(ms(10));
+        await_commit(&mut cluster);
+        assert_ne!(cluster.leader(), Some(hung), "seed {seed}");
+        cluster.kill(hung);
+        cluster.start(hung);
+        cluster.finish();
+    }
 }
