@@ -46,6 +46,8 @@ pub struct Progress {
     unfinished: Unfinished,
     /// The commits copied so far, and the image that they lead to. The node may have dropped them.
     history: Option<(History, Image)>,
+    /// The purge mark and the copy that the last try saw.
+    marks: (Option<u64>, u64),
     damaged: BTreeSet<PackId>,
     /// A purge's mark, and the packs that were there when it was first seen.
     before_purge: Option<(Option<u64>, BTreeSet<PackId>)>,
@@ -113,6 +115,11 @@ impl Attempt<'_> {
         }
         let mut scene = self.survey(snapshot, numbers, last)?;
         scene.stock.0.retain(|pack, _| !progress.damaged.contains(pack));
+        // The commits that an earlier try copied may have what has been purged since.
+        let marks = (scene.purge, scene.copy);
+        if std::mem::replace(&mut progress.marks, marks) != marks {
+            progress.history = None;
+        }
         if self.scope.take_over {
             // The lease may be alone in knowing for how long the earlier owner stayed idle.
             if let Some(last) = &scene.last {
@@ -301,8 +308,6 @@ impl Attempt<'_> {
         held.add_lists(progress.unfinished.read(self.place, stock, ours, full)?);
         if scene.was_purged {
             progress.before_purge.take_if(|(mark, _)| *mark != scene.purge);
-            // The commits that an earlier try copied may have what was purged, too.
-            progress.history.take_if(|_| progress.before_purge.is_none());
             let all = || (scene.purge, stock.0.keys().copied().collect());
             let (_, old) = progress.before_purge.get_or_insert_with(all);
             // To use one chunk of a pack is to keep all that shares it.

@@ -4,9 +4,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use shardroot_backup::{Error, Scope, Work, backup, prune};
-use shardroot_store::{Commit, Options};
+use shardroot_store::env::Env;
+use shardroot_store::{Commit, Options, image};
 
 use crate::faulty::{hooked, plain};
+use crate::lines::back_up;
 use crate::support::{Subject, keep, noise};
 use crate::upkeep::holds;
 
@@ -131,4 +133,28 @@ fn history_that_was_copied_before_a_purge_is_not_kept() {
     backup(subject.snapshot(), &place, Scope::default(), &work).unwrap();
     prune(&place, keep(1), false).unwrap();
     assert!(!holds(&subject.path("place"), &secret));
+}
+
+#[test]
+fn history_that_only_aged_meanwhile_is_kept_after_another_copy_s_backup() {
+    let mut subject = Subject::with(2, Options { pin_cap: Some(0), ..Options::creating() });
+    let (place, other) = (subject.folder(), subject.path("other"));
+    subject.work(2);
+    image::copy(&image::Source::new(subject.snapshot()), &Env::os(&other), &[]).unwrap();
+    back_up(&other, &place, false).unwrap();
+    subject.commit(Commit::new().put(0, "k", noise(0, 100_000)).put(1, "k", "v"));
+    subject.store.compact(None).unwrap();
+    subject.commit(Commit::new().delete(1, "k"));
+    let (store, mark) = (subject.store.clone(), subject.path("store/purged"));
+    let large = AtomicU64::new(0);
+    // Without its mark, a purge leaves what time does: no history, and no pin.
+    let work = watched(move |bytes| {
+        if bytes > 50_000 && large.fetch_add(1, Ordering::SeqCst) == 1 {
+            while !store.purge(Some(1)).unwrap().held_by.is_empty() {}
+            std::fs::remove_file(&mark).unwrap();
+        }
+    });
+    let scope = Scope { take_over: true, ..Scope::default() };
+    assert_eq!(backup(subject.snapshot(), &place, scope, &work).unwrap().from_seq, 2);
+    subject.try_restore(&place, Some(3)).unwrap();
 }
