@@ -102,7 +102,10 @@ fn may_have_left(old: &Description, new: &[Description]) -> bool {
         return old.head != node.head;
     }
     let was_recovered = seat.store.is_some_and(|first| old.epoch > first.epoch);
-    seq_of(old) > 0 && (seat.generation > seed.generation || was_recovered)
+    // A seed that is not from this very partition may be from before a restore that founded it.
+    let own = (seat.cluster.as_ref().map(|cluster| cluster.nonce), Some(seat.partition));
+    let is_earlier = (seed.cluster, seed.partition) != own || seed.generation < seat.generation;
+    seq_of(old) > 0 && (is_earlier || was_recovered)
 }
 
 /// The last commit that `node` holds. Release 0.2.0 gives only its root.

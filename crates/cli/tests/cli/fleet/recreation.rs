@@ -238,3 +238,19 @@ fn a_survivor_of_a_later_epoch_stops_a_recreation_from_a_higher_seq() {
         recreate(&rig, survivor, &[6]).run().fails_with("may have other commits");
     }
 }
+
+#[test]
+fn a_seed_from_before_the_partition_does_not_outrank_a_survivor_by_its_seq() {
+    let mut rig = Rig::blank(4, &["--shards=8"]);
+    let put = |dir| shardroot(["put", "--create", "--shards=8", "--shard=1", "k", "v"]).dir(dir);
+    put(rig.path("lone")).run().success();
+    seed(&rig, 0, &rig.path("lone"));
+    (0..3).for_each(|_| drop(put(rig.path("lone")).run().success()));
+    seed(&rig, 3, &rig.path("lone"));
+    rig.init(1, 3).run().success();
+    rig.put(0, 0, "since the rollback").run().success();
+    (0..3).for_each(|machine| rig.kill(machine));
+    rig.start(0);
+    let recreate = ["cluster", "add-partition", "--recreate=0", &format!("z={}", rig.addr(3))];
+    rig.call_at(0, &recreate).run().fails_with("may have other commits");
+}
