@@ -23,7 +23,7 @@ about 160 without the limit. 150 dumps that nobody read took a node with a budge
 `promise/memory-after-crashes` still fails, at up to 286 MiB against 256 in 8 of 24 lives.
 
 **What failed.** Turns inside the merges gave 402 MiB, and a merge rests while it would hold the turn. They were taken out. A heap profile of a
-node under repeated kills hung in its harness, and gave nothing.
+node under repeated kills hung in its harness, and gave nothing. Such a node had 150 to 420 threads, and about 55 MiB when it was ready, so the replay itself is not the peak.
 
 **Cost.** Scans over values of more than 2 MiB run one at a time, and so do merges of such values. Speed was not measured.
 
