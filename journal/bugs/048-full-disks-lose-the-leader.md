@@ -24,5 +24,7 @@ five times in a row.
 **An older test changed.** `pace::a_leader_with_a_slow_full_or_failing_disk_gives_way` left the leader 800 KiB. When the timing shifted, its seed
 reclaimed 500 KiB of history before any put was refused. The disk was then above its floor, and the leader rightly stayed. It now leaves 400 KiB,
 with the same time limit. The case of 800 KiB is a test of its own, `a_leader_whose_disk_is_all_but_full_refuses_nothing_and_pauses_for_under_100_ms`.
-It has the old seed and three more, and applies the 100 ms to the pause in commits, which is what callers see. That seed's leader stays for 6 s and
-refuses nothing. With handovers made up to a second late, the test failed with a pause of 917 ms.
+It has the old seed and three more. It requires that another node comes to lead, that no commit is refused, and that commits never pause for 100 ms.
+It does not bound the time until the handover, as the old case did: the old seed's leader has room again once its history has given way, and rightly
+stays for 6 s. One that stayed with no room would refuse or hold commits, and with handovers made up to a second late the test failed, with a pause of
+917 ms. The 400 KiB case still requires the handover within 100 ms.

@@ -18,6 +18,7 @@ one new vote in five that way: 1,000 seeds passed. With one in two, five seeds r
 
 **What failed.** At first any such vote counted as an untrusted one. The model then found one term led twice: with two voters, and with two hung disks.
 With the rule of two written votes it found the same during a promotion, among 34 million states. With both rules it finds nothing there, among 41
-million, nor with three restarts, nor with three voters and a demotion (65 million).
+million, nor with three restarts, nor with three voters and a demotion (65 million). Those
+searches are too long for CI, which has only that election as a story in the model. No test covers the rule on changes in the replica itself.
 
 **Cost.** A vote may carry a trailer. A candidate of 0.2.0 ignores it, and counts the vote as any untrusted one.

@@ -84,6 +84,29 @@ fn each_rule_is_needed() {
     }
 }
 
+/// A search finds the harm of such a win only among tens of millions of states.
+#[test]
+fn an_unwritten_vote_does_not_count_while_voters_change() {
+    let partition = Partition::new(3, 2, with_hangs(bounds(1, 0, 1)));
+    let mut steps = Vec::new();
+    partition.actions(&partition.start, &mut steps);
+    let promotion = steps.into_iter().find(|it| matches!(it, Step::Propose { .. })).unwrap();
+    let wins = |vote| {
+        let steps = [
+            promotion.clone(),
+            Step::Append { reign: 0, node: 2, len: 2 },
+            Step::Campaign { node: 2 },
+            Step::Vote { reign: 1, node: 0 },
+            vote,
+        ];
+        let take = |state: State, step| partition.next_state(&state, step).unwrap();
+        let state = steps.into_iter().fold(partition.start.clone(), take);
+        partition.next_state(&state, Step::Win { reign: 1 }).is_some()
+    };
+    assert!(wins(Step::Vote { reign: 1, node: 1 }));
+    assert!(!wins(Step::VoteUnwritten { reign: 1, node: 1 }));
+}
+
 /// Node 0 leads, and node 2 has long been away. Says whether anything can be saved again, with
 /// that node demoted and with it kept, after `restarted` nodes restart and `gone` never returns.
 fn heals(restarted: &[usize], gone: usize) -> [bool; 2] {
