@@ -302,6 +302,9 @@ fn if_expected(description: Description, host: &Host) -> Result<Description, Str
             "another node answers there, of cluster \"{}\", partition {}",
             description.cluster, seat.partition
         )),
+        None if description.role() == Role::Leader => {
+            Err("a store that is in no cluster answers there".into())
+        }
         _ => Ok(description),
     }
 }

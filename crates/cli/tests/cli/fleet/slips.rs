@@ -5,7 +5,7 @@ use shardroot_wire::pb::{self, ClusterMap, CreateRequest, DescribeRequest, Expec
 use tonic::transport::Channel;
 
 use super::rig::Rig;
-use crate::support::{Node, shardroot};
+use crate::support::{Node, eventually, shardroot};
 
 fn ask<T>(rig: &Rig, machine: usize, call: impl AsyncFnOnce(ClusterClient<Channel>) -> T) -> T {
     shardroot_server::runtime().unwrap().block_on(async {
@@ -112,4 +112,18 @@ fn seeds_of_two_clusters_are_refused() {
     rigs.iter().for_each(|rig| drop(rig.init(1, 1).run().success()));
     let seeds = format!("--addr={},{}", rigs[0].addr(0), rigs[1].addr(0));
     shardroot(["cluster", "drain", &rigs[0].addr(0), &seeds]).run().fails_with("two clusters");
+}
+
+#[test]
+fn a_lone_store_at_a_lost_member_s_address_is_not_taken_for_the_leader() {
+    let mut rig = Rig::blank(6, &["--shards=8"]);
+    rig.init(2, 3).run().success();
+    (3..5).for_each(|machine| rig.destroy(machine));
+    rig.start_alone(3);
+    let explains = || rig.call_at(0, &["cluster", "force-recover", "--partition=1"]).run();
+    eventually("the survivor waits", || {
+        let ran = explains();
+        assert!(!ran.stderr.contains(&format!("{} leads it", rig.addr(3))), "{ran:?}");
+        ran.stderr.contains("--accept-data-loss").then_some(())
+    });
 }
