@@ -11,7 +11,7 @@ cursor that was 25 s old got `too_old`.
 **Fix.** A replica tells files that it could not read from wrong bytes. Just before their repair it reads them again, and if that works it only
 opens its store again. Errors that return within a minute are repaired after all.
 
-Every other place that acts on damage was read for the same mistake. Four had it, besides those of bugs 285, 320, 321 and 322:
+Every other place that acts on damage was read for the same mistake. These had it, besides those of bugs 285, 320, 321, 322 and 367:
 
 - A leader that could not read its history sent the follower for an image. It now tries for 10 s first.
 - A backup went on without that history, which left a gap. It now tries for 10 s first.

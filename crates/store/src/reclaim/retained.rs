@@ -104,6 +104,16 @@ impl Retained {
                 Name::Manifest(generation) if generation < current.generation => {
                     match Manifest::read(files, generation) {
                         Ok(manifest) => reclaimer.add_manifest(&manifest),
+                        // A reader may have read it, so it is taken to need all that it could.
+                        Err(error) if error.is_unreadable() => {
+                            let kept = Kept {
+                                next_table: current.next_table,
+                                first_segment: 0,
+                                page_files: pages_through(files, generation)?,
+                                through: Seq::MAX,
+                            };
+                            reclaimer.manifests.insert(generation, kept);
+                        }
                         // No reader can be using it either.
                         Err(Error::Damaged { .. }) => files.remove(name)?,
                         Err(error) => return Err(error),
@@ -224,4 +234,13 @@ impl Retained {
         }
         Ok(dead)
     }
+}
+
+/// The files of pages that the manifest of `generation` could name.
+fn pages_through(files: &Files, generation: u64) -> Result<BTreeSet<u64>> {
+    let earlier = |name| match name {
+        Name::Pages(number) if number <= generation => Some(number),
+        _ => None,
+    };
+    Ok(files.list(Dir::Manifests)?.into_iter().filter_map(earlier).collect())
 }

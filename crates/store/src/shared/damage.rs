@@ -22,8 +22,8 @@ const REREAD: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct KnownDamage {
-    /// The latest finding in each shard, and under `None` the latest in the files that all share.
-    found: Mutex<BTreeMap<Option<ShardId>, Error>>,
+    /// A finding for each file, by its shard. The files that all share have none.
+    found: Mutex<BTreeMap<(Option<ShardId>, PathBuf), Error>>,
     /// The paths in [`Name::Suspects`]. Held while that file changes, and locked before `found`.
     suspects: Mutex<BTreeSet<PathBuf>>,
 }
@@ -33,13 +33,14 @@ impl Shared {
     pub fn report(&self, error: &Error) {
         let &Error::Damaged { shard, ref file, .. } = error else { return };
         let mut found = self.damage.found.lock();
-        let known = found.get(&shard);
+        let key = (shard, file.clone());
+        let known = found.get(&key);
         if known.is_none() {
             tracing::error!(%error, "found damage");
         }
-        // A read error may pass, and must not take a shard's wrong bytes off the list then.
-        if known.is_none_or(|it| shard.is_none() || it.is_unreadable() || !error.is_unreadable()) {
-            found.insert(shard, error.clone());
+        // A read error may pass, and must not take wrong bytes off the list then.
+        if known.is_none_or(|it| it.is_unreadable() || !error.is_unreadable()) {
+            found.insert(key, error.clone());
         }
         drop(found);
         // An image replaces none of the small files at the top.
@@ -68,9 +69,8 @@ impl Shared {
     /// Removes the list of suspects, unless some such file is known to be damaged.
     fn clear_suspects(&self) -> Result<()> {
         let mut suspects = self.damage.suspects.lock();
-        let is_listed =
-            |error: &Error| matches!(error, Error::Damaged { file, .. } if suspects.contains(file));
-        if !suspects.is_empty() && !self.damage.found.lock().values().any(is_listed) {
+        let is_listed = |(_, file): &(_, PathBuf)| suspects.contains(file);
+        if !suspects.is_empty() && !self.damage.found.lock().keys().any(is_listed) {
             self.files.remove(Name::Suspects)?;
             suspects.clear();
         }
@@ -90,14 +90,11 @@ impl Core {
     pub fn watch_unreadable(self: &Arc<Self>) {
         self.spawn_after(REREAD, Pool::Background, |core| {
             let found = core.damage.found.lock().clone();
-            for (shard, error) in found.iter().filter(|(_, error)| error.is_unreadable()) {
-                if let Error::Damaged { file, .. } = error
-                    && !core.is_closing()
-                    && core.env.disk.is_readable(file)
-                {
+            for (read, _) in found.iter().filter(|(_, error)| error.is_unreadable()) {
+                if !core.is_closing() && core.env.disk.is_readable(&read.1) {
                     // Wrong bytes may have been found meanwhile.
                     let mut found = core.damage.found.lock();
-                    found.retain(|key, now| key != shard || !now.is_unreadable());
+                    found.retain(|key, now| key != read || !now.is_unreadable());
                 }
             }
             core.watch_unreadable();
@@ -147,13 +144,11 @@ impl Store {
     /// What has been found damaged, by this run or again after an earlier one: one [`Error::Damaged`] for each such
     /// shard, and at most one for the files that the shards share.
     pub fn damage(&self) -> Vec<Error> {
-        let mut found: Vec<Error> = self.core.damage.found.lock().values().cloned().collect();
+        let mut found = self.core.damage.found.lock().clone();
         // A shared file may expire before any repair, which a lone store never gets.
-        found.retain(|error| match error {
-            Error::Damaged { file, shard: None, .. } => self.env().disk.size(file).is_ok(),
-            _ => true,
-        });
-        found
+        found.retain(|(shard, file), _| shard.is_some() || self.env().disk.size(file).is_ok());
+        let by_shard = found.into_iter().map(|((shard, _), error)| (shard, error));
+        BTreeMap::from_iter(by_shard).into_values().collect()
     }
 
     /// Takes note of an error from another reader of the store's files, if it is damage.
@@ -164,7 +159,10 @@ impl Store {
 
     /// Takes note that all of `shard` was read, and is whole.
     pub fn report_whole(&self, shard: ShardId) {
-        if self.core.damage.found.lock().remove(&Some(shard)).is_some() && !self.core.is_closing() {
+        let mut found = self.core.damage.found.lock();
+        let was_damaged = found.extract_if(.., |key, _| key.0 == Some(shard)).count() > 0;
+        drop(found);
+        if was_damaged && !self.core.is_closing() {
             // A list that stays costs the next open only a check.
             drop(self.core.clear_suspects());
         }

@@ -1,9 +1,10 @@
 //! A read error may pass, so nothing is given up for it.
 
 use shardroot_sim::{CallKind, Fault, Process};
+use shardroot_store::disk::{Files, Mode};
 use shardroot_store::format::{Dir, Name};
 use shardroot_store::observer::Observer;
-use shardroot_store::{Options, Scan};
+use shardroot_store::{Error, Options, Scan};
 
 use super::node::{MINUTE, Node};
 use super::{put_in, roomy_options};
@@ -73,4 +74,41 @@ fn an_observer_needs_the_list_of_runs_only_to_rule_out_a_swap() {
     assert!(early.poll().unwrap().stale.is_some());
     process.clear_hook();
     assert_eq!(early.poll().unwrap().stale, None);
+}
+
+#[test]
+fn a_pin_outlasts_an_open_that_cannot_read_its_manifest_and_then_ends_as_usual() {
+    let mut node = Node::new(roomy_options(1, 0));
+    let replace_tables = |node: &Node| {
+        node.store.commit(put_in([0])).unwrap();
+        node.store.compact(None).unwrap();
+        node.world.run_for(MINUTE);
+    };
+    replace_tables(&node);
+    let (pinned, snapshot) = (first_in(&node, Dir::Manifests), node.observer().snapshot().unwrap());
+    replace_tables(&node);
+    open_again(&mut node, roomy_options(1, 0), pinned);
+    replace_tables(&node);
+    assert_eq!(snapshot.scan(Scan::all(0)).unwrap().entries[0].version, 1);
+    drop(snapshot);
+    node.world.run_for(MINUTE);
+    assert_eq!(node.machine.disk().size(pinned.path()), None);
+}
+
+#[test]
+fn a_read_error_that_passes_takes_no_other_damage_off_the_list() {
+    let node = Node::new(roomy_options(1, 0));
+    let files = Files::new(node.process.env().disk, 1);
+    let segments = files.list(Dir::Commits).unwrap();
+    let (file, detail) = (segments[0].path(), "a record fails its checks".into());
+    node.store.report_damage(&Error::Damaged { file, shard: None, detail });
+    for &segment in &segments {
+        fail_reads_of(&node.process, segment);
+        let error = files.open(segment, Mode::Read).unwrap().read(0, 1).unwrap_err();
+        node.store.report_damage(&error);
+    }
+    node.process.clear_hook();
+    node.world.run_for(2 * MINUTE);
+    let damage = node.store.damage();
+    assert!(matches!(&damage[..], [left] if !left.is_unreadable()), "{damage:?}");
 }
