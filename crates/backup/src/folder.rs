@@ -6,16 +6,18 @@
 
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use shardroot_store::disk::{Disk, Mode, OsDisk};
 use shardroot_store::observer::{Snapshot, TURN_BYTES};
 
-pub struct Folder(OsDisk);
+/// With the device and inode that its path led to at first.
+pub struct Folder(OsDisk, Option<(u64, u64)>);
 
 impl Folder {
     pub fn new(path: &str) -> Self {
-        Self(OsDisk::new(path))
+        Self(OsDisk::new(path), identity(path.as_ref()))
     }
 
     /// Writes an object durably and in one step. `name` links or renames its draft.
@@ -51,10 +53,15 @@ impl Folder {
         }
     }
 
-    /// Makes the directory that `object` lies in, but never the place's own folder.
+    /// Makes the directory that `object` lies in, but never the place's own folder, nor one in
+    /// the folder that an unmounted volume has left at its path.
     fn make_dir_for<'a>(&self, object: &'a str) -> io::Result<&'a str> {
         let (dir, _) = object.split_once('/').expect("every object lies in a directory");
-        match fs::create_dir(self.0.location().join(dir)) {
+        let root = self.0.location();
+        if !root.join(dir).exists() && identity(root).is_some_and(|it| Some(it) != self.1) {
+            return Err(io::Error::other("it is another folder now: is its volume mounted?"));
+        }
+        match fs::create_dir(root.join(dir)) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
             _ => Ok(dir),
         }
@@ -128,6 +135,11 @@ impl Folder {
     }
 }
 
+fn identity(folder: &Path) -> Option<(u64, u64)> {
+    // The dot has an automounter mount it first.
+    folder.join(".").metadata().ok().map(|it| (it.dev(), it.ino()))
+}
+
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
@@ -136,5 +148,22 @@ fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_made_in_a_folder_that_has_taken_the_places_path() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("place");
+        fs::create_dir(&path).unwrap();
+        let folder = Folder::new(path.to_str().unwrap());
+        fs::rename(&path, dir.path().join("gone")).unwrap();
+        fs::create_dir(&path).unwrap();
+        assert!(folder.put("packs/one", b"", fs::rename).is_err());
+        assert_eq!(fs::read_dir(path).unwrap().count(), 0);
     }
 }
