@@ -112,6 +112,11 @@ impl Traffic for Commits {
     }
 
     fn may_send(&mut self, request: &Request, window: &Window<Request>) -> bool {
+        // Each retry that was sent would have to arrive before any later commit.
+        let ahead = window.oldest().filter(|_| request.foreign && window.in_flight() > 0);
+        if ahead.is_some_and(|it| it.request.commit.id == request.commit.id) {
+            return false;
+        }
         self.traceless.take_if(|(index, _)| *index < window.first_index());
         self.traceless.as_ref().is_none_or(|(_, client)| client == self.client(request))
     }
@@ -241,19 +246,23 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn an_attempt_at_a_deposed_leader_fences_off_no_earlier_one() {
-        let (mut commits, mut window, deadline) = (Commits::new(), Window::new(), Instant::now());
+    fn slot(commit: Commit) -> Slot<Request> {
         let request = Request {
-            commit: Commit::new().put(0, "k", "v").into(),
+            foreign: commit.id.is_some(),
+            commit: commit.into(),
             is_empty: false,
-            foreign: false,
             may_be_void: false,
             is_hollow: false,
             sent_under: (0, 0),
             done: Box::new(drop),
         };
-        window.push(Slot { request, cost: 1, deadline, sends: 0, is_named: true });
+        Slot { request, cost: 1, deadline: Instant::now(), sends: 0, is_named: true }
+    }
+
+    #[tokio::test]
+    async fn an_attempt_at_a_deposed_leader_fences_off_no_earlier_one() {
+        let (mut commits, mut window) = (Commits::new(), Window::new());
+        window.push(slot(Commit::new().put(0, "k", "v")));
         let mut is_sent_in = |term| {
             let info = pb::NodeInfo { term, fence: 100 + term, ..Default::default() };
             let line = Line::dial("127.0.0.1:1", None).unwrap();
@@ -261,9 +270,22 @@ mod tests {
             commits.restart(&Node { addr: String::new(), line, info }, &mut window);
             let mut batch = EncodedBatch { head: Default::default(), commits: Vec::new() };
             commits.add(&mut window, &mut batch);
-            window.take_late(deadline, |_| true);
+            window.take_late(Instant::now(), |_| true);
             !batch.commits.is_empty()
         };
         assert_eq!([5, 4, 5, 6].map(&mut is_sent_in), [true, true, true, false]);
+    }
+
+    #[tokio::test]
+    async fn a_retry_waits_for_the_attempt_that_is_on_its_way() {
+        let (mut commits, mut window) = (Commits::new(), Window::new());
+        let named = |number| slot(Commit::new().put(0, "k", "v").id("me", number));
+        window.push(named(1));
+        assert!(commits.may_send(&named(1).request, &window));
+        window.advance();
+        assert!(!commits.may_send(&named(1).request, &window));
+        assert!(commits.may_send(&named(2).request, &window));
+        window.take(0);
+        assert!(commits.may_send(&named(1).request, &window));
     }
 }
