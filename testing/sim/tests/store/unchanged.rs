@@ -130,3 +130,17 @@ fn a_repeat_does_not_run_if_the_restart_came_before_any_other_commit() {
     node.store.commit(title()).unwrap();
     assert_superseded(&node, claim("bob"));
 }
+
+#[test]
+fn a_stand_in_lasts_from_the_first_change_that_is_ordered_behind_it() {
+    let named = |commit: Commit, number| {
+        let mut commit = commit.id("py-0123456789abcdef01234567", number);
+        commit.id.as_mut().unwrap().since = Some(0);
+        commit
+    };
+    let mut node = Node::new(roomy_options(4, 1 << 20));
+    node.store.forward(named(Commit::new(), 2), drop);
+    node.store.commit(title()).unwrap();
+    crash(&mut node);
+    assert_superseded(&node, named(Commit::new().put(1, "title", "old"), 1));
+}

@@ -197,10 +197,11 @@ impl<'a> Round<'a> {
             Verdict::Unchanged
                 | Verdict::Failed(CommitError::Conflict(_) | CommitError::Invalid(_))
         );
-        // The project's clients shut out lower numbers with an empty commit, and that must last.
-        let shuts_out = matches!(verdict, Verdict::Unchanged) && id.is_made_by_a_client();
-        if (is_void && reply.has_ops) || shuts_out {
-            self.sequencer.note_used(id);
+        // Python's client shuts out lower numbers with an empty commit that settles none of them.
+        // It takes any later `seq` as proof that this is saved.
+        let shuts_out = !reply.has_ops && id.settled_below == 0 && id.is_made_by_a_client();
+        if is_void && (reply.has_ops || shuts_out) {
+            self.sequencer.note_used(id, id.is_made_by_a_client() && !shuts_out);
         }
     }
 

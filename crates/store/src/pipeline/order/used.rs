@@ -58,13 +58,13 @@ impl Used {
 
 impl Sequencer {
     /// Notes that the commit `id`, which was just decided, changed nothing.
-    pub(super) fn note_used(&mut self, id: &Identity) {
+    pub(super) fn note_used(&mut self, id: &Identity, is_deferred: bool) {
         if self.used.owed.len() + self.used.deferred.len() >= MOST_OWED {
             return;
         }
         let name = self.clients[&id.client].name.clone();
         let debt = Debt { transient: id.since.is_some_and(|since| since <= self.seq), after: 0 };
-        match id.is_made_by_a_client() {
+        match is_deferred {
             true => self.used.deferred.push((name, debt)),
             false => drop(self.used.owed.insert(name, debt)),
         }
