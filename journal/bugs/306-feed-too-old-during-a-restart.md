@@ -13,6 +13,6 @@ manual now says.
 **Test.** `a_feed_waits_for_a_while_for_the_only_copy_that_has_its_history` got `too_old` at once without the fix. There is no script.
 
 **What failed.** The first form had one timer for all copies, which started again after 15 s with no request. A tester read that a consumer with a
-short timeout, run now and then, would never learn of `too_old`. Each copy now counts as away until it has answered.
+short timeout, run now and then, would never learn of `too_old`. Its replacement caused 363, so that cost stays.
 
 **Cost.** While a member is down, a true `too_old` takes 15 s, and a caller with a shorter timeout first gets `unavailable`.

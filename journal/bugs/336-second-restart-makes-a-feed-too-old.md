@@ -12,4 +12,4 @@ Found by: the tester of the clients' newest fixes
 **Test.** The end of `a_feed_waits_for_a_while_for_the_only_copy_that_has_its_history` got `too_old` while answers did not end an absence.
 `wrong/second-restart-makes-a-feed-too-old` exits 0.
 
-**Cost.** If nothing is passed on to a copy between two absences, they still count as one.
+**Cost.** If nothing is passed on to a copy between two absences, they count as one unless 15 s lie between: see 363.

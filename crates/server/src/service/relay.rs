@@ -4,6 +4,7 @@
 //! read barrier, so its answer holds all that was saved before the call.
 
 use std::collections::hash_map::{Entry, HashMap};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures_util::stream::FuturesUnordered;
@@ -36,8 +37,8 @@ pub(super) type Copy = StoreClient<Channel>;
 pub(super) struct Relay {
     channels: Mutex<HashMap<String, Channel>>,
     turns: Semaphore,
-    /// When each copy was first asked for history in vain, since it last answered.
-    away: Mutex<HashMap<String, Instant>>,
+    /// When each copy was first and last asked for history in vain, since it last answered.
+    away: Mutex<HashMap<String, Range<Instant>>>,
 }
 
 impl Relay {
@@ -47,7 +48,12 @@ impl Relay {
 
     /// Notes that `addr` did not answer when it was `asked`, and says whether it may soon be back.
     fn may_return(&self, addr: &str, asked: Instant) -> bool {
-        asked < *self.away.lock().entry(addr.to_owned()).or_insert(asked) + HISTORY_WAIT
+        let mut away = self.away.lock();
+        // It may have been back during a long gap.
+        let lasting = away.get(addr).filter(|it| asked < it.end + HISTORY_WAIT);
+        let since = lasting.map_or(asked, |it| it.start);
+        away.insert(addr.to_owned(), since..Instant::now().max(asked));
+        asked < since + HISTORY_WAIT
     }
 }
 
@@ -192,4 +198,16 @@ pub(super) async fn pass_on(
         end.map_err(cut)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_absence_starts_again_after_a_gap() {
+        let (relay, start) = (Relay::new(), Instant::now() + Duration::from_hours(1));
+        let is_awaited = |seconds| relay.may_return("db1", start + Duration::from_secs(seconds));
+        assert_eq!([0, 10, 20, 60].map(is_awaited), [true, true, false, true]);
+    }
 }
