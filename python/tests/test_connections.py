@@ -482,3 +482,20 @@ def test_a_feed_that_is_slow_to_open_tries_two_connections_in_turn(proxy, connec
     next(client.watch(0))
     peers = [peer for name, peer in proxy.peers if name == "Watch"]
     assert len(set(peers)) == 2 < len(peers)
+
+
+def test_after_an_answer_a_connection_that_fails_is_replaced_as_soon_as_ever(monkeypatch):
+    clock, dialed = SimpleNamespace(monotonic=lambda: now), []
+    monkeypatch.setattr("shardroot._channels.time", clock)
+    module = SimpleNamespace(insecure_channel=lambda *_: dialed.append(now) or object())
+    channels = Channels(module, None)
+    call = SimpleNamespace(
+        addr="10.0.0.1:7400", timeout=1, is_apart=False, gives_stream=False, start=lambda _: None
+    )
+    for now in range(24):
+        with suppress(grpc.RpcError), channels.start(call):
+            if now != 20:
+                raise grpc.RpcError
+        if now != 20:
+            channels.redial(call.addr)
+    assert dialed[-1] > 20

@@ -128,6 +128,7 @@ class Channels(Generic[Channel]):
     def _note_answer(self, addr: str, shared: _Shared[Channel]) -> None:
         with self._lock:
             shared.has_answered = True
+            self._redial_after.pop(addr, None)
             if shared is self._former.get(addr):
                 self._outdate(self._shared, addr)
                 self._shared[addr] = self._former.pop(addr)
