@@ -10,7 +10,7 @@ import pytest
 
 from conftest import eventually, serve_proxy
 from meddler import LARGE, Meddler, hang, try_to_count, with_trailers
-from shardroot import AsyncClient, Commit, Conflict, Identity, Refused, Unknown
+from shardroot import AsyncClient, Commit, Conflict, Identity, Refused, Unavailable, Unknown
 from shardroot._routing import Route
 from shardroot._transport import Failure
 from shardroot.v1 import node_pb2
@@ -211,3 +211,24 @@ def test_finding_out_about_one_commit_of_a_group_frees_no_other(node, monkeypatc
                 await client.commit(earlier, first.identity)
 
     asyncio.run(run())
+
+
+def test_finding_out_undoes_no_later_commit_that_changed_nothing(node, proxy, connect):
+    client, earlier = connect(proxy.addr, timeout=3), Commit().put(0, "k", "earlier")
+    eventually(partial(try_to_count, client))
+    proxy.once["Commit"] = [hang] * 100
+    with pytest.raises(Unknown) as unknown:
+        client.commit(earlier)
+    proxy.once["Commit"] = [with_trailers] * 1000
+    client.commit(Commit(skip_unchanged=True).delete(0, "k"))
+    node.stop()
+    node.start()
+
+    def is_back():
+        with suppress(Unavailable):
+            return client.info()
+
+    proxy.once["Locate"], proxy.once["Read"] = [with_trailers] * 1000, [with_trailers] * 1000
+    eventually(is_back)
+    with pytest.raises(Refused, match="moved past"):
+        client.commit(earlier, unknown.value.identity)

@@ -177,7 +177,8 @@ class Saving:
 
     def _attempt(self, route: Route, timeout: float) -> Operation[None]:
         loose = self._sender.loose
-        covered = {it for it in list(loose) if self._covers(it)}
+        # One that was shut out stays so, also for the call that finds out about it.
+        covered = {it for it in list(loose) if self._covers(it) and not it._shut_at}
         fence = route.info.fence
         while left := [it for it in list(loose - covered) if it._may_precede(self, fence)]:
             if (yield from (earlier := self._choose(left))._settle(route, timeout)):

@@ -1,0 +1,23 @@
+# 374. After a crash, finding out about an `Unknown` Python commit undoes a later put that changed nothing
+
+Status: partly fixed
+Found by: the second tester of the clients' newest fixes
+
+**How it showed.** A put ended as `Unknown`, and the client put the old value again with `skip_unchanged`. The node was killed with nothing saved
+since. Finding out then applied the first put.
+
+**Cause.** The node knew only in memory that the commit was shut out, and the call that finds out sent no stand-in before it.
+
+**Fix.** A client shuts such a commit out again before it finds out about it.
+
+**Test.** `test_finding_out_undoes_no_later_commit_that_changed_nothing` got a receipt without the fix. `lose/finding-out-undoes-an-unchanged-commit`
+exits 0.
+
+**What failed.** No fix is possible for another client, by the proof of 137. The later commit changes no shard, so it may write nothing. The node then
+starts from the same bytes as if there had been none, and there it must run the retry.
+
+**Cost.** One more empty commit in that case.
+
+Known issue: if a Python commit ends as `Unknown`, its client's later ones change nothing, and a crash or an election comes before anything is saved, then finding out from another client can apply it behind them. Find out from the same client, or before the next commit.
+
+Expected to fail: lose/another-client-finds-out-after-a-crash
