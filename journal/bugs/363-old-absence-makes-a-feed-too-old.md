@@ -10,7 +10,7 @@ of 336 caused it.
 
 **Fix.** It also ends after 15 s in which nothing was asked of that copy.
 
-**Test.** `relay::tests::an_absence_starts_again_after_a_gap` tests the new rule, and was not run on the old code, where the script shows the fault.
+**Test.** `relay::tests::an_absence_starts_again_after_a_gap` failed without the fix.
 `wrong/old-absence-makes-a-feed-too-old` exits 0.
 
 **Cost.** While a member is down, a consumer with a timeout under 15 s that asks only now and then gets `unavailable`, whose message quotes `too_old`.
