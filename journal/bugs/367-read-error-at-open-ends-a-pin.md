@@ -10,6 +10,7 @@ Found by: the tester of replication's newest fixes
 **Fix.** Such a manifest is taken to need all that it could, and goes once no reader has its lock, as any other does.
 
 **Test.** `unreadable::a_pin_outlasts_an_open_that_cannot_read_its_manifest_and_then_ends_as_usual` in the simulator's `store` suite fails without the fix.
+`promise/passing-read-error-deletes-a-pinned-manifest` holds.
 
 **What failed.** The search for this mistake in bug 293 saw the place, and wrongly passed it as harmless.
 

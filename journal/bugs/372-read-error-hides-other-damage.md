@@ -10,5 +10,6 @@ Found by: the tester of replication's newest fixes
 **Fix.** Findings are kept by file. `status` still shows one for each shard, and one for the shared files.
 
 **Test.** `unreadable::a_read_error_that_passes_takes_no_other_damage_off_the_list` in the simulator's `store` suite fails without the fix.
+`promise/passing-read-error-hides-real-damage` holds.
 
 **Cost.** The log has a line for each damaged file, where it had one for each shard.
