@@ -13,3 +13,6 @@ chunk.
 **Test.** `a_prune_holds_one_record_at_a_time`, which counts allocations and fails without the fix.
 
 **Cost.** None.
+
+**The test's own race.** It failed once on a loaded machine, with 29,016 bytes for two backups where 63,560 is usual. Most likely a buffer of the call before was freed
+on another thread after the count began. It now counts eight peaks of each kind from the lowest start, with the same bound. That passed 72 runs of 72, and with every record held it gave 23 MB against 255 kB.

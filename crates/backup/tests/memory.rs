@@ -28,12 +28,19 @@ fn a_prune_holds_one_record_at_a_time() {
         backup(observer.snapshot().unwrap(), &place, scope, &Work::default()).unwrap();
     }
     store.close().unwrap();
-    let peak = |last: u32| {
-        HEAP.reset_peak_usage();
-        let (before, last) = (HEAP.current_usage(), u64::from(last).try_into().unwrap());
-        prune(&place, Keep { last, within: None }, true).unwrap();
-        HEAP.peak_usage() - before
-    };
-    let (of_two, of_all) = (peak(2), peak(BACKUPS));
+    // Another thread may free an earlier call's buffers during this one, which would hide as much of
+    // its peak. So all peaks count from the lowest start, and each kind has several.
+    let mut start = usize::MAX;
+    let peaks = [2, BACKUPS].map(|last| {
+        let keep = Keep { last: u64::from(last).try_into().unwrap(), within: None };
+        let peak = |_| {
+            HEAP.reset_peak_usage();
+            start = start.min(HEAP.current_usage());
+            prune(&place, keep, true).unwrap();
+            HEAP.peak_usage()
+        };
+        (0..8).map(peak).max().unwrap()
+    });
+    let [of_two, of_all] = peaks.map(|peak| peak - start);
     assert!(of_all < 2 * of_two, "{of_all} bytes, and {of_two} for two");
 }
