@@ -39,9 +39,13 @@ impl Target {
                 }
                 before = None;
             }
-            // An empty store's backup has no commit to say since when there was a store.
+            // An empty store's backup has no commit to say since when there was a store. Its own date
+            // may be from a clock that was ahead, so later backups decide.
             if record.head.seq == 0 && record.line <= 1 && before.is_none() && time < record.time {
-                return Ok(None);
+                if records.is_empty() {
+                    return Ok(None);
+                }
+                continue;
             }
             if seq < record.head.seq {
                 after = Some((record, seq));

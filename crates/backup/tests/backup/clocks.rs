@@ -134,3 +134,17 @@ fn the_packs_of_a_full_backup_that_was_killed_go_after_a_day() {
     }
     subject.try_restore(&place, None).unwrap();
 }
+
+#[test]
+fn an_empty_first_backup_that_is_dated_ahead_hides_no_later_time() {
+    let mut subject = Subject::new(1, 2);
+    let place = subject.folder();
+    subject.snapshot();
+    back_up(shifted(Env::os(subject.path("store")), 1, &Arc::default()), &place);
+    subject.work(3);
+    let time = SystemTime::now();
+    // An observer may lag by a second, so only a backup after that covers the time.
+    std::thread::sleep(Duration::from_millis(1100));
+    back_up_off_by(&mut subject, &place, 0);
+    assert_eq!(Target::at(&place, time).unwrap().seq, Some(3));
+}
