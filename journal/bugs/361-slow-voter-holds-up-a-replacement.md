@@ -1,17 +1,17 @@
-# 361. A live node was never replaced beside a slow voter
+# 361. A live node is not replaced beside a slow voter
 
-Status: fixed
+Status: open
 Found by: the tester of the core, from reading
 
 **How it showed.** In the simulation, one voter kept pace a second behind under load. The replacement of the other follower had not ended after 60 s.
+On the real programs, with the load and the slow disk of 326, `replace` gave up after 20 s.
 
-**Cause.** That of 326: the old node was demoted only if both other voters were caught up.
+**Cause.** That of 326: the old node is demoted only if both other voters are caught up.
 
-**Fix.** During a replacement, a voter that keeps pace is enough, if it has made progress within the last heartbeat.
+**What failed.** During a replacement, a voter that kept pace was counted as good. `replace` then ended in 5 s. But for some seconds the partition rested
+on the slow voter, and its death then needed a forced recovery (378). That is worse than waiting, so it was undone. Left to try: one joint step from the old
+voters to the new, which the model must then cover.
 
-**Test.** `progress::a_live_node_is_replaced_beside_a_voter_that_keeps_pace_a_second_behind`: without the fix the swap never came. By hand, with the
-load and the slow disk of 326, `replace` gave up after 20 s before the fix, and ended in 5 s after it.
+Known issue: while one voter's disk is so slow that it only keeps pace, `replace` of another live node does not end under load. Replace the slow node first, or pause the load.
 
-**What failed.** Nothing was tried before this.
-
-**Cost.** Commits wait for the slow voter until the new node is promoted, which follows at once. A drain still refuses, and says why.
+Expected to fail: testing/cluster-sim/tests/cluster/progress.rs::a_live_node_is_replaced_beside_a_voter_that_keeps_pace_a_second_behind

@@ -251,13 +251,7 @@ impl Replica {
             return;
         }
         let position = self.position(self.membership_index).unwrap_or(self.last());
-        // A replacement is worth a few commits that wait for a slow voter, but not for one that has stopped.
-        let is_replacing = self.membership.seats.iter().any(|seat| seat.leaving);
-        let health = |id| match self.health(id) {
-            Health::Slow if is_replacing && self.is_advancing(id) => Health::Good,
-            health => health,
-        };
-        let Some(next) = self.membership.next(position, health) else {
+        let Some(next) = self.membership.next(position, |id| self.health(id)) else {
             return self.end_reservation_if_due();
         };
         if next.seat(self.me()).is_some_and(|seat| seat.voter) {

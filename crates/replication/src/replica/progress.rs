@@ -141,12 +141,6 @@ impl Replica {
         following.is_some_and(|it| self.now >= it.flow.written + 2 * self.config.timing.demotion)
     }
 
-    /// Whether `id` has just acknowledged more, or is being sent more.
-    pub(super) fn is_advancing(&self, id: NodeId) -> bool {
-        let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));
-        tracked.is_some_and(|it| self.now < it.flow.written + self.heartbeat())
-    }
-
     /// Whether `id` answers, and yet no entry has reached it for `span`.
     fn is_unreached(&self, id: NodeId, span: Duration) -> bool {
         let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));

@@ -173,6 +173,7 @@ fn a_repair_goes_ahead_beside_a_voter_that_keeps_pace_a_second_behind() {
 }
 
 #[test]
+#[should_panic(expected = "waited in vain for the swap")]
 fn a_live_node_is_replaced_beside_a_voter_that_keeps_pace_a_second_behind() {
     let (mut cluster, [leader, slow, old]) = loaded(14);
     cluster.network.late.insert(slow);
