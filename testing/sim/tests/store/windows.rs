@@ -181,3 +181,24 @@ fn windows_open_a_few_at_a_time() {
     (0..4).for_each(|_| _ = rig.commit(put_in(0..998)).unwrap().unwrap());
     assert!((1..500).contains(&padded_logs(&rig)), "{}", padded_logs(&rig));
 }
+
+#[test]
+fn a_checkpoint_does_not_cut_off_a_refused_commit_as_padding() {
+    let mut rig = Rig::opened(1, roomy_options(SHARDS + 2, 1 << 20));
+    rig.commit(put_in(0..SHARDS)).unwrap().unwrap();
+    // The rollback cannot note its cuts, and the checkpoint cannot make its own durable.
+    rig.process.set_hook(|call| match call.name() {
+        Some(Name::Log { shard: 0, .. }) if call.kind == CallKind::Write => Fault::FailAfter,
+        Some(Name::Log { .. }) if call.kind == CallKind::Sync => Fault::Kill,
+        Some(Name::Watermark) if call.kind.changes_disk() => Fault::Fail,
+        _ => Fault::None,
+    });
+    assert!(rig.commit(Commit::new().put(0, "marked", "phantom")).unwrap().is_err());
+    rig.disk().sync_everything();
+    assert_eq!(logs_with(&rig, "phantom"), 1);
+    assert!(rig.store().checkpoint().is_err());
+    rig.kill();
+    rig.recover();
+    rig.power_loss(Survival::Nothing);
+    assert_eq!(logs_with(&rig, "phantom"), 0);
+}

@@ -32,6 +32,13 @@ struct Cut {
     is_made: bool,
 }
 
+impl Cuts {
+    /// Whether `log` still has bytes that a rollback must take off.
+    pub fn is_owed(&self, log: LogId) -> bool {
+        self.pending.lock().get(&log).is_some_and(|cut| !cut.is_made)
+    }
+}
+
 impl ShardLogs {
     /// Removes the bytes of a part that will not be saved, and of all after it in that file. If that
     /// fails, [`sync_cuts`](Self::sync_cuts) tries again.

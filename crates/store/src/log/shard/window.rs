@@ -190,7 +190,9 @@ impl ShardLogs {
         };
         // If the sync fails, that is forgotten with the handle.
         log.note_synced(saved.first_seq, saved.carried_end.min(size));
-        let cut = final_len.filter(|&len| len < size);
+        // More than padding goes only by a cut that tells the next open of itself.
+        let is_owed = self.cuts.is_owed((shard, saved.first_seq));
+        let cut = final_len.filter(|&len| len < size && !is_owed);
         if let Some(open) = log.handles.iter_mut().find(|open| open.first_seq == saved.first_seq) {
             let Recent { appends, bytes } = open.recent;
             open.recent = Recent { appends: appends / 2, bytes: bytes / 2 };
