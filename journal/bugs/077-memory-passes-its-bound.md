@@ -27,6 +27,6 @@ node under repeated kills hung in its harness, and gave nothing. Such a node had
 
 **Cost.** Scans over values of more than 2 MiB run one at a time, and so do merges of such values. Speed was not measured.
 
-Known issue: when it is killed again and again under load, a node can pass `--memory` plus 128 MiB. So could one merge of many runs with values of megabytes. Leave it twice the budget.
+Known issue: when it is killed again and again under load, a node can pass `--memory` plus 128 MiB. So could one merge of many runs with values of megabytes. Leave it twice the budget plus 256 MiB: 390 MiB was seen on a budget of 128.
 
 Expected to fail: promise/memory-after-crashes (race)
