@@ -10,7 +10,9 @@ Three copies on one machine with 32 AMD EPYC cores, with 1 ms added to every fsy
 |---|---|---|---|---|---|
 | 0.2.0 (`5e87bd0`) | 5.5, 5.7, 4.9 | 8.7, 8.9, 7.2 | 4.7, 5.0, 3.9 | 173,000, 144,000, 242,000 | 362, 299, 370 |
 | `7c71a55` | 5.6, 5.1, 5.4 | 8.8, 7.7, 8.0 | 4.7, 4.2, 4.4 | 238,000, 235,000, 261,000 | 398, 353, 397 |
+| 0.2.0 again, beside the next | 5.4, 5.4, 5.8 | 8.3, 8.3, 8.6 | 4.6, 4.5, 4.9 | 198,000, 220,000, 226,000 | 385, 381, 393 |
+| `1086afe` | 5.6, 5.9, 5.9 | 8.2, 9.2, 9.2 | 4.6, 5.1, 4.9 | 221,000, 231,000, 170,000 | 387, 393, 343 |
 
-No run had an error or a wrong answer. The latencies' medians lie within the old build's range. The old build's peak varied too much to show a gain, and
-the CPU includes the peak's commits, of which the new build made more. Small machines were not measured, nor was any fix by itself. Each bug's entry has
-its cost in availability and protocol.
+No run had an error or a wrong answer. At `7c71a55` the latencies' medians lay within the old build's range. At `1086afe` they are 8 to 10% above the old
+build's, and the ranges overlap, so three runs suggest a cost and do not prove one. The peaks vary too much to compare, and the CPU includes their commits.
+Small machines were not measured, nor was any fix by itself. Each bug's entry has its cost in availability and protocol.
