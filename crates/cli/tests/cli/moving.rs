@@ -184,18 +184,36 @@ fn a_dump_for_a_feed_s_consumer_has_the_versions_that_expiries_go_by() {
 }
 
 #[test]
-fn the_same_dump_loaded_again_later_changes_nothing() {
+fn the_same_dump_loaded_again_later_changes_no_value_and_no_age() {
     let dirs = [(); 2].map(|()| tempdir().unwrap());
     let [source, target] = [0, 1].map(|at| Node::start(&dirs[at], &["--shards=8"]));
     source.call(["put", "--shard=1", "k", "v"]).run().success();
+    source.call(["load"]).input(entry(2, "old", 90)).run().success();
     let dump = source.call(["dump", "--ages"]).run().success();
-    let first = target.call(["load"]).input(dump.stdout.clone()).run().success().last();
-    let age = || column(target.call(["dump", "--ages"]), "age_s")[0].as_u64();
-    eventually("it has aged", || (age() > dump.last()["age_s"].as_u64()).then_some(()));
-    assert_eq!(
-        target.call(["load"]).input(dump.stdout).run().success().last()["root"],
-        first["root"]
-    );
+    target.call(["load"]).input(dump.stdout.clone()).run().success();
+    let ages = || column(target.call(["dump", "--ages"]), "age_s");
+    let ages = || Vec::from_iter(ages().iter().map(|age| age.as_u64().unwrap()));
+    let dumped = dump.lines()[1]["age_s"].as_u64().unwrap();
+    let before = eventually("it has aged", || Some(ages()).filter(|ages| ages[0] > dumped));
+    let again = target.call(["load"]).input(dump.stdout).run().success().last();
+    assert_eq!([&again["loaded"], &again["unchanged"]], [0, 2]);
+    assert_eq!(column(target.call(["dump"]), "value"), ["v", "old"]);
+    let after = ages();
+    assert!(before[1] > 90 * DAY, "{before:?}");
+    for (before, after) in before.into_iter().zip(after) {
+        assert!((before..before + 600).contains(&after), "{after}");
+    }
+}
+
+/// The node that answers may have lost time, and a later leader goes by its own count.
+#[test]
+fn an_equal_key_is_put_again_however_young_it_seems() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(&dir, &["--shards=8"]);
+    node.call(["put", "--shard=1", "k", "k"]).run().success();
+    node.call(["load"]).input(entry(1, "k", 1)).run().success();
+    assert_eq!(column(node.call(["dump", "--cursor"]), "version"), [2]);
+    assert!(column(node.call(["dump", "--ages"]), "age_s")[0].as_u64().unwrap() < DAY / 2);
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod present;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::stdin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
@@ -25,7 +25,7 @@ const COMMIT_BYTES: usize = 4 << 20;
 const ENTRY_BYTES: usize = 256;
 /// Keys in one look for those that are there already.
 const READ_KEYS: usize = 1024;
-/// Ages are rounded down to this many leading bits, which is by less than 1/32.
+/// Keys share a commit if their ages agree in this many leading bits, and so within 1/32.
 const AGE_BITS: u32 = 6;
 
 const CUT_SHORT: &str = "the dump lacks its last line, so the load is incomplete: make the dump again. \
@@ -63,8 +63,17 @@ struct Line {
 /// A key to put.
 struct Put<'a> {
     entry: &'a Dumped,
-    /// The version of a key that has the value already, and is put again to make it younger.
+    /// In seconds. It is never more than the time since the key was last written, here or there.
+    age_s: u64,
+    /// The version of a key that has the value already.
     renews: Option<Seq>,
+}
+
+impl Put<'_> {
+    fn step_of_age(&self) -> u64 {
+        let low_bits = (u64::BITS - self.age_s.leading_zeros()).saturating_sub(AGE_BITS);
+        self.age_s >> low_bits << low_bits
+    }
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -72,7 +81,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
         let (mut line, mut chunk, mut bytes) = (Line::default(), BTreeMap::new(), 0);
         let (mut is_empty, mut lacks_ages, mut awaits_last) = (true, false, false);
-        let (mut latest, mut awaited_key): (Option<DumpSource>, Option<String>) = (None, None);
+        // A time by which all the ages so far were taken. Dumps may be joined, or lack a first line.
+        let (mut made, mut awaited_key) = (None, None::<String>);
         while let Some(parsed) =
             input.read_with(DumpLine::parse).context("cannot read standard input")?
         {
@@ -80,14 +90,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let DumpLine { entry, source, is_last, ends_at } = parsed?;
             let is_open = awaits_last || awaited_key.is_some();
             ensure!(entry.is_some() || !is_open, input.mistake(CUT_SHORT));
+            if entry.is_some() && !awaits_last {
+                made = Some(Instant::now());
+            }
             awaited_key = awaited_key.or(ends_at);
             awaits_last = (awaits_last || source.is_some()) && !is_last;
             if let Some(source) = source {
                 args.check_source(writer, &source)?;
-                // Of several dumps that were joined, the latest gives the least time for all.
-                if latest.as_ref().is_none_or(|latest| source.elapsed() < latest.elapsed()) {
-                    latest = Some(source);
-                }
+                let elapsed = source.elapsed();
+                made = made.max(Some(Instant::now() - elapsed));
             }
             let Some(entry) = entry else { continue };
             awaited_key.take_if(|mark| *mark == key_mark(entry.shard, &entry.key));
@@ -98,18 +109,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 bail!(input.mistake("this key was given before"));
             }
             if bytes >= CHUNK_BYTES {
-                args.load(
-                    writer,
-                    std::mem::take(&mut chunk).into_values().collect(),
-                    latest.as_ref(),
-                    &mut line,
-                )?;
+                let full = std::mem::take(&mut chunk).into_values().collect();
+                args.load(writer, full, made, &mut line)?;
                 bytes = 0;
             }
         }
         ensure!(!is_empty, "standard input is empty: give it what `dump` prints");
         ensure!(!awaits_last && awaited_key.is_none(), CUT_SHORT);
-        args.load(writer, chunk.into_values().collect(), latest.as_ref(), &mut line)?;
+        args.load(writer, chunk.into_values().collect(), made, &mut line)?;
         if lacks_ages {
             tracing::warn!("keys without `age_s` count as new: `dump --ages` gives it");
         }
@@ -147,21 +154,21 @@ impl Args {
         &self,
         writer: &Writer,
         chunk: Vec<Dumped>,
-        source: Option<&DumpSource>,
+        made: Option<Instant>,
         line: &mut Line,
     ) -> Result<()> {
         let ranges = chunk.chunk_by(|left, right| left.shard == right.shard);
         let ranges: BTreeMap<ShardId, [Bytes; 2]> = ranges
             .map(|all| (all[0].shard, [all[0].key.clone(), all[all.len() - 1].key.clone()]))
             .collect();
-        let mut new = self.to_put(writer, &chunk, source)?;
+        let mut new = self.to_put(writer, &chunk, made)?;
         let loaded = new.iter().filter(|put| put.renews.is_none()).count();
-        new.sort_by_key(|put| Reverse(rounded_age(put.entry)));
+        new.sort_by_key(|put| Reverse(put.step_of_age()));
         let (mut from, mut bytes) = (0, 0);
-        for (at, Put { entry, .. }) in new.iter().enumerate() {
+        for (at, put @ Put { entry, .. }) in new.iter().enumerate() {
             bytes += weight(entry) + ranges[&entry.shard].iter().map(Bytes::len).sum::<usize>();
             let is_last =
-                new.get(at + 1).is_none_or(|next| rounded_age(next.entry) != rounded_age(entry));
+                new.get(at + 1).is_none_or(|next| next.step_of_age() != put.step_of_age());
             if is_last || bytes >= COMMIT_BYTES {
                 let saved = runtime::block_on(writer.commit(self.commit(&new[from..=at], &ranges)));
                 saved.map_err(Failure::from).context("the load is incomplete: run it again")?;
@@ -177,12 +184,12 @@ impl Args {
         &self,
         writer: &Writer,
         chunk: &'a [Dumped],
-        source: Option<&DumpSource>,
+        made: Option<Instant>,
     ) -> Result<Vec<Put<'a>>> {
         let (mut new, mut equal) = (Vec::with_capacity(chunk.len()), Vec::new());
         // What is there is mostly the same or nothing, so the answers are no larger than the entries.
-        let largest = chunk.iter().map(weight).max().unwrap_or(1);
-        for entries in chunk.chunks((COMMIT_BYTES / largest).clamp(1, READ_KEYS)) {
+        let mut rest = chunk;
+        while let Some(entries) = rest.split_off(..one_read(rest)).filter(|it| !it.is_empty()) {
             present::values(writer, entries, &mut |entry, found| {
                 match found {
                     Some(found) if found.value == entry.value => equal.push((entry, found.version)),
@@ -191,30 +198,28 @@ impl Args {
                         entry.key.escape_ascii(),
                         entry.shard
                     ),
-                    _ => new.push(Put { entry, renews: None }),
+                    _ => new.push(Put { entry, age_s: entry.age_s.unwrap_or(0), renews: None }),
                 }
                 Ok(())
             })?;
         }
-        // The source may have written the same value again since an earlier load.
-        let (mut equal, ageless): (Vec<_>, Vec<_>) =
-            equal.into_iter().partition(|(entry, _)| entry.age_s.is_some());
-        let ages = present::ages(writer, &equal)?;
-        let elapsed = source.map_or(Duration::ZERO, DumpSource::elapsed);
-        equal.retain(|(entry, _)| {
-            let age = ages.get(&(entry.shard, entry.key.clone()));
-            age.is_none_or(|age| Some(age.saturating_sub(elapsed).as_secs()) > entry.age_s)
-        });
-        // With no age, nothing shows that it has not.
-        equal.extend(ageless);
-        new.extend(equal.into_iter().map(|(entry, version)| Put { entry, renews: Some(version) }));
+        // The source may have written the same value again since an earlier load. An age here is only
+        // the least that the key has, and another copy may count more, so none shows that it has not.
+        let aged = Vec::from_iter(equal.iter().copied().filter(|it| it.0.age_s.is_some()));
+        let ages = present::ages(writer, &aged)?;
+        let elapsed = made.map_or(0, |made| made.elapsed().as_secs());
+        new.extend(equal.into_iter().map(|(entry, version)| {
+            let there = entry.age_s.map_or(0, |age_s| age_s.saturating_add(elapsed));
+            let here = ages.get(&(entry.shard, entry.key.clone())).map_or(there, Duration::as_secs);
+            Put { entry, age_s: there.min(here), renews: Some(version) }
+        }));
         Ok(new)
     }
 
-    /// A commit of `entries`, which have one rounded age.
+    /// A commit of `entries`, which all get the age of the youngest.
     fn commit(&self, entries: &[Put], ranges: &BTreeMap<ShardId, [Bytes; 2]>) -> Commit {
         let mut commit = Commit::new();
-        for Put { entry: Dumped { shard, key, value, .. }, renews } in entries {
+        for Put { entry: Dumped { shard, key, value, .. }, renews, .. } in entries {
             commit = commit.put(*shard, key.clone(), value.clone());
             if !self.overwrite {
                 commit = commit.when(
@@ -224,7 +229,7 @@ impl Args {
                 );
             }
         }
-        let age = rounded_age(entries[0].entry);
+        let age = Duration::from_secs(entries.iter().map(|put| put.age_s).min().unwrap_or(0));
         let shards: BTreeSet<ShardId> = entries.iter().map(|put| put.entry.shard).collect();
         for of_shard in shards.into_iter().filter(|_| !age.is_zero()) {
             let [first, last] = ranges[&of_shard].clone();
@@ -238,8 +243,27 @@ fn weight(entry: &Dumped) -> usize {
     entry.key.len() + entry.value.len() + ENTRY_BYTES
 }
 
-fn rounded_age(entry: &Dumped) -> Duration {
-    let seconds = entry.age_s.unwrap_or(0);
-    let low_bits = (u64::BITS - seconds.leading_zeros()).saturating_sub(AGE_BITS);
-    Duration::from_secs(seconds >> low_bits << low_bits)
+/// How many of the first `entries` to look for at once.
+fn one_read(entries: &[Dumped]) -> usize {
+    let mut bytes = 0;
+    let has_room = |entry: &&Dumped| {
+        let before = bytes;
+        bytes += weight(entry);
+        before < COMMIT_BYTES
+    };
+    entries.iter().take(READ_KEYS).take_while(has_room).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_value_ends_one_read_and_shortens_no_other() {
+        let entry =
+            |size| Dumped { shard: 0, key: "k".into(), value: vec![0; size].into(), age_s: None };
+        let sizes = [1, 8 << 20].into_iter().chain([1; 2000]).chain([8 << 20]);
+        let entries = Vec::from_iter(sizes.map(entry));
+        assert_eq!([0, 1, 2].map(|from| one_read(&entries[from..])), [2, 1, READ_KEYS]);
+    }
 }
