@@ -12,7 +12,7 @@ use super::handover::{Handover, LAST_ANSWERS};
 use super::progress::Flow;
 use super::rounds::Rounds;
 use crate::NodeId;
-use crate::membership::{Health, Membership, Reservation};
+use crate::membership::{Health, Membership, Reservation, Seat};
 use crate::message::{Answer, Verdict};
 
 pub(super) struct Leader {
@@ -246,6 +246,18 @@ impl Replica {
         }
     }
 
+    /// Whether `next` gives up a voter that is away, beside one that has lately written nothing. That
+    /// one looks caught up even if its disk has hung, and no quorum could then do without it.
+    fn would_rest_on_an_untried_disk(&self, next: &Membership) -> bool {
+        let Some(Leader { marks: [_, recent, ..], .. }) = &self.leader else { return false };
+        let is_given_up = |seat: &Seat| seat.was_voter && !seat.voter;
+        let is_untried = |seat: &Seat| {
+            seat.voter && seat.id() != self.me() && self.matched(seat.id()) <= *recent
+        };
+        next.seats.iter().any(|seat| is_given_up(seat) && self.health(seat.id()) == Health::Away)
+            && next.seats.iter().any(is_untried)
+    }
+
     fn change_members(&mut self) {
         if !self.can_change_members() {
             return;
@@ -254,7 +266,10 @@ impl Replica {
         let Some(next) = self.membership.next(position, |id| self.health(id)) else {
             return self.end_reservation_if_due();
         };
-        if next.seat(self.me()).is_some_and(|seat| seat.voter) {
+        if self.would_rest_on_an_untried_disk(&next) {
+            // The same members again, so that there is something to write.
+            self.propose_members(&self.membership.clone());
+        } else if next.seat(self.me()).is_some_and(|seat| seat.voter) {
             self.propose_members(&next);
         } else if let Some(heir) = self.heir() {
             self.hand_over(heir, LAST_ANSWERS, "this node is being replaced");

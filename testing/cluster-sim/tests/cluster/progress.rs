@@ -160,6 +160,27 @@ fn a_restart_is_survived_beside_a_follower_whose_disk_has_hung_while_idle() {
     }
 }
 
+/// Two voters stop when either does, and one that has had nothing to write may not be able to.
+#[test]
+fn no_voter_is_demoted_beside_one_whose_disk_has_hung() {
+    for seed in 0..4 {
+        let (mut cluster, [_, hung, away]) = loaded(seed);
+        if seed % 2 == 0 {
+            cluster.stop_clients();
+            cluster.run_for(ms(3000));
+        }
+        cluster.nodes[hung].process.pause();
+        cluster.kill(away);
+        cluster.run_for(ms(7000 + seed / 2 * 20_000));
+        cluster.start(away);
+        cluster.add_client(ms(10));
+        await_commit(&mut cluster);
+        cluster.wait_for("a demotion", |it| it.leader().is_some() && !votes(it, hung));
+        cluster.nodes[hung].process.resume();
+        cluster.finish();
+    }
+}
+
 #[test]
 fn a_repair_goes_ahead_beside_a_voter_that_keeps_pace_a_second_behind() {
     let (mut cluster, [_, slow, damaged]) = loaded(13);
