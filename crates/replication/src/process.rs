@@ -20,7 +20,7 @@ const LASTING: Duration = Duration::from_secs(10);
 pub struct Process {
     name: u64,
     has_led: Arc<AtomicBool>,
-    /// The term and the end of the log, when a trusted replica last closed to fetch what it lacked.
+    /// The term and the end of the log, when a trusted replica last closed to fetch an image.
     left: Arc<Mutex<Option<(u64, Position)>>>,
     /// Since when every opening has met a file that it could not read.
     unreadable_since: Arc<Mutex<Option<Duration>>>,

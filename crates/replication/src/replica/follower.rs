@@ -185,9 +185,14 @@ impl Replica {
         }
     }
 
-    /// Whether it has been sent for an image though its own copy is sound.
-    pub(super) fn is_only_behind(&self) -> bool {
-        self.follower.dismissed_at.is_some() && !self.is_stand_in() && !self.damage.needs_repair()
+    /// Whether it has been sent for an image.
+    pub(super) fn is_dismissed(&self) -> bool {
+        self.follower.dismissed_at.is_some()
+    }
+
+    /// The same, though its own copy is sound.
+    fn is_only_behind(&self) -> bool {
+        self.is_dismissed() && !self.is_stand_in() && !self.damage.needs_repair()
     }
 
     fn obey(&mut self, leader: NodeId, &Beat { verdict, returned, commit, .. }: &Beat) {

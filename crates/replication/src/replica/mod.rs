@@ -116,9 +116,10 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Opens the store, and starts untrusted unless it has only been away to fetch what it lacked. An empty directory gets a blank store, which waits to
-    /// be filled and never starts a partition by itself. So does one whose store cannot be
-    /// opened without a peer's help: see [`is_stand_in`](Self::is_stand_in).
+    /// Opens the store, and starts untrusted unless it has only been away to fetch an image. An
+    /// empty directory gets a blank store, which waits to be filled and never starts a partition by
+    /// itself. So does one whose store cannot be opened without a peer's help: see
+    /// [`is_stand_in`](Self::is_stand_in).
     ///
     /// `post` is called from any thread, and must queue its input for [`handle`](Self::handle).
     /// The copies of a partition share one [`Options::identity`].
@@ -260,7 +261,7 @@ impl Replica {
 
     /// Fails what is waiting, and closes the store. It blocks.
     pub fn close(mut self) -> Result<()> {
-        if self.trusted && !self.doubt.has_won && self.failure.is_none() && self.is_only_behind() {
+        if self.trusted && !self.doubt.has_won && self.failure.is_none() && self.is_dismissed() {
             self.config.process.leave_trust(self.raft.term, self.last());
         }
         self.refuse_everything("the node is closing");

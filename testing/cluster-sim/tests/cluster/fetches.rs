@@ -1,6 +1,7 @@
 //! A fetch ends, however large the image is and however fast the source writes.
 
 use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_replication::Request;
 use shardroot_store::{Commit, Info};
 
 #[test]
@@ -86,6 +87,24 @@ fn a_node_that_only_fetched_what_it_lacked_is_still_trusted() {
     let (mut cluster, _) = lose_a_follower_during_a_fetch(3);
     cluster.wait_for("an image", |it| it.counts.contains_key("images installed"));
     cluster.commit_nothing();
+}
+
+#[test]
+fn so_is_one_that_was_repaired_while_the_other_follower_died() {
+    for seed in 0..8 {
+        let (mut cluster, [_, repaired, dead]) = crate::loaded(seed);
+        if seed % 2 == 0 {
+            cluster.stop_clients();
+        }
+        assert_eq!(cluster.request(repaired, Request::Repair(0)), Ok(()));
+        cluster.wait_for("a fetch", |it| it.nodes[repaired].status().is_none());
+        cluster.kill(dead);
+        cluster.wait_for("an image", |it| it.counts.contains_key("images installed"));
+        cluster.add_client(ms(10));
+        crate::await_commit(&mut cluster);
+        cluster.start(dead);
+        cluster.finish();
+    }
 }
 
 #[test]
