@@ -12,6 +12,8 @@ Found by: the tester of the core
 **Test.** The reproduction, which failed before: the node now keeps 13 of the first 23 MiB, the rest being files under way, and no fetch fails. At
 2 Mbit/s none failed in a minute either. The project's copy ends after the 28 MiB that the link carries in a minute, and not by the clock.
 
+That copy fails on f526b26: the link had carried 28 MiB, the node held none, and five fetches had failed.
+
 Script in CI: stuck/slow-link-never-carries-an-image
 
 **What failed.** Nothing was tried before this. With no pings at all, a dead source would have kept a node's vote from an election for a minute.

@@ -25,7 +25,7 @@ pub fn succession_storm(seed: u64) -> BTreeMap<&'static str, u64> {
     let cluster = brew(seed, false, |cluster| {
         (cluster.options.history, cluster.message_bytes) = (Some(32 << 20), 2 << 10);
     });
-    let mut storm = Storm { cluster, old_disks: BTreeMap::new() };
+    let mut storm = Storm::new(cluster);
     let mut rng = storm.cluster.world.rng();
     for _ in 0..2 {
         let first = storm.cluster.member_nodes().into_iter().filter(|&node| node < 3);
@@ -34,10 +34,7 @@ pub fn succession_storm(seed: u64) -> BTreeMap<&'static str, u64> {
     for _ in 0..rng.u8(1..5) {
         storm.cluster.run_for(ms(rng.u64(..1500) >> rng.u8(..6)));
         let node = rng.usize(..storm.cluster.nodes.len());
-        let (name, blow) = BLOWS[rng.usize(..BLOWS.len())];
-        tracing::info!(node, at = ?storm.cluster.world.now(), "BLOW: {name}");
-        storm.cluster.count(name);
-        blow(&mut storm, node);
+        storm.strike(BLOWS[rng.usize(..BLOWS.len())], node);
     }
     if rng.bool() {
         storm.cluster.count("replays stranded among former members");

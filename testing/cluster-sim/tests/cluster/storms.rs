@@ -1,14 +1,22 @@
 //! The quick set of storms. The binary runs any number.
 
-use rayon::prelude::*;
-use shardroot_cluster_sim::{growth_storm, storm, succession_storm, traced_storm};
+use std::collections::BTreeMap;
 
-#[test]
-fn every_promise_holds() {
+use rayon::prelude::*;
+use shardroot_cluster_sim::{growth_storm, hang_storm, storm, succession_storm, traced_storm};
+
+type Counts = BTreeMap<&'static str, u64>;
+
+fn run_seeds(storm: fn(u64) -> Counts, seeds: u64) -> Vec<Counts> {
     let run = |seed| {
         std::panic::catch_unwind(|| storm(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"))
     };
-    let runs: Vec<_> = (0..600).into_par_iter().map(run).collect();
+    (0..seeds).into_par_iter().map(run).collect()
+}
+
+#[test]
+fn every_promise_holds() {
+    let runs = run_seeds(storm, 600);
     for what in [
         "images installed",
         "starts with a damaged store",
@@ -25,11 +33,7 @@ fn every_promise_holds() {
 
 #[test]
 fn every_promise_holds_while_a_lone_node_grows() {
-    let run = |seed| {
-        let counts = std::panic::catch_unwind(|| growth_storm(seed));
-        counts.unwrap_or_else(|_| panic!("seed {seed} failed"))
-    };
-    let runs: Vec<_> = (0..200).into_par_iter().map(run).collect();
+    let runs = run_seeds(growth_storm, 200);
     for what in ["lone stores enrolled", "growths begun again", "restarts after a disk error"] {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
         assert!(count > 10, "too few {what}");
@@ -38,11 +42,7 @@ fn every_promise_holds_while_a_lone_node_grows() {
 
 #[test]
 fn every_promise_holds_among_former_members() {
-    let run = |seed| {
-        let counts = std::panic::catch_unwind(|| succession_storm(seed));
-        counts.unwrap_or_else(|_| panic!("seed {seed} failed"))
-    };
-    let runs: Vec<_> = (0..60).into_par_iter().map(run).collect();
+    let runs = run_seeds(succession_storm, 60);
     for what in [
         "emptied spares",
         "replaced machines that were never wiped",
@@ -52,6 +52,15 @@ fn every_promise_holds_among_former_members() {
     ] {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
         assert!(count > 5, "too few {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_while_disks_hang() {
+    let runs = run_seeds(hang_storm, 100);
+    for what in ["elections that waited out a hung disk", "votes forgotten with a hung disk"] {
+        let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
+        assert!(count > 10, "too few {what}");
     }
 }
 
