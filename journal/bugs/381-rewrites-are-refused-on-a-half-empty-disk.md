@@ -1,15 +1,21 @@
-# 381. Rewrites can be refused as `disk_full` on a small disk that is half empty
+# 381. Rewrites were refused as `disk_full` on a small disk that was half empty
 
-Status: open
+Status: fixed
 Found by: the tester who checked the record against every promise
 
 **How it showed.** `own-work-three` failed in the full check from outside, with seed 90125. Three copies on disks of 128 MiB held 60 MiB, and some puts that rewrote those keys
-were refused. Nothing was lost, and puts resumed by themselves. It also showed once on disks of 1 GiB. 5e87bd0 does not show it, so a fix caused it.
+were refused. Nothing was lost, and puts resumed by themselves. It also showed once on disks of 1 GiB. 5e87bd0 does not show it.
 
-**Cause.** From reading, and not bisected: each commit is now priced at twice its size, and one that does not fit is refused at once, though merges are about to make room.
+**Cause.** The fix of 47 prices each commit at twice its size, and counts that price until the disk has been looked at again. A put that did not fit was refused at once, also when
+only those prices were in its way, or merges were about to make room.
 
-**What failed.** It was found too late for a fix to be tried. The pricing stays, since without it a full disk could stay full for good (47).
+**Fix.** Such a put ends the draft, and goes back to the head of the queue with all behind it. It is judged again every 5 ms. A follower's report now says whether it is still
+reclaiming. The prices and the marks are as they were, so nothing is taken that 47 would refuse. Once no put has been taken for 5 s, puts are refused at once until one fits.
 
-Known issue: on a small disk that is about half full, puts that rewrite keys can be refused as `disk_full` while many are in flight. Nothing is lost. Send them again, keep fewer in flight, or leave more room.
+**Test.** `full_disk::rewrites` in the simulator's `store` suite. Without the fix, `rewrites_of_half_a_disk_are_all_saved_in_order_however_many_are_in_flight` had a put refused in its
+first round. `promise/rewrites-are-refused-on-a-half-empty-disk` had 806 refused in its first round before the fix.
 
-Expected to fail: promise/rewrites-are-refused-on-a-half-empty-disk (race)
+**What failed.** At first any short disk counted as reclaiming until its planner had run, even that of a store with no data. `last_room`'s test of full followers then found a delete
+waiting behind a put.
+
+**Cost.** On a disk that is short, deletes and empty commits can wait behind a put, for up to 5 s each time. Speed was not measured.

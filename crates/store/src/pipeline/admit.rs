@@ -193,6 +193,14 @@ impl Queue {
         self.commits.drain(..taken.commits).collect()
     }
 
+    /// Undoes the taking of `commits`.
+    pub fn put_back(&mut self, commits: Vec<Pending>) {
+        for pending in commits.into_iter().rev() {
+            self.weight += pending.weight;
+            self.commits.push_front(pending);
+        }
+    }
+
     pub fn take_all(&mut self) -> Vec<Pending> {
         self.take(Load { commits: usize::MAX, weight: usize::MAX })
     }

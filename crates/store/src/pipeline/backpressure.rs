@@ -3,8 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::admit::Pending;
 use super::{Pipeline, Role};
 use crate::env::Pool;
+
+/// A put that waits for room is judged again this often.
+const ROOM_POLL: Duration = Duration::from_millis(5);
 
 impl Pipeline {
     /// Runs after batches are saved. It must be quick.
@@ -16,6 +20,21 @@ impl Pipeline {
         if !delay.is_zero() && !std::mem::replace(&mut self.state.lock().held, true) {
             self.clone().end_hold_after(delay);
         }
+    }
+
+    /// Gives the queue its `unjudged` commits back, and holds all commits for a moment.
+    pub(super) fn await_room(self: &Arc<Self>, unjudged: Vec<Pending>) {
+        let mut state = self.state.lock();
+        state.queue.put_back(unjudged);
+        state.awaits_room = true;
+        drop(state);
+        let this = self.clone();
+        self.shared.env.spawn_after(ROOM_POLL, Pool::Commit, move || {
+            let mut state = this.state.lock();
+            // The put may be a parked one.
+            (state.awaits_room, state.warmed) = (false, true);
+            this.wake(state);
+        });
     }
 
     /// How long commits must wait for background work, before this is asked again.

@@ -41,12 +41,23 @@ impl Parked {
 
     /// Keeps `pending` until `is_warm` is set and those before it in its line have gone.
     pub fn park(&mut self, pending: Pending, is_warm: Arc<AtomicBool>) {
+        self.row_for(&pending).commits.push_back((pending, is_warm));
+    }
+
+    /// Undoes the taking of `commits`.
+    pub fn put_back(&mut self, commits: impl DoubleEndedIterator<Item = Pending>) {
+        for pending in commits.rev() {
+            self.row_for(&pending).commits.push_front((pending, Arc::new(true.into())));
+        }
+    }
+
+    /// Counts `pending` in, and gives the row that it must join.
+    fn row_for(&mut self, pending: &Pending) -> &mut Row {
         self.rows_made += 1;
         let (line, new) = (line_of(&pending.reply), self.rows_made);
         let number = line.clone().map_or(new, |line| *self.by_line.entry(line).or_insert(new));
-        self.load.add(&pending);
-        let row = self.rows.entry(number).or_insert(Row { line, commits: VecDeque::new() });
-        row.commits.push_back((pending, is_warm));
+        self.load.add(pending);
+        self.rows.entry(number).or_insert(Row { line, commits: VecDeque::new() })
     }
 
     /// Takes the commits that can go on, until they reach `most`. Says whether they did.

@@ -54,6 +54,8 @@ pub(super) enum Stop {
     Cold,
     /// An earlier commit of its stream must be settled first.
     Early,
+    /// It waits for room on a disk, and so do all behind it.
+    Crowded,
     Failed(CommitError),
 }
 
@@ -116,6 +118,13 @@ impl Request {
             });
         }
         Ok(out)
+    }
+
+    /// Undoes a [`resolve`](Self::resolve) that gave `encoded`.
+    pub fn take_back(&mut self, encoded: Encoded) {
+        if self.is_final() {
+            self.ops = encoded;
+        }
     }
 
     /// Whether its operations are logged just as they were asked for.

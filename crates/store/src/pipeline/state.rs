@@ -76,6 +76,8 @@ pub(crate) struct State {
     /// Commits that wait for cold reads, or behind one that does.
     pub(super) parked: Load,
     pub(super) held: bool,
+    /// The next commit is a put whose room is on its way.
+    pub awaits_room: bool,
     /// A leader is about to hand over, and orders nothing more.
     pub is_winding_down: bool,
     /// It leads a partition with no other member, so no peer can have a batch that it voids.
@@ -131,6 +133,7 @@ impl State {
             warmed: false,
             parked: Load::default(),
             held: false,
+            awaits_room: false,
             is_winding_down: false,
             has_no_peers: false,
             abandoned: false,
@@ -353,7 +356,8 @@ impl State {
             unsynced: (self.ordered_index - self.durable_index) as usize,
             unconfirmed: self.durable_index.saturating_sub(self.commit_index) as usize,
         };
+        let is_held = self.held || self.awaits_room;
         !self.notes.is_empty()
-            || (has_commits && !self.held && self.batching.is_due(self.queue.len(), under_way, now))
+            || (has_commits && !is_held && self.batching.is_due(self.queue.len(), under_way, now))
     }
 }

@@ -121,10 +121,10 @@ impl ReplicaLog {
         }
     }
 
-    /// Whether any commit waits to be proposed.
+    /// Whether any commit waits to be proposed, and not just for room.
     pub fn has_work(&self) -> bool {
         let state = self.0.state.lock();
-        state.queued() > 0 || state.ordered_index > state.recent.last_index
+        (state.queued() > 0 && !state.awaits_room) || state.ordered_index > state.recent.last_index
     }
 
     /// Whether every read of the store's files has returned that began before this last said so.

@@ -26,6 +26,8 @@ pub struct Headroom {
     pub index: u64,
     /// By [`Purpose`].
     pub(super) rooms: [Room; 5],
+    /// It is short of room, and flushes, merges or checkpoints may be about to give some back.
+    pub(crate) is_reclaiming: bool,
 }
 
 impl Headroom {
@@ -41,10 +43,5 @@ impl Headroom {
 
     pub(crate) fn room(&self, purpose: Purpose) -> Room {
         self.rooms[purpose as usize]
-    }
-
-    /// What is left once `owed` has been written.
-    pub(crate) fn less(self, owed: Room) -> Self {
-        Self { rooms: self.rooms.map(|room| room - owed), ..self }
     }
 }

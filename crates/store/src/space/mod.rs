@@ -251,7 +251,10 @@ impl SpaceGuard {
         if self.refuses_puts(level) {
             rooms[Purpose::Put as usize] = Room::NONE;
         }
-        Headroom { index, rooms }
+        let is_hopeless = self.is_exhausted()
+            || self.is_capped.load(Ordering::Relaxed)
+            || level.data == Room::NONE;
+        Headroom { index, rooms, is_reclaiming: level.is_short() && !is_hopeless }
     }
 
     /// Whether puts are refused.

@@ -3,11 +3,15 @@
 //!
 //! A refusal returns no root, and a root that is not returned frees nothing. So while that is
 //! awaited, the gate now and then takes one commit that it would refuse. That is a *loan*.
+//!
+//! A price is the most that a commit can take, and counts until a disk has been looked at again. So a
+//! put that lacks only what earlier commits hold, or what reclaiming is about to free, waits for it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::pipeline::encoded::Encoded;
+use crate::pipeline::resolve::Stop;
 use crate::replica::Event;
 use crate::shared::Shared;
 use crate::space::{Headroom, Purpose, Room};
@@ -20,6 +24,8 @@ const LONGEST_EASY_GAP: Duration = Duration::from_secs(30);
 /// Where the disk has room, a loan waits only for its price at this many bytes a second. That rate
 /// falls steeply as such loans add up.
 const LOAN_RATE: f64 = 16e3;
+/// Once no put has been taken for this long, puts wait no more until one is. Deletes queue behind them.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// What a record needs at most for a commit's identity, and for each of its parts.
 const COMMIT_BYTES: u64 = 192;
 const PART_BYTES: u64 = 64;
@@ -43,6 +49,8 @@ pub(super) struct Gate {
     /// For each shard, the last batch that has paid for a block of its log.
     paid_by: Vec<u64>,
     loan: Option<Loan>,
+    /// When a put first had to wait, since the last that had room.
+    crowded_since: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,23 +69,44 @@ pub(super) struct Limits {
     /// The draft's index.
     index: u64,
     now: Duration,
-    /// These leave out what earlier batches have yet to write.
-    own: Headroom,
-    peers: Peers,
-    /// The price of the draft so far, and with those batches.
+    own: Disk,
+    peers: Vec<Disk>,
+    needed: usize,
+    /// The price of the draft so far.
     spent: Room,
-    owed: Room,
     is_tight: bool,
     returned: Seq,
     waiting_since: Option<Duration>,
     stranded_bytes: u64,
 }
 
+/// One copy's disk.
+struct Disk {
+    seen: Headroom,
+    /// The price of the earlier batches that it had yet to write then.
+    owed: Room,
+}
+
+impl Disk {
+    fn room(&self, purpose: Purpose) -> Room {
+        self.seen.room(purpose) - self.owed
+    }
+}
+
 impl Limits {
+    fn holds_for_a_quorum(&self, holds: impl Fn(&Disk) -> bool) -> bool {
+        holds(&self.own) && self.peers.iter().filter(|peer| holds(peer)).count() >= self.needed
+    }
+
     fn fits(&self, purpose: Purpose, price: Room) -> bool {
-        let fits = |disk: &Headroom| disk.room(purpose).covers(self.spent + price);
-        let peers = self.peers.reports.iter().filter(|peer| fits(peer));
-        fits(&self.own) && peers.count() >= self.peers.needed
+        self.holds_for_a_quorum(|disk| disk.room(purpose).covers(self.spent + price))
+    }
+
+    /// Whether a put could fit once earlier commits are written, and reclaiming has done its work.
+    fn may_come_to_fit(&self, price: Room) -> bool {
+        self.holds_for_a_quorum(|Disk { seen, .. }| {
+            seen.is_reclaiming || seen.room(Purpose::Put).covers(padding() + price)
+        })
     }
 
     /// Charges the draft for more `bytes` of its record, if a delete could have them.
@@ -90,7 +119,13 @@ impl Limits {
 impl Gate {
     pub fn new(shards: u32) -> Self {
         let paid_by = vec![0; shards as usize];
-        Self { batches: VecDeque::new(), total: Room::NONE, paid_by, loan: None }
+        Self {
+            batches: VecDeque::new(),
+            total: Room::NONE,
+            paid_by,
+            loan: None,
+            crowded_since: None,
+        }
     }
 
     /// Forgets the batches after `index`.
@@ -102,27 +137,25 @@ impl Gate {
     }
 
     /// Looks at the disk for the draft at `index`. The batches up to `durable` have been written.
-    pub fn limits(&self, shared: &Shared, index: u64, durable: u64, mut peers: Peers) -> Limits {
+    pub fn limits(&self, shared: &Shared, index: u64, durable: u64, peers: Peers) -> Limits {
         shared.space.mend_reserve();
-        let left = |disk: Headroom| disk.less(self.price_after(disk.index));
+        let disk = |seen: Headroom| Disk { seen, owed: self.price_after(seen.index) };
         let own = shared.space.headroom(durable);
         if !own.takes_puts() {
             shared.emit(Event::Full);
         }
-        let own = left(own);
-        peers.reports.iter_mut().for_each(|report| *report = left(*report));
+        let (own, needed) = (disk(own), peers.needed);
+        let peers = Vec::from_iter(peers.reports.into_iter().map(disk));
         let logs = Room::file(1) * (SPARE_LOGS * u64::from(shared.info.shards));
-        let is_tight =
-            peers.reports.iter().chain([&own]).any(|disk| !disk.room(Purpose::Put).covers(logs));
+        let is_tight = peers.iter().chain([&own]).any(|disk| !disk.room(Purpose::Put).covers(logs));
         let (ledger, now) = (shared.ledger.lock(), shared.now());
         Limits {
             index,
             now,
             own,
             peers,
-            // A record is padded to whole blocks.
-            spent: Room::growth(0, 1),
-            owed: self.price_after(durable),
+            needed,
+            spent: padding(),
             is_tight,
             returned: ledger.returned(),
             waiting_since: ledger.waiting_since(),
@@ -135,14 +168,14 @@ impl Gate {
         later.map_or(Room::NONE, |&(_, before)| self.total - before)
     }
 
-    /// Charges the draft for a commit, or refuses it. Nothing else may refuse it afterward.
+    /// Charges the draft for a commit, or stops it. Nothing else may refuse it afterward.
     pub fn admit(
         &mut self,
         shared: &Shared,
         limits: &mut Limits,
         commit: &Encoded,
         is_expiry: bool,
-    ) -> Result<(), CommitError> {
+    ) -> Result<(), Stop> {
         let purpose = match (is_expiry, limits.waiting_since) {
             (true, None) => Purpose::Expiry,
             (true, Some(_)) => Purpose::FurtherExpiry,
@@ -160,19 +193,27 @@ impl Gate {
         };
         match refusal {
             Some(refusal) if is_expiry || !self.lend(shared, limits, price, fits) => {
-                return Err(refusal);
+                let waits = !fits && purpose == Purpose::Put && self.waits(shared, limits, price);
+                return Err(if waits { Stop::Crowded } else { Stop::Failed(refusal) });
             }
-            None if purpose == Purpose::Put => self.loan = None,
+            None if purpose == Purpose::Put => (self.loan, self.crowded_since) = (None, None),
             _ => {}
         }
         limits.spent = limits.spent + price;
         if limits.is_tight {
             commit.shards().for_each(|shard| self.paid_by[shard as usize] = limits.index);
-            if shared.space.level().needs_reserve(limits.owed + limits.spent) {
-                shared.space.make_way(limits.owed + limits.spent);
+            if shared.space.level().needs_reserve(limits.own.owed + limits.spent) {
+                shared.space.make_way(limits.own.owed + limits.spent);
             }
         }
         Ok(())
+    }
+
+    /// Whether a put that does not fit should be judged again. A store that closes reclaims nothing.
+    fn waits(&mut self, shared: &Shared, limits: &Limits, price: Room) -> bool {
+        limits.may_come_to_fit(price)
+            && !shared.is_closing()
+            && limits.now < *self.crowded_since.get_or_insert(limits.now) + LONGEST_WAIT
     }
 
     /// The most that a commit adds to the disk: to its record, and to its shards' logs.
@@ -180,9 +221,9 @@ impl Gate {
         let mut price = Room { bytes: COMMIT_BYTES + 2 * commit.size(), files: 0 };
         for (shard, size) in commit.sizes() {
             price.bytes += PART_BYTES;
-            if limits.is_tight && self.paid_by[shard as usize] <= limits.own.index {
+            if limits.is_tight && self.paid_by[shard as usize] <= limits.own.seen.index {
                 // The other copies end their logs at their own times.
-                let tail = shared.logs.tail_len(shard).filter(|_| limits.peers.needed == 0);
+                let tail = shared.logs.tail_len(shard).filter(|_| limits.needed == 0);
                 let block = tail.map_or(Room::file(1), |len| Room::growth(len, size));
                 price = price + block.min(Room::file(1));
             }
@@ -231,6 +272,11 @@ impl Gate {
         self.batches.push_back((limits.index, self.total));
         self.total = self.total + limits.spent;
     }
+}
+
+/// A record is padded to whole blocks.
+fn padding() -> Room {
+    Room::growth(0, 1)
 }
 
 fn most_stranded(shared: &Shared) -> u64 {

@@ -35,6 +35,8 @@ pub(super) struct Round<'a> {
     /// Made for the first commit that changes anything.
     limits: Option<Limits>,
     overfull: BTreeSet<ShardId>,
+    /// A put waits for room, which ends the draft.
+    is_crowded: bool,
     verdicts: Vec<(Reply, Verdict)>,
 }
 
@@ -46,7 +48,8 @@ impl<'a> Round<'a> {
         disks: (u64, Peers),
     ) -> Self {
         let overfull = pipeline.background.maintenance.overfull();
-        Self { pipeline, sequencer, fence, disks, limits: None, overfull, verdicts: Vec::new() }
+        let (limits, verdicts) = (None, Vec::new());
+        Self { pipeline, sequencer, fence, disks, limits, overfull, is_crowded: false, verdicts }
     }
 
     /// Judges the parked commits that are ready, and then `queued`.
@@ -55,8 +58,12 @@ impl<'a> Round<'a> {
         self.sequencer.draft.begin(self.sequencer.seq);
         self.verdicts.reserve(queued.len());
         self.unpark();
-        let mut queued = queued.into_iter();
+        let (mut queued, mut crowded) = (queued.into_iter(), None);
         for at in 0.. {
+            if self.is_crowded {
+                self.pipeline.await_room(crowded.into_iter().chain(queued).collect());
+                break;
+            }
             if at % PREFETCHED == 0 {
                 self.prefetch(&queued.as_slice()[..queued.len().min(PREFETCHED)]);
             }
@@ -65,7 +72,9 @@ impl<'a> Round<'a> {
                 true => Some(pending),
                 false => self.judge(pending, Reach::Memory),
             };
-            if let Some(pending) = waiting {
+            if self.is_crowded {
+                crowded = waiting;
+            } else if let Some(pending) = waiting {
                 let is_warm = self.warm(pending.request.as_ref());
                 self.sequencer.parked.park(pending, is_warm);
             }
@@ -96,14 +105,18 @@ impl<'a> Round<'a> {
         if is_full {
             self.pipeline.state.lock().warmed = true;
         }
-        for pending in warm {
-            // Its keys were just read, so this waits for the disk only if they outgrow the cache.
-            let cold = self.judge(pending, Reach::Disk);
-            assert!(cold.is_none(), "a read of the latest state that may use the disk always ends");
+        let mut warm = warm.into_iter();
+        // Their keys were just read, so this waits for the disk only if they outgrow the cache.
+        if let Some(pending) = warm.find_map(|pending| self.judge(pending, Reach::Disk)) {
+            assert!(
+                self.is_crowded,
+                "a read of the latest state that may use the disk always ends"
+            );
+            self.sequencer.parked.put_back(std::iter::once(pending).chain(warm));
         }
     }
 
-    /// Decides a commit, or gives it back if that needs a read beyond `reach`.
+    /// Decides a commit, or gives it back if it must wait for room, or for a read beyond `reach`.
     fn judge(&mut self, mut pending: Pending, reach: Reach) -> Option<Pending> {
         let id = pending.reply.id.as_ref();
         if let Some(sent) = id.and_then(|id| id.fence).filter(|&sent| sent != self.fence) {
@@ -126,6 +139,10 @@ impl<'a> Round<'a> {
                     Ok(verdict) => verdict,
                     Err(Stop::Failed(error)) => Verdict::Failed(error),
                     Err(Stop::Cold) => return Some(pending),
+                    Err(Stop::Crowded) => {
+                        self.is_crowded = true;
+                        return Some(pending);
+                    }
                     Err(Stop::Early) => {
                         pending.reply.turn_away(Cause::Fenced, UNSETTLED);
                         return None;
@@ -205,7 +222,7 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Puts a commit into the draft. If it stops at a cold read, `request` is left as it was.
+    /// Puts a commit into the draft. If it must wait, `request` is left as it was.
     fn apply(
         &mut self,
         request: Option<&mut Request>,
@@ -251,10 +268,10 @@ impl<'a> Round<'a> {
             sequencer.gate.limits(&pipeline.shared, sequencer.index + 1, durable, peers)
         });
         let is_expiry = reply.expiry.is_some();
-        sequencer
-            .gate
-            .admit(&pipeline.shared, limits, &encoded, is_expiry)
-            .map_err(Stop::Failed)?;
+        if let Err(stop) = sequencer.gate.admit(&pipeline.shared, limits, &encoded, is_expiry) {
+            request.take_back(encoded);
+            return Err(stop);
+        }
         if encoded.has_rules {
             sequencer.rules.apply(&encoded, seq);
             pipeline.background.retention.note_rule_change(seq);
