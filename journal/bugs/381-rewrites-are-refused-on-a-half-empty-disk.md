@@ -13,7 +13,8 @@ only those prices were in its way, or merges were about to make room.
 reclaiming. The prices and the marks are as they were, so nothing is taken that 47 would refuse. Once no put has been taken for 5 s, puts are refused at once until one fits.
 
 **Test.** `full_disk::rewrites` in the simulator's `store` suite. Without the fix, `rewrites_of_half_a_disk_are_all_saved_in_order_however_many_are_in_flight` had a put refused in its
-first round. `promise/rewrites-are-refused-on-a-half-empty-disk` had 806 refused in its first round before the fix.
+first round. `promise/rewrites-are-refused-on-a-half-empty-disk` had 806 refused in its first round before the fix. With it, none was refused in five runs of about 50 rounds,
+nor on a lone node, nor with 78 MiB live and 4,096 in flight. `own-work-three` and `own-work-lone` pass with seed 90125, and the scripts of 47 hold.
 
 **What failed.** At first any short disk counted as reclaiming until its planner had run, even that of a store with no data. `last_room`'s test of full followers then found a delete
 waiting behind a put.
