@@ -92,6 +92,12 @@ pub(super) struct Queue {
 }
 
 impl Reply {
+    /// Python's client shuts out lower numbers with an empty commit that settles none of them.
+    pub(super) fn is_stand_in(&self) -> bool {
+        let shuts_out = |id: &Identity| id.settled_below == 0 && id.is_made_by_a_client();
+        !self.has_ops && self.id.as_ref().is_some_and(shuts_out)
+    }
+
     /// Answers with an outcome that has no root.
     pub fn send(self, outcome: Outcome) {
         debug_assert!(outcome.is_err(), "a receipt may return its root");

@@ -74,11 +74,13 @@ pub(super) struct Sequencer {
 }
 
 /// The highest number that a client has had judged. No number up to it runs again.
+#[derive(Default)]
 struct Decided {
     name: Bytes,
     number: u64,
     /// The batch that saves it, if it changed anything.
     saved_by: Option<u64>,
+    is_stand_in: bool,
     /// The last batch that lists the client.
     last_batch: u64,
     /// The last draft that lists the client, and where.
@@ -300,8 +302,7 @@ mod tests {
         for number in 0..2 * FAILED_KEPT as u64 {
             let name = Bytes::from(number.to_string());
             let last_batch = if number == 0 { 9 } else { 8 };
-            let failed =
-                Decided { name: name.clone(), number, saved_by: None, last_batch, slot: None };
+            let failed = Decided { name: name.clone(), number, last_batch, ..Decided::default() };
             sequencer.clients.insert(name, failed);
         }
         assert!(sequencer.prune(8), "the fence must move");

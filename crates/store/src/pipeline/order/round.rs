@@ -80,7 +80,8 @@ impl<'a> Round<'a> {
             }
         }
         if let Some(mut limits) = self.limits.filter(|_| !self.sequencer.draft.is_empty()) {
-            let used = self.sequencer.list_used(saved_index, |bytes| limits.take(bytes));
+            let used =
+                self.sequencer.list_used(saved_index, |bytes, must| limits.take(bytes, must));
             self.sequencer.draft.list(used);
             self.sequencer.gate.close(&limits);
         }
@@ -132,7 +133,7 @@ impl<'a> Round<'a> {
             pending.reply.turn_away(Cause::Fenced, UNSETTLED);
             return None;
         }
-        let verdict = match id.and_then(|id| self.recognize(id)) {
+        let verdict = match id.and_then(|id| self.recognize(id, &pending.reply)) {
             Some(verdict) => verdict,
             None => {
                 let verdict = match self.apply(pending.request.as_mut(), &pending.reply, reach) {
@@ -171,10 +172,14 @@ impl<'a> Round<'a> {
     }
 
     /// The verdict on an identity that must not run, if this is one.
-    fn recognize(&self, id: &Identity) -> Option<Verdict> {
-        let highest = self.sequencer.clients.get(&id.client).map(|client| client.number);
-        if let Some(highest) = highest {
-            return (id.number <= highest).then_some(Verdict::Retry);
+    fn recognize(&self, id: &Identity, reply: &Reply) -> Option<Verdict> {
+        if let Some(last) = self.sequencer.clients.get(&id.client) {
+            // The answer to a stand-in may be forgotten, and `superseded` would say that it is saved.
+            let runs_again = last.is_stand_in
+                && last.number == id.number
+                && reply.is_stand_in()
+                && self.pipeline.shared.ledger.lock().highest(&id.client) < Some(id.number);
+            return (id.number <= last.number && !runs_again).then_some(Verdict::Retry);
         }
         let ledger = self.pipeline.shared.ledger.lock();
         match ledger.highest(&id.client) {
@@ -194,16 +199,11 @@ impl<'a> Round<'a> {
             None => {
                 // The caller's name may be a slice of a large buffer.
                 let name = Bytes::copy_from_slice(&id.client);
-                clients.entry(name.clone()).or_insert(Decided {
-                    name,
-                    number: 0,
-                    saved_by: None,
-                    last_batch: 0,
-                    slot: None,
-                })
+                clients.entry(name.clone()).or_insert(Decided { name, ..Decided::default() })
             }
         };
-        (client.number, client.saved_by) = (id.number, None);
+        let is_stand_in = reply.is_stand_in();
+        (client.number, client.saved_by, client.is_stand_in) = (id.number, None, is_stand_in);
         if let Verdict::Applied(_) = verdict {
             let slot = client.slot.filter(|(listed, _)| listed == round).map(|(_, slot)| slot);
             client.slot = Some((*round, draft.identify(id, reply.digest, &client.name, slot)));
@@ -214,11 +214,8 @@ impl<'a> Round<'a> {
             Verdict::Unchanged
                 | Verdict::Failed(CommitError::Conflict(_) | CommitError::Invalid(_))
         );
-        // Python's client shuts out lower numbers with an empty commit that settles none of them.
-        // It takes any later `seq` as proof that this is saved.
-        let shuts_out = !reply.has_ops && id.settled_below == 0 && id.is_made_by_a_client();
-        if is_void && (reply.has_ops || shuts_out) {
-            self.sequencer.note_used(id, id.is_made_by_a_client() && !shuts_out);
+        if is_void && (reply.has_ops || is_stand_in) {
+            self.sequencer.note_used(id, is_stand_in);
         }
     }
 
@@ -234,6 +231,11 @@ impl<'a> Round<'a> {
         let (pipeline, sequencer) = (self.pipeline, &mut *self.sequencer);
         let seq = sequencer.draft.seq() + 1;
         let Some(request) = request else { return refuse(Cause::Overloaded, OVERLOADED) };
+        if !sequencer.used.takes_stand_ins() && reply.is_stand_in() {
+            let message =
+                "too many clients wait for a record; any commit that changes data ends this";
+            return refuse(Cause::Overloaded, message);
+        }
         if reply.expiry.as_ref().is_some_and(|basis| sequencer.rules.have_changed(basis)) {
             return refuse(Cause::Superseded, "a retention rule has changed");
         }

@@ -2,6 +2,9 @@
 //!
 //! Such a commit may write nothing, so its answer is only in memory. Its repeat can end otherwise
 //! only after a change, and a change has a record. So that record says that the number is used.
+//!
+//! Python's client takes any `seq` after its *stand-in* as proof that a record lists it. So a stand-in
+//! is either refused, or listed by the next record whatever else is left out.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,6 +17,8 @@ use crate::pipeline::Pipeline;
 
 /// So many clients can wait for a record. Pruning spares them, and must still free enough.
 const MOST_OWED: usize = FAILED_KEPT / 2;
+/// Only stand-ins go beyond that, and up to this.
+const MOST_WITH_STAND_INS: usize = MOST_OWED / 2 * 3;
 /// What a record needs at most for one listing, beside the name.
 const LISTING_BYTES: u64 = 16;
 
@@ -32,6 +37,7 @@ pub(super) struct Used {
 struct Debt {
     /// The commit had a `since` that proves anything.
     transient: bool,
+    is_stand_in: bool,
     /// It waits until this batch is saved.
     after: u64,
 }
@@ -39,6 +45,14 @@ struct Debt {
 impl Used {
     pub fn is_owed(&self, name: &[u8]) -> bool {
         self.owed.contains_key(name)
+    }
+
+    pub fn takes_stand_ins(&self) -> bool {
+        self.len() < MOST_WITH_STAND_INS
+    }
+
+    fn len(&self) -> usize {
+        self.owed.len() + self.deferred.len()
     }
 
     /// Ends a round whose answers wait for the batch `index`.
@@ -58,27 +72,29 @@ impl Used {
 
 impl Sequencer {
     /// Notes that the commit `id`, which was just decided, changed nothing.
-    pub(super) fn note_used(&mut self, id: &Identity, is_deferred: bool) {
-        if self.used.owed.len() + self.used.deferred.len() >= MOST_OWED {
+    pub(super) fn note_used(&mut self, id: &Identity, is_stand_in: bool) {
+        if self.used.len() >= MOST_OWED && !is_stand_in {
             return;
         }
         let name = self.clients[&id.client].name.clone();
-        let debt = Debt { transient: id.since.is_some_and(|since| since <= self.seq), after: 0 };
-        match is_deferred {
+        let transient = id.since.is_some_and(|since| since <= self.seq);
+        let debt = Debt { transient, is_stand_in, after: 0 };
+        match id.is_made_by_a_client() && !is_stand_in {
             true => self.used.deferred.push((name, debt)),
             false => drop(self.used.owed.insert(name, debt)),
         }
     }
 
-    /// What the next batch should say of those, as far as `pay` finds room for its bytes.
+    /// What the next batch should say of those, as far as `pay` finds room for its bytes. It is told
+    /// when it must.
     pub(super) fn list_used(
         &mut self,
         saved_index: u64,
-        mut pay: impl FnMut(u64) -> bool,
+        mut pay: impl FnMut(u64, bool) -> bool,
     ) -> Vec<ClientCommits> {
         let Self { used: Used { owed, listed, .. }, clients, index, .. } = self;
         let is_due = |name: &Bytes, debt: &mut Debt| {
-            debt.after <= saved_index && pay(name.len() as u64 + LISTING_BYTES)
+            debt.after <= saved_index && pay(name.len() as u64 + LISTING_BYTES, debt.is_stand_in)
         };
         let list = |(name, debt): (Bytes, Debt)| {
             // A client may have used a later number since, which then stands for both.
@@ -94,7 +110,7 @@ impl Sequencer {
 impl Pipeline {
     /// Leaves the numbers that no record has to the last checkpoint of a lone store.
     pub fn keep_used(&self) {
-        let used = self.sequencer.lock().list_used(u64::MAX, |_| true);
+        let used = self.sequencer.lock().list_used(u64::MAX, |_, _| true);
         self.shared.ledger.lock().add_used(used);
     }
 }
