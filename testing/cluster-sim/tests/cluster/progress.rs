@@ -193,19 +193,47 @@ fn a_repair_goes_ahead_beside_a_voter_that_keeps_pace_a_second_behind() {
     cluster.finish();
 }
 
-#[test]
-#[should_panic(expected = "waited in vain for the swap")]
-fn a_live_node_is_replaced_beside_a_voter_that_keeps_pace_a_second_behind() {
-    let (mut cluster, [leader, slow, old]) = loaded(14);
+/// Asks for the leader or the sound follower to be replaced. Gives the slow node, the old and the new.
+fn replace_beside_a_slow_voter(seed: u64) -> (Cluster, [usize; 3]) {
+    let (mut cluster, [leader, slow, follower]) = loaded(seed);
+    let old = [follower, leader][seed as usize % 2];
     cluster.network.late.insert(slow);
     cluster.run_for(ms(2000));
     let new = cluster.add_node();
-    cluster.start(new);
     let request = Request::Replace { old: id(old), new: cluster.nodes[new].config.me.clone() };
     assert_eq!(cluster.request(leader, request), Ok(()));
-    cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
-    cluster.network.late.clear();
-    cluster.finish();
+    cluster.start(new);
+    (cluster, [slow, old, new])
+}
+
+#[test]
+fn a_live_node_is_replaced_beside_a_voter_that_keeps_pace_a_second_behind() {
+    for seed in 14..18 {
+        let (mut cluster, [slow, old, new]) = replace_beside_a_slow_voter(seed);
+        let start = cluster.world.now();
+        cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
+        assert!(votes(&cluster, slow), "seed {seed}");
+        let pause = cluster.history.longest_gap(start, cluster.world.now());
+        assert!(pause < ms(100), "seed {seed}: commits waited {pause:?} for the slow voter");
+        cluster.network.late.clear();
+        cluster.finish();
+    }
+}
+
+#[test]
+fn that_voter_can_be_lost_at_any_step_of_the_replacement() {
+    for (seed, steps) in (0..2).flat_map(|seed| (0..=8).map(move |steps| (seed, steps))) {
+        let (mut cluster, [slow, old, new]) = replace_beside_a_slow_voter(seed);
+        let step = |it: &Cluster| it.status().map(|it| it.membership_index);
+        for _ in 0..steps {
+            let before = step(&cluster);
+            cluster.wait_for("a step", |it| step(it) > before);
+        }
+        cluster.kill(slow);
+        await_commit(&mut cluster);
+        cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
+        await_commit(&mut cluster);
+    }
 }
 
 /// Its log is the longest, but the end of that is only in its memory.
