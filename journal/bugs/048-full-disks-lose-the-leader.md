@@ -25,6 +25,8 @@ five times in a row.
 reclaimed 500 KiB of history before any put was refused. The disk was then above its floor, and the leader rightly stayed. It now leaves 400 KiB,
 with the same time limit. The case of 800 KiB is a test of its own, `a_leader_whose_disk_is_all_but_full_refuses_nothing_and_pauses_for_under_100_ms`.
 It has the old seed and three more. It requires that another node comes to lead, that no commit is refused, and that commits never pause for 100 ms.
-It does not bound the time until the handover, as the old case did: the old seed's leader has room again once its history has given way, and rightly
-stays for 6 s. One that stayed with no room would refuse or hold commits, and with handovers made up to a second late the test failed, with a pause of
-917 ms. The 400 KiB case still requires the handover within 100 ms.
+Within 100 ms either another node leads, or the leader has freed enough to be above its floor.
+
+The old case passed by its seed. Over 40 seeds, the leader of 5e87bd0 took more than 100 ms in 6, and today's in 7, and some of each had not handed
+over after 20 s. With the disk held at 800 KiB, as by another program, both handed over within 11 ms in all 40. That is now
+`a_leader_whose_disk_stays_under_its_floor_gives_way_within_100_ms`, which has the old room and the old limit, and those 40 seeds.

@@ -216,14 +216,35 @@ fn a_leader_with_a_slow_full_or_failing_disk_gives_way() {
     }
 }
 
+/// Another program takes whatever the leader frees, so only a handover helps.
+#[test]
+fn a_leader_whose_disk_stays_under_its_floor_gives_way_within_100_ms() {
+    for seed in 0..40 {
+        let (mut cluster, [leader, ..]) = loaded(seed);
+        let disk = cluster.nodes[leader].machine.disk();
+        let took = cluster.wait_for("another leader", |it| {
+            disk.set_free(800 << 10);
+            it.leader().is_some_and(|it| it != leader)
+        });
+        assert!(took < ms(100), "seed {seed}: {took:?}");
+        await_commit(&mut cluster);
+    }
+}
+
 /// Its history may give way first, and lift it over the floor. It then need not hand over yet.
 #[test]
 fn a_leader_whose_disk_is_all_but_full_refuses_nothing_and_pauses_for_under_100_ms() {
     for seed in 0..4 {
         let (mut cluster, [leader, ..]) = loaded(seed);
         let start = cluster.world.now();
-        cluster.nodes[leader].machine.disk().set_free(800 << 10);
-        cluster.wait_for("another leader", |it| it.leader().is_some_and(|it| it != leader));
+        let disk = cluster.nodes[leader].machine.disk();
+        disk.set_free(800 << 10);
+        let at_the_floor = disk.used() - (330 << 10);
+        let has_given_way = |it: &Cluster| it.leader().is_some_and(|it| it != leader);
+        let is_relieved = |it: &Cluster| has_given_way(it) || disk.used() < at_the_floor;
+        let took = cluster.wait_for("room, or another leader", is_relieved);
+        assert!(took < ms(100), "seed {seed}: {took:?}");
+        cluster.wait_for("another leader", has_given_way);
         await_commit(&mut cluster);
         let pause = cluster.history.longest_gap(start, cluster.world.now());
         assert!(pause < ms(100), "seed {seed}: {pause:?}");
