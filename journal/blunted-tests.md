@@ -10,7 +10,7 @@ else had shown it.
 | `cached-blank-taken-for-padding` | After a kill the next open now syncs all logs (79). The check is still needed after a failed sync | The test has that case too |
 | `checksum-ignored` | A cold log's chain of hashes is now checked as well (185) | Two other tests of damage catch it, and are named in its place |
 | `elect-past-a-learner` | Other rules now keep that voter from winning | Another story catches it, and is named in its place |
-| `old-epoch-leads-on` | Its story still catches it. The random test does not, even with ten times the runs. Why was not traced | Only the story is named |
-| `keep-a-replaced-membership` | Its story still catches it. The 600 quick storms do not. Why was not traced | Only the story is named |
+| `old-epoch-leads-on` | The random test saw it only when both histories happened to lead one term. A sole voter now skips terms at random, and listens first (6). With the skip taken out it failed again within 1,500 runs, and with both out in eight or more | The test also requires that no earlier epoch leads a later term, and catches it in its usual 150 runs |
+| `keep-a-replaced-membership` | It had been luck. A membership is overwritten in 21 storms of 3,000, and the bug showed in 8 of those. A later change of members hides it. The 600 quick storms had two such seeds, and neither showed it | A storm of its own overwrites changes of members, and catches it in its 60 quick seeds |
 
-So the last two have one test fewer that is known to catch them. No test was removed.
+No test was removed.

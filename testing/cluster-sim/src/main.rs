@@ -1,9 +1,9 @@
 //! Runs seeded faults on a partition, on a lone node that grows into one, on one whose first
-//! machines have been replaced, and on one whose disks hang.
+//! machines have been replaced, on one whose disks hang, and on one whose members change.
 
 use std::process::ExitCode;
 
-use shardroot_cluster_sim::{growth_storm, hang_storm, storm, succession_storm};
+use shardroot_cluster_sim::{growth_storm, hang_storm, member_storm, storm, succession_storm};
 use shardroot_sim::{Tally, storm_command};
 
 fn main() -> ExitCode {
@@ -17,7 +17,7 @@ fn main() -> ExitCode {
                 .init();
         }
         let mut counts = storm(seed);
-        let others = [growth_storm, succession_storm, hang_storm];
+        let others = [growth_storm, succession_storm, hang_storm, member_storm];
         for (what, count) in others.into_iter().flat_map(|storm| storm(seed)) {
             *counts.entry(what).or_default() += count;
         }

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Blow, LONGEST_FAULT, Storm, brew};
+use super::{Blow, LONGEST_FAULT, Storm, aimed_storm};
+use crate::medium::durable_end;
 use crate::{Cluster, ms};
 
 /// A node takes its disk for hung after 5 s, and a leader demotes it after 10 s at most.
@@ -22,22 +23,7 @@ const BLOWS: [(&str, Blow); 5] = [
 
 /// As [`storm`](super::storm), with disks that hang.
 pub fn hang_storm(seed: u64) -> BTreeMap<&'static str, u64> {
-    let mut storm = Storm::new(brew(seed, false, |_| {}));
-    let mut rng = storm.cluster.world.rng();
-    let others = rng.choose_multiple(super::BLOWS, 4);
-    for _ in 0..rng.u8(1..4) {
-        let hang = BLOWS[rng.usize(..BLOWS.len())];
-        let rest = (0..rng.u8(..4)).map(|_| others[rng.usize(..others.len())]);
-        for (name, blow) in Vec::from_iter([hang].into_iter().chain(rest)) {
-            storm.copy_disks();
-            storm.cluster.run_for(ms(rng.u64(..7000) >> rng.u8(..6)));
-            let any = rng.usize(..storm.cluster.nodes.len());
-            let node = storm.cluster.leader().filter(|_| rng.u8(..3) == 0).unwrap_or(any);
-            storm.strike((name, blow), node);
-        }
-    }
-    storm.outlast_hangs();
-    std::mem::take(&mut storm.end().counts)
+    aimed_storm(seed, &BLOWS)
 }
 
 impl Cluster {
@@ -50,7 +36,7 @@ impl Cluster {
 }
 
 impl Storm {
-    fn outlast_hangs(&mut self) {
+    pub(super) fn outlast_hangs(&mut self) {
         self.cluster.run_for(self.hangs_end.saturating_sub(self.cluster.world.now()));
     }
 
@@ -88,12 +74,7 @@ impl Storm {
     /// Waits until the partition is whole. Then hangs one disk, and restarts one or both of the other
     /// members. They must elect a leader all the same. Gives the three, the hung one first.
     fn elect_beside_a_hang(&mut self) -> [usize; 3] {
-        self.outlast_hangs();
-        self.cluster.run_for(LONGEST_FAULT);
-        self.calm();
-        self.cluster.await_health();
-        self.cluster.run_for(LONGEST_FAULT);
-        self.cluster.await_health();
+        self.make_whole();
         let mut members = self.cluster.member_nodes();
         self.cluster.rng.shuffle(&mut members);
         let [hung, first, second] = members[..] else { unreachable!("it is healthy") };
@@ -104,7 +85,15 @@ impl Storm {
         if self.cluster.rng.bool() {
             self.kill(second);
         }
-        let is_led = |it: &Cluster| it.leader().is_some_and(|it| it != hung);
+        let end = |node: usize| durable_end(node, &self.cluster.nodes[node].machine.disk());
+        // For all that the others know, it then has the only copy of a commit.
+        let is_needed = end(hung) > end(first).max(end(second));
+        if is_needed {
+            self.cluster.count("hung disks that had the longest log");
+            self.end_hang(hung, LONGEST_FAULT);
+            self.outlast_hangs();
+        }
+        let is_led = |it: &Cluster| it.leader().is_some_and(|it| is_needed || it != hung);
         if self.cluster.wait_for("a leader beside a hung disk", is_led) > ms(5000) {
             self.cluster.count("elections that waited out a hung disk");
         }

@@ -208,7 +208,7 @@ fn force_at_will(seed: u64) -> usize {
     let (mut cluster, _) = quiet(seed, Some(0).filter(|_| seed.is_multiple_of(2)));
     let mut rng = cluster.world.rng();
     let mut observers = [0, 1, 2].map(|node| observer(&cluster, node));
-    let mut roots = BTreeMap::new();
+    let (mut roots, mut reigns) = (BTreeMap::new(), BTreeSet::new());
     for step in 0..150u64 {
         let node = rng.usize(..3);
         match rng.u8(..12) {
@@ -231,6 +231,13 @@ fn force_at_will(seed: u64) -> usize {
             let first = *roots.entry((epoch, seq)).or_insert(root);
             assert_eq!(first, root, "seed {seed}, step {step}: seq {seq} of epoch {epoch}");
         }
+        // Otherwise two histories could each lead one term, and their entries pass for the same.
+        for node in 0..3 {
+            let leading = cluster.nodes[node].status().filter(|it| it.role == Role::Leader);
+            reigns.extend(leading.map(|it| (it.term, epoch(&cluster, node))));
+        }
+        let is_in_order = reigns.iter().map(|(_, epoch)| epoch).is_sorted();
+        assert!(is_in_order, "seed {seed}, step {step}: an old epoch leads on: {reigns:?}");
     }
     BTreeSet::from_iter(roots.keys().map(|(epoch, _)| epoch)).len()
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use shardroot_cluster_sim::{growth_storm, hang_storm, storm, succession_storm, traced_storm};
+use shardroot_cluster_sim::{
+    growth_storm, hang_storm, member_storm, storm, succession_storm, traced_storm,
+};
 
 type Counts = BTreeMap<&'static str, u64>;
 
@@ -61,6 +63,15 @@ fn every_promise_holds_while_disks_hang() {
     for what in ["elections that waited out a hung disk", "votes forgotten with a hung disk"] {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
         assert!(count > 10, "too few {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_while_members_change() {
+    let runs = run_seeds(member_storm, 60);
+    for what in ["changes of members that are overwritten", "slow voters that stood aside"] {
+        let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
+        assert!(count > 5, "too few {what}");
     }
 }
 

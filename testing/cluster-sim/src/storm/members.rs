@@ -1,0 +1,49 @@
+//! A storm on changes of members that the other storms rarely make.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Blow, Storm, aimed_storm};
+use crate::{Cluster, ms};
+
+const BLOWS: [(&str, Blow); 2] = [
+    ("changes of members that are overwritten", Storm::overwrite_change),
+    ("replacements beside a slow voter", Storm::replace_beside_a_slow_voter),
+];
+
+/// As [`storm`](super::storm), while members are replaced.
+pub fn member_storm(seed: u64) -> BTreeMap<&'static str, u64> {
+    aimed_storm(seed, &BLOWS)
+}
+
+impl Storm {
+    fn overwrite_change(&mut self, node: usize) {
+        let leader = self.make_whole();
+        self.cluster.network.isolate(leader);
+        self.replace(node);
+        let span = ms(self.cluster.rng.u64(500..1500));
+        self.cluster.run_for(span);
+        self.cluster.network.rejoin(leader);
+    }
+
+    /// Some node loses power while the votes change hands.
+    fn replace_beside_a_slow_voter(&mut self, node: usize) {
+        let leader = self.make_whole();
+        let followers = self.cluster.member_nodes().into_iter().filter(|&it| it != leader);
+        let slow = self.cluster.rng.choice(Vec::from_iter(followers)).expect("there are two");
+        self.cluster.network.late.insert(slow);
+        self.cluster.run_for(ms(1500));
+        self.replace(node);
+        let stands_aside = |it: &Cluster| {
+            let mut members = it.status().into_iter().flat_map(|status| status.members);
+            members.any(|it| !it.voter && it.member.id == slow as u64 + 1)
+        };
+        if self.cluster.run_until(ms(3000), stands_aside) {
+            self.cluster.count("slow voters that stood aside");
+            let span = Duration::from_micros(self.cluster.rng.u64(..8000));
+            self.cluster.run_for(span);
+            let any = self.cluster.rng.usize(..self.cluster.nodes.len());
+            self.power_loss(any);
+        }
+    }
+}
