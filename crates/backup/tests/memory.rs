@@ -1,6 +1,15 @@
 //! A prune runs inside a node, so its memory must not grow with the backups that it keeps. This is a
 //! program of its own, since it counts all of the process's allocations.
 
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::{env, fs};
+
+use futures_util::FutureExt;
+use object_store::ObjectStoreExt;
+use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
 use peak_alloc::PeakAlloc;
 use shardroot_backup::{Keep, Place, Scope, Work, backup, prune};
 use shardroot_store::observer::Observer;
@@ -9,12 +18,14 @@ use shardroot_store::{Commit, Options, Store};
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
 
-#[test]
-fn a_prune_holds_one_record_at_a_time() {
-    const BACKUPS: u32 = 120;
+const BACKUPS: u32 = 120;
+/// Names the folder that this program is to fill, when it has started itself for that.
+const TO_FILL: &str = "SHARDROOT_TEST_PLACE";
+
+fn fill(folder: &Path) {
     let temp = tempfile::tempdir().unwrap();
-    let place =
-        Place::with("memory", std::sync::Arc::new(object_store::memory::InMemory::new())).unwrap();
+    let objects = LocalFileSystem::new_with_prefix(folder).unwrap();
+    let place = Place::with("folder", Arc::new(objects)).unwrap();
     let options = Options { shards: Some(BACKUPS), ..Options::creating() };
     let store = Store::open(temp.path(), options).unwrap();
     let observer = Observer::open(temp.path()).unwrap();
@@ -28,19 +39,32 @@ fn a_prune_holds_one_record_at_a_time() {
         backup(observer.snapshot().unwrap(), &place, scope, &Work::default()).unwrap();
     }
     store.close().unwrap();
-    // Another thread may free an earlier call's buffers during this one, which would hide as much of
-    // its peak. So all peaks count from the lowest start, and each kind has several.
-    let mut start = usize::MAX;
-    let peaks = [2, BACKUPS].map(|last| {
-        let keep = Keep { last: u64::from(last).try_into().unwrap(), within: None };
-        let peak = |_| {
-            HEAP.reset_peak_usage();
-            start = start.min(HEAP.current_usage());
-            prune(&place, keep, true).unwrap();
-            HEAP.peak_usage()
-        };
-        (0..8).map(peak).max().unwrap()
-    });
-    let [of_two, of_all] = peaks.map(|peak| peak - start);
+}
+
+#[test]
+fn a_prune_holds_one_record_at_a_time() {
+    if let Some(folder) = env::var_os(TO_FILL) {
+        return fill(folder.as_ref());
+    }
+    // The threads of a store and of its backups outlive them, and what they free would hide as much
+    // of a peak. So another process makes the backups.
+    let (folder, objects) = (tempfile::tempdir().unwrap(), Arc::new(InMemory::new()));
+    let place = Place::with("memory", objects.clone()).unwrap();
+    let filled = Command::new(env::current_exe().unwrap()).env(TO_FILL, folder.path()).output();
+    assert!(filled.as_ref().unwrap().status.success(), "{filled:?}");
+    for dir in ["backups", "packs"] {
+        for file in folder.path().join(dir).read_dir().unwrap().map(Result::unwrap) {
+            let name = format!("{dir}/{}", file.file_name().display()).into();
+            let put = objects.put(&name, fs::read(file.path()).unwrap().into());
+            put.now_or_never().unwrap().unwrap();
+        }
+    }
+    let peak = |last: u32| {
+        HEAP.reset_peak_usage();
+        let (before, last) = (HEAP.current_usage(), u64::from(last).try_into().unwrap());
+        prune(&place, Keep { last, within: None }, true).unwrap();
+        HEAP.peak_usage() - before
+    };
+    let (of_two, of_all) = (peak(2), peak(BACKUPS));
     assert!(of_all < 2 * of_two, "{of_all} bytes, and {of_two} for two");
 }
