@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use rayon::prelude::*;
@@ -13,6 +14,9 @@ use crate::pack::{Chunk, PackId, Stock};
 use crate::record::{self, History, Numbers, Record, between_prunes};
 use crate::work::Meter;
 use crate::{Covered, Error, Place, Result, Work};
+
+/// A check gives up once prunes have this often removed every backup that it set out to read.
+const STARTS: u32 = 2;
 
 /// One backup.
 #[derive(Clone, Debug)]
@@ -130,10 +134,16 @@ type Users = Vec<Range<u64>>;
 pub fn check(place: &Place, work: &Work) -> Result<Checked> {
     // After a prune it reads again only what looked damaged, and leaves out later backups, which
     // could come faster than it reads.
-    let (mut sound, mut newest) = (BTreeSet::new(), 0);
+    let (mut sound, mut newest, mut starts) = (BTreeSet::new(), 0, 0);
     between_prunes(place, |numbers| {
         if numbers.kept.first().is_some_and(|&oldest| oldest > newest) {
-            newest = numbers.newest();
+            (newest, starts) = (numbers.newest(), starts + 1);
+        }
+        if starts > STARTS {
+            return Err(Error::Invalid(format!(
+                "the backups in {place} are pruned faster than this check reads them: raise --rate \
+                 or --jobs, or keep them for longer"
+            )));
         }
         let kept = numbers.kept.range(..=newest).copied().collect();
         let checked = check_once(place, &Numbers { kept, ..Numbers::default() }, &mut sound, work)?;
@@ -197,14 +207,23 @@ fn check_once(
     let size = |uses: &Uses| uses.keys().filter_map(|pack| stock.0.get(pack)).sum();
     let bytes = size(&uses);
     uses.retain(|pack, _| !sound.contains(pack));
-    let in_packs: Vec<Vec<Damage>> = work.run_in_background(|meter| {
+    // Once all of these backups are pruned, the rest of their packs do not matter.
+    let are_gone = AtomicBool::new(false);
+    let in_packs: BTreeMap<PackId, Vec<Damage>> = work.run_in_background(|meter| {
         meter.expect(size(&uses));
-        uses.par_iter().map(|(&pack, uses)| check_pack(place, pack, uses, meter)).collect()
+        let check = |(&pack, uses)| {
+            let damage = check_pack(place, pack, uses, meter)?;
+            if !damage.is_empty() && Numbers::list(place)?.kept.first() > numbers.kept.last() {
+                are_gone.store(true, Ordering::Relaxed);
+            }
+            Ok((pack, damage))
+        };
+        uses.par_iter().filter(|_| !are_gone.load(Ordering::Relaxed)).map(check).collect()
     })?;
-    sound.extend(uses.keys().zip(&in_packs).filter(|(_, it)| it.is_empty()).map(|(pack, _)| pack));
+    sound.extend(in_packs.iter().filter(|(_, it)| it.is_empty()).map(|(pack, _)| pack));
 
     let mut damage: BTreeMap<String, Damage> = BTreeMap::new();
-    for one in found.into_iter().chain(in_packs.into_iter().flatten()) {
+    for one in found.into_iter().chain(in_packs.into_values().flatten()) {
         damage.entry(one.object.clone()).or_insert(one.clone()).backups.extend(one.backups);
     }
     let harmed = |number: &u64| damage.values().any(|damage| damage.backups.contains(number));

@@ -33,6 +33,7 @@ check = spawn(
     "--rate",
     f"{size // PASS_S}B",
     stdout=subprocess.PIPE,
+    stderr=subprocess.PIPE,
 )
 prunes = 0
 while not within(2, lambda: check.poll() is not None) and time.monotonic() - began < LIMIT:
@@ -48,7 +49,8 @@ while not within(2, lambda: check.poll() is not None) and time.monotonic() - beg
         )[0]["removed"]
     )
 if check.poll() is not None:
-    need(check.returncode == 0, "the check failed")
+    said = check.communicate()[1].decode()
+    need(check.returncode == 0 or "pruned faster than" in said, f"the check failed: {said}")
     verdict(True, f"the check ended after {time.monotonic() - began:.0f} s and {prunes} prunes")
 read = int(Path(f"/proc/{check.pid}/io").read_text().split()[1])
 verdict(
