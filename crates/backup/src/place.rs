@@ -30,6 +30,9 @@ const PARTITION: &str = "partition-";
 /// How far past the last partition with a lease another is looked for.
 const PROBED_GAP: u32 = 32;
 
+/// How many objects are tried at once, to see that they can be read.
+const PROBES: usize = 8;
+
 /// Outlasts a server's restart: a minute at least. The default gives up after about three seconds,
 /// and never retries a request that itself took three minutes.
 const PATIENT: RetryConfig = RetryConfig {
@@ -247,6 +250,20 @@ impl Place {
     pub(crate) fn get_ranges(&self, object: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
         let parts = self.request(async || self.objects.get_ranges(&object.into(), ranges).await);
         parts.map_err(self.failure(object))
+    }
+
+    /// Reads the first byte of each of `objects`.
+    pub(crate) fn expect_readable(&self, objects: &[String]) -> Result<()> {
+        let read = |object: &String| {
+            let first = async || self.objects.get_range(&object.as_str().into(), 0..1).await;
+            self.request(first).map(drop).map_err(self.failure(object))
+        };
+        std::thread::scope(|scope| {
+            let shares = objects.chunks(objects.len() / PROBES + 1);
+            let readers =
+                Vec::from_iter(shares.map(|it| scope.spawn(|| it.iter().try_for_each(read))));
+            readers.into_iter().try_for_each(|it| it.join().expect("a read does not panic"))
+        })
     }
 
     /// Writes an object durably and in one step.

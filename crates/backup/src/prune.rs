@@ -66,6 +66,10 @@ fn prune_once(place: &Place, numbers: &Numbers, keep: Keep, dry_run: bool) -> Re
     if !dry_run {
         // Keys that may not delete can still overwrite a record. No backup has the number 0.
         place.remove(vec![record::name(0)])?;
+        // A listing hides a pack that is refused. One that the oldest needs too is no reason to keep it.
+        let is_later = |pack: &&PackId| removed.first().is_some_and(|&oldest| pack.backup > oldest);
+        let later = latest.needs.0.keys().filter(is_later).map(PackId::to_string);
+        place.expect_readable(&Vec::from_iter(later))?;
         // The backups that are kept must be durable before any other is given up.
         place.sync_records()?;
         // Records first, and durably, so that no crash leaves one without its packs.
