@@ -1,6 +1,6 @@
-# 368. An epoch's first backup makes a running `--full` fail
+# 368. An epoch's first backup made a running `--full` fail
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **How it showed.** After a recreation, a `--full` backup exited 1 once an ordinary one had finished. Nothing was lost.
@@ -8,9 +8,11 @@ Found by: the tester of the operator's tools
 **Cause.** Since the fix for 288, a replica's first backup of an epoch counts as one after a purge, which gives up any unfinished
 full backup. Release 0.2.0 fails the script too.
 
-**What failed.** No fix was tried. To spare the full backup would let an interrupted one keep a purged value. Left to try: have it
-start over under a new name.
+**Fix.** A full backup that has been given up starts over under a new name, and uses none of its old packs. To spare it would let
+an interrupted one keep a purged value.
 
-Known issue: A `backup --full` fails with "another backup finished first" if the first backup of a place or of a new epoch, or the first after a purge, ends while it runs. Run it again.
+**Test.** `a_full_backup_that_another_has_given_up_starts_again_with_none_of_its_packs`. Without the fix it fails with "another
+backup finished first". `promise/first-backup-ends-a-full-one` exits 0.
 
-Expected to fail: promise/first-backup-ends-a-full-one (race)
+**Cost.** That backup copies the store twice, and its first copy stays until the next prune. So does the slower of two full
+backups, which failed before.

@@ -8,7 +8,7 @@ use shardroot_store::image::{Image, Source};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{self as store, Seq};
 
-use crate::backup::{finished_first, newest_readable, unless_damaged};
+use crate::backup::{newest_readable, unless_damaged};
 use crate::copier::Copier;
 use crate::held::{Held, Unfinished};
 use crate::latest::Latest;
@@ -69,6 +69,8 @@ struct Scene {
     contents: Option<Contents>,
     /// The line that this backup continues.
     line: Option<u64>,
+    /// See [`Numbers::last_full`].
+    last_full: u64,
     purge: Option<u64>,
     copy: u64,
     /// The place may have values that the store has been purged of since.
@@ -95,10 +97,6 @@ impl Scene {
     /// The backup that its history starts from. Another line's history leads elsewhere.
     fn base(&self) -> Option<&Record> {
         self.parent().map(|(record, _)| record).filter(|_| self.line.is_some())
-    }
-
-    fn last_full(&self) -> u64 {
-        self.last.as_ref().map_or(0, Record::last_full)
     }
 }
 
@@ -151,7 +149,7 @@ impl Attempt<'_> {
         let line = last.as_ref().map(continued).transpose()?.flatten();
         // A purge ends only once no pin is older, so the snapshot is from after the one that it marks.
         let purge = purge_mark::read(&Files::new(snapshot.env().disk.clone(), 0))?;
-        let copy = line::short_hash(&snapshot.catalog().overview.salt.to_le_bytes());
+        let copy = line::copy_of(&snapshot);
         let noted = last.as_ref().and_then(|last| last.trailer);
         // A copy that was rebuilt has lost its mark. A purge would have ended its history too.
         let may_be_rebuilt = noted.is_none_or(|noted| noted.copy != copy);
@@ -162,7 +160,23 @@ impl Attempt<'_> {
             // An unfinished first backup may have left packs. Only a replica is ever rebuilt.
             None => snapshot.catalog().overview.replicated && history::start(&snapshot)? > 0,
         };
-        Ok(Scene { snapshot, owner, numbers, stock, last, contents, line, purge, copy, was_purged })
+        let last_full = match &last {
+            Some(last) if noted.is_some() && last.number == numbers.newest() => last.last_full(),
+            _ => numbers.last_full(place),
+        };
+        Ok(Scene {
+            snapshot,
+            owner,
+            numbers,
+            stock,
+            last,
+            contents,
+            line,
+            last_full,
+            purge,
+            copy,
+            was_purged,
+        })
     }
 
     /// The newest backup, if it is all that a new one would be.
@@ -197,7 +211,7 @@ impl Attempt<'_> {
         let (place, Scene { snapshot, last, line, .. }) = (self.place, scene);
         let source = Source::new(snapshot.clone());
         let (image, number) = (source.image(), scene.number());
-        let named_for = self.name_packs(scene, progress)?;
+        let named_for = self.name_packs(scene, progress);
         let trailer = self.trailer(scene, named_for)?;
         let held = self.held(scene, progress)?;
         let packer = Packer::new(place, snapshot, named_for, held.chunks.values().copied());
@@ -251,16 +265,15 @@ impl Attempt<'_> {
     }
 
     /// The number that its packs are named for.
-    fn name_packs(&self, scene: &Scene, progress: &mut Progress) -> Result<u64> {
+    fn name_packs(&self, scene: &Scene, progress: &mut Progress) -> u64 {
         if !self.scope.full {
-            return Ok(scene.number());
+            return scene.number();
         }
-        let first = (pack::FULL + scene.number(), scene.last_full());
-        let (named_for, last_full) = *progress.full.get_or_insert(first);
-        // Once another full backup is complete, a prune may be removing this one's packs.
-        (last_full == scene.last_full())
-            .then_some(named_for)
-            .ok_or_else(|| finished_first(self.place))
+        // Once another backup has given its packs up, a prune may be removing them. So it starts over.
+        if progress.full.take_if(|(_, seen)| *seen != scene.last_full).is_some() {
+            progress.history = None;
+        }
+        progress.full.get_or_insert((pack::FULL + scene.number(), scene.last_full)).0
     }
 
     fn trailer(&self, scene: &Scene, named_for: u64) -> Result<Trailer> {
@@ -273,7 +286,7 @@ impl Attempt<'_> {
             None => (line::start(snapshot, owner, None)?, 0),
         };
         let now = snapshot.env().clock.wall_micros();
-        let bytes = scene.stock.of_unfinished_full(scene.last_full()).map(|(_, len)| len).sum();
+        let bytes = scene.stock.of_unfinished_full(scene.last_full).map(|(_, len)| len).sum();
         let noted = last.as_ref().and_then(|last| last.trailer).map(|it| it.unfinished_full);
         let unfinished_full = noted.filter(|noted| noted.0 == bytes).unwrap_or((bytes, now));
         let is_abandoned = bytes > 0 && now.saturating_sub(unfinished_full.1) > FULL_PATIENCE;
@@ -281,7 +294,7 @@ impl Attempt<'_> {
             (true, _) => named_for,
             // What an interrupted full backup left may have the purged values too.
             (false, true) => pack::FULL + scene.number(),
-            (false, false) => scene.last_full(),
+            (false, false) => scene.last_full,
         };
         Ok(Trailer {
             start,
@@ -300,7 +313,7 @@ impl Attempt<'_> {
         if let Some((record, contents)) = scene.parent().filter(|_| !full) {
             held.add_backup(stock, record, contents);
         }
-        let (newest, last_full) = (scene.numbers.newest(), scene.last_full());
+        let (newest, last_full) = (scene.numbers.newest(), scene.last_full);
         let ours = |pack: PackId| match full {
             true => pack.is_pending(newest, last_full),
             false => pack.backup == newest + 1,
@@ -327,14 +340,14 @@ impl Attempt<'_> {
         let Scene { snapshot, numbers, stock, .. } = scene;
         let mut begun = History::after(scene.base());
         if scene.line.is_none() {
-            begun = inherit::history(
-                self.place,
-                numbers,
-                stock,
-                snapshot,
-                scene.purge.is_none().then_some(packer),
-            )?
-            .unwrap_or(begun);
+            // A copy of another line's commits goes with the backup that it starts from. With none it
+            // outlasts that line, which a replica that may have lost its purge mark must not risk.
+            let packer_for = |theirs: &History| {
+                let is_safe = scene.purge.is_none() && (theirs.base.is_some() || !scene.was_purged);
+                is_safe.then_some(packer)
+            };
+            let inherited = inherit::history(self.place, numbers, stock, snapshot, packer_for)?;
+            begun = inherited.unwrap_or(begun);
         }
         if let Some((copied, end)) = earlier
             && copied.base == begun.base

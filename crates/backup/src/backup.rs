@@ -120,16 +120,11 @@ pub fn backup_latest(
 /// Full backups use each other's packs, so that is left to the last one that runs.
 fn give_room_back(place: &Place) -> Result<()> {
     let Some(_alone) = place.lock(File::try_lock) else { return Ok(()) };
-    let (stock, numbers) = (Stock::list(place)?, Numbers::list(place)?);
-    // A record of release 0.2.0 does not know of an earlier full backup, so all are asked.
-    let mut last_full = 0;
-    for &number in &numbers.kept {
-        last_full = last_full.max(Record::read(place, number)?.last_full());
-    }
+    let (stock, last_full) = (Stock::list(place)?, Numbers::list(place)?.last_full(place));
     place.remove(stock.of_unfinished_full(last_full).map(|(pack, _)| pack.to_string()).collect())
 }
 
-pub(crate) fn finished_first(place: &Place) -> Error {
+fn finished_first(place: &Place) -> Error {
     Error::Invalid(format!("another backup to {place} finished first: run this one again"))
 }
 
@@ -205,5 +200,30 @@ mod tests {
 
         give_room_back(&place).unwrap();
         Stock::list(&place).unwrap().meets(&first.needs).unwrap();
+    }
+
+    #[test]
+    fn a_full_backup_after_a_record_with_no_trailer_takes_no_pack_that_a_prune_may_be_removing() {
+        for is_pruned in [false, true] {
+            let [dir, folder] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let place = Place::open(folder.path().to_str().unwrap()).unwrap();
+            let store = Store::open(dir.path(), Options::creating()).unwrap();
+            store.commit(Commit::new().put(0, "k", "v")).unwrap();
+            store.close().unwrap();
+            let in_full = || {
+                let snapshot = Observer::open(dir.path()).unwrap().snapshot().unwrap();
+                let full = Scope { full: true, ..Scope::default() };
+                let made = backup(snapshot, &place, full, &Work::default()).unwrap();
+                Record::read(&place, made.number).unwrap()
+            };
+            let first = in_full();
+            let later =
+                Record { number: 2, needs: Default::default(), trailer: None, ..first.clone() };
+            assert!(place.put_new(&record::name(2), later.encode()).unwrap());
+            if is_pruned {
+                place.shrink(&record::name(1), record::PRUNED).unwrap();
+            }
+            assert!(in_full().needs.0.keys().all(|pack| !first.needs.0.contains_key(pack)));
+        }
     }
 }

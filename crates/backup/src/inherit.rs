@@ -14,14 +14,14 @@ use crate::pack::{Class, Packer, Stock};
 use crate::record::{History, Numbers, Record};
 use crate::{Place, Result};
 
-/// What leads from a kept backup into the history that `snapshot` has, if anything does. With no
-/// `packer` it copies no commit of the earlier line, which may have values that were purged since.
-pub fn history(
+/// What leads from a kept backup into the history that `snapshot` has, if anything does. It copies
+/// only a history that it is given a packer for, since that may have values that were purged since.
+pub fn history<'a>(
     place: &Place,
     numbers: &Numbers,
     stock: &Stock,
     snapshot: &Snapshot,
-    packer: Option<&Packer>,
+    packer_for: impl Fn(&History) -> Option<&'a Packer<'a>>,
 ) -> Result<Option<History>> {
     let (info, own) = (snapshot.info(), history::start(snapshot)?..snapshot.head().seq);
     if own.start == 0 || own.is_empty() {
@@ -35,7 +35,7 @@ pub fn history(
                 return Ok(Some(History::after(Some(&record))));
             }
         }
-        match record.usable_history(&numbers.kept).zip(packer) {
+        match record.usable_history(&numbers.kept).and_then(|it| Some((it, packer_for(it)?))) {
             Some((theirs, packer))
                 if (theirs.base_seq + 1..record.head.seq).contains(&own.start) =>
             {

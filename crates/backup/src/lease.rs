@@ -3,6 +3,7 @@
 //! ```text
 //! leases/N.lease = seal("shardroot lease", version, postcard(Lease) postcard(the holder's epoch))
 //! leases/current = seal(Covered)
+//! leases/parted-COPY = seal(the identity and root of a backup that this copy did not pass through)
 //! ```
 //!
 //! The highest number counts. To renew the lease or to take it is to write the next number, which
@@ -210,7 +211,7 @@ impl Lease {
     }
 }
 
-fn if_whole<T>(read: Result<T>) -> Result<Option<T>> {
+pub(crate) fn if_whole<T>(read: Result<T>) -> Result<Option<T>> {
     match read {
         Err(Error::Damaged { .. }) => Ok(None),
         read => read.map(Some),

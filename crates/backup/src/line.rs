@@ -13,15 +13,16 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardroot_store::Info;
 use shardroot_store::disk::Files;
-use shardroot_store::format::Label;
+use shardroot_store::format::{Label, seal};
 use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 
 use crate::record::{self, Record, Start};
-use crate::{Error, Place, Result, history};
+use crate::{Error, Place, Result, history, lease};
 
 const ANOTHER_COPY: &str = "holds the backups of another copy of this store";
 /// The epoch of a store that was never restored or recovered.
@@ -133,7 +134,7 @@ fn disk_name(device: u64) -> Option<u64> {
     names.find(|name| !name.trim_ascii().is_empty()).map(|name| short_hash(name.trim_ascii()))
 }
 
-pub fn short_hash(bytes: &[u8]) -> u64 {
+fn short_hash(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
@@ -233,11 +234,7 @@ pub fn continued(
     let (info, head) = (snapshot.info(), snapshot.head());
     check_store(place, last, info, owner)?;
     let same_epoch = last.info == info;
-    let diverged = || match image {
-        _ if head.seq == last.head.seq => Ok(head != last.head),
-        Some(image) => history::leaves(snapshot, image),
-        None => history::leaves_root(snapshot, last.head),
-    };
+    let to_owner = owner.objection(info.epoch, last);
     let break_in_history = if !same_epoch {
         None
     } else if head.seq < last.head.seq {
@@ -249,15 +246,46 @@ pub fn continued(
         }
         Some(format!("has a backup at seq {theirs}, and this directory is only at {ours}"))
     } else {
-        diverged()?
+        has_parted(place, (last, image), snapshot, to_owner.is_none())?
             .then(|| format!("has other commits up to seq {} than this store", last.head.seq))
     };
     let continues = same_epoch && break_in_history.is_none();
-    let objection = break_in_history.or(owner.objection(info.epoch, last).map(String::from));
+    let objection = break_in_history.or(to_owner.map(String::from));
     match objection {
         Some(why) if !take_over => Err(refusal(place, &why)),
         _ => Ok(continues.then_some(last.line)),
     }
+}
+
+/// Whether `snapshot`, at no lower a `seq`, did not pass through `last`. The signs of that fade once
+/// its history is gone, so the place notes them for a copy that `is_owner`.
+fn has_parted(
+    place: &Place,
+    (last, image): (&Record, Option<&Image>),
+    snapshot: &Snapshot,
+    is_owner: bool,
+) -> Result<bool> {
+    let note = format!("{}/parted-{:016x}", lease::DIR, copy_of(snapshot));
+    let from = Bytes::from(seal(&(last.info, last.head)));
+    let is_seen = match image {
+        _ if snapshot.head() == last.head => return Ok(false),
+        _ if snapshot.head().seq == last.head.seq => true,
+        Some(image) => history::leaves(snapshot, image)?,
+        None => history::leaves_root(snapshot, last.head)?,
+    };
+    if !is_seen {
+        let is_open = history::batch_after(snapshot, last.head.seq)?.is_none();
+        return Ok(is_open && lease::if_whole(place.get(&note))? == Some(from));
+    }
+    if is_owner && let Err(error) = place.put(&note, from) {
+        tracing::warn!("a later backup may not see that this store has other commits: {error}");
+    }
+    Ok(true)
+}
+
+/// Tells the copies of a store apart, and one that was rebuilt from what it was before.
+pub fn copy_of(snapshot: &Snapshot) -> u64 {
+    short_hash(&snapshot.catalog().overview.salt.to_le_bytes())
 }
 
 /// Refuses an `owner` that could not add a backup after `last`, however far it caught up.

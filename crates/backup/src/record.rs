@@ -66,7 +66,7 @@ pub struct Trailer {
     /// The mark of its directory's last purge.
     pub purge: Option<u64>,
     pub volume: Option<Volume>,
-    /// Tells the copies of a store apart, and one that was rebuilt from what it was before.
+    /// See [`copy_of`](crate::line::copy_of).
     pub copy: u64,
     /// The bytes that unfinished full backups have copied, and since when that has been so.
     pub unfinished_full: (u64, u64),
@@ -152,6 +152,20 @@ impl Numbers {
         self.kept.last().copied().unwrap_or(0)
     }
 
+    /// The highest [`Record::last_full`] that any prune of `place` may have gone by. Only a record with
+    /// a trailer knows of those before it, and one that cannot be read may have had any up to its own.
+    pub fn last_full(&self, place: &Place) -> u64 {
+        let mut highest = 0;
+        for &number in self.kept.iter().rev() {
+            match Record::read(place, number) {
+                Ok(record) if record.trailer.is_some() => return highest.max(record.last_full()),
+                Ok(record) => highest = highest.max(record.last_full()),
+                Err(_) => return highest.max(pack::FULL + number),
+            }
+        }
+        highest.max(self.kept.first().map_or(0, |oldest| pack::FULL + oldest.saturating_sub(1)))
+    }
+
     /// An error if `place`, which these are of, has no backup.
     pub fn expect_some(&self, place: &Place) -> Result<()> {
         self.kept.first().map(drop).ok_or_else(|| {
@@ -200,7 +214,8 @@ impl Record {
 
     pub fn encode(&self) -> Bytes {
         let disk = self.owner.and_then(|owner| owner.volume()?.disk);
-        let body = serialized(&(self, self.trailer.unwrap_or_default(), disk));
+        let body =
+            self.trailer.map_or_else(|| serialized(self), |it| serialized(&(self, it, disk)));
         seal(&(MAGIC, self.version, body)).into()
     }
 

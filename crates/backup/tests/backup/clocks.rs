@@ -9,6 +9,7 @@ use shardroot_store::env::{Clock, Env};
 use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Options, Store};
 
+use crate::lines::{self, copy, end_history, roll_back};
 use crate::support::{Subject, assert_invalid, keep};
 
 const DAY: u64 = 86_400_000_000;
@@ -147,4 +148,45 @@ fn an_empty_first_backup_that_is_dated_ahead_hides_no_later_time() {
     std::thread::sleep(Duration::from_millis(1100));
     back_up_off_by(&mut subject, &place, 0);
     assert_eq!(Target::at(&place, time).unwrap().seq, Some(3));
+}
+
+/// A directory is rolled back by a few seconds, and goes on for so long that its dates lose them.
+fn expect_refusal_long_after_a_rollback(is_tried_early: bool) {
+    let ((subject, place), passed) = (lines::scene(), Arc::<AtomicU64>::default());
+    let [real, old] = ["store", "old"].map(|name| subject.path(name));
+    let go_on = |commits| {
+        let store = Store::open_in(shifted(Env::os(&real), 0, &passed), Options::default());
+        let store = store.unwrap();
+        for _ in 0..commits {
+            let now = passed.fetch_add(2_000_000, Ordering::SeqCst);
+            store.commit(Commit::new().put(0, "k", now.to_string())).unwrap();
+        }
+        store.close().unwrap();
+    };
+    go_on(2);
+    copy(&real, &old);
+    go_on(1);
+    lines::back_up(&real, &place, false).unwrap();
+    roll_back(&real, &old);
+    go_on(3);
+    if is_tried_early {
+        assert_invalid(lines::back_up(&real, &place, false), "other commits up to seq 6");
+    }
+    go_on(4100);
+    end_history(&real);
+    assert_invalid(lines::back_up(&real, &place, false), "other commits up to seq 6");
+    lines::back_up(&real, &place, true).unwrap();
+    go_on(1);
+    lines::back_up(&real, &place, false).unwrap();
+}
+
+#[test]
+fn a_rollback_that_was_refused_once_stays_refused_when_its_dates_are_thinned() {
+    expect_refusal_long_after_a_rollback(true);
+}
+
+#[test]
+#[should_panic(expected = "Err(Gap")]
+fn a_rollback_is_refused_by_a_first_try_that_comes_after_its_dates_are_thinned() {
+    expect_refusal_long_after_a_rollback(false);
 }

@@ -31,14 +31,14 @@ pub fn back_up(dir: &Path, place: &Place, take_over: bool) -> Result<Made> {
 }
 
 /// Puts an `old` copy back, in the same directory.
-fn roll_back(dir: &Path, old: &Path) {
+pub fn roll_back(dir: &Path, old: &Path) {
     for part in ["commits", "manifests", "logs", "tables"] {
         std::fs::remove_dir_all(dir.join(part)).unwrap();
     }
     copy(old, dir);
 }
 
-fn end_history(dir: &Path) {
+pub fn end_history(dir: &Path) {
     let store = Store::open(dir, Options::default()).unwrap();
     store.commit(Commit::new()).unwrap();
     assert!(store.purge(None).unwrap().held_by.is_empty());

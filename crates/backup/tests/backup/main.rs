@@ -7,6 +7,7 @@ mod interruptions;
 mod lines;
 mod moments;
 mod restoring;
+mod rivals;
 mod slow;
 mod support;
 mod unreadable;

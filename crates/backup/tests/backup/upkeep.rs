@@ -14,10 +14,10 @@ use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{Commit, Options, Store, image};
 
 use crate::faulty::without_deletes;
-use crate::lines::{back_up, scene};
+use crate::lines::{back_up, put, scene};
 use crate::support::{Subject, keep, noise};
 
-const NO_HISTORY: Scope = Scope { skip_history: true, full: false, take_over: false };
+pub const NO_HISTORY: Scope = Scope { skip_history: true, full: false, take_over: false };
 
 /// Whether any file under `dir` has `bytes`.
 pub fn holds(dir: &std::path::Path, bytes: &[u8]) -> bool {
@@ -28,7 +28,7 @@ pub fn holds(dir: &std::path::Path, bytes: &[u8]) -> bool {
 }
 
 /// Work that calls `hook` with the number of each report of progress, from 0.
-fn hooked(hook: impl Fn(u64) + Send + Sync + 'static) -> Work {
+pub fn hooked(hook: impl Fn(u64) + Send + Sync + 'static) -> Work {
     let calls = AtomicU64::new(0);
     let progress = Box::new(move |_, _| hook(calls.fetch_add(1, Ordering::SeqCst)));
     Work { jobs: 1, progress, ..Work::default() }
@@ -256,6 +256,28 @@ fn a_replica_that_was_rebuilt_after_a_purge_uses_no_pack_of_an_interrupted_first
     replica.close().unwrap();
     let snapshot = Observer::open(&rebuilt).unwrap().snapshot().unwrap();
     backup(snapshot, &place, NO_HISTORY, &Work::default()).unwrap();
+    prune(&place, keep(1), false).unwrap();
+    assert!(!holds(&subject.path("place"), &secret));
+}
+
+#[test]
+fn a_replica_that_was_filled_after_a_purge_copies_no_history_that_would_outlast_the_earlier_line() {
+    let (mut subject, secret) = (Subject::new(1, 2), noise(7, 600));
+    let (place, [next, peer]) = (subject.folder(), ["next", "peer"].map(|it| subject.path(it)));
+    subject.commit(Commit::new().put(0, "secret", secret.clone()));
+    subject.commit(Commit::new().delete(0, "secret"));
+    subject.commit(Commit::new().put(1, "mistake", "v"));
+    subject.backup(&place);
+    restore(&place, Target { seq: Some(2), backup: None }, &next, &Work::default()).unwrap();
+    let store = Store::open(&next, Options::default()).unwrap();
+    assert!(store.purge(None).unwrap().held_by.is_empty());
+    store.close().unwrap();
+    let purged = Observer::open(&next).unwrap().snapshot().unwrap();
+    image::copy(&image::Source::new(purged), &Env::os(&peer), &[]).unwrap();
+    put(&peer, "later");
+    let (replica, _log) = Store::open_replica(Env::os(&peer), Options::default(), drop).unwrap();
+    replica.close().unwrap();
+    back_up(&peer, &place, true).unwrap();
     prune(&place, keep(1), false).unwrap();
     assert!(!holds(&subject.path("place"), &secret));
 }
