@@ -1,7 +1,6 @@
 //! What passes between a replica and whatever drives it.
 
 use std::ops::Range;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use shardroot_store::{LogEntry, ShardId};
@@ -177,8 +176,6 @@ pub enum Output {
         reason: String,
         /// Shards to fetch whole.
         damaged: Vec<ShardId>,
-        /// If all that is wrong is that some files could not be read: those.
-        unreadable: Vec<PathBuf>,
         /// If the store is only behind: the entry that an image must pass, to be of any use.
         past: Option<u64>,
     },

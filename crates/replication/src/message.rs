@@ -89,7 +89,7 @@ pub(crate) struct Trailer {
     pub received: u64,
     /// With an echo: what the follower's disk can still take.
     pub room: Option<Headroom>,
-    /// With an echo: a read of the follower's disk has hung. With a vote: the write of its term has.
+    /// With an echo: a read of the follower's disk has hung or fails. With a vote: the write of its term has hung.
     pub is_hung: bool,
     /// With an echo: the follower has saved commits late, and would take them for newer than they are.
     pub wants_ages: bool,

@@ -61,6 +61,7 @@ impl Core {
         self.checkpointer.tick();
         self.maintenance.tick();
         self.expirer.tick();
+        self.reread_if_due();
         self.spawn_after(TICK, Pool::Commit, |core| core.tick());
     }
 }

@@ -10,7 +10,6 @@ mod fetch;
 mod pace;
 mod source;
 
-use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -26,12 +25,6 @@ use crate::{Member, Output, Role, Status};
 
 /// The time between tries to open a store, or to fetch one.
 const RETRY: Duration = Duration::from_secs(1);
-
-/// How long files must stay unreadable before they are fetched.
-const READ_PATIENCE: Duration = Duration::from_secs(10);
-
-/// Read errors that come back within this time of having passed are repaired after all.
-const RELAPSE: Duration = Duration::from_secs(60);
 
 /// What a node's life takes from the world.
 #[expect(async_fn_in_trait, reason = "a simulation's futures are not `Send`, and a server's are")]
@@ -109,8 +102,6 @@ pub enum Exit {
         from: Member,
         /// Shards to fetch whole.
         damaged: Vec<ShardId>,
-        /// If all that is wrong is that some files could not be read: those.
-        unreadable: Vec<PathBuf>,
         /// The entry that an image must pass, to be of any use.
         past: Option<u64>,
     },
@@ -120,8 +111,8 @@ impl Exit {
     /// The exit that `output` asks for, if it asks for one.
     pub fn of(output: Output) -> Option<Self> {
         match output {
-            Output::FetchImage { from, reason, damaged, unreadable, past } => {
-                Some(Self::Fetch { why: reason, from, damaged, unreadable, past })
+            Output::FetchImage { from, reason, damaged, past } => {
+                Some(Self::Fetch { why: reason, from, damaged, past })
             }
             Output::Restart { reason, after } => Some(Self::Restart { why: reason, after }),
             Output::Send { .. } | Output::Redial(_) | Output::Changed(_) => None,
@@ -133,7 +124,6 @@ impl Exit {
 /// needs an operator, such as another node's directory.
 pub async fn live(host: &impl Host, env: &Env, fetching: Fetching) -> Result<()> {
     let fetcher = Fetcher::new(env.clone(), fetching);
-    let mut errors_passed_at = None;
     loop {
         let exit = match drive(host, env).await {
             Err(error @ (Error::Io { .. } | Error::Unavailable(_))) if !is_stopping(host) => {
@@ -144,12 +134,7 @@ pub async fn live(host: &impl Host, env: &Env, fetching: Fetching) -> Result<()>
         let (Exit::Restart { why, .. } | Exit::Fetch { why, .. }) = &exit else { return Ok(()) };
         tracing::warn!("the store is closed for now: {why}");
         host.show(why.clone());
-        let mend = async {
-            if !have_errors_passed(host, env, &exit, &mut errors_passed_at).await {
-                recover(host, &fetcher, exit).await;
-            }
-        };
-        if unless(host.stopping(), mend).await.is_none() {
+        if unless(host.stopping(), recover(host, &fetcher, exit)).await.is_none() {
             return Ok(());
         }
     }
@@ -178,33 +163,6 @@ async fn drive(host: &impl Host, env: &Env) -> Result<Exit> {
 async fn caught_up(host: &impl Host) {
     let serves = |it: Status| matches!(it.role, Role::Leader | Role::Follower) && !it.damaged;
     while !host.status().await.is_some_and(serves) {
-        host.sleep(RETRY).await;
-    }
-}
-
-/// Whether `exit` is for files that can soon be read again. An image would end this copy's history,
-/// and storage can fail for a moment on all copies, at once or in turn.
-async fn have_errors_passed(
-    host: &impl Host,
-    env: &Env,
-    exit: &Exit,
-    last_time: &mut Option<Duration>,
-) -> bool {
-    let Exit::Fetch { unreadable, .. } = exit else { return false };
-    let start = env.clock.monotonic();
-    if unreadable.is_empty() || last_time.is_some_and(|last| start <= last + RELAPSE) {
-        return false;
-    }
-    loop {
-        let (disk, files) = (env.disk.clone(), unreadable.clone());
-        if host.blocking(move || files.iter().all(|file| disk.is_readable(file))).await {
-            tracing::info!("its files can be read again, so it needs no repair");
-            *last_time = Some(start);
-            return true;
-        }
-        if env.clock.monotonic() >= start + READ_PATIENCE {
-            return false;
-        }
         host.sleep(RETRY).await;
     }
 }

@@ -203,7 +203,11 @@ impl Replica {
                 Some(stand_in) => stand_in.why.clone(),
                 None => "the leader no longer has the entries that this node lacks".into(),
             },
-            Verdict::Repair => self.damage.describe(),
+            Verdict::Repair if self.damage.needs_repair() => self.damage.describe(),
+            // Only a new start is fed again.
+            Verdict::Repair => {
+                return self.fail("its files can be read again, so it needs no repair".into());
+            }
         };
         // The log is about to lose its end, so the disk must first know how far the leader's went.
         let committed = *self.follower.dismissed_at.get_or_insert(commit);
@@ -213,10 +217,10 @@ impl Replica {
         let due = self.follower.image_asked.is_none_or(|asked| self.now >= asked + IMAGE_REMINDER);
         if let Some(peer) = self.peers.get(leader).filter(|_| due) {
             self.follower.image_asked = Some(self.now);
-            let (damaged, unreadable) = (self.damage.shards(), self.damage.only_unreadable());
+            let damaged = self.damage.shards();
             let (from, past) =
                 (peer.member.clone(), self.is_only_behind().then(|| self.committed().index));
-            self.outbox.push(Output::FetchImage { from, reason, damaged, unreadable, past });
+            self.outbox.push(Output::FetchImage { from, reason, damaged, past });
         }
     }
 }

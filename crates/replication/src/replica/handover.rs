@@ -139,7 +139,7 @@ impl Replica {
         let slow = self.disk_watch.observe(self.now, log.committed, log.persisted, idling);
         let serving = self.leader.as_ref().is_some_and(|it| it.serving && it.handover.is_none());
         if serving
-            && (slow || self.damage.needs_repair())
+            && (slow || self.damage.fails_reads())
             && let Some(heir) = self.heir().filter(|&heir| !self.is_damaged(heir))
         {
             if slow {

@@ -319,7 +319,7 @@ impl Replica {
                 Event::Proposed(entry) => proposed.push(log::to_raft(entry)),
                 Event::Confirm(ticket) => self.confirm_for_store(ticket),
                 Event::Damaged(shard) => self.damage.add(shard),
-                Event::Unreadable(shard, file) => self.damage.add_unreadable(shard, file),
+                Event::Unreadable(shards) => self.damage.unreadable = shards,
                 Event::Full => self.disk_watch.full = true,
                 Event::Failed(reason) => failure = Some(reason),
                 // The log's bounds say the same, and cannot be out of date.

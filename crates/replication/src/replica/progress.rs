@@ -72,7 +72,7 @@ impl Replica {
         Trailer {
             received: self.vitals.received,
             room: self.room_to_report(),
-            is_hung: self.has_a_hung_read(),
+            is_hung: self.has_a_hung_read() || self.damage.fails_reads(),
             wants_ages: self.ages.are_wanted,
             ..Trailer::default()
         }

@@ -119,7 +119,7 @@ impl Replica {
         let Some(leader) = &mut self.leader else { return };
         let Some(tracked) = leader.followers.get_mut(&from) else { return };
         tracked.round = tracked.round.max(echo.round);
-        tracked.damaged_since = tracked.damaged_since.or(echo.damaged.then_some(now));
+        tracked.damaged_since = echo.damaged.then(|| tracked.damaged_since.unwrap_or(now));
         // One that is sent for an image, and cannot close its store, goes on answering.
         if trusted && matches!(tracked.verdict, Verdict::Pending | Verdict::Follow) {
             tracked.useful = now;

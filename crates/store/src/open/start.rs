@@ -117,7 +117,6 @@ impl Opening {
             closer: Mutex::default(),
         });
         core.recheck_suspects();
-        core.watch_unreadable();
         core.reclaimer.survey_history(&tail.durable);
         core.recovery.damaged.iter().for_each(|error| core.report(error));
         core.tick();

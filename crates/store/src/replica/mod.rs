@@ -7,7 +7,7 @@ mod conversion;
 mod entries;
 mod recent;
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -60,8 +60,9 @@ pub enum Event {
     Full,
     /// Saved bytes are wrong: a shard's, or else the manifest's or the commit log's.
     Damaged(Option<ShardId>),
-    /// The disk would not give saved bytes of this file. That is damage too, unless it passes.
-    Unreadable(Option<ShardId>, PathBuf),
+    /// All the shards, or else shared files, of which the disk will not give saved bytes now. Each
+    /// comes with whether that has lasted, and so is damage until it passes.
+    Unreadable(BTreeMap<Option<ShardId>, bool>),
 }
 
 /// How far the log reaches.

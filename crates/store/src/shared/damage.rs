@@ -1,5 +1,7 @@
 //! The damage that an open store knows of, whoever came across it.
 
+mod rereads;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use self::rereads::Rereads;
 use super::{Part, Shared};
 use crate::audit::{verify_file, verify_segment};
 use crate::core::Core;
@@ -17,13 +20,19 @@ use crate::observer::{Observer, ObserverOptions};
 use crate::replica::Event;
 use crate::{Error, Result, ShardId, Store};
 
-/// How often a file that could not be read is tried again.
-const REREAD: Duration = Duration::from_secs(60);
+/// A file, by its shard. The files that all share have none.
+type Key = (Option<ShardId>, PathBuf);
+
+struct Finding {
+    error: Error,
+    since: Duration,
+}
 
 #[derive(Default)]
 pub(crate) struct KnownDamage {
-    /// A finding for each file, by its shard. The files that all share have none.
-    found: Mutex<BTreeMap<(Option<ShardId>, PathBuf), Error>>,
+    found: Mutex<BTreeMap<Key, Finding>>,
+    /// Locked after `found`.
+    rereads: Mutex<Rereads>,
     /// The paths in [`Name::Suspects`]. Held while that file changes, and locked before `found`.
     suspects: Mutex<BTreeSet<PathBuf>>,
 }
@@ -32,23 +41,21 @@ impl Shared {
     /// Notes `error` if it is damage. Replication hears of it, since a peer can repair it.
     pub fn report(&self, error: &Error) {
         let &Error::Damaged { shard, ref file, .. } = error else { return };
-        let mut found = self.damage.found.lock();
+        let (now, mut found) = (self.now(), self.damage.found.lock());
         let key = (shard, file.clone());
-        let known = found.get(&key);
-        if known.is_none() {
+        let is_new = !found.contains_key(&key);
+        if is_new {
             tracing::error!(%error, "found damage");
         }
         // A read error may pass, and must not take wrong bytes off the list then.
-        if known.is_none_or(|it| it.is_unreadable() || !error.is_unreadable()) {
-            found.insert(key, error.clone());
+        if is_new || !error.is_unreadable() {
+            found.insert(key, Finding { error: error.clone(), since: now });
         }
         drop(found);
-        // An image replaces none of the small files at the top.
-        if Dir::ALL[1..].iter().any(|dir| file.starts_with(dir.path())) {
-            self.emit(match error.is_unreadable() {
-                true => Event::Unreadable(shard, file.clone()),
-                false => Event::Damaged(shard),
-            });
+        let is_lasting =
+            !error.is_unreadable() || (is_new && self.damage.rereads.lock().begin(file, now));
+        if is_lasting && is_in_images(file) {
+            self.emit(Event::Damaged(shard));
         }
         if (suspect(file).is_some() || file == Dir::Commits.path()) && !self.is_closing() {
             // Without the note, the next run knows of it only once it comes across it.
@@ -69,13 +76,18 @@ impl Shared {
     /// Removes the list of suspects, unless some such file is known to be damaged.
     fn clear_suspects(&self) -> Result<()> {
         let mut suspects = self.damage.suspects.lock();
-        let is_listed = |(_, file): &(_, PathBuf)| suspects.contains(file);
+        let is_listed = |(_, file): &Key| suspects.contains(file);
         if !suspects.is_empty() && !self.damage.found.lock().keys().any(is_listed) {
             self.files.remove(Name::Suspects)?;
             suspects.clear();
         }
         Ok(())
     }
+}
+
+/// An image replaces none of the small files at the top.
+fn is_in_images(file: &Path) -> bool {
+    Dir::ALL[1..].iter().any(|dir| file.starts_with(dir.path()))
 }
 
 /// The file at `path`, if it is of a kind that an open does not read by itself.
@@ -86,21 +98,6 @@ fn suspect(path: &Path) -> Option<Name> {
 }
 
 impl Core {
-    /// From now on, forgets the read errors that have passed.
-    pub fn watch_unreadable(self: &Arc<Self>) {
-        self.spawn_after(REREAD, Pool::Background, |core| {
-            let found = core.damage.found.lock().clone();
-            for (read, _) in found.iter().filter(|(_, error)| error.is_unreadable()) {
-                if !core.is_closing() && core.env.disk.is_readable(&read.1) {
-                    // Wrong bytes may have been found meanwhile.
-                    let mut found = core.damage.found.lock();
-                    found.retain(|key, now| key != read || !now.is_unreadable());
-                }
-            }
-            core.watch_unreadable();
-        });
-    }
-
     /// Has the files in which an earlier run found damage checked again, so that a restart does not
     /// pass for a repair.
     pub fn recheck_suspects(self: &Arc<Self>) {
@@ -144,10 +141,13 @@ impl Store {
     /// What has been found damaged, by this run or again after an earlier one: one [`Error::Damaged`] for each such
     /// shard, and at most one for the files that the shards share.
     pub fn damage(&self) -> Vec<Error> {
-        let mut found = self.core.damage.found.lock().clone();
+        let found = self.core.damage.found.lock();
+        let mut errors =
+            Vec::from_iter(found.iter().map(|(key, it)| (key.clone(), it.error.clone())));
+        drop(found);
         // A shared file may expire before any repair, which a lone store never gets.
-        found.retain(|(shard, file), _| shard.is_some() || self.env().disk.size(file).is_ok());
-        let by_shard = found.into_iter().map(|((shard, _), error)| (shard, error));
+        errors.retain(|((shard, file), _)| shard.is_some() || self.env().disk.size(file).is_ok());
+        let by_shard = errors.into_iter().map(|((shard, _), error)| (shard, error));
         BTreeMap::from_iter(by_shard).into_values().collect()
     }
 

@@ -50,10 +50,11 @@ fn meet_read_error(cluster: &Cluster, node: usize) {
     node.store().unwrap().report_damage(&error);
 }
 
-/// With no client, so that no flush takes the log away.
+/// With no client, and after the last flush, so that none takes the log away.
 fn at_rest() -> (Cluster, usize) {
     let (mut cluster, _) = loaded(1);
     cluster.finish();
+    cluster.run_for(ms(40_000));
     let leader = cluster.await_health();
     (cluster, (leader + 1) % 3)
 }
@@ -71,6 +72,7 @@ fn meet_passing_error(cluster: &mut Cluster, nodes: &[usize]) {
 fn a_read_error_that_has_passed_on_all_copies_costs_none_its_history() {
     let (mut cluster, _) = at_rest();
     meet_passing_error(&mut cluster, &[0, 1, 2]);
+    cluster.run_for(ms(15_000));
     assert_eq!(cluster.counts.get("images installed"), None);
 }
 
@@ -80,8 +82,46 @@ fn a_read_error_of_seconds_on_one_copy_does_not_cost_it_its_history() {
     meet_read_error(&cluster, follower);
     cluster.run_for(ms(5000));
     cluster.nodes[follower].process.clear_hook();
+    cluster.run_for(ms(15_000));
     cluster.await_health();
     assert_eq!(cluster.counts.get("images installed"), None);
+}
+
+#[test]
+fn a_copy_that_waits_for_a_read_error_to_pass_still_counts() {
+    let (mut cluster, follower) = at_rest();
+    meet_read_error(&cluster, follower);
+    cluster.run_for(ms(3000));
+    let leader = cluster.leader().unwrap();
+    cluster.kill(3 - leader - follower);
+    cluster.add_client(ms(10));
+    cluster.run_for(ms(20_000));
+    await_commit(&mut cluster);
+}
+
+#[test]
+fn a_copy_that_cannot_be_spared_is_sound_again_once_its_read_error_has_passed() {
+    let (mut cluster, follower) = at_rest();
+    let third = 3 - cluster.leader().unwrap() - follower;
+    cluster.kill(third);
+    meet_read_error(&cluster, follower);
+    let is_damaged = |it: &Cluster| it.nodes[follower].status().unwrap().damaged;
+    cluster.wait_for("the error to count as damage", is_damaged);
+    cluster.nodes[follower].process.clear_hook();
+    cluster.wait_for("the damage to end", |it| !is_damaged(it));
+    cluster.start(third);
+    cluster.await_health();
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.counts.get("images installed"), None);
+}
+
+#[test]
+fn a_leader_hands_over_as_soon_as_a_read_fails() {
+    let (mut cluster, _) = at_rest();
+    let leader = cluster.await_health();
+    meet_read_error(&cluster, leader);
+    cluster.run_for(ms(2000));
+    assert!(cluster.leader().is_some_and(|now| now != leader));
 }
 
 #[test]
