@@ -7,7 +7,7 @@ Found by: the tester of replication's newest fixes
 
 **Cause.** The shared files had one finding between them, and so had each shard's. The read error took that place, and was then forgotten.
 
-**Fix.** Findings are kept by file. `status` still shows one for each shard, and one for the shared files.
+**Fix.** Findings are kept by file. `status` still shows one for each shard, and one for the shared files. It names wrong bytes before a read error.
 
 **Test.** `unreadable::a_read_error_that_passes_takes_no_other_damage_off_the_list` in the simulator's `store` suite fails without the fix.
 `promise/passing-read-error-hides-real-damage` holds.

@@ -13,7 +13,7 @@ A read error that passes later also ends the damage, so a copy that the partitio
 
 **Test.** In the cluster's simulator, `unreadable::a_copy_that_waits_for_a_read_error_to_pass_still_counts` and
 `a_copy_that_cannot_be_spared_is_sound_again_once_its_read_error_has_passed` fail without the fix. `a_leader_hands_over_as_soon_as_a_read_fails` guards what was so before.
-RESULT
+`stuck/bad-sector-leaves-two-copies-for-ten-seconds` held five times in a row, and the reproductions of 54, 293, 360 and 372 hold.
 
 **What failed.** The tests' unreadable log was flushed away within 2 s, now that the store stays open. They now wait for the last flush first.
 

@@ -66,7 +66,7 @@ fn a_full_backup_that_another_has_given_up_starts_again_with_none_of_its_packs()
         if call == 0 {
             // A mark alone, since a purge would wait for this pin.
             let subject = schedule.lock();
-            std::fs::write(subject.path("store/purged"), [1; 8]).unwrap();
+            std::fs::write(subject.path("store/1.purged"), []).unwrap();
             let after_purge = || subject.try_backup(&other, NO_HISTORY).unwrap();
             std::thread::scope(|scope| scope.spawn(after_purge).join().unwrap());
         }

@@ -145,13 +145,15 @@ fn history_that_only_aged_meanwhile_is_kept_after_another_copy_s_backup() {
     subject.commit(Commit::new().put(0, "k", noise(0, 100_000)).put(1, "k", "v"));
     subject.store.compact(None).unwrap();
     subject.commit(Commit::new().delete(1, "k"));
-    let (store, mark) = (subject.store.clone(), subject.path("store/purged"));
+    let (store, dir) = (subject.store.clone(), subject.path("store"));
     let large = AtomicU64::new(0);
     // Without its mark, a purge leaves what time does: no history, and no pin.
     let work = watched(move |bytes| {
         if bytes > 50_000 && large.fetch_add(1, Ordering::SeqCst) == 1 {
             while !store.purge(Some(1)).unwrap().held_by.is_empty() {}
-            std::fs::remove_file(&mark).unwrap();
+            let mut files = dir.read_dir().unwrap().map(|entry| entry.unwrap().path());
+            let mark = files.find(|file| file.extension().is_some_and(|it| it == "purged"));
+            std::fs::remove_file(mark.unwrap()).unwrap();
         }
     });
     let scope = Scope { take_over: true, ..Scope::default() };

@@ -141,7 +141,10 @@ impl Fetcher {
         let (env, seq, damaged) = (self.env.clone(), image.head().seq, damaged.to_vec());
         let request_bytes = self.request_bytes;
         let begin = move || {
-            Steps::new(Staging::begin(&env, image, &damaged)?, request_bytes, is_replicated)
+            let staging = Staging::begin(&env, image, &damaged)?;
+            // A store that is only behind has just been read, so this error may well pass.
+            past.map_or(Ok(()), |_| staging.check_own_was_read())?;
+            Steps::new(staging, request_bytes, is_replicated)
         };
         let steps = host.blocking(begin).await?;
         let total = lacking(&steps);

@@ -3,6 +3,7 @@
 //! A volume that is not mounted leaves its mount point behind, which looks like a folder that has
 //! had no backup yet. So the node's directory keeps an empty file for a place that it has seen.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use shardroot_backup::{Error, Place, Result, is_url};
@@ -12,7 +13,13 @@ use shardroot_store::disk::{Disk, Mode};
 pub(super) fn open(all: &str, partition: u32, own: &dyn Disk) -> Result<Place> {
     let name = blake3::hash(format!("{all}/{partition}").as_bytes()).to_hex();
     let mark = PathBuf::from(format!("place-{}", &name[..16]));
-    let was_seen = own.size(&mark).is_ok();
+    let was_seen = match own.size(&mark) {
+        Ok(_) => true,
+        Err(error) if error.kind() == ErrorKind::NotFound => false,
+        Err(error) => {
+            return Err(shardroot_store::Error::Io { file: mark, source: error.into() }.into());
+        }
+    };
     let place = match Place::of_partition(all, partition)? {
         Some(place) => place,
         None if was_seen => {
@@ -28,4 +35,26 @@ pub(super) fn open(all: &str, partition: u32, own: &dyn Disk) -> Result<Place> {
         own.open(&mark, Mode::Create).and_then(|_| own.sync_dir("".as_ref())).ok();
     }
     Ok(place)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use shardroot_store::disk::OsDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_place_is_not_made_again_while_the_disk_cannot_say_that_it_was_seen() {
+        let (own, all) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let open = || open(all.path().to_str().unwrap(), 0, &OsDisk::new(own.path()));
+        open().unwrap();
+        fs::remove_dir_all(all.path().join("partition-0")).unwrap();
+        // A link to itself cannot be looked at, even by root.
+        let mark = own.path().read_dir().unwrap().next().unwrap().unwrap().path();
+        fs::remove_file(&mark).and_then(|()| std::os::unix::fs::symlink(&mark, &mark)).unwrap();
+        assert!(open().is_err());
+        assert_eq!(all.path().read_dir().unwrap().count(), 0);
+    }
 }

@@ -173,8 +173,9 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     };
     let (space, restoring, found) = blocking(move || {
         // Asked first, so that a restore that ends meanwhile shows as one or the other.
-        let restoring = blank && founding::has_unfinished_restore(&env);
-        (env.disk.space().unwrap_or_default(), restoring, blank.then(|| founding::find(&env)))
+        let restoring = if blank { founding::has_unfinished_restore(&env) } else { Ok(false) };
+        let found = blank.then(|| restoring.clone().and_then(|_| founding::find(&env)));
+        (env.disk.space().unwrap_or_default(), restoring.unwrap_or_default(), found)
     })
     .await;
     let (found, unreadable) = match found.transpose() {

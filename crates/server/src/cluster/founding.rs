@@ -5,7 +5,7 @@ use std::path::Path;
 use shardroot_backup::is_origin;
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
-use shardroot_store::format::{Dir, Label};
+use shardroot_store::format::{Dir, Label, Name};
 use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{Commit, Error, Head, Info, Options, Result, Store, image};
 use shardroot_wire::pb::{Expected, Seed};
@@ -16,7 +16,7 @@ use super::seat;
 /// or damaged is an error, since it may be the only copy of its data.
 pub(super) fn find(env: &Env) -> Result<Option<(Head, Seed)>> {
     // A restore moves its store up in parts, the manifests last. Until then no store can be made here.
-    if env.disk.list(&Path::new(image::WORKSHOP).join(Dir::Manifests.path())).is_ok() {
+    if env.disk.has_dir(&Path::new(image::WORKSHOP).join(Dir::Manifests.path()))? {
         return Ok(None);
     }
     let durable = match Snapshot::durable(env.clone(), Default::default()) {
@@ -38,9 +38,15 @@ pub(super) fn find(env: &Env) -> Result<Option<(Head, Seed)>> {
 }
 
 /// Whether a restore into the directory runs, or was interrupted before it had a store.
-pub(super) fn has_unfinished_restore(env: &Env) -> bool {
-    let has = |dir: &Path| env.disk.list(dir).is_ok();
-    has(Path::new(image::WORKSHOP)) && !has(Dir::Manifests.path())
+pub(super) fn has_unfinished_restore(env: &Env) -> Result<bool> {
+    Ok(env.disk.has_dir(Path::new(image::WORKSHOP))? && !env.disk.has_dir(Dir::Manifests.path())?)
+}
+
+/// Whether the directory has a store that was never a replica, or part of one.
+pub(super) fn has_own_store(env: &Env) -> Result<bool> {
+    let files = Files::new(env.disk.clone(), 1);
+    Ok(has_unfinished_restore(env)?
+        || (!files.list(Dir::Manifests)?.is_empty() && files.size(Name::Replica)?.is_none()))
 }
 
 /// Makes or readies the store. One that is `recreated` may be any old copy of the lost one, and so

@@ -85,29 +85,30 @@ pub(super) struct MapFile {
 
 impl MapFile {
     /// A damaged copy counts as empty, and gossip fills it again. One that cannot be read may be
-    /// whole, and may say that this node must not serve, so that is an error unless the spare is whole.
+    /// whole, and may say that this node must not serve, so that is an error unless the other is whole.
     pub fn open(disk: Arc<dyn Disk>) -> shardroot_store::Result<Self> {
-        let file = disk.location().join(FILE);
-        let spare = files::read::<ClusterMap>(&*disk, Path::new(SPARE)).ok().flatten();
-        let mut is_whole = spare.is_some();
-        let map = match files::read(&*disk, Path::new(FILE)) {
-            Ok(map) => {
-                is_whole &= map.is_some();
-                without_runaways(map.or(spare).unwrap_or_default())
-            }
-            Err(error)
-                if error.kind() == io::ErrorKind::InvalidData
-                    && (spare.is_some() || !files::is_unreadable(&error)) =>
-            {
-                tracing::warn!(
-                    "{} is damaged, so taking its spare, or fetching it again",
-                    file.display()
-                );
-                is_whole = false;
-                without_runaways(spare.unwrap_or_default())
-            }
-            Err(error) => return Err(shardroot_store::Error::Io { file, source: error.into() }),
+        let failed = |name, error: io::Error| shardroot_store::Error::Io {
+            file: disk.location().join(name),
+            source: error.into(),
         };
+        let read = |name: &str| match files::read::<ClusterMap>(&*disk, Path::new(name)) {
+            Err(error)
+                if error.kind() == io::ErrorKind::InvalidData && !files::is_unreadable(&error) =>
+            {
+                let file = disk.location().join(name);
+                tracing::warn!("{} is damaged, so it is written or fetched again", file.display());
+                Ok(None)
+            }
+            read => read,
+        };
+        let (map, is_whole) = match (read(FILE), read(SPARE)) {
+            (Ok(Some(map)), spare) => (map, matches!(spare, Ok(Some(_)))),
+            (Ok(None), Ok(spare)) => (spare.unwrap_or_default(), false),
+            (Err(error), Ok(Some(spare))) if files::is_unreadable(&error) => (spare, false),
+            (Err(error), _) => return Err(failed(FILE, error)),
+            (_, Err(error)) => return Err(failed(SPARE, error)),
+        };
+        let map = without_runaways(map);
         let is_behind = Mutex::new(!is_whole && !map.placements.is_empty());
         let digest = watch::Sender::new(digest(&map));
         Ok(Self { disk, is_behind, held: Mutex::new(map), digest })
@@ -255,6 +256,8 @@ mod tests {
         assert_eq!(open(dir.path()).unwrap().load(), map);
         spoil(SPARE).unwrap();
         assert!(open(dir.path()).is_err());
+        fs::remove_file(dir.path().join(FILE)).unwrap();
+        assert!(open(dir.path()).is_err(), "only the spare can say what the map was");
     }
 
     #[test]

@@ -249,13 +249,8 @@ impl Shared {
             gossip::exchange(self, held, from).await?;
         }
         let check_directory = async |seat: &mut Seat| {
-            let (env, files) = (self.env.clone(), Files::new(self.env.disk.clone(), 1));
-            let foreign = blocking(move || {
-                let has_store = files.list(Dir::Manifests).is_ok_and(|names| !names.is_empty());
-                founding::has_unfinished_restore(&env)
-                    || (has_store && matches!(files.size(Name::Replica), Ok(None)))
-            });
-            if foreign.await {
+            let env = self.env.clone();
+            if blocking(move || founding::has_own_store(&env)).await.map_err(status_of)? {
                 return Err(Status::failed_precondition(format!(
                     "{} holds a store that is no copy of partition {}, or part of one: empty it",
                     self.dir().display(),
@@ -364,6 +359,18 @@ mod tests {
         }
         shared.take_seat(sound.clone(), async |_| Ok(())).await.unwrap();
         assert_eq!(seat_of(dir.path()), Some(sound));
+    }
+
+    #[test]
+    fn a_directory_that_cannot_be_listed_is_not_taken_for_blank() {
+        for folder in ["manifests", shardroot_store::image::WORKSHOP] {
+            let dir = tempfile::tempdir().unwrap();
+            let env = shardroot_store::env::Env::os(dir.path());
+            assert!(!founding::has_own_store(&env).unwrap());
+            // A link to itself cannot be opened, even by root.
+            std::os::unix::fs::symlink(folder, dir.path().join(folder)).unwrap();
+            founding::has_own_store(&env).unwrap_err();
+        }
     }
 
     #[test]

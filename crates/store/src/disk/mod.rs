@@ -173,6 +173,16 @@ pub trait File: Send + Sync {
 }
 
 impl dyn Disk + '_ {
+    /// Whether there is a directory at `path`. A disk that cannot say gives an error.
+    pub fn has_dir(&self, path: &Path) -> crate::Result<bool> {
+        use io::ErrorKind::{NotADirectory, NotFound};
+        match self.list(path) {
+            Ok(_) => Ok(true),
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
+            Err(error) => Err(crate::Error::Io { file: path.into(), source: error.into() }),
+        }
+    }
+
     /// [`sync_dir`](Disk::sync_dir), which counts only if the file system is alive after it.
     pub fn sync_dir_checked(&self, path: &Path) -> io::Result<()> {
         self.sync_dir(path).and_then(|()| self.check_alive(path))

@@ -27,7 +27,7 @@ use super::watch::{Disturbance, OsWatch};
 use super::{
     Disk, File, Lock, MappedWrite, Mapping, Mode, PageCache, Space, Watch, forks, liveness,
 };
-use crate::format::Dir;
+use crate::format::{Dir, Name};
 
 /// A directory on a real file system. Until it is [claimed](Disk::claim), each call looks the path
 /// up again, so an observer notices when the directory is swapped.
@@ -44,6 +44,7 @@ pub struct OsDisk {
 struct OsFile {
     file: fs::File,
     sync_delay: Duration,
+    /// It may hold locks, or be withheld from children.
     has_locked: AtomicBool,
     sync_turn: Option<Arc<Mutex<()>>>,
     disturbance: Option<Arc<Disturbance>>,
@@ -141,8 +142,14 @@ impl Disk for OsDisk {
         if mode != Mode::Read {
             self.check_may_change(path)?;
         }
-        let file = self.open_untouched(path, flags, permissions)?;
+        // A writer holds its locks on these for as long as it runs.
+        let is_withheld = flags.contains(OFlags::CREATE)
+            && Name::parse(Dir::Top, path.to_str().unwrap_or_default())
+                .is_some_and(|name| matches!(name, Name::Lock | Name::Watermark | Name::Draft(_)));
+        let open = || self.open_untouched(path, flags, permissions);
+        let file = if is_withheld { forks::open_withheld(open) } else { open() }?;
         let mut file = OsFile::new(file.into(), self.sync_delay);
+        *file.has_locked.get_mut() = is_withheld;
         if let Some(watch) = self.current_watch() {
             if flags.contains(OFlags::CREATE) {
                 watch.note_made(path);

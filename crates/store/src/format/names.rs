@@ -37,8 +37,8 @@ pub enum Name {
     Replica,
     /// The partition that the data belongs to. See [`Label`](super::Label).
     Label,
-    /// See [`purge_mark`](super::purge_mark).
-    Purged,
+    /// Empty. See [`purge_mark`](super::purge_mark).
+    Purged(u64),
     /// A file being written, before it is renamed into place.
     Draft(Dir),
     /// A file of the commit log.
@@ -122,7 +122,7 @@ impl Name {
             | Name::Ballast
             | Name::Replica
             | Name::Label
-            | Name::Purged => Dir::Top,
+            | Name::Purged(_) => Dir::Top,
             Name::Draft(dir) => dir,
             Name::Suspects | Name::Runs => Dir::Top,
             Name::Segment { .. } | Name::Gap(_) => Dir::Commits,
@@ -165,7 +165,7 @@ impl Name {
             Name::Ballast => "ballast".into(),
             Name::Replica => "replica".into(),
             Name::Label => "label".into(),
-            Name::Purged => "purged".into(),
+            Name::Purged(mark) => format!("{mark}.purged"),
             Name::Draft(_) => "draft".into(),
             Name::Segment { number, size } => format!("{number:010}-{size}.commits"),
             Name::Gap(number) => format!("{number:010}.gap"),
@@ -197,7 +197,6 @@ impl Name {
             .into_iter()
             .chain([
                 Name::Label,
-                Name::Purged,
                 Name::Install,
                 Name::Progress,
                 Name::Suspects,
@@ -206,6 +205,7 @@ impl Name {
             ])
             .find(|name| name.file_name() == text)?,
             Some((stem, "manifest")) => Name::Manifest(stem.parse().ok()?),
+            Some((stem, "purged")) => Name::Purged(stem.parse().ok()?),
             Some((stem, "gap")) => Name::Gap(stem.parse().ok()?),
             Some((stem, "pages")) => Name::Pages(stem.parse().ok()?),
             Some((stem, extension)) => {

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! An entry names tables by their hashes, so it stays true whatever becomes of the directory. Its
-//! reader checks that the files are still there. A torn or damaged entry costs only bytes fetched.
+//! reader checks that the files are still there. A torn, damaged or unreadable entry costs only bytes fetched.
 
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,12 @@ impl Progress {
     /// Also gives the entries, oldest first.
     pub fn read(files: &Files) -> Result<(Self, Vec<Entry>)> {
         let file = files.try_open(Name::Progress, Mode::Read)?;
-        let bytes = file.map(|file| file.read_all()).transpose()?.unwrap_or_default();
+        let bytes = match file.map(|file| file.read_all()).transpose() {
+            // A write into a block that cannot be read would fail.
+            Err(error) if error.is_unreadable() => files.remove(Name::Progress).map(|()| None),
+            read => read,
+        };
+        let bytes = bytes?.unwrap_or_default();
         let (mut entries, mut rest) = (Vec::new(), &bytes[..]);
         while let Some((entry, after)) = split_entry(rest) {
             entries.push(entry);

@@ -31,6 +31,7 @@ pub struct Staging {
     pub(super) plan: Plan,
     pub(super) outset: Mutex<Outset>,
     salt: u64,
+    own_error: Option<Error>,
     /// Has the keys of the plan's `wants`.
     arrivals: BTreeMap<(ShardId, Root), Mutex<Arrival>>,
 }
@@ -52,7 +53,8 @@ impl Staging {
     pub fn begin(env: &Env, image: Image, damaged: &[ShardId]) -> Result<Self> {
         let destination = Destination::lock(env)?;
         let files = destination.files.clone();
-        let (own, is_sound) = own_layout(&files)?;
+        let (own, own_error) = own_layout(&files)?;
+        let is_sound = own.is_some() && own_error.is_none();
         if let Some(own) = &own {
             check_may_replace(&files, own, &image)?;
         }
@@ -74,7 +76,13 @@ impl Staging {
             .is_none_or(|last| last.index < image.index() || last.term < image.term());
         let outset = Mutex::new(Outset { progress, superseded, is_sound, is_outrun });
         let salt = own.as_ref().map_or_else(|| (env.random)(), |own| own.manifest.overview.salt);
-        Ok(Self { destination, files, plan, outset, salt, arrivals })
+        Ok(Self { destination, files, plan, outset, salt, own_error, arrivals })
+    }
+
+    /// Fails if the disk would not give the directory's own store. That then counts as damaged or
+    /// missing, so whoever knows it to be sound must not go on: it may be another store.
+    pub fn check_own_was_read(&self) -> Result<()> {
+        self.own_error.clone().filter(Error::is_unreadable).map_or(Ok(()), Err)
     }
 
     /// What is still lacking: at most one piece of each blob, which runs to the blob's end.
@@ -245,15 +253,16 @@ fn sort_out(files: &Files, stock: &Stock, plan: &Plan) -> Result<BTreeMap<ShardI
     Ok(superseded)
 }
 
-/// As much of the directory's store as can be read and was returned, and whether that is all of it.
-fn own_layout(files: &Arc<Files>) -> Result<(Option<Layout>, bool)> {
+/// As much of the directory's store as can be read and was returned, and the damage that ends it.
+fn own_layout(files: &Arc<Files>) -> Result<(Option<Layout>, Option<Error>)> {
     let mut layout = match Layout::open(files) {
-        Err(Error::NoStore(_) | Error::Damaged { .. }) => return Ok((None, false)),
+        Err(Error::NoStore(_)) => return Ok((None, None)),
+        Err(damage @ Error::Damaged { .. }) => return Ok((None, Some(damage))),
         layout => layout?,
     };
     match layout.read_to_end() {
-        Ok(_) => Ok((Some(layout), true)),
-        Err(Error::Damaged { .. }) => Ok((Some(layout), false)),
+        Ok(_) => Ok((Some(layout), None)),
+        Err(damage @ Error::Damaged { .. }) => Ok((Some(layout), Some(damage))),
         Err(error) => Err(error),
     }
 }

@@ -39,7 +39,7 @@ pub(super) fn create(
     replicated: bool,
 ) -> Result<()> {
     let info = new_info(env, options)?;
-    if files.disk().list(WORKSHOP.as_ref()).is_ok() {
+    if files.disk().has_dir(WORKSHOP.as_ref())? {
         let dir = files.disk().location().display();
         return Err(Error::Invalid(format!(
             "{dir} has an unfinished restore: run that again, or remove {dir}/{WORKSHOP}"

@@ -3,6 +3,7 @@
 mod rereads;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,9 @@ use crate::format::{Dir, Name};
 use crate::observer::{Observer, ObserverOptions};
 use crate::replica::Event;
 use crate::{Error, Result, ShardId, Store};
+
+/// How often a list of suspects that cannot be read is tried again.
+const RETRY: Duration = Duration::from_secs(60);
 
 /// A file, by its shard. The files that all share have none.
 type Key = (Option<ShardId>, PathBuf);
@@ -102,8 +106,10 @@ impl Core {
     /// pass for a repair.
     pub fn recheck_suspects(self: &Arc<Self>) {
         let read = self.files.try_open(Name::Suspects, Mode::Read);
-        let Ok(Some(list)) = read.and_then(|list| list.map(|it| it.read_all()).transpose()) else {
-            return;
+        let list = match read.and_then(|list| list.map(|it| it.read_all()).transpose()) {
+            Ok(Some(list)) => list,
+            Ok(None) => return,
+            Err(_) => return self.spawn_after(RETRY, Pool::Background, |it| it.recheck_suspects()),
         };
         let paths: BTreeSet<_> =
             String::from_utf8_lossy(&list).lines().map(PathBuf::from).collect();
@@ -146,7 +152,11 @@ impl Store {
             Vec::from_iter(found.iter().map(|(key, it)| (key.clone(), it.error.clone())));
         drop(found);
         // A shared file may expire before any repair, which a lone store never gets.
-        errors.retain(|((shard, file), _)| shard.is_some() || self.env().disk.size(file).is_ok());
+        let is_gone =
+            |file: &Path| self.env().disk.size(file).is_err_and(|it| it.kind() == NotFound);
+        errors.retain(|((shard, file), _)| shard.is_some() || !is_gone(file));
+        // The last of each shard's is kept, and wrong bytes say more than an error that may pass.
+        errors.sort_by_key(|(_, error)| !error.is_unreadable());
         let by_shard = errors.into_iter().map(|((shard, _), error)| (shard, error));
         BTreeMap::from_iter(by_shard).into_values().collect()
     }

@@ -1,6 +1,7 @@
 //! What a destination fetches, and what it will not take.
 
-use shardroot_sim::{Survival, World};
+use shardroot_sim::{CallKind, Fault, Survival, World};
+use shardroot_store::disk::Files;
 use shardroot_store::format::{Dir, Name};
 use shardroot_store::image::{self, BlobKind, Image, Piece, Request, Source, Staging};
 use shardroot_store::{Commit, Error, Options, Store};
@@ -265,4 +266,22 @@ fn a_new_epoch_is_a_clean_lone_store_that_keeps_its_receipts() {
     assert_eq!(store.commit(history.commits[6].clone()).unwrap().root, history.at(7).head().root);
     assert_eq!(store.commit(put().id("writer", 7)).unwrap_err().kind(), "invalid");
     assert_eq!(store.commit(put().id("writer", 11)).unwrap().seq, 11);
+}
+
+#[test]
+fn a_list_of_progress_that_cannot_be_read_costs_only_bytes() {
+    let world = World::new(1);
+    let history = growing(&world, 12);
+    let (peer, mut ours) = (Replica::new(&world, &history, 0), Replica::new(&world, &history, 0));
+    peer.wander(&world, &history, 12);
+    ours.close();
+    let files = Files::new(ours.process.env().disk, 1);
+    files.write_whole(Name::Progress, b"entries").unwrap();
+    ours.process.set_hook(|call| match call.kind {
+        CallKind::Read if *call.path == *Name::Progress.path() => Fault::Fail,
+        _ => Fault::None,
+    });
+    image::copy(&peer.source(), &ours.process.env(), &[]).unwrap();
+    ours.open();
+    ours.assert_holds(history.at(12));
 }

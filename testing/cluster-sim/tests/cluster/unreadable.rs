@@ -165,3 +165,25 @@ fn a_follower_waits_for_history_that_its_leader_cannot_read_but_not_for_ever() {
         );
     }
 }
+
+#[test]
+fn a_read_error_that_passes_lets_no_image_replace_another_store() {
+    let (mut cluster, node) = at_rest();
+    let mut other = Cluster::created(2);
+    other.add_client(ms(10));
+    other.run_for(ms(50));
+    other.finish();
+    other.stop(node);
+    cluster.swap_disk(node, other.nodes[node].machine.disk().clone());
+    cluster.start(node);
+    cluster.wait_for("a refusal", |it| it.nodes[node].why_closed.contains("another store"));
+    cluster.wait_for("the next try", |it| it.nodes[node].store().is_some());
+    cluster.nodes[node].process.set_hook(|call| match (call.kind, call.name()) {
+        (CallKind::Read, Some(Name::Manifest(_))) => Fault::Fail,
+        _ => Fault::None,
+    });
+    cluster.run_for(ms(5000));
+    cluster.nodes[node].process.clear_hook();
+    cluster.run_for(ms(15_000));
+    assert_eq!(cluster.counts.get("images installed"), None);
+}

@@ -1,8 +1,11 @@
 //! A read error may pass, so nothing is given up for it.
 
-use shardroot_sim::{CallKind, Fault, Process};
+use std::collections::BTreeSet;
+
+use shardroot_sim::{CallKind, Fault, Process, World};
 use shardroot_store::disk::{Files, Mode};
-use shardroot_store::format::{Dir, Name};
+use shardroot_store::format::{Dir, Name, purge_mark};
+use shardroot_store::image::WORKSHOP;
 use shardroot_store::observer::Observer;
 use shardroot_store::{Error, Options, Scan};
 
@@ -111,4 +114,63 @@ fn a_read_error_that_passes_takes_no_other_damage_off_the_list() {
     node.world.run_for(2 * MINUTE);
     let damage = node.store.damage();
     assert!(matches!(&damage[..], [left] if !left.is_unreadable()), "{damage:?}");
+}
+
+#[test]
+fn wrong_bytes_are_named_before_a_read_error_and_while_the_disk_fails() {
+    let node = Node::new(roomy_options(1, 0));
+    let files = Files::new(node.process.env().disk, 1);
+    let segments = files.list(Dir::Commits).unwrap();
+    node.store.report_damage(&segments[0].damaged("a record fails its checks"));
+    node.process.set_hook(|call| match call.kind {
+        CallKind::Read => Fault::Fail,
+        _ => Fault::None,
+    });
+    node.store.report_damage(&files.open(segments[1], Mode::Read).unwrap().read(0, 1).unwrap_err());
+    for is_all_failing in [false, true] {
+        if is_all_failing {
+            node.process.set_hook(|_| Fault::Fail);
+        }
+        let damage = node.store.damage();
+        assert!(matches!(&damage[..], [named] if !named.is_unreadable()), "{damage:?}");
+    }
+}
+
+#[test]
+fn damage_is_found_again_once_the_list_of_suspects_can_be_read() {
+    let mut node = Node::new(roomy_options(1, 0));
+    node.store.commit(put_in([0])).unwrap();
+    node.store.compact(None).unwrap();
+    let table = first_in(&node, Dir::Tables);
+    node.machine.disk().flip_bit(table.path(), 0, 0);
+    node.store.report_damage(&table.damaged("a block fails its checks"));
+    open_again(&mut node, roomy_options(1, 0), Name::Suspects);
+    node.process.clear_hook();
+    node.world.run_for(2 * MINUTE);
+    assert_eq!(node.store.damage().len(), 1);
+}
+
+#[test]
+fn the_mark_of_a_purge_needs_no_read() {
+    let node = Node::new(roomy_options(1, 0));
+    let process = node.machine.process();
+    process.set_hook(|call| if call.kind == CallKind::Read { Fault::Fail } else { Fault::None });
+    let mut marks = BTreeSet::from([None]);
+    for _ in 0..3 {
+        node.store.commit(put_in([0])).unwrap();
+        node.store.purge(None).unwrap();
+        assert!(marks.insert(purge_mark::read(&Files::new(process.env().disk, 0)).unwrap()));
+    }
+}
+
+#[test]
+fn no_store_is_made_beside_a_restore_that_cannot_be_listed() {
+    let process = World::new(1).machine().process();
+    let disk = process.env().disk;
+    ["", WORKSHOP].into_iter().for_each(|dir| disk.create_dir(dir.as_ref()).unwrap());
+    process.set_hook(|call| match call.kind {
+        CallKind::List if call.path.ends_with(WORKSHOP) => Fault::Fail,
+        _ => Fault::None,
+    });
+    assert!(shardroot_store::Store::open_in(process.env(), roomy_options(1, 0)).is_err());
 }
