@@ -1,10 +1,12 @@
 //! The checks that come before a request reaches the store.
 
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use shardroot_store::{Info, Store};
 use shardroot_wire::pb::{self, Role};
 use shardroot_wire::{check_version, trailers};
+use tokio::time::timeout;
 use tonic::Status;
 use tonic::metadata::MetadataValue;
 
@@ -13,6 +15,8 @@ use crate::Standing;
 
 /// How long one read barrier vouches for the node.
 const KEPT_UP_FOR: Duration = Duration::from_secs(1);
+/// A stalled node still serves the reads that return within this.
+const LONG_READ: Duration = Duration::from_secs(2);
 
 impl Service {
     /// The replica's standing, which is down once the node is stopping or has lost its directory.
@@ -45,10 +49,28 @@ impl Service {
 
     /// Fails, with the reason, unless callers should be sent here.
     pub async fn ready(&self) -> Result<(), Status> {
-        match self.standing().stall {
-            Some(why) => Err(Status::unavailable(format!("this node has stalled: {why}"))),
-            None => self.keeps_up().await,
+        self.check_stall()?;
+        self.keeps_up().await
+    }
+
+    /// Waits for `read`, unless that takes long on a node that has stalled. It may never return,
+    /// and another copy may serve its caller.
+    pub(super) async fn unless_hung<T>(
+        &self,
+        read: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let mut read = pin!(read);
+        loop {
+            match timeout(LONG_READ, &mut read).await {
+                Ok(done) => return done,
+                Err(_) => self.check_stall()?,
+            }
         }
+    }
+
+    fn check_stall(&self) -> Result<(), Status> {
+        let stalled = |why| Err(Status::unavailable(format!("this node has stalled: {why}")));
+        self.standing().stall.map_or(Ok(()), stalled)
     }
 
     /// The store, once it shows everything that was saved before this call.

@@ -16,7 +16,7 @@ use tonic::Status;
 
 use super::parcel::Parcel;
 use super::relay::{Copy, is_damage, is_lack, pass_on};
-use super::{Sender, Service, blocking, blocking_in_turn};
+use super::{Sender, Service, blocking_in_turn};
 use crate::net::frame;
 
 /// The size of a dump's chunks and of the feed's batches.
@@ -68,7 +68,7 @@ impl History {
         let open = move || {
             Observer::of_saved(&store, options).inspect_err(|error| store.report_damage(error))
         };
-        let observer = blocking(open).await?;
+        let observer = blocking_in_turn(&self.readers, open).await?;
         let view = Arc::new(View { observer, fence });
         *shared = Arc::downgrade(&view);
         Ok(view)
@@ -150,7 +150,7 @@ impl Service {
         &self,
         work: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
     ) -> Result<T, Status> {
-        let done = blocking_in_turn(&self.history.readers, || Ok(work())).await?;
+        let done = self.unless_hung(blocking_in_turn(&self.history.readers, || Ok(work()))).await?;
         done.inspect_err(|error| self.report_damage(error)).map_err(status_of)
     }
 
@@ -170,7 +170,7 @@ impl Service {
     async fn view(&self, header: &pb::Header) -> Result<(Arc<View>, Seq), Status> {
         let store = self.for_reads(header).await?;
         let seq = store.head().seq;
-        let view = self.history.view(&store).await?;
+        let view = self.unless_hung(self.history.view(&store)).await?;
         // The epoch may have ended while the observer was opened.
         self.serving(header)?;
         Ok((view, seq))
@@ -234,5 +234,44 @@ impl Service {
             }
             pause = if caught_up { POLL.1.min(pause * 2) } else { POLL.0 };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_store::Options;
+
+    use super::*;
+    use crate::{Replica, Standing};
+
+    #[derive(Default)]
+    struct Stalling(parking_lot::Mutex<Standing>);
+
+    #[tonic::async_trait]
+    impl Replica for Stalling {
+        fn store(&self) -> Option<Store> {
+            None
+        }
+
+        fn standing(&self) -> Standing {
+            self.0.lock().clone()
+        }
+
+        async fn read_barrier(&self) -> Result<(), String> {
+            Ok(())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_read_that_does_not_return_is_given_up_once_the_node_has_stalled() {
+        let replica = Arc::new(Stalling::default());
+        let service = Service::new(replica.clone(), None, Options::default().memory);
+        let (_held, hang) = std::sync::mpsc::channel::<()>();
+        let mut read = std::pin::pin!(service.read_history(move || Ok(hang.recv())));
+        // It may only be slow.
+        tokio::time::timeout(Duration::from_secs(3), &mut read).await.unwrap_err();
+        replica.0.lock().stall = Some("a read has hung".into());
+        let ended = tokio::time::timeout(Duration::from_secs(30), read).await.unwrap();
+        assert_eq!(ended.unwrap_err().code(), tonic::Code::Unavailable);
     }
 }
