@@ -15,7 +15,7 @@ use shardroot_wire::{EncodedBatch, EncodedCommit, parse_root, pb};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Response, Streaming};
 
-use crate::lane::{Lane, TOO_FAST, Traffic};
+use crate::lane::{Lane, SLOWEST_BYTES, TOO_FAST, Traffic};
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
 use crate::{Bytes, Cause, Commit, CommitError, Error, Op, Outcome, Receipt, Result, Seq};
@@ -113,8 +113,12 @@ impl Traffic for Commits {
 
     fn may_send(&mut self, request: &Request, window: &Window<Request>) -> bool {
         // Each retry that was sent would have to arrive before any later commit.
-        let ahead = window.oldest().filter(|_| request.foreign && window.in_flight() > 0);
-        if ahead.is_some_and(|it| it.request.commit.id == request.commit.id) {
+        // Only an upload is worth a search.
+        let is_upload = window.peek().is_some_and(|it| it.cost >= SLOWEST_BYTES);
+        let oldest = window.oldest().filter(|_| window.in_flight() > 0);
+        let others = is_upload.then(|| window.overdue_in_flight());
+        let mut ahead = oldest.into_iter().chain(others.into_iter().flatten());
+        if request.foreign && ahead.any(|it| it.request.commit.id == request.commit.id) {
             return false;
         }
         self.traceless.take_if(|(index, _)| *index < window.first_index());
@@ -287,5 +291,32 @@ mod tests {
         assert!(commits.may_send(&named(2).request, &window));
         window.take(0);
         assert!(commits.may_send(&named(1).request, &window));
+    }
+
+    #[tokio::test]
+    async fn a_large_retry_waits_also_for_an_attempt_that_is_behind_another() {
+        let (mut commits, mut window) = (Commits::new(), Window::new());
+        let named = |number| {
+            let commit = Commit::new().put(0, "k", "v").id("me", number);
+            Slot { cost: 1 << 20, ..slot(commit) }
+        };
+        for number in [1, 2] {
+            window.push(named(number));
+            window.advance();
+        }
+        window.take_late(Instant::now(), |_| true);
+        window.push(named(2));
+        let mut send_all = |window: &mut Window<Request>| {
+            while window.peek().is_some_and(|next| commits.may_send(&next.request, window)) {
+                window.advance();
+            }
+            window.in_flight()
+        };
+        assert_eq!(send_all(&mut window), 2);
+        // On a new stream, neither attempt waits for itself.
+        window.rewind();
+        assert_eq!(send_all(&mut window), 2);
+        window.take(0).and(window.take(1)).unwrap();
+        assert_eq!(send_all(&mut window), 1);
     }
 }

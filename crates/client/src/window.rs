@@ -73,6 +73,12 @@ impl<T> Window<T> {
         self.sent.len()
     }
 
+    /// The overdue requests that the current stream has been given.
+    pub fn overdue_in_flight(&self) -> impl Iterator<Item = &Slot<T>> {
+        let count = self.overdue_below.min(self.next_index).saturating_sub(self.first_index);
+        self.slots.iter().take(count as usize).flatten()
+    }
+
     pub fn is_waiting(&self, index: u64) -> bool {
         self.offset(index).is_some_and(|offset| self.slots[offset].is_some())
     }

@@ -10,7 +10,7 @@ use shardroot_wire::{Line, PING_TIMEOUT, STREAM_WINDOW};
 use crate::route::{Node, Route};
 
 /// What the slowest link is taken to carry in a second.
-const SLOWEST_BYTES: usize = 16 << 10;
+pub(crate) const SLOWEST_BYTES: usize = 16 << 10;
 /// A ping gets this many times the silence in which the last stream broke.
 const GROWTH: u32 = 4;
 

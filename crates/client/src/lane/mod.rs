@@ -27,6 +27,7 @@ use tonic::{Response, Streaming};
 use self::call::Call;
 use self::inbox::Inbox;
 use self::link::Link;
+pub(crate) use self::link::SLOWEST_BYTES;
 use self::load::Load;
 use self::overload::Backlog;
 use self::watch::{Alarm, Watch};
