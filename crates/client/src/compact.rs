@@ -22,6 +22,7 @@ impl Client {
         shard: Option<ShardId>,
     ) -> Result<Vec<(String, pb::CompactResponse)>> {
         let calls = self.members().await?.into_iter().map(|addr| async move {
+            check_name(&addr, &self.route().fleet.locate(&addr).await?)?;
             Ok((addr.clone(), self.compact_copy(&addr, shard, false).await?))
         });
         try_join_all(calls).await

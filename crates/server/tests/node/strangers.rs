@@ -211,6 +211,13 @@ async fn a_tunnel_may_have_the_name_of_another_member() {
 }
 
 #[tokio::test]
+async fn a_compaction_fails_if_a_member_s_name_leads_to_another() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    trio.proxy(1).point_at(Some(trio.members[2].2.addr()));
+    assert_says(trio.client(0, brief()).compact(None).await, "leads to the node");
+}
+
+#[tokio::test]
 async fn the_only_node_of_an_older_release_is_no_stranger() {
     let trio = Trio::start(0, &Arc::default()).await;
     set_members(&trio, &[0]);
