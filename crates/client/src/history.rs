@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_wire::{parse_all, parse_cursor, pb};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 
@@ -13,6 +13,8 @@ use crate::{Change, Client, Cursor, Error, Proof, Result, Seq, ShardId};
 
 /// A feed that misses two heartbeats looks for another node.
 const SILENCE: Duration = Duration::from_millis(500);
+/// That no node answered is news for this long. A caller who is back later gets a new attempt.
+const NEWS_FOR: Duration = Duration::from_secs(1);
 
 /// The change feed. It never ends, and resumes by itself after a failover.
 pub struct Watch {
@@ -22,10 +24,11 @@ pub struct Watch {
     shards: Vec<ShardId>,
     open: Option<Open>,
     /// It has a task of its own, so that a caller who keeps cancelling its wait still gets there.
-    opening: Option<AbortOnDropHandle<Result<(pb::ChangeBatch, Open)>>>,
+    opening: Option<AbortOnDropHandle<(Opened, Instant)>>,
 }
 
 type Open = (Node, Streaming<pb::ChangeBatch>);
+type Opened = Result<(pb::ChangeBatch, Open)>;
 
 impl Client {
     /// Follows the commits after `from` that change any of `shards`, or all if none is given.
@@ -94,24 +97,27 @@ impl Watch {
     }
 
     async fn reopen(&mut self) -> Result<pb::ChangeBatch> {
-        let opening = self.opening.get_or_insert_with(|| {
-            let work = open(self.route.clone(), self.is_named, self.cursor, self.shards.clone());
-            AbortOnDropHandle::new(self.route.fleet.runtime.spawn(work))
-        });
-        let opened = opening.await;
-        self.opening = None;
-        let (first, open) = opened.map_err(|_| Error::stopped())??;
+        let called = Instant::now();
+        let (first, open) = loop {
+            let opening = self.opening.get_or_insert_with(|| {
+                let work =
+                    open(self.route.clone(), self.is_named, self.cursor, self.shards.clone());
+                let timed = async { (work.await, Instant::now()) };
+                AbortOnDropHandle::new(self.route.fleet.runtime.spawn(timed))
+            });
+            let opened = opening.await;
+            self.opening = None;
+            match opened.map_err(|_| Error::stopped())? {
+                (Err(Error::Unavailable(_)), ended) if ended + NEWS_FOR < called => {}
+                (opened, _) => break opened?,
+            }
+        };
         self.open = Some(open);
         Ok(first)
     }
 }
 
-async fn open(
-    route: Arc<Route>,
-    is_named: bool,
-    cursor: Cursor,
-    shards: Vec<ShardId>,
-) -> Result<(pb::ChangeBatch, Open)> {
+async fn open(route: Arc<Route>, is_named: bool, cursor: Cursor, shards: Vec<ShardId>) -> Opened {
     let (route, shards) = (&route, &shards);
     let call = |node: Node| async move {
         let (cursor, shards) = (cursor.to_string(), shards.clone());

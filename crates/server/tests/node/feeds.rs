@@ -140,3 +140,18 @@ async fn a_feed_opens_for_a_caller_that_keeps_cancelling_its_wait() {
     let has_it = async || feed.next().now_or_never().is_some_and(|it| it.unwrap().1.seq == 1);
     eventually("the commit comes", has_it).await;
 }
+
+#[tokio::test]
+async fn a_failure_to_open_does_not_wait_for_a_caller_that_is_long_away() {
+    let mut rig = Rig::start().await;
+    let timeout = Duration::from_secs(3);
+    let client = rig.client_with(Config { timeout, ..Config::default() });
+    let mut feed = client.watch(Cursor::after(0), Vec::new());
+    rig.stop().await;
+    assert!(feed.next().now_or_never().is_none());
+    // It began later, and so runs out of time later.
+    client.retention().await.unwrap_err();
+    rig.resume().await;
+    tokio::time::sleep(timeout).await;
+    feed.next().await.unwrap();
+}
