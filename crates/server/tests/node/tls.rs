@@ -209,6 +209,25 @@ async fn a_node_ends_a_connection_once_its_own_intermediate_has_expired() {
     assert_ends_as_own_chain_expires(true).await;
 }
 
+#[tokio::test]
+async fn a_spare_certificate_that_has_expired_ends_no_later_connection() {
+    let site = Site::new();
+    let (serving, calling) = (site.files(Access::Peer), site.files(Access::Write));
+    let mut spare = rcgen::CertificateParams::default();
+    spare.not_after = time::OffsetDateTime::now_utc() - Duration::from_secs(1);
+    let spare = spare.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap();
+    fs::write(&serving.cert, fs::read_to_string(&serving.cert).unwrap() + &spare.pem()).unwrap();
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (addr, caller) = (listener.local_addr().unwrap().to_string(), Tls::load(calling).unwrap());
+    let mut rpc = StoreClient::new(shardroot_wire::dial_untimed(&addr, Some(&caller)).unwrap());
+    tokio::spawn(async move { rpc.locate(pb::LocateRequest {}).await });
+    let socket = listener.accept().await.unwrap().0;
+    let mut stream = Tls::load(serving).unwrap().accept(socket).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(stream.write(&[]).await.unwrap(), 0);
+}
+
 async fn assert_ends_as_own_chain_expires(is_intermediate: bool) {
     let site = Site::new();
     let (serving, calling) = (site.files(Access::Peer), site.files(Access::Write));

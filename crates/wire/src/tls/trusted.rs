@@ -40,8 +40,11 @@ impl<S: Unpin> Trusted<S> {
         chain: Vec<CertificateDer<'static>>,
         name: Option<ServerName<'static>>,
     ) -> Self {
-        let (mut own, now) = (expiries(set.own_chain()), UnixTime::now().as_secs() as i64);
-        let leaf = own.next().unwrap_or(0);
+        let (mut own, time) = (expiries(set.own_chain()), UnixTime::now());
+        let (leaf, now) = (own.next().unwrap_or(0), time.as_secs() as i64);
+        // One that is out of date is a spare, if this side's own authorities do without it.
+        let own = own
+            .filter(|&expires| expires >= now || set.verify(set.own_chain(), None, time).is_err());
         let own_expires = own.map(|expires| doubted_after(expires, now)).fold(leaf, i64::min);
         let expires = expiries(&chain).min().unwrap_or(0);
         Self { stream, tls, set, chain, name, expires, own_expires, checked_at: Instant::now() }
