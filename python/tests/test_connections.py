@@ -224,7 +224,9 @@ def test_certificates_that_cannot_connect_do_not_replace_working_ones(processes,
         client.commit(COUNT)
 
 
-def test_an_answer_that_takes_seconds_is_waited_for(proxy, connect):
+def test_an_answer_that_takes_seconds_is_waited_for(proxy, connect, monkeypatch):
+    # A busy machine must not pass for a long link.
+    monkeypatch.setattr("shardroot._patience.FIRST_TRY_TRIPS", 0)
     proxy.once["Read"] = [lambda forward, _: time.sleep(4.5) or forward()] * 9
     assert connect(proxy.addr).get(0, "n") is None
     assert len(proxy.once["Read"]) == 7
@@ -447,7 +449,6 @@ def test_a_connection_that_is_slow_to_open_gets_its_time_in_the_end(monkeypatch)
 
 
 def test_a_silent_connection_is_kept_until_a_new_one_answers(proxy, connect, monkeypatch):
-    monkeypatch.setattr("shardroot._channels.LONGEST_REDIAL_SECONDS", REDIAL_SECONDS)
     client = connect(proxy.addr.replace("127.0.0.1", "localhost"), timeout=20)
     client.commit(COUNT)
     time.sleep(REDIAL_SECONDS)
@@ -459,6 +460,8 @@ def test_a_silent_connection_is_kept_until_a_new_one_answers(proxy, connect, mon
 
 
 def test_a_connection_that_stays_silent_gets_only_short_tries(proxy, connect, monkeypatch):
+    # A busy machine must not pass for a long link.
+    monkeypatch.setattr("shardroot._patience.FIRST_TRY_TRIPS", 0)
     monkeypatch.setattr("shardroot._channels.LONGEST_REDIAL_SECONDS", REDIAL_SECONDS)
 
     def note(forward, context):
@@ -480,8 +483,8 @@ def test_a_feed_that_is_slow_to_open_tries_two_connections_in_turn(proxy, connec
     monkeypatch.setattr("shardroot._routing.REQUEST_GROWTH", 2)
     client, proxy.once["Watch"] = connect(proxy.addr), [hang] * 2
     next(client.watch(0))
-    peers = [peer for name, peer in proxy.peers if name == "Watch"]
-    assert len(set(peers)) == 2 < len(peers)
+    first, second, third, *_ = [peer for name, peer in proxy.peers if name == "Watch"]
+    assert first == third != second
 
 
 def test_after_an_answer_a_connection_that_fails_is_replaced_as_soon_as_ever(monkeypatch):

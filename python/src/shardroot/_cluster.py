@@ -49,8 +49,6 @@ class Cluster:
         # Every address that any node has named, the latest last.
         self.heard_of: dict[str, None] = {}
         self.failed_at: dict[str, float] = {}
-        # The addresses whose last answer to `Locate` was a lasting error.
-        self._refusing: set[str] = set()
         # Each partition's members, as a node that serves it last named them, after the address
         # that it answered at. Behind a proxy, only that may be in reach.
         self.members: dict[int, list[str]] = {}
@@ -106,15 +104,15 @@ class Cluster:
             )
         except Failure as failure:
             if failure.code in TRANSIENT:
-                self._refusing.discard(addr)
+                patience.refusing.discard(addr)
                 raise
             # An address may pass to another service, with errors of its own. So a lasting error
             # counts as no answer, until every way into the cluster has given one.
-            self._refusing.add(addr)
-            if self._refusing.issuperset(self.entrances()):
+            patience.refusing.add(addr)
+            if patience.refusing.issuperset(self.entrances()):
                 raise
             raise Astray(str(failure)) from None
-        self._refusing.discard(addr)
+        patience.refusing.discard(addr)
         if (is_ours := self._meet(addr, info)) is None:
             is_ours = self._recognizes(addr, info, (yield _ask_for_map(addr, patience)))
         if not is_ours and not info.store_id:
@@ -151,7 +149,7 @@ class Cluster:
             for addr in sorted(self.seeds, key=lambda addr: self.failed_at.get(addr, 0)):
                 try:
                     info = yield from self.locate(addr, patience)
-                    patience.problem = f"{addr}: {info.detail}"
+                    patience.problem = info.detail and f"{addr}: {info.detail}"
                     if info.partition != 0:
                         # The map places the seeds that do not answer.
                         yield from self.fetch_map(addr, patience)

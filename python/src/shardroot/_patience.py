@@ -2,6 +2,7 @@
 
 import random
 import time
+from collections.abc import Sequence
 
 from grpc import StatusCode
 
@@ -10,6 +11,9 @@ from shardroot._transport import Failure, Sleep
 
 # The timeout of the first try at each address.
 FIRST_TRY_SECONDS = 1.0
+# On a long link it gets this many round trips, which a new connection and its call need, up to
+# a limit. A try that is cut short would cost its connection.
+FIRST_TRY_TRIPS, LONGEST_FIRST_TRY_SECONDS = 5, 8.0
 # How it grows there when it runs out. A request goes again only to a node that has just answered,
 # so it most likely needs the time, and each try that is cut short takes up the link for nothing.
 PROBE_GROWTH, REQUEST_GROWTH = 2, 8
@@ -41,8 +45,8 @@ ERRORS: dict[StatusCode, type[Error]] = {
 class Patience:
     """One request's deadline, timeouts and backoff."""
 
-    def __init__(self, seconds: float) -> None:
-        self._seconds = seconds
+    def __init__(self, seconds: float, round_trips: Sequence[float]) -> None:
+        self._seconds, self._round_trips = seconds, round_trips
         self._deadline = time.monotonic() + seconds
         # By address and growth, and the last of those to be used.
         self._try_seconds: dict[tuple[str, int], float] = {}
@@ -51,6 +55,8 @@ class Patience:
         self.problem = ""
         # Kept apart, since the last try may get almost no time, and must not hide the real cause.
         self._silence = ""
+        # The addresses whose last answer to its `Locate` was a lasting error.
+        self.refusing: set[str] = set()
 
     def timeout(self, addr: str, growth: int = PROBE_GROWTH) -> float:
         """For the next call. Raises `Unavailable` once the deadline has passed."""
@@ -62,7 +68,9 @@ class Patience:
                 "check the addresses, the certificates and `shardroot status`"
             )
         self._last = addr, growth
-        return min(left, self._try_seconds.setdefault(self._last, FIRST_TRY_SECONDS))
+        trips = FIRST_TRY_TRIPS * min(self._round_trips, default=0)
+        first = max(FIRST_TRY_SECONDS, min(trips, LONGEST_FIRST_TRY_SECONDS))
+        return min(left, self._try_seconds.setdefault(self._last, first))
 
     def is_young(self) -> bool:
         """Whether an election could still explain the wait."""

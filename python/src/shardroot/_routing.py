@@ -64,6 +64,8 @@ class Router:
         self._addrs: list[str] = []
         self._route: Route | None = None
         self._seen = 0
+        # How long a leader took to say that it is one, the last two times. One may be a pause.
+        self._round_trips: list[float] = []
         # Set once the store was found without `_seen`. Later commits only hide that.
         self._rollback: str | None = None
         self._lock = threading.Lock()
@@ -95,7 +97,7 @@ class Router:
         Unless the caller has named the partition, one of the seeds must belong to it. Each `kind`
         of request waits in a line of its own.
         """
-        patience = Patience(self.cluster.timeout)
+        patience = Patience(self.cluster.timeout, self._round_trips)
         yield Turn((self.partition, kind), self.cluster.timeout)
         if not is_named:
             yield from self.cluster.confirm_default(patience)
@@ -118,7 +120,7 @@ class Router:
         """Asks who the members are now, if that is due. A lone node is asked too: it may grow."""
         route, is_known = self._route, self._addrs or self.partition in self.cluster.members
         if is_known and (route is None or route.is_old):
-            seen, patience = self._seen, Patience(self.cluster.timeout)
+            seen, patience = self._seen, Patience(self.cluster.timeout, self._round_trips)
             with suppress(Error):
                 route = self._route = yield from self._find_leader(patience)
                 if route and route.info.head.seq < seen and self._rollback is None:
@@ -211,7 +213,9 @@ class Router:
         self._addrs = [addr, *info.members]
         self.cluster.failed_at.pop(addr, None)
         self.saw(info.head.seq)
-        return Route(addr, info, asked_at, time.monotonic())
+        now = time.monotonic()
+        self._round_trips[:] = [*self._round_trips[-1:], now - asked_at]
+        return Route(addr, info, asked_at, now)
 
 
 def _replaced(what: str) -> Invalid:
