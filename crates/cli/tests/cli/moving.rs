@@ -246,8 +246,20 @@ fn a_whole_dump_without_ages_that_was_cut_does_not_load() {
 fn an_equal_key_without_an_age_counts_as_new() {
     let dir = tempdir().unwrap();
     let node = Node::start(&dir, &["--shards=8"]);
-    node.call(["load"]).input(entry(1, "k", 20)).run().success();
-    let ageless = json!({"shard": 1, "key": "k", "value": "k"}).to_string();
-    assert_eq!(node.call(["load"]).input(ageless).run().success().last()["unchanged"], 1);
-    assert!(column(node.call(["dump", "--ages"]), "age_s")[0].as_u64().unwrap() < DAY);
+    let renew = |key: &str, load: &[&str]| {
+        let days = || {
+            column(node.call(["dump", "--ages", "--prefix", key]), "age_s")[0].as_u64().unwrap()
+                / DAY
+        };
+        node.call(["load"]).input(entry(1, key, 20)).run().success();
+        assert!(days() > 0, "{key}");
+        let ageless = json!({"shard": 1, "key": key, "value": key}).to_string();
+        let loaded = node.call(load).input(ageless).run().success().last();
+        assert_eq!(days(), 0, "{key}");
+        loaded
+    };
+    assert_eq!(renew("rerun", &["load"])["unchanged"], 1);
+    renew("repeated", &["load", "--overwrite"]);
+    node.call(["retention", "set", "--keys=*", "--after=30d"]).run().success();
+    renew("under a rule", &["load"]);
 }
