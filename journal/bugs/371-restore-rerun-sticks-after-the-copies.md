@@ -1,16 +1,18 @@
-# 371. A rerun of `cluster restore` is stuck if the founder is lost just as its peers have their copies
+# 371. A rerun of `cluster restore` was stuck if the founder was lost just as its peers had their copies
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **How it showed.** Every rerun exited 1 with "holds a store: create the partition there, or empty its directory". Nothing was
 lost.
 
 **Cause.** Both peers have the image, and neither has the entry with the members. The fix for 266 has one of them create the
-partition, and a replica refuses that while another blank peer has a log.
+partition, and a replica refused that while another blank peer had a log.
 
-**What failed.** No fix was tried. Left to try: let a creation accept a blank peer whose log ends where its own does.
+**Fix.** It accepts a blank peer of its own store and epoch whose log ends where its own does. A directory that was copied by hand
+never gets that far, since no peer can seat it.
 
-Known issue: If the node that restores a partition loses its disk just as both peers have finished copying it, `cluster restore` refuses to go on. Empty the directory of the node that it names, and run it again.
+**Test.** `a_partition_is_created_on_two_copies_that_a_lost_founder_had_made`, in the simulator, which gets that refusal without
+the fix. `stuck/restore-rerun-sticks-after-the-copies` exits 0.
 
-Expected to fail: stuck/restore-rerun-sticks-after-the-copies (race)
+**Cost.** None.

@@ -103,9 +103,11 @@ impl Replica {
             return if *begun { done_if(joined) } else { Err(Refusal::AlreadyCreated) };
         }
         for peer in ids().filter_map(|id| self.reachable(id)) {
+            // A founder that is gone may have filled both, and named the members to neither.
+            let is_twin = (peer.report.store, peer.report.last) == (self.store.info(), self.last());
             if !peer.report.blank {
                 return Err(Refusal::AlreadyCreated);
-            } else if peer.report.last.index > 0 {
+            } else if peer.report.last.index > 0 && !is_twin {
                 return Err(Refusal::Invalid(format!(
                     "{} holds a store: create the partition there, or empty its directory",
                     peer.member

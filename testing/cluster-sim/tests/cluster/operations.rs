@@ -65,8 +65,8 @@ fn two_creations_at_once_make_one_partition() {
     }
 }
 
-#[test]
-fn a_restored_store_seeds_a_partition() {
+/// Nodes that have not started, of which the first has a restored store.
+fn seeded() -> Cluster {
     let mut cluster = Cluster::new(2);
     let process = cluster.nodes[0].machine.process();
     let store =
@@ -79,7 +79,27 @@ fn a_restored_store_seeds_a_partition() {
     let restored = Observer::open_in(process.env(), Default::default()).unwrap().info();
     assert_ne!(cluster.options.identity.replace(restored), Some(restored));
     process.kill();
+    cluster
+}
 
+#[test]
+fn a_partition_is_created_on_two_copies_that_a_lost_founder_had_made() {
+    let mut cluster = seeded();
+    let [one, other] = [0, 1].map(|node| cluster.nodes[node].machine.process());
+    let seed = Observer::open_in(one.env(), Default::default()).unwrap().snapshot().unwrap();
+    image::copy(&image::Source::new(seed), &other.env(), &[]).unwrap();
+    [one, other].into_iter().for_each(|process| process.kill());
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.run_for(ms(10));
+    assert_eq!(cluster.request(0, Request::Create(cluster.members())), Ok(()));
+    cluster.add_client(ms(10));
+    await_commit(&mut cluster);
+    cluster.finish();
+}
+
+#[test]
+fn a_restored_store_seeds_a_partition() {
+    let mut cluster = seeded();
     (0..3).for_each(|node| cluster.start(node));
     cluster.run_for(ms(10));
     let elsewhere = cluster.request(1, Request::Create(cluster.members()));
