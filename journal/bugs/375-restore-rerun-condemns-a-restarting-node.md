@@ -1,16 +1,31 @@
-# 375. A rerun of `cluster restore` condemns a restored node that is restarting
+# 375. A rerun of `cluster restore` condemned a restored node that was restarting
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **How it showed.** It exited 1, and advised emptying or stopping a sound node. A rerun 1.5 s later exited 0. Release 0.2.0 fails
-too.
+too. In a test, a rerun of `init` advised emptying nodes that had not opened their stores.
 
-**Cause.** From reading: a seated node that is opening its store shows no root and does not lead, and the command takes that for
-other data.
+**Cause.** A seated node that is opening its store shows no root and does not lead, and the commands took that for other data, or
+for none.
 
-**What failed.** No fix was tried. Left to try: wait a while for every created partition to have a leader before judging it.
+**Fix.** All commands that create partitions wait up to 20 s for such a node, and then say only that it has not opened its store.
+`cluster restore` also waits for an election. A rerun now has one answer for each state of a partition:
 
-Known issue: If `cluster restore` is run again while a restored node is starting, it can fail and advise emptying or stopping that node, or `--accept-data-loss`. Do none of that: wait until `cluster status` is healthy, and run it again.
+| Its nodes | The rerun |
+|---|---|
+| One does not answer, or cannot read its seed | Waits, then fails and names it |
+| One is seated and closed, and no open one is the founder or knows the members | Waits, then fails and names it |
+| All are blank | Starts. `cluster restore` goes on with an unfinished restore, which the others refuse |
+| One holds a seed, or is the founder | Creates the partition there, if it is what was planned |
+| The founder is lost, and a peer has a copy | Goes on from that peer (371) |
+| The founder is lost, and no peer has a copy | `cluster restore` restores again (266). The others say to |
+| It was created, and its command has not ended | Waits until all serve, whatever it has saved since (412) |
+| It was created, and every disk is lost | Fails, and names `--recreate` |
 
-Expected to fail: stuck/restore-rerun-condemns-a-restarting-node (race)
+**Test.** `a_restore_is_run_again_while_its_nodes_start` and
+`init_does_not_have_nodes_emptied_that_have_yet_to_say_what_they_hold`, which both fail without the fix.
+`stuck/restore-rerun-condemns-a-restarting-node` exits 0.
+
+**Cost.** A command beside a node that cannot open its store, or a restored partition that has no leader yet, takes up to 20 s
+longer.

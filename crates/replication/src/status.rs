@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use shardroot_store::Head;
+
 use crate::Member;
 
 /// A replica's view of itself and its partition.
@@ -32,9 +34,9 @@ pub struct Status {
     pub last_index: u64,
     /// That entry's term. Logs are compared by this first, and then by their length.
     pub last_term: u64,
-    /// The last commit in its log. After a crash its store's root may be short of that, though the
-    /// commit was saved.
-    pub last_seq: u64,
+    /// The root of the last commit in its log. After a crash its store's may be short of that, though
+    /// the commit was saved.
+    pub last_head: Head,
     /// The last entry that is committed, and durable here.
     pub saved_index: u64,
     /// How fast a peer may fetch from it without slowing commits, from

@@ -58,20 +58,23 @@ impl Archive {
 
     /// The root to restore for each of `partitions`: its newest, or that of a time. One with no
     /// backup, or with no commit by that time, is left out. `nodes` are to get them.
+    /// It also says, of each partition that may lose saved commits so, why.
     pub fn roots(
         &self,
         partitions: &[u32],
         at: Option<SystemTime>,
-        accept_data_loss: bool,
         nodes: &[Description],
-    ) -> Result<BTreeMap<u32, Found>> {
+    ) -> Result<(BTreeMap<u32, Found>, Vec<String>)> {
         let root = |&number: &u32| {
-            let found = self
-                .root(number, at, accept_data_loss, nodes)
-                .with_context(|| format!("partition {number}"))?;
-            Ok(found.map(|found| (number, found)))
+            self.root(number, at, nodes).with_context(|| format!("partition {number}"))
         };
-        partitions.par_iter().map(root).filter_map(Result::transpose).collect()
+        let all: Vec<_> = partitions.par_iter().map(root).collect::<Result<_>>()?;
+        let (mut roots, mut losses) = (BTreeMap::new(), Vec::new());
+        for (&number, (found, loss)) in partitions.iter().zip(all) {
+            roots.extend(found.map(|found| (number, found)));
+            losses.extend(loss.map(|why| format!("partition {number} {why}")));
+        }
+        Ok((roots, losses))
     }
 
     /// The root `head` of partition `number`, if its backups still cover that.
@@ -88,17 +91,25 @@ impl Archive {
         &self,
         number: u32,
         at: Option<SystemTime>,
-        accept_data_loss: bool,
         nodes: &[Description],
-    ) -> Result<Option<Found>> {
-        let Some(place) = Place::of_partition(&self.from, number)? else { return Ok(None) };
-        let target = match (Target::last_left(&place)?, at) {
-            (None, _) => None,
-            (_, Some(time)) => Target::at_if_begun(&place, time)?,
-            (last, None) if accept_data_loss => last,
-            (_, None) => Some(Target::default()),
+    ) -> Result<(Option<Found>, Option<String>)> {
+        let empty = || {
+            let when = at.map_or("", |_| " with a commit by that time");
+            Ok((None, Some(format!("has no backup in {}{when}, and starts empty", self.from))))
         };
-        let Some(found) = target.map_or(Ok(None), |it| it.find(&place))? else { return Ok(None) };
+        let Some(place) = Place::of_partition(&self.from, number)? else { return empty() };
+        let Some(last) = Target::last_left(&place)? else { return empty() };
+        let target =
+            at.map_or(Ok(Some(Target::default())), |it| Target::at_if_begun(&place, it))?;
+        let Some(target) = target else { return empty() };
+        let (found, missing) = match target.find(&place) {
+            // Any damage but a missing newest record shows again.
+            Err(Error::Damaged { object, detail }) if at.is_none() => {
+                (last.find(&place)?, Some(format!("goes without {object}: {detail}")))
+            }
+            found => (found?, None),
+        };
+        let Some(found) = found else { return empty() };
         let served = map::placement(&self.map, number).filter(|it| it.version > 0);
         // The later generation may be an earlier run's, with nothing but this root.
         let is_restored = |placement: &Placement| {
@@ -117,14 +128,14 @@ impl Archive {
                 "{place} holds the backups of partition {}: put this one's back",
                 label.partition
             ),
-            Some(label) if at.is_none() && !accept_data_loss && is_outdated(label.generation) => {
-                bail!(
-                    "it was recreated or restored after its newest backup, number {}, and nothing \
-                     of it since is in {place}: to go back to that backup, add --accept-data-loss",
+            Some(label) if at.is_none() && is_outdated(label.generation) => {
+                let why = format!(
+                    "was recreated or restored after its newest backup, number {}, and goes back to that",
                     found.backup
-                )
+                );
+                Ok((Some(found), Some(why)))
             }
-            Some(_) => Ok(Some(found)),
+            Some(_) => Ok((Some(found), missing)),
             None => bail!(
                 "backup {} in {place} names no partition: use `restore` and `cluster init`",
                 found.backup

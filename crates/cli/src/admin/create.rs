@@ -11,10 +11,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ClusterMap, CreateRequest, Description, Expected, Host, Placement};
+use shardroot_wire::pb::{ClusterMap, CreateRequest, Description, Expected, Host, Placement, Seat};
 use tonic::Code;
 
-use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
+use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, STARTING};
 use super::topology::Machine;
 
 /// An id. Replication gives 0 and the highest number meanings of their own.
@@ -41,8 +41,57 @@ pub fn is_on(placement: &Placement, machines: &[Machine]) -> bool {
         && machines.iter().all(|it| placement.hosts.iter().any(|host| host.addr == it.addr))
 }
 
-/// Waits for every machine to answer, and checks that each is the node that it is taken for.
+/// Waits for every machine to answer, and checks that each is the node that it is taken for. It gives
+/// those that are [opening](check_opened) their stores a while.
 pub async fn meet(
+    fleet: &Fleet,
+    cluster: &str,
+    machines: &[Machine],
+    within: Duration,
+) -> Result<Vec<Description>> {
+    meet_until(fleet, cluster, machines, within, |_| true).await
+}
+
+/// As [`meet`], but that while is also for the nodes to be `ready`.
+pub async fn meet_until(
+    fleet: &Fleet,
+    cluster: &str,
+    machines: &[Machine],
+    within: Duration,
+    ready: impl Fn(&[Description]) -> bool,
+) -> Result<Vec<Description>> {
+    let mut answered = None;
+    loop {
+        let nodes = meet_once(fleet, cluster, machines, within).await?;
+        let waited = answered.get_or_insert_with(Instant::now).elapsed();
+        if (check_opened(&nodes).is_ok() && ready(&nodes)) || waited > within.min(STARTING) {
+            return Ok(nodes);
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+/// Refuses to judge a node whose store is closed, unless an open one speaks for its partition: its
+/// founder, or one that knows the members. So a node may be fetching a copy, which can take hours.
+pub fn check_opened(nodes: &[Description]) -> Result<()> {
+    let seated = || nodes.iter().filter_map(|node| Some((node, node.seat.as_ref()?)));
+    for (closed, seat) in seated().filter(|(node, _)| node.head.is_none()) {
+        let speaks = |(node, its): (&Description, &Seat)| {
+            (its.partition, its.generation) == (seat.partition, seat.generation)
+                && node.head.is_some()
+                && (its.founder || !node.members.is_empty())
+        };
+        ensure!(
+            seated().any(speaks),
+            "{} has not opened its store ({}), so what it holds is not known: run this again once it has",
+            closed.addr,
+            closed.detail
+        );
+    }
+    Ok(())
+}
+
+async fn meet_once(
     fleet: &Fleet,
     cluster: &str,
     machines: &[Machine],
@@ -131,6 +180,9 @@ pub fn founder<'a>(placement: &Placement, nodes: &'a [Description]) -> Result<&'
     }
     let founds =
         |node: &&Description| node.seat.as_ref().map_or(node.head.is_some(), |it| it.founder);
+    if !nodes.iter().flat_map(|node| &node.seat).any(|seat| seat.founder) {
+        check_opened(nodes)?;
+    }
     match nodes.iter().filter(founds).collect::<Vec<_>>()[..] {
         // One that has finished its copy goes on by itself.
         [] if let Some(heir) = nodes.iter().find(|node| node.last_index > 0) => Ok(heir),
@@ -172,12 +224,14 @@ pub struct Shards {
 }
 
 /// Creates each listed partition from what its founder said that it holds, waits until all its
-/// nodes serve, and tells every node of the cluster.
+/// nodes serve, and tells every node of the cluster. A seed that may be a `twin` of another partition's
+/// starts a new epoch, so that neither takes the other's cursors.
 pub async fn create(
     fleet: &Fleet,
     map: &mut ClusterMap,
     founders: &[(u32, &Description)],
     shards: Shards,
+    twin: bool,
     patience: Patience,
 ) -> Result<()> {
     let bar = crate::progress::items("creating partitions", founders.len() as u64);
@@ -185,8 +239,12 @@ pub async fn create(
     // then changed nothing.
     for group in <[_; 2]>::from(founders.split_at(founders.len().min(1))) {
         let creations = stream::iter(group).map(|&(partition, founder)| {
+            // A later generation starts one anyway.
+            let is_first = map::placement(map, partition).is_some_and(|it| it.generation == 0);
+            let shared = founder.seed.and_then(|seed| seed.store).filter(|_| twin && is_first);
+            let lost_epoch = shared.map(|store| store.epoch);
             let expected =
-                Some(Expected { seed: founder.seed, usual_shards: shards.usual, lost_epoch: None });
+                Some(Expected { seed: founder.seed, usual_shards: shards.usual, lost_epoch });
             let map = Some(map.clone());
             let request = CreateRequest { map, partition, shards: shards.asked, expected };
             create_one(fleet, &founder.addr, request, patience)
@@ -211,8 +269,9 @@ async fn create_one(
     let ask = async |reports: &[Report]| {
         // Only a founder seats the others, and one that has its seat already passes over this.
         let seats = reports.iter().flat_map(|it| &it.answer).flat_map(|node| &node.seat);
-        let lost_epoch = seats.flat_map(|seat| seat.store).map(|store| store.epoch).max();
-        let expected = request.expected.map(|it| Expected { lost_epoch, ..it });
+        let seated = seats.flat_map(|seat| seat.store).map(|store| store.epoch).max();
+        let expected =
+            request.expected.map(|it| Expected { lost_epoch: seated.max(it.lost_epoch), ..it });
         let request = CreateRequest { expected, ..request.clone() };
         let call =
             fleet.call(founder, ACTING, |mut node| async move { node.create(request).await });
@@ -264,8 +323,6 @@ pub fn placement_text(placement: &Placement) -> String {
 
 #[cfg(test)]
 mod tests {
-    use shardroot_wire::pb::Seat;
-
     use super::*;
 
     #[test]
@@ -275,6 +332,8 @@ mod tests {
         let mut nodes = vec![Description::default(); 3];
         assert!(founder(&plan, &nodes).is_ok());
         nodes[1].seat = Some(Seat { id: 2, ..Seat::default() });
+        assert!(founder(&plan, &nodes).is_err_and(|it| it.to_string().contains("not opened")));
+        nodes[1].head = Some(Default::default());
         assert!(founder(&plan, &nodes).is_err_and(|it| it.to_string().contains("empty all")));
         nodes[1].last_index = 1;
         assert_eq!(founder(&plan, &nodes).unwrap(), &nodes[1], "it may have saved commits");

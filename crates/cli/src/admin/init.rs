@@ -29,7 +29,8 @@ pub async fn init_as(
     overrides: Overrides,
     patience: Patience,
 ) -> Result<ClusterMap> {
-    let mut map = existing(fleet, nodes).await?.unwrap_or(planned);
+    let earlier = existing(fleet, nodes).await?;
+    let mut map = earlier.clone().unwrap_or(planned);
 
     let mut founders = Vec::new();
     let mut rest = nodes;
@@ -58,8 +59,12 @@ pub async fn init_as(
         founders.push((number, founder));
     }
     seeding::check_cluster(&founders, overrides)?;
+    // The next run must know what this one has seen, even if no more founders take their seats.
+    if earlier.is_some_and(|earlier| earlier != map) {
+        fleet.spread(&map).await;
+    }
     let shards = Shards { asked: topology.shards, usual: nodes.iter().find_map(create::shards_of) };
-    create::create(fleet, &mut map, &founders, shards, patience).await?;
+    create::create(fleet, &mut map, &founders, shards, overrides.renumber, patience).await?;
     Ok(map)
 }
 

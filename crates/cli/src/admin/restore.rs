@@ -13,7 +13,7 @@ use shardroot_backup::Found;
 use shardroot_wire::pb::{ClusterMap, Description, Intent, RestoreRequest, Role, StoreId};
 
 use super::archive::Archive;
-use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, STARTING};
+use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::seeding::Overrides;
 use super::topology::Topology;
 use super::{create, init};
@@ -48,22 +48,19 @@ impl Restore<'_> {
             saved == given,
             "the backups are of {saved} partitions, and this topology has {given}: give it as many"
         );
-        let roots = self.archive.roots(partitions, self.at, self.accept_data_loss, nodes)?;
+        let (roots, losses) = self.archive.roots(partitions, self.at, nodes)?;
         ensure!(
             self.at.is_none() || !roots.is_empty() || partitions.len() < saved,
             "that time is before the cluster's first commit: check the date, and its offset from UTC"
         );
-        for number in partitions {
-            let Some(found) = roots.get(number) else {
-                ensure!(
-                    self.accept_data_loss,
-                    "partition {number} has no backup in {}{}: to start it empty, add \
-                     --accept-data-loss",
-                    self.archive.from,
-                    self.at.map_or("", |_| " with a commit by that time")
-                );
-                continue;
-            };
+        // The override covers them all, so it is asked for all at once.
+        ensure!(
+            losses.is_empty() || self.accept_data_loss,
+            "nothing was changed, since saved commits may be lost. To go on, add --accept-data-loss:\n  {}",
+            losses.join("\n  ")
+        );
+        losses.iter().for_each(|loss| tracing::warn!("{loss}"));
+        for (number, found) in &roots {
             let shards = found.info.shards;
             ensure!(
                 self.topology.shards.is_none_or(|it| it == shards),
@@ -107,12 +104,15 @@ impl Restore<'_> {
             // The roots were checked for each partition, which the seeds' labels could only repeat.
             let overrides = Overrides { renumber: true, accept_data_loss: true };
             let (fleet, patience) = (self.fleet, self.patience);
-            let map =
+            let mut map =
                 init::init_as(fleet, topology, &nodes, self.plan(), overrides, patience).await?;
             let serves = |reports: &[Report]| reports.iter().all(Report::serves);
             let created =
                 map.placements.iter().filter(|it| is_seated(self.group(&nodes, it.partition)));
             try_join_all(created.map(|it| create::settled(fleet, it, patience, serves))).await?;
+            // From now on the same command is a new restore, which these nodes refuse once they have gone on.
+            map.placements.iter_mut().for_each(|placement| placement.intent = None);
+            fleet.spread(&map).await;
             let found = roots.into_iter().filter_map(|(number, found)| Some((number, found?)));
             Ok((map, found.collect()))
         })
@@ -120,20 +120,19 @@ impl Restore<'_> {
 
     async fn meet(&self) -> Result<Vec<Description>> {
         let Topology { cluster, partitions, .. } = self.topology;
-        let (machines, began) = (partitions.concat(), Instant::now());
-        loop {
-            let nodes =
-                create::meet(self.fleet, cluster, &machines, self.patience.timeout.0).await?;
-            // One that was copying from a lost founder says what it has once its store is open again.
-            let is_closed = |it: &Description| it.seat.is_some() && it.head.is_none();
-            let mut groups = (0..partitions.len() as u32).map(|number| self.group(&nodes, number));
-            let is_unclear =
-                groups.any(|group| lacks_founder(group) && group.iter().any(is_closed));
-            if !is_unclear || began.elapsed() > STARTING {
-                return Ok(nodes);
-            }
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
+        // Once a restored partition has made a backup, only its leader tells it from an old one.
+        let is_electing = |group: &[Description]| {
+            let is_restored =
+                |it: &Description| it.seat.as_ref().is_some_and(|it| it.generation > 0);
+            group.iter().any(|it| is_restored(it) && !it.members.is_empty())
+                && group.iter().all(|it| it.role() != Role::Leader)
+        };
+        let ready = |nodes: &[Description]| {
+            !(0..partitions.len() as u32).any(|number| is_electing(self.group(nodes, number)))
+        };
+        let (machines, within) = (partitions.concat(), self.patience.timeout.0);
+        let nodes = create::meet_until(self.fleet, cluster, &machines, within, ready).await?;
+        create::check_opened(&nodes).map(|()| nodes)
     }
 
     /// Those of `nodes` that are to hold partition `number`.
@@ -149,7 +148,7 @@ impl Restore<'_> {
         let resumed = block_on(init::existing(self.fleet, nodes))?.filter(|map| {
             let generation = map.placements[0].generation;
             map.placements.iter().all(|it| it.generation == generation && generation > 0)
-                && map.placements.iter().any(|it| it.version == 0)
+                && map.placements.iter().any(|it| it.version == 0 || it.intent.is_some())
         });
         let mut intents = resumed.iter().flat_map(|map| &map.placements).flat_map(|it| it.intent);
         if let Some(other) = intents.find(|it| it.at_micros != self.intent().at_micros) {
@@ -214,7 +213,7 @@ impl Restore<'_> {
 
     /// Refuses to finish a cluster whose `created` partitions came from other backups than these.
     fn check_stores(&self, created: &[u32], nodes: &[Description]) -> Result<()> {
-        for (number, found) in self.archive.roots(created, None, true, nodes)? {
+        for (number, found) in self.archive.roots(created, None, nodes)?.0 {
             let mut seats = self.group(nodes, number).iter().flat_map(|node| &node.seat);
             if let Some(seat) = seats.find(|seat| !is_store_of(seat.store, &found)) {
                 bail!(other_data(&seat.addr, number));
@@ -245,7 +244,7 @@ impl Restore<'_> {
 
     fn intent(&self) -> Intent {
         let micros = |at: SystemTime| at.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-        Intent { at_micros: self.at.map(|at| micros(at) as u64), ..Intent::default() }
+        Intent { at_micros: self.at.map(|at| micros(at) as u64), seq: 0, restores: true }
     }
 
     /// The saved map may name nodes that an earlier run has restored, which are among `nodes`.
@@ -322,17 +321,13 @@ fn is_seated(nodes: &[Description]) -> bool {
     nodes.iter().any(|node| node.seat.is_some())
 }
 
-/// Whether the node that seated some of `nodes` is not among them, nor a store to take its place.
-fn lacks_founder(nodes: &[Description]) -> bool {
-    let founds = |it: &Description| it.seat.as_ref().map_or(it.head.is_some(), |seat| seat.founder);
-    is_seated(nodes) && !nodes.iter().any(founds)
-}
-
-/// Whether that node has lost its disk before any of `nodes` had a copy.
+/// Whether the node that seated some of `nodes` has lost its disk before any of them had a copy, and
+/// no store has taken its place.
 fn is_orphaned(nodes: &[Description]) -> bool {
+    let founds = |it: &Description| it.seat.as_ref().map_or(it.head.is_some(), |seat| seat.founder);
     let is_empty =
         |it: &Description| it.seat.is_none() || (it.head.is_some() && it.last_index == 0);
-    lacks_founder(nodes) && nodes.iter().all(is_empty)
+    is_seated(nodes) && !nodes.iter().any(founds) && nodes.iter().all(is_empty)
 }
 
 /// Whether `nodes` have the root of partition `number` already. Any other data there is an error.
@@ -366,7 +361,8 @@ fn is_store_of(store: Option<StoreId>, found: &Found) -> bool {
 
 fn other_data(addr: &str, number: u32) -> String {
     format!(
-        "nothing was changed, since {addr} holds other data than partition {number} is to have: \
-         use a node with an empty directory"
+        "nothing was changed, since {addr} holds other data than partition {number} is to have. \
+         If an earlier run has restored it, that has ended: see `cluster status`. Otherwise use a \
+         node with an empty directory"
     )
 }

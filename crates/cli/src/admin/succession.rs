@@ -55,9 +55,11 @@ pub async fn check(
     }
     if let Some(apart) = old.iter().flat_map(|it| &it.answer).find(|it| may_have_left(it, new)) {
         bail!(
-            "{} still has partition {number}, and may have other commits than these nodes, since that \
-             was restored or recovered: use `cluster force-recover`, or add --accept-data-loss",
-            apart.addr
+            "{} still has partition {number} at seq {}, and may have other commits than these nodes, \
+             which are at {seed}. To go on from that node, use `cluster force-recover`, and from \
+             these, add --accept-data-loss",
+            apart.addr,
+            seq_of(apart)
         );
     }
     if let Some(closed) = old.iter().find(|report| report.is_closed()) {
@@ -90,27 +92,16 @@ pub fn check_not_empty(lost: Option<&Placement>, new: &[Description]) -> Result<
     Ok(())
 }
 
-/// Whether `old`, whose `seq` is no higher, may be on another course than the seed among `new`.
-/// A `seq` says nothing across epochs, and a restored store does not know which one it came from.
+/// Whether `old` may hold a commit that the seed among `new` lacks. Only an equal root rules that out:
+/// a seed with a higher `seq` may be from before a rollback, or have been written to since.
 fn may_have_left(old: &Description, new: &[Description]) -> bool {
-    let seeds = new.iter().filter_map(|node| Some((node, node.seed?)));
-    let Some((seat, (node, seed))) = old.seat.as_ref().zip(seeds.max_by_key(|it| it.1.seq)) else {
-        return false;
-    };
-    let shows = |it: &Description| it.head.as_ref().is_some_and(|head| head.seq == seed.seq);
-    if shows(old) && shows(node) {
-        return old.head != node.head;
-    }
-    let was_recovered = seat.store.is_some_and(|first| old.epoch > first.epoch);
-    // A seed that is not from this very partition may be from before a restore that founded it.
-    let own = (seat.cluster.as_ref().map(|cluster| cluster.nonce), Some(seat.partition));
-    let is_earlier = (seed.cluster, seed.partition) != own || seed.generation < seat.generation;
-    seq_of(old) > 0 && (is_earlier || was_recovered)
+    let is_same = |seed: &Description| seed.last_head.is_some() && seed.last_head == old.last_head;
+    old.seat.is_some() && seq_of(old) > 0 && !new.iter().filter(|it| it.seed.is_some()).any(is_same)
 }
 
 /// The last commit that `node` holds. Release 0.2.0 gives only its root.
 fn seq_of(node: &Description) -> u64 {
-    node.last_seq.max(node.head.as_ref().map_or(0, |head| head.seq))
+    [&node.last_head, &node.head].into_iter().flatten().map(|head| head.seq).max().unwrap_or(0)
 }
 
 fn seed_seq(nodes: &[Description]) -> u64 {

@@ -25,7 +25,7 @@ impl Replica {
             membership_index: self.membership_index,
             last_index: self.raft.raft_log.last_index(),
             last_term: self.last().term,
-            last_seq: self.raft.store().last_head().unwrap_or_else(|| self.store.head()).seq,
+            last_head: self.raft.store().last_head().unwrap_or_else(|| self.store.head()),
             saved_index: self.log().bounds().saved_index,
             gear: self.gear(),
         }

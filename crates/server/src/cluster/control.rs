@@ -185,13 +185,14 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     let detail = (unreadable.as_ref()).map_or(detail, |why| {
         format!("it has no seat, and cannot read the store in its directory: {why}")
     });
-    let (open, epoch) = (store.clone(), store.as_ref().map_or(0, |store| store.info().epoch));
+    let open = store.clone();
     let (damage, sync_latency) = blocking(move || {
         let damage = open.iter().flat_map(Store::damage).map(|it| it.to_string()).collect();
         (damage, open.map(|store| store.stats().sync_latency).unwrap_or_default())
     })
     .await;
-    let last_seq = status.as_ref().map_or(0, |it| it.last_seq);
+    let head = store.as_ref().map(Store::head).or(found.as_ref().map(|it| it.returned));
+    let last_head = status.as_ref().map(|it| it.last_head).or(found.as_ref().map(|it| it.last));
     let (last_index, last_term, members, changing) =
         status.map(|it| (it.last_index, it.last_term, it.members, it.changing)).unwrap_or_default();
     Description {
@@ -201,7 +202,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         role: standing.role.into(),
         term: standing.term,
         detail,
-        head: store.map(|store| store.head()).or(found.map(|(head, _)| head)).map(Into::into),
+        head: head.map(Into::into),
         last_index,
         members: members.into_iter().map(host_status).collect(),
         damage,
@@ -210,14 +211,13 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         release: env!("CARGO_PKG_VERSION").into(),
         map: None,
         changing,
-        seed: found.map(|(_, seed)| seed),
+        seed: found.map(|it| it.seed),
         sync_latency_micros: sync_latency.as_micros() as u64,
         unreadable: unreadable.unwrap_or_default(),
         stall: standing.stall.as_deref().unwrap_or_default().into(),
         last_term,
-        last_seq,
         restoring,
-        epoch,
+        last_head: head.and(last_head.or(head)).map(Into::into),
     }
 }
 

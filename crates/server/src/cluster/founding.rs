@@ -1,5 +1,6 @@
 //! The store that a partition starts from: finding it in a blank node's directory, and readying it.
 
+use std::io;
 use std::path::Path;
 
 use shardroot_backup::is_origin;
@@ -8,13 +9,24 @@ use shardroot_store::env::Env;
 use shardroot_store::format::{Dir, Label, Name};
 use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{Commit, Error, Head, Info, Options, Result, Store, image};
-use shardroot_wire::pb::{Expected, Seed};
+use shardroot_wire::pb::{self, Expected, Seed};
 
-use super::seat;
+use super::{files, seat};
 
-/// A store in a blank node's directory, such as a restored backup, and its root. One that is locked
-/// or damaged is an error, since it may be the only copy of its data.
-pub(super) fn find(env: &Env) -> Result<Option<(Head, Seed)>> {
+/// The root at which a lone node last stopped in order, though its store could not note that.
+const STOPPED: &str = "stopped";
+
+/// A store in a blank node's directory, such as a restored backup.
+pub(super) struct Found {
+    pub seed: Seed,
+    /// The root that it opens at.
+    pub last: Head,
+    /// The last that is known to have been returned.
+    pub returned: Head,
+}
+
+/// A store that is locked or damaged is an error, since it may be the only copy of its data.
+pub(super) fn find(env: &Env) -> Result<Option<Found>> {
     // A restore moves its store up in parts, the manifests last. Until then no store can be made here.
     if env.disk.has_dir(&Path::new(image::WORKSHOP).join(Dir::Manifests.path()))? {
         return Ok(None);
@@ -24,7 +36,7 @@ pub(super) fn find(env: &Env) -> Result<Option<(Head, Seed)>> {
         durable => durable?,
     };
     let (info, label) = (durable.info(), Label::read(&Files::new(env.disk.clone(), 0))?);
-    let was_open = durable.status().stale.is_some() && !durable.catalog().overview.replicated;
+    let was_open = is_unclosed(env, &durable) && !durable.catalog().overview.replicated;
     let is_own = |label: Label| is_origin(label.origin, env.disk.location(), info.epoch);
     let seed = Seed {
         store: Some(seat::store_id(info)),
@@ -32,9 +44,25 @@ pub(super) fn find(env: &Env) -> Result<Option<(Head, Seed)>> {
         seq: durable.head().seq,
         cluster: label.map(|label| label.cluster),
         copied_open: was_open && label.map(is_own).transpose()? == Some(false),
-        generation: label.map_or(0, |label| label.generation),
     };
-    Ok(Some((Observer::open_in(env.clone(), Default::default())?.poll()?.head, seed)))
+    let returned = Observer::open_in(env.clone(), Default::default())?.poll()?.head;
+    Ok(Some(Found { seed, last: durable.head(), returned }))
+}
+
+/// Whether nothing shows that a node stopped in order at the root of `durable`.
+fn is_unclosed(env: &Env, durable: &Snapshot) -> bool {
+    let stopped = || files::read::<pb::Head>(&*env.disk, Path::new(STOPPED)).ok().flatten();
+    durable.status().stale.is_some() && stopped() != Some(durable.head().into())
+}
+
+/// Notes that a lone node has closed its store at `head`. The store says so itself only if that root
+/// was returned, which one of an expiry, or from before a crash, is not.
+pub(super) fn note_stop(env: &Env, head: Head) -> Result<()> {
+    if is_unclosed(env, &Snapshot::durable(env.clone(), Default::default())?) {
+        let failed = |error: io::Error| Error::Io { file: STOPPED.into(), source: error.into() };
+        files::write(&*env.disk, Path::new(STOPPED), &pb::Head::from(head)).map_err(failed)?;
+    }
+    Ok(())
 }
 
 /// Whether a restore into the directory runs, or was interrupted before it had a store.
@@ -58,7 +86,7 @@ pub(super) fn first_store(
     recreated: bool,
 ) -> Result<(Info, u64)> {
     if let Some(Expected { seed, usual_shards, .. }) = expected {
-        let found = find(env)?.map(|(_, found)| found);
+        let found = find(env)?.map(|found| found.seed);
         check(seed, found)?;
         options.shards = options.shards.or(usual_shards.filter(|_| found.is_none()));
     }

@@ -155,7 +155,7 @@ fn correction(seat: &Seat, hosts: Vec<pb::Host>, held: Option<Placement>) -> Opt
         version: held.version + 1,
         hosts,
         former,
-        intent: None,
+        intent: held.intent.filter(|intent| intent.restores && held.version == 0),
     })
 }
 

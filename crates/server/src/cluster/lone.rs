@@ -13,7 +13,7 @@ use tonic::Status;
 
 use super::control::refusal_status;
 use super::driver::member;
-use super::{Shared, View, blocking, map, seat};
+use super::{Shared, View, blocking, founding, map, seat};
 use crate::Standing;
 
 pub const STOPPING: &str = "it is stopping";
@@ -37,7 +37,14 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
     });
     match shared.until_stopped(shared.enrolled.wait()).await {
         Some(()) => Ok(Some(store)),
-        None => close(shared, STOPPING).await.map(|()| None),
+        None => {
+            close(shared, STOPPING).await?;
+            let env = shared.env.clone();
+            if let Err(error) = blocking(move || founding::note_stop(&env, store.head())).await {
+                tracing::warn!("a copy of this directory may pass for a crashed node's: {error}");
+            }
+            Ok(None)
+        }
     }
 }
 

@@ -24,7 +24,11 @@ const SPARE: &str = "map.spare";
 pub fn merge(map: &mut ClusterMap, others: impl IntoIterator<Item = Placement>) {
     let mut merged = BTreeMap::new();
     for placement in map.placements.drain(..).chain(others) {
-        if merged.get(&placement.partition).is_none_or(|held| rank(&placement) > rank(held)) {
+        let is_later = |held: &Placement| match held.hosts == placement.hosts {
+            true => (rank(&placement), progress(&placement)) > (rank(held), progress(held)),
+            false => rank(&placement) > rank(held),
+        };
+        if merged.get(&placement.partition).is_none_or(is_later) {
             merged.insert(placement.partition, placement);
         }
     }
@@ -46,6 +50,13 @@ pub(super) fn host<'a>(map: &'a ClusterMap, seat: &pb::Seat) -> Option<&'a pb::H
 fn rank(placement: &Placement) -> (u64, u64, Vec<u64>) {
     let ids = placement.hosts.iter().map(|host| host.id).filter(|_| placement.version > 0);
     (placement.generation, placement.version, ids.collect())
+}
+
+/// Orders the copies of one placement. A later run of its command may have seen a store with more
+/// commits, or have ended. Commands hand that on, and gossip need not.
+fn progress(placement: &Placement) -> u64 {
+    let ended = if placement.version > 0 { u64::MAX } else { 0 };
+    placement.intent.map_or(ended, |intent| intent.seq)
 }
 
 /// Equal for two maps when neither has anything to learn from the other.

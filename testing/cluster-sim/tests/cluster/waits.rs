@@ -195,7 +195,7 @@ impl Host for Counting {
             membership_index: 0,
             last_index: 0,
             last_term: 0,
-            last_seq: 0,
+            last_head: Default::default(),
             stall: None,
             saved_index: 0,
             gear: TOP_GEAR,

@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow, bail, ensure};
 use shardroot_server::cluster::map;
 use shardroot_store::limits;
-use shardroot_wire::pb::{ClusterMap, Placement, Seat};
+use shardroot_wire::pb::{ClusterMap, Intent, Placement, Seat};
 
 use crate::admin::create::{self, Shards};
 use crate::admin::fleet::{self, Fleet, Patience, Report, Seeds};
@@ -80,7 +80,8 @@ async fn add_before(
             succession::check(&fleet, lost, &nodes, args.overrides).await?;
             let plan = create::plan(number, create::generation_after(lost.generation), &args.nodes);
             // One that was only planned was still to start from some store.
-            Placement { intent: lost.intent, ..plan }
+            let seq = lost.intent.filter(|_| lost.version == 0).map_or(0, |intent| intent.seq);
+            Placement { intent: Some(Intent { seq, ..Intent::default() }), ..plan }
         }
         (_, None) => extend(&map, &args.nodes)?,
     };
@@ -117,7 +118,8 @@ async fn add_before(
     if !recreated && args.recreate.is_none() {
         judges.reserve(&fleet, &map, &plan).await?;
     }
-    create::create(&fleet, &mut map, &[(number, founder)], shards, args.patience).await?;
+    let twin = args.overrides.renumber;
+    create::create(&fleet, &mut map, &[(number, founder)], shards, twin, args.patience).await?;
     judges.hear(&fleet, &mut map).await;
     let placement = map::placement(&map, number).expect("it was just created");
     ensure!(

@@ -10,5 +10,7 @@ mod recreation;
 mod reruns;
 mod rig;
 mod seats;
+mod seeds;
 mod slips;
 mod status;
+mod unsettled;

@@ -9,7 +9,7 @@ use super::backups::{covers, put_and_back_up, restore, two_backed_up};
 use super::recreation::{recreate, seed, two_of};
 use super::rig::Rig;
 use super::slips::map_of;
-use crate::support::{Call, Signal, eventually};
+use crate::support::{Call, Signal, eventually, shardroot};
 
 /// Blank nodes, of which the second refuses to create a store of 8 shards.
 fn with_the_second_failing() -> Rig {
@@ -116,4 +116,16 @@ fn a_restore_can_be_run_again_before_its_partitions_have_backed_up() {
     new.destroy(0);
     new.start(0);
     restore(&new, 2, 1, all.path()).run().fails_with("after its newest backup");
+}
+
+#[test]
+fn a_rerun_that_plans_from_more_raises_what_the_next_must_have() {
+    let (old, mut new) = (two_of(2), with_the_second_failing());
+    [(0, 0), (1, 1), (9, 1)].into_iter().for_each(|(to, from)| seed(&new, to, &old.path(from)));
+    new.init(2, 1).run().fails_with("could not create partition 1");
+    shardroot(["put", "--shard=1", "k", "later"]).dir(new.path(1)).run().success();
+    let second = new.init(2, 1);
+    fail_half_way(&mut new, second);
+    std::fs::rename(new.path(9), new.path(1)).unwrap();
+    new.init(2, 1).run().fails_with("planned it from a store at seq 2");
 }

@@ -4,8 +4,9 @@ use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
-use super::{put_and_back_up, restore, scheduled, two_backed_up};
+use super::{covers, put_and_back_up, restore, scheduled, two_backed_up};
 use crate::fleet::rig::Rig;
 use crate::support::{Call, Signal, eventually, shardroot};
 
@@ -161,4 +162,25 @@ fn a_restore_outlives_the_disk_that_its_other_nodes_were_copying() {
     restore(&new, 1, 3, all.path()).run().success();
     new.healthy();
     assert_eq!(new.get(0, 0), noise);
+}
+
+#[test]
+fn the_refusal_names_every_loss_that_the_override_would_accept() {
+    let (all, old) = two_backed_up();
+    let made = [0, 1].map(|it| put_and_back_up(&old, it, it as u32, "lost", all.path()));
+    // Only a lease that was written since knows of them.
+    for _ in 0..2 {
+        (0..2).for_each(|machine| covers(&old, machine, SystemTime::now()));
+    }
+    let lose_newest = |partition: u32| {
+        let place = all.path().join(format!("partition-{partition}"));
+        let number = made[partition as usize]["backup"].as_u64().unwrap();
+        fs::remove_file(place.join(format!("backups/{number:010}.backup"))).unwrap();
+    };
+    drop(old);
+    (0..2).for_each(lose_newest);
+    let refused = plan(all.path()).run().fails_with("--accept-data-loss");
+    refused.fails_with("partition 0").fails_with("partition 1");
+    let roots = plan(all.path()).args(["--accept-data-loss"]).run().success().lines();
+    assert!(roots.len() == 2 && roots.iter().all(|it| it["seq"] == 1), "{roots:?}");
 }
