@@ -28,6 +28,8 @@ pub const PEER_STREAM_WINDOW: u32 = STREAM_WINDOW + 1;
 pub const CONNECTION_WINDOW: u32 = 8 * STREAM_WINDOW;
 /// The largest HTTP/2 frame.
 pub const FRAME_BYTES: u32 = 256 << 10;
+/// The same between nodes. Only a whole frame shows that a slow link is moving.
+pub const PEER_FRAME_BYTES: u32 = 16 << 10;
 
 /// How long [`dial`] gives a node to accept a connection, once its name has been looked up, and again
 /// for the handshake of TLS.
@@ -145,7 +147,9 @@ pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
 
 /// The same from one node to another, which then does not shrink its windows for a crowd of clients.
 pub fn dial_peer(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
-    Ok(Line::new(addr, tls, Some(CONNECT_TIMEOUT), PEER_STREAM_WINDOW)?.channel)
+    let (limit, adjust) =
+        (Some(CONNECT_TIMEOUT), |it: Endpoint| it.max_frame_size(PEER_FRAME_BYTES));
+    Ok(Line::with(addr, tls, limit, PEER_STREAM_WINDOW, Arc::default(), adjust)?.channel)
 }
 
 /// As [`dial_peer`], for large answers, behind which that of a ping may wait for long. The caller

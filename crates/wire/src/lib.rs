@@ -21,8 +21,9 @@ pub use commit::is_undecided;
 pub use commit_batch::ReceivedBatch;
 pub use commit_stream::{EncodedBatch, EncodedCommit, commit_stream};
 pub use dial::{
-    CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, Line, PEER_STREAM_WINDOW, PING_TIMEOUT,
-    STREAM_WINDOW, dial, dial_peer, dial_peer_for_bulk, dial_peer_untimed, dial_untimed,
+    CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, Line, PEER_FRAME_BYTES, PEER_STREAM_WINDOW,
+    PING_TIMEOUT, STREAM_WINDOW, dial, dial_peer, dial_peer_for_bulk, dial_peer_untimed,
+    dial_untimed,
 };
 pub use history::parse_cursor;
 pub use status::{commit_status, status_of, trailers};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, STREAM_WINDOW};
+use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, PEER_FRAME_BYTES, STREAM_WINDOW};
 use tonic::Status;
 
 use super::Access;
@@ -91,7 +91,7 @@ impl Caller {
             .max_pending_accept_reset_streams(MAX_CALLS)
             .initial_connection_window_size(window)
             .initial_stream_window_size(STREAM_WINDOW.min(window / 2))
-            .max_frame_size(FRAME_BYTES.min(window / 4))
+            .max_frame_size(if is_peer { PEER_FRAME_BYTES } else { FRAME_BYTES.min(window / 4) })
             .auto_date_header(false);
         settings
     }

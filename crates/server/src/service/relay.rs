@@ -162,7 +162,7 @@ impl Service {
         channels.retain(|addr, _| others.contains(addr));
         for addr in others {
             if let Entry::Vacant(place) = channels.entry(addr) {
-                let channel = shardroot_wire::dial(place.key(), self.tls.as_ref())?;
+                let channel = shardroot_wire::dial_peer(place.key(), self.tls.as_ref())?;
                 place.insert(channel);
             }
         }

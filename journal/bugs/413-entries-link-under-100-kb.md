@@ -1,0 +1,19 @@
+# 413. A link under 100 kB/s was taken for a dead one, and carried entries again
+
+Status: fixed
+Found by: the tester of the core, as a lead about 58
+
+**How it showed.** At 512 kbit/s, commits of 3 MB took 5.4 MB and 85 s to reach a follower. At 256 kbit/s, one of two commits of 600 kB had come after
+110 s and 3.5 MB.
+
+**Cause.** Bytes count as progress only once they make a whole HTTP/2 frame, which had up to 256 KiB. When that took over 2.5 s, the leader connected
+again, and what was on its way was lost.
+
+**Fix.** A node asks its peers for frames of 16 KiB, HTTP/2's least.
+
+**Test.** The script. Without the fix the commit of 600 kB had not come after 900 kB. With it, it came after 694 kB.
+
+Script in CI: stuck/entries-are-sent-again-under-100-kb-a-second
+
+**Cost.** More frames for large entries. 500 commits of 1 MB on three nodes took 1.8 to 2.7 s, against 1.8 to 2.5 s, in three runs each of a debug build on
+a loaded machine. The same fault remains under about 7 kB/s.
