@@ -15,7 +15,8 @@ the least. It takes its zone from the map. A node that takes its seat now waits 
 reproduction held 16 times in a row.
 
 **What failed.** With the seat alone, the reproduction failed once in five: the command did not ask the replacement. From reading, that node had
-fetched the map just before the leader wrote it in. No test forces that order.
+fetched the map just before the leader wrote it in. `gossip::tests::a_node_takes_its_seat_with_a_map_that_names_it` forces that order, and fails without
+the wait.
 
 **Cost.** With no zones, the member that leaves may be another of the lost ones than the operator had named. `cluster status` shows which is left to
 replace.

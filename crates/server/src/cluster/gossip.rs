@@ -43,14 +43,15 @@ pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
 /// Fetches the map from the peer at `from`, which has called this node as `seat`. A leader calls a
 /// new member as it writes it into the map, and a copy without it would hide it from a recovery.
 pub async fn fetch_naming(shared: &Arc<Shared>, seat: &Seat, from: &str) -> Result<(), Status> {
-    let until = Instant::now() + WITNESS_TIMEOUT;
-    loop {
-        exchange(shared, seat, from).await?;
-        if map::host(&shared.load_map().await, seat).is_some() || Instant::now() >= until {
-            return Ok(());
-        }
+    exchange(shared, seat, from).await?;
+    let mut until = None;
+    while map::host(&shared.load_map().await, seat).is_none()
+        && Instant::now() < *until.get_or_insert(Instant::now() + WITNESS_TIMEOUT)
+    {
         sleep(WITNESS_TIMEOUT / 20).await;
+        exchange(shared, seat, from).await?;
     }
+    Ok(())
 }
 
 /// Whether the node in `seat` has left its partition, though the peer at `from` calls it so. That
@@ -240,9 +241,87 @@ impl Shared {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
+    use futures_util::FutureExt;
+    use futures_util::stream::BoxStream;
+    use shardroot_store::Store;
+    use shardroot_wire::pb::peer_server::{Peer, PeerServer};
+    use tonic::service::RoutesBuilder;
+    use tonic::{Request, Response, Streaming};
+
+    use super::super::{Member, Settings};
     use super::*;
+    use crate::{Config, Listener, Replica, Standing};
+
+    type Answers<T> = Result<Response<BoxStream<'static, Result<T, Status>>>, Status>;
+
+    /// A leader that writes a new member into its map only after that has fetched it.
+    #[derive(Clone)]
+    struct Late(Seat, Arc<AtomicUsize>);
+
+    #[tonic::async_trait]
+    impl Peer for Late {
+        type LinkStream = BoxStream<'static, Result<pb::Envelope, Status>>;
+        type FetchStream = BoxStream<'static, Result<pb::Chunk, Status>>;
+
+        async fn link(&self, _: Request<Streaming<pb::Envelope>>) -> Answers<pb::Envelope> {
+            unreachable!("it is only asked for its map")
+        }
+
+        async fn fetch(&self, _: Request<Streaming<pb::FetchRequest>>) -> Answers<pb::Chunk> {
+            unreachable!("it is only asked for its map")
+        }
+
+        async fn gossip(
+            &self,
+            _: Request<pb::GossipRequest>,
+        ) -> Result<Response<pb::GossipResponse>, Status> {
+            // The first call asks whether the member has left, and the second fetches.
+            let is_written = self.1.fetch_add(1, Ordering::Relaxed) >= 2;
+            let Seat { id, addr, cluster, .. } = self.0.clone();
+            let hosts = Vec::from_iter(is_written.then(|| pb::Host { id, addr, ..<_>::default() }));
+            let placement = Placement { version: 1 + hosts.len() as u64, hosts, ..<_>::default() };
+            let map = Some(ClusterMap { cluster, placements: vec![placement] });
+            Ok(Response::new(pb::GossipResponse { map }))
+        }
+    }
+
+    #[tonic::async_trait]
+    impl Replica for Late {
+        fn store(&self) -> Option<Store> {
+            None
+        }
+
+        fn standing(&self) -> Standing {
+            Standing::default()
+        }
+
+        async fn read_barrier(&self) -> Result<(), String> {
+            unreachable!("it is only asked for its map")
+        }
+
+        fn add_services(&self, routes: &mut RoutesBuilder) {
+            routes.add_service(PeerServer::new(self.clone()));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_takes_its_seat_with_a_map_that_names_it() {
+        let (dir, addr) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".to_owned());
+        let cluster = Some("c".into());
+        let settings = Settings { cluster, advertise: addr.clone(), tls: None, fetch_rate: 1 };
+        let env = shardroot_store::env::Env::os(dir.path());
+        let shared = Member::open(env, Default::default(), settings).unwrap().0;
+        let cluster = Some(pb::ClusterId { name: "c".into(), nonce: 1 });
+        let seat = Seat { cluster, addr, id: 1, ..Seat::default() };
+        let config = Config { listen: "127.0.0.1:0".parse().unwrap(), ..Config::default() };
+        let listener = Listener::bind(config).await.unwrap();
+        let leader = listener.serve(Arc::new(Late(seat.clone(), Arc::default())));
+
+        shared.join(&leader.addr().to_string(), seat.clone()).await.unwrap();
+        assert!(map::host(&shared.load_map().await, &seat).is_some());
+    }
 
     #[test]
     fn a_silent_witness_is_awaited_only_while_too_few_have_answered() {
