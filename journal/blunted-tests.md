@@ -13,4 +13,7 @@ else had shown it.
 | `old-epoch-leads-on` | The random test saw it only when both histories happened to lead one term. A sole voter now skips terms at random, and listens first (6). With the skip taken out it failed again within 1,500 runs, and with both out in eight or more | The test also requires that no earlier epoch leads a later term, and catches it in its usual 150 runs |
 | `keep-a-replaced-membership` | It had been luck. A membership is overwritten in 21 storms of 3,000, and the bug showed in 8 of those. A later change of members hides it. The 600 quick storms had two such seeds, and neither showed it | A storm of its own overwrites changes of members, and catches it in its 60 quick seeds |
 
+`answer-an-earlier-start` was missed later, at 93c47ae. Its story asked a new leader at once, and a leader drops the asks of a node whose log it has yet to
+compare. So the story missed the bug in some seeds, and any change of timing drew again. It now waits for that first.
+
 No test was removed.

@@ -98,6 +98,8 @@ fn what_an_earlier_start_asked_is_not_answered_to_a_later_one() {
     // The new leader cannot commit its first entry, so the ask waits there across the restart.
     cluster.network.starved.extend([leader, reader]);
     assert_eq!(cluster.request(leader, Request::HandOver(Some(id(heir)))), Ok(()));
+    // It drops the asks of a node whose log it has yet to compare.
+    cluster.run_for(ms(20));
     cluster.deliver(reader, Input::Read(Box::new(drop)));
     cluster.run_for(ms(200));
     cluster.kill(reader);
