@@ -13,12 +13,17 @@ such a disk sooner.
 that are written, and with no change of voters under way, so the term outlives one lost disk. The new leader then demotes the node.
 
 **Test.** `progress::a_restart_is_survived_beside_a_follower_whose_disk_has_hung_while_idle`: without the fix no commit came. The model has such votes
-under `--hangs`, and fails with `TrustUnwrittenVotes` and with `OneDiskRecordsATerm`. No storm hangs a disk for 5 s, so a scratch build sent
-one new vote in five that way: 1,000 seeds passed. With one in two, five seeds ran out of time for an election, and none broke another check.
+under `--hangs`, and fails with `TrustUnwrittenVotes` and with `OneDiskRecordsATerm`. The three stories of `hung_votes` each fail with one of
+the three rules taken out of the replica.
+
+A storm hangs disks for up to 16 s, and requires that two sound nodes go on beside a hung one. It found 382. It then failed in 1 seed of 9,500, where the
+hung leader alone had synced an entry and both followers had restarted. That wait is right, since for all that they know the entry is saved. The node now
+says that its disk hangs, and the storm expects the wait. With any one of the three rules taken out, 500 such storms still passed: they show that a
+partition goes on, and only the model shows the harm.
 
 **What failed.** At first any such vote counted as an untrusted one. The model then found one term led twice: with two voters, and with two hung disks.
 With the rule of two written votes it found the same during a promotion, among 34 million states. With both rules it finds nothing there, among 41
 million, nor with three restarts, nor with three voters and a demotion (65 million). Those
-searches are too long for CI, which has only that election as a story in the model. No test covers the rule on changes in the replica itself.
+searches are too long for CI, which has only that election as a story in the model.
 
 **Cost.** A vote may carry a trailer. A candidate of 0.2.0 ignores it, and counts the vote as any untrusted one.

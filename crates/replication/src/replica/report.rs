@@ -206,6 +206,9 @@ impl Replica {
             )
         } else if self.objection(false).is_some() {
             LISTENING.into()
+        } else if self.has_a_hung_promise() {
+            "a write to its disk has not returned for seconds. If no leader comes, restart its machine"
+                .into()
         } else if self.membership.is_empty() && !missing.is_empty() {
             format!("creating the partition needs every member: start {missing}")
         } else if self.membership.is_empty() || self.has_trusted_quorum() {

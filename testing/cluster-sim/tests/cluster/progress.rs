@@ -5,12 +5,7 @@ use shardroot_replication::Request;
 use shardroot_store::Commit;
 use shardroot_store::env::Pool;
 
-use crate::{await_commit, id, loaded};
-
-fn votes(cluster: &Cluster, node: usize) -> bool {
-    let status = cluster.status();
-    status.is_some_and(|it| it.members.iter().any(|it| it.voter && it.member.id == id(node)))
-}
+use crate::{await_commit, id, loaded, votes};
 
 fn stall(cluster: &Cluster, node: usize) -> String {
     cluster.nodes[node].status().and_then(|it| it.stall).unwrap_or_default()
