@@ -32,12 +32,29 @@ must write zero bytes, so the node starts from the same bytes in both, and gets 
 The same holds for a kill of all three copies, and for a close of a store that nothing changed, which must not write either. Bounded memory likewise
 limits how many names can wait for a record.
 
-An election with a copy still running is not covered by that proof: a leader could tell its followers before it answers. That needs a new peer
-message on the path of every conflict, would not remove the case above, and was not built.
+An election with a copy still running is not covered by that proof, so a fix for it was built, in about 75 lines, and run in the cluster simulator. Every copy kept the used numbers that no saved
+record had. They rode in the trailer, which 5e87bd0 skips, on the round of heartbeats that confirms the lead before the answer. Votes carried them too, since the follower that was not told may win. The
+winner took them for used. It was not kept:
+
+| Case | With the attempt |
+|---|---|
+| The leader is killed; the same with only one follower told, in 20 seeds; a rolling restart | The repeat was refused, as it should be |
+| The leader and the one follower that was told both restart | The repeat ran. They hold it only in memory, so the proof above applies |
+| A put is in flight at a failover, with a conflict of the same client behind it | Both were refused as `superseded`. Without the attempt the put is saved, and the conflict repeats |
+| 1,000 clients have had a conflict, on links of 50 KiB/s, with heartbeats charged for their size | The partition lost its leader, and had none a minute later. With 100 clients it kept it |
+
+The third could be mended by sending each number with the entry that it was judged after. The fourth could be only by a cap of a few kilobytes, or by a further step in each election: a vote must
+bring all that the voter was told, and must be quick. So the fix would hold for about a hundred clients, and would put data on the messages that keep a partition alive.
+
+A conflict's listing is also left out past 32,768 waiting clients, and put off when a full disk has no room for it. 32,768 long names take over 4 MiB, which would be the room that frees such a disk (47).
 
 **Cost.** A record grows by the name of each client whose last commit changed nothing, and the table of clients holds those too. With your own identity,
 a conflict whose answer is lost in a crash ends as `superseded` more often. Speed was not measured.
 
-Known issue: a commit that was answered as a conflict or as unchanged runs as a first attempt if it is sent again after a restart or an election, and nothing was saved between its answer and that event. Do not send a commit again once it has an answer.
+Known issue: a commit that was answered as a conflict or as unchanged runs as a first attempt if it is sent again after a restart or an election, and nothing was saved between its answer and that event, or the disk was full, or over 32,768 clients had such answers. Do not send a commit again once it has an answer.
 
 Expected to fail: testing/sim/tests/store/unchanged.rs::a_repeat_does_not_run_if_the_restart_came_before_any_other_commit
+
+Expected to fail: testing/sim/tests/store/unchanged.rs::a_repeat_does_not_run_after_a_close_that_had_nothing_to_write
+
+Expected to fail: testing/cluster-sim/tests/cluster/repeats.rs::a_repeat_does_not_run_if_the_election_came_before_any_other_commit

@@ -132,6 +132,19 @@ fn a_repeat_does_not_run_if_the_restart_came_before_any_other_commit() {
 }
 
 #[test]
+#[should_panic(expected = "the repeat ran")]
+fn a_repeat_does_not_run_after_a_close_that_had_nothing_to_write() {
+    let mut node = Node::new(roomy_options(4, 1 << 20));
+    node.store.close().unwrap();
+    node.reopen();
+    assert!(matches!(node.store.commit(claim("bob")), Err(CommitError::Conflict(_))));
+    node.store.close().unwrap();
+    node.reopen();
+    node.store.commit(title()).unwrap();
+    assert_superseded(&node, claim("bob"));
+}
+
+#[test]
 fn a_stand_in_lasts_from_the_first_change_that_is_ordered_behind_it() {
     let named = |commit: Commit, number| {
         let mut commit = commit.id("py-0123456789abcdef01234567", number);
