@@ -20,12 +20,15 @@ pub(super) struct LoadPasses {
     due: BTreeSet<Seq>,
     /// What the running pass has yet to read.
     scans: Vec<Scan>,
+    /// It could not read some range.
+    is_incomplete: bool,
     next_pass: Duration,
 }
 
 impl LoadPasses {
     pub fn new(rule: Retention, loads: Arc<Loads>) -> Self {
-        Self { rule, loads, due: BTreeSet::new(), scans: Vec::new(), next_pass: Duration::ZERO }
+        let (due, scans) = Default::default();
+        Self { rule, loads, due, scans, is_incomplete: false, next_pass: Duration::ZERO }
     }
 
     /// New loads need not wait for the next pass, since some of their keys may be due already.
@@ -49,6 +52,9 @@ impl LoadPasses {
             return;
         }
         self.next_pass = now + gap(&self.rule);
+        if std::mem::take(&mut self.is_incomplete) {
+            self.due.clear();
+        }
         // The keys of earlier commits are due by their versions alone.
         let later = commits.seq_older_than(self.rule.after) + 1;
         let prefix = pattern::prefix(&self.rule.pattern);
@@ -78,8 +84,7 @@ impl LoadPasses {
         self.delete_page(shared, scan, commit).unwrap_or_else(|error| {
             tracing::warn!(%error, "retention passed over loaded keys, and will try again");
             shared.report(&error);
-            self.scans.clear();
-            self.due.clear();
+            self.is_incomplete = true;
             0
         })
     }

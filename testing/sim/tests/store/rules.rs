@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shardroot_sim::{Fault, Survival};
 use shardroot_store::env::Pool;
+use shardroot_store::format::Name;
 use shardroot_store::{Commit, CommitError, Op, Options, Scan, ShardId, Store, limits};
 
 use crate::node::{MINUTE, Node};
@@ -178,4 +179,26 @@ fn loaded_keys_expire_though_their_values_are_more_than_a_commit_may_read() {
     }
     node.store.commit(Commit::new().set_retention("*", 30 * DAY)).unwrap();
     assert!(node.world.run_until(10 * SECOND, || node.store.get(1, b"m").unwrap().is_none()));
+}
+
+#[test]
+fn a_damaged_shard_does_not_keep_the_loaded_keys_of_others() {
+    let mut node = Node::new(roomy_options(3, 1 << 20));
+    let old = |of_shard| Op::Backdate { of_shard, first: "a".into(), last: "a".into(), age: DAY };
+    let load = (0..3).fold(Commit::new(), |load, at| load.put(at, "a", "old").op(old(at)));
+    node.store.commit(load).unwrap();
+    node.store.purge(None).unwrap();
+    node.store.close().unwrap();
+    let disk = node.machine.disk();
+    let is_hit = |name: &Name| matches!(name, Name::Table { shard: 1, .. });
+    let table = disk.names().into_iter().find(is_hit).unwrap().path();
+    disk.flip_bit(&table, 2, 0);
+    node.reopen();
+    node.store.commit(Commit::new().set_retention("a", 10 * MINUTE)).unwrap();
+    node.world.run_for(MINUTE);
+    assert!(node.store.get(1, b"a").is_err());
+    assert!(keys(&node, 0).is_empty() && keys(&node, 2).is_empty());
+    disk.flip_bit(&table, 2, 0);
+    node.world.run_for(MINUTE);
+    assert!(keys(&node, 1).is_empty(), "the shard was not tried again");
 }
