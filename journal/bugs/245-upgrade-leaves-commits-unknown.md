@@ -11,7 +11,7 @@ twice.
 **Fix.** The project's clients never give one of their own numbers to a second commit. So an identity of their form (24 hex digits, after `py-` in Python), whose
 `since` lies before the saved commit, gets its receipt again. A `since` alone would not do, since a caller may send any old one.
 
-**Test.** `ledger::tests::what_format_1_saved_is_confirmed_only_to_a_client_that_cannot_have_reused_its_number`. `promise/upgrade-leaves-commits-unknown` had 2,127
+**Test.** `ledger::tests::what_format_1_saved_is_confirmed_only_to_a_client_that_cannot_have_reused_its_number` fails with the fix taken out. `promise/upgrade-leaves-commits-unknown` had 2,127
 errors in 100,000 adds just before the fix, and none with it. `lose/upgraded-identity-drops-commit` still holds.
 
 **What failed.** A caller's own identity stays *unknown*, so the upgrade tests, which use such identities, still require that. 0.1.0 stored what a commit did, and

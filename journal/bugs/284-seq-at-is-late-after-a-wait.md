@@ -15,7 +15,7 @@ repeats, as on a slow link, it is added to the age.
 without the fix. `wrong/seq-at-is-late-after-a-wait` holds.
 
 **What failed.** The first form gave each repeat a timeout of its own, and a tester saw a call take 34 s on a link with much jitter. All repeats now share the client's timeout, and the
-allowance only grows. `test_asking_again_ends_with_the_timeout` failed on the first form. The Rust client's bound has no test of its own.
+allowance only grows. `test_asking_again_ends_with_the_timeout` failed on the first form. So does the server's `dates::asking_again_ends_with_the_timeout` without the Rust client's bound.
 
 **Cost.** On a link with a round trip of over 250 ms, `seq_at` takes three, and may be early by one more. The node still allows an age a second of slack, so
 that a right clock's date decides. The manual now says so.
