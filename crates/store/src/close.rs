@@ -67,7 +67,7 @@ impl Core {
         while self.logs.cancel_a_booking() {}
         let generation = self.published().manifest.generation;
         let stored = Manifest::read(&self.files, generation);
-        if let Err(error) = stored.and_then(|manifest| manifest.catalog(&self.files, None)) {
+        if let Err(error) = stored.and_then(|manifest| manifest.check_pages(&self.files)) {
             tracing::warn!(%error, "the manifest in force cannot be read");
             self.checkpointer.replace_if_damaged(&error);
         }

@@ -8,15 +8,16 @@
 //! its manifest points to the others where they already are.
 
 mod lists;
+mod page_file;
 mod spent;
 mod unsynced;
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use page_file::PageFile;
 pub use unsynced::{LogId, Unsynced};
 
 use super::record::Position;
@@ -67,44 +68,6 @@ fn hash(bytes: &[u8]) -> Root {
     Root(blake3::hash(bytes).into())
 }
 
-/// The `.pages` file of a generation, while it is put together.
-struct PageFile {
-    generation: u64,
-    bytes: Vec<u8>,
-    /// Earlier files with which nothing is shared.
-    spent: BTreeSet<u64>,
-}
-
-impl PageFile {
-    fn add(&mut self, value: &impl Serialize) -> PageRef {
-        let (generation, offset) = (self.generation, self.bytes.len());
-        super::serialize(value, &mut self.bytes);
-        let bytes = &self.bytes[offset..];
-        PageRef { generation, offset: offset as u64, len: bytes.len() as u64, hash: hash(bytes) }
-    }
-
-    /// Adds those of `pages` that `base` lacks, and says where each of them all lies.
-    fn add_changed<T: Clone + Serialize>(
-        &mut self,
-        pages: &Pages<T>,
-        base: Base<T>,
-        as_stored: fn(&T) -> Cow<'_, T>,
-    ) -> Vec<Option<PageRef>> {
-        let place = |(number, page): (usize, &Option<Arc<T>>)| {
-            let page = page.as_ref()?;
-            if let Some((places, old)) = base
-                && let Some(Some(old)) = old.get(number)
-                && Arc::ptr_eq(old, page)
-                && places[number].is_some_and(|at| !self.spent.contains(&at.generation))
-            {
-                return places[number];
-            }
-            Some(self.add(&*as_stored(page)))
-        };
-        pages.iter().enumerate().map(place).collect()
-    }
-}
-
 impl PageRef {
     /// Not through the cache of handles, where it would hold the file's space once it is removed.
     fn open(&self, files: &Files) -> Result<Handle> {
@@ -123,7 +86,7 @@ impl PageRef {
 
 impl Manifest {
     /// Describes `catalog` with no earlier pages, and gives the contents of its `.pages` file.
-    pub fn first(catalog: &Catalog, generation: u64) -> (Manifest, Vec<u8>) {
+    pub fn first(catalog: &Catalog, generation: u64) -> (Manifest, PageFile) {
         Self::of(catalog, generation, None, BTreeSet::new())
     }
 
@@ -134,9 +97,9 @@ impl Manifest {
         generation: u64,
         base: Option<(&Manifest, &Catalog)>,
         spent: BTreeSet<u64>,
-    ) -> (Manifest, Vec<u8>) {
+    ) -> (Manifest, PageFile) {
         assert!(base.is_none_or(|(base, _)| base.version == VERSION), "pages have one format");
-        let mut file = PageFile { generation, bytes: Vec::new(), spent };
+        let mut file = PageFile::new(generation, spent);
         let old_shards =
             base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
         let old_clients =
@@ -150,12 +113,18 @@ impl Manifest {
             next_table: 0,
             overview: catalog.overview.clone(),
             unsynced: Unsynced::default(),
-            shard_pages: file.add_changed(&catalog.shards, old_shards, lists::without_long),
+            shard_pages: file.add_changed(&catalog.shards, old_shards, |file, page| {
+                file.add(&*lists::without_long(page))
+            }),
             directories: lists::write(catalog, base, &mut file),
-            client_pages: file.add_changed(catalog.clients.pages(), old_clients, whole),
-            trace_pages: file.add_changed(&catalog.clients.traces.pages, old_traces, whole),
+            client_pages: file.add_changed(catalog.clients.pages(), old_clients, PageFile::defer),
+            trace_pages: file.add_changed(
+                &catalog.clients.traces.pages,
+                old_traces,
+                PageFile::defer,
+            ),
         };
-        (manifest, file.bytes)
+        (manifest, file)
     }
 
     /// The last record that neither reads nor recovery need, nor any before it.
@@ -170,10 +139,10 @@ impl Manifest {
     }
 
     /// Makes `pages` durable, and then this manifest. All that it counts as synced must be.
-    pub fn publish(&self, files: &Files, pages: &[u8]) -> Result<()> {
+    pub fn publish(&self, files: &Files, pages: PageFile) -> Result<()> {
         assert_eq!(self.version, VERSION, "only the current format is written");
         if !pages.is_empty() {
-            files.write_whole(Name::Pages(self.generation), pages)?;
+            pages.write(files)?;
             files.sync_dir(Dir::Manifests)?;
         }
         let mut bytes = [MAGIC, &VERSION.to_le_bytes()].concat();
@@ -238,6 +207,15 @@ impl Manifest {
         Ok(catalog)
     }
 
+    /// Reads all pages back, and keeps none of the clients' while it reads the next.
+    pub(crate) fn check_pages(mut self, files: &Files) -> Result<()> {
+        let places = self.client_pages.iter_mut().chain(&mut self.trace_pages);
+        for place in places.filter_map(Option::take) {
+            place.read(&place.open(files)?, |_| Some(()))?;
+        }
+        self.catalog(files, None).map(drop)
+    }
+
     fn directory(&self, page: usize) -> Option<&lists::Directory> {
         self.directories.get(page)?.as_ref()
     }
@@ -277,10 +255,6 @@ impl Manifest {
 
 /// An earlier manifest's pages: where each lies, and what it holds.
 type Base<'a, T> = Option<(&'a [Option<PageRef>], &'a Pages<T>)>;
-
-fn whole<T: Clone>(page: &T) -> Cow<'_, T> {
-    Cow::Borrowed(page)
-}
 
 fn read_pages<T: Versioned>(
     files: &Files,

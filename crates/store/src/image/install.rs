@@ -107,7 +107,7 @@ pub(crate) fn finish_install(files: &Files) -> Result<()> {
         files.sync_dir(Dir::Tables)?;
         let (mut manifest, pages) = Manifest::first(&catalog, decision.generation);
         (manifest.next_table, manifest.closed) = (decision.next_table, decision.closed);
-        manifest.publish(files, &pages)?;
+        manifest.publish(files, pages)?;
     }
     files.sync_dir(Dir::Manifests)?;
 

@@ -59,7 +59,7 @@ pub(super) fn create(
     let overview =
         Overview { info, replicated, salt: (env.random)(), position, ..Overview::default() };
     let (manifest, pages) = Manifest::first(&Catalog::new(overview), 1);
-    manifest.publish(files, &pages)
+    manifest.publish(files, pages)
 }
 
 /// Makes the shards' folders if they are missing: some tools drop an empty folder. Recovery says
@@ -86,5 +86,5 @@ pub(super) fn mark_replicated(files: &Files, layout: &mut Layout) -> Result<()> 
     {
         overview.replicated = true;
     }
-    layout.manifest.publish(files, &[])
+    layout.manifest.publish(files, Default::default())
 }
