@@ -92,12 +92,13 @@ pub(crate) struct Trailer {
     /// With an echo: a read of the follower's disk has hung or fails. With a vote: the write of its term has hung.
     pub is_hung: bool,
     /// With an echo: the follower has saved commits late, and would take them for newer than they are.
+    /// With a beat: the same may be true of the leader.
     pub wants_ages: bool,
     /// With a hello: by the sender's log, only the sender votes.
     pub votes_alone: bool,
     /// With a hello: the sender has led from an old disk, and its report counts for nothing.
     pub is_disproved: bool,
-    /// With a beat: how old the leader's commits are.
+    /// With a beat or an echo: how old the sender's commits are.
     pub ages: Option<Bytes>,
 }
 

@@ -1,13 +1,12 @@
 //! A copy dates a commit from when it saves it. One that saves commits late takes their ages from its
-//! leader, or keys would outlive their retention rules once it leads.
+//! leader, or keys would outlive their retention rules once it leads. That may come first, so a
+//! leader also takes them once from each follower.
 
 use std::time::Duration;
 
-use shardroot_store::Bytes;
-
 use super::Replica;
 use crate::NodeId;
-use crate::message::Verdict;
+use crate::message::{Trailer, Verdict};
 
 /// A follower that is never this far behind dates its commits well enough.
 const LATE: Duration = Duration::from_secs(2);
@@ -18,6 +17,8 @@ const GAP: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Ages {
     pub are_wanted: bool,
+    /// The leader wants them with the next echo.
+    pub are_asked_for: bool,
     /// The last time as of which it had saved all that was committed.
     current_as_of: Option<Duration>,
 }
@@ -31,18 +32,33 @@ impl Ages {
 
 impl Replica {
     /// What to send with a beat for `id`. Only a log that has been compared is of the same history.
-    pub(super) fn ages_for(&mut self, id: NodeId) -> Option<Bytes> {
+    pub(super) fn beat_trailer(&mut self, id: NodeId) -> Option<Trailer> {
         let (now, tracked) = (self.now, self.tracked(id)?);
         let are_wanted = tracked.flow.trailer.as_ref().is_some_and(|trailer| trailer.wants_ages);
-        if !are_wanted || tracked.verdict != Verdict::Follow || now < tracked.ages_due {
+        let wants_ages = !tracked.gave_ages;
+        let is_due = tracked.verdict == Verdict::Follow && now >= tracked.ages_due;
+        if !is_due || !(are_wanted || wants_ages) {
             return None;
         }
         tracked.ages_due = now + GAP;
-        Some(self.log().ages())
+        let ages = are_wanted.then(|| self.log().ages());
+        Some(Trailer { wants_ages, ages, ..Trailer::default() })
     }
 
-    pub(super) fn adopt_ages(&mut self, ages: &[u8]) {
-        if std::mem::take(&mut self.ages.are_wanted) {
+    pub(super) fn take_leaders_ages(&mut self, trailer: &Trailer) {
+        self.ages.are_asked_for = trailer.wants_ages;
+        if let Some(ages) = &trailer.ages
+            && std::mem::take(&mut self.ages.are_wanted)
+        {
+            self.log().adopt_ages(ages);
+        }
+    }
+
+    pub(super) fn take_followers_ages(&mut self, id: NodeId, trailer: &Trailer) {
+        if let Some(ages) = &trailer.ages
+            && let Some(tracked) = self.tracked(id).filter(|it| it.verdict == Verdict::Follow)
+        {
+            tracked.gave_ages = true;
             self.log().adopt_ages(ages);
         }
     }

@@ -55,6 +55,8 @@ pub(super) struct Tracked {
     pub flow: Flow,
     /// It is sent no ages before this.
     pub ages_due: Duration,
+    /// It has given its own.
+    pub gave_ages: bool,
     /// An answer that waits for the next heartbeat.
     pub answer: Option<Answer>,
 }

@@ -52,7 +52,10 @@ impl Replica {
     ) {
         let from = envelope.from;
         match (body, self.leader.is_some()) {
-            (Body::Echo(echo), true) => self.receive_echo(from, &echo, trailer),
+            (Body::Echo(echo), true) => {
+                trailer.iter().for_each(|it| self.take_followers_ages(from, it));
+                self.receive_echo(from, &echo, trailer);
+            }
             (Body::Accepted { index }, true) => self.receive_ack(from, index, None),
             (Body::Rejected { index, hint }, true) => self.receive_ack(from, index, Some(hint)),
             (Body::Ask { ticket }, true) => {
@@ -60,7 +63,7 @@ impl Replica {
             }
             (Body::Beat(_), true) => self.yield_to(from),
             (Body::Beat(beat), false) => {
-                trailer.and_then(|it| it.ages).inspect(|ages| self.adopt_ages(ages));
+                trailer.iter().for_each(|it| self.take_leaders_ages(it));
                 self.receive_beat(from, &beat);
             }
             (Body::Append { previous, commit, entries }, false) => {
@@ -175,9 +178,7 @@ impl Replica {
             }
             Body::Echo(_) => Some(self.echo_trailer()),
             _ if is_unwritten_vote => Some(Trailer { is_hung: true, ..Trailer::default() }),
-            Body::Beat(_) => {
-                self.ages_for(to).map(|ages| Trailer { ages: Some(ages), ..<_>::default() })
-            }
+            Body::Beat(_) => self.beat_trailer(to),
             _ => None,
         };
         let message = Message::encode(envelope, &body, trailer, batches);

@@ -74,6 +74,7 @@ impl Replica {
             room: self.room_to_report(),
             is_hung: self.has_a_hung_read() || self.damage.fails_reads(),
             wants_ages: self.ages.are_wanted,
+            ages: std::mem::take(&mut self.ages.are_asked_for).then(|| self.log().ages()),
             ..Trailer::default()
         }
     }

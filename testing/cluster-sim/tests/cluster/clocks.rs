@@ -47,3 +47,25 @@ fn a_node_that_saves_commits_late_takes_their_ages_from_its_leader() {
         assert_eq!(cluster.counts.get("images installed"), None);
     }
 }
+
+#[test]
+fn a_node_that_leads_before_it_was_sent_the_ages_takes_them_from_a_follower() {
+    let mut led = 0;
+    for seed in 0..12 {
+        let mut cluster = Cluster::created(seed);
+        let leader = cluster.await_health();
+        let late = (leader + 1) % 3;
+        cluster.nodes[leader].store().unwrap().submit(Commit::new().put(0, "k", "v"), drop);
+        cluster.run_for(ms(60_000));
+        cluster.empty_disk(late);
+        cluster.start(late);
+        cluster.await_health();
+        cluster.kill(leader);
+        cluster.run_for(ms(5000));
+        led += usize::from(cluster.leader() == Some(late));
+        let store = cluster.nodes[late].store().unwrap();
+        let seqs = [50_000, 70_000].map(|age| store.seq_older_than(ms(age)));
+        assert_eq!(seqs, [1, 0], "seed {seed}");
+    }
+    assert!(led > 0, "it never led");
+}
