@@ -6,6 +6,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shardroot_sim::{CallKind, Fault, Rig, Survival};
 use shardroot_store::env::{Clock, Env};
 use shardroot_store::{CommitError, Outcome, Store};
@@ -22,18 +23,24 @@ thread_local! {
 }
 
 /// A sync is timed, so its thread comes here after the disk has answered and before it tells.
-struct AfterSecondSync(Arc<dyn Clock>, Box<dyn Fn() + Send + Sync>);
+/// Time stands still until then, or on a busy machine it would cut the second batch early.
+struct AfterSecondSync {
+    clock: Arc<dyn Clock>,
+    stopped_at: Mutex<Option<Duration>>,
+    tell: Box<dyn Fn() + Send + Sync>,
+}
 
 impl Clock for AfterSecondSync {
     fn monotonic(&self) -> Duration {
         if MADE_SECOND_SYNC.take() {
-            self.1();
+            self.stopped_at.lock().take();
+            (self.tell)();
         }
-        self.0.monotonic()
+        self.stopped_at.lock().unwrap_or_else(|| self.clock.monotonic())
     }
 
     fn wall_micros(&self) -> u64 {
-        self.0.wall_micros()
+        self.clock.wall_micros()
     }
 }
 
@@ -56,7 +63,8 @@ fn race(first: Fault, second: Fault, stall: Duration) -> Race {
         second_step.send(()).unwrap();
         std::thread::sleep(stall);
     };
-    env.clock = Arc::new(AfterSecondSync(env.clock, Box::new(tell_and_stall)));
+    let (stopped_at, tell) = (Some(env.clock.monotonic()).into(), Box::new(tell_and_stall));
+    env.clock = Arc::new(AfterSecondSync { clock: env.clock, stopped_at, tell });
     let store = Store::open_in(env, options).unwrap();
 
     let (syncs, held) = (AtomicUsize::new(0), door.clone());
