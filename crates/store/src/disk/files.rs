@@ -49,6 +49,10 @@ fn dir_error(dir: Dir) -> impl FnOnce(io::Error) -> Error {
     move |source| Error::Io { file: Path::new(".").join(dir.path()), source: source.into() }
 }
 
+fn unreadable(name: Name, error: io::Error) -> Error {
+    name.damaged(format!("{UNREADABLE}: {error}"))
+}
+
 impl Files {
     /// Keeps at most `descriptors` files open for reading.
     pub fn new(disk: Arc<dyn Disk>, descriptors: usize) -> Self {
@@ -76,9 +80,22 @@ impl Files {
 
     /// Opens a file, or gives `None` if it is missing.
     pub fn try_open(&self, name: Name, mode: Mode) -> Result<Option<Handle>> {
-        let file =
-            self.relief.retry(name, || name.if_present(self.disk.open(&name.path(), mode)))?;
+        let open = || self.disk.open(&name.path(), mode);
+        let file = self.relief.retry(name, || match mode {
+            Mode::Read | Mode::Write => self.look_up(name, open),
+            Mode::Create | Mode::CreatePrivate => name.if_present(open()),
+        })?;
         Ok(file.map(|file| self.handle(name, file)))
+    }
+
+    /// Makes a `call` on a file that may be missing, or have a bad inode.
+    fn look_up<T>(&self, name: Name, call: impl Fn() -> io::Result<T>) -> Result<Option<T>> {
+        match self.disk.inode_checked(name, call) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Err(unreadable(name, error))
+            }
+            result => name.if_present(result),
+        }
     }
 
     fn handle(&self, name: Name, file: Box<dyn File>) -> Handle {
@@ -205,7 +222,12 @@ impl Files {
 
     /// A file's length, or `None` if it is missing.
     pub fn size(&self, name: Name) -> Result<Option<u64>> {
-        name.if_present(self.disk.size(&name.path()))
+        self.look_up(name, || self.disk.size(&name.path()))
+    }
+
+    /// The bytes that the removal of a file would free, if it is there and can be removed.
+    pub(crate) fn removable_size(&self, name: Name) -> Result<Option<u64>> {
+        self.size(name).or_else(|error| if error.is_unreadable() { Ok(None) } else { Err(error) })
     }
 
     /// See [`Disk::unbook`].
@@ -297,7 +319,7 @@ impl Handle {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    return Err(self.name.damaged(format!("{UNREADABLE}: {error}")));
+                    return Err(unreadable(self.name, error));
                 }
                 Err(error) => return Err(self.name.failed(error)),
             }

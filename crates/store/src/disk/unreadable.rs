@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use super::{Disk, File, Mode, STEP_BYTES};
+use crate::format::Name;
 
 /// A read is repeated this often, unless that takes long: a drive may spend seconds on each try.
 const TRIES: usize = 32;
@@ -16,24 +17,25 @@ const PATIENCE: Duration = Duration::from_secs(2);
 impl dyn File + '_ {
     /// [`read_at`](File::read_at). If that keeps failing while the file answers other calls, the error
     /// is [`InvalidData`](io::ErrorKind::InvalidData).
-    #[expect(clippy::disallowed_methods, reason = "only a real drive is slow to fail")]
     pub fn read_checked(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let (mut tries, mut first_failure) = (0, None::<Instant>);
-        loop {
-            let error = match self.read_at(buffer, offset) {
-                Err(error) if is_of_the_medium(&error) && self.size().is_ok() => error,
-                read => return read,
-            };
-            tries += 1;
-            if tries == TRIES || first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE
-            {
-                return Err(io::Error::new(io::ErrorKind::InvalidData, error));
-            }
-        }
+        insist(|| self.read_at(buffer, offset), || self.size().is_ok())
     }
 }
 
 impl dyn Disk + '_ {
+    /// Makes a `call` that needs the inode of file `name`. If that keeps failing for a shard's file
+    /// while its directory works, the error is [`InvalidData`](io::ErrorKind::InvalidData). A
+    /// store can do without no other file that it cannot even remove.
+    pub(super) fn inode_checked<T>(
+        &self,
+        name: Name,
+        call: impl Fn() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let dir = name.dir().path();
+        let works = || self.size(dir).and_then(|_| self.check_alive(dir)).is_ok();
+        insist(call, || name.shard().is_some() && works())
+    }
+
     /// Whether the file at `path` can all be read at the first try, or has gone.
     pub fn is_readable(&self, path: &Path) -> bool {
         let file = match self.open(path, Mode::Read) {
@@ -47,6 +49,22 @@ impl dyn Disk + '_ {
                 Ok(count) => offset += count as u64,
                 Err(_) => return false,
             }
+        }
+    }
+}
+
+/// Repeats `call` while the medium fails it and the rest `works`.
+#[expect(clippy::disallowed_methods, reason = "only a real drive is slow to fail")]
+fn insist<T>(mut call: impl FnMut() -> io::Result<T>, works: impl Fn() -> bool) -> io::Result<T> {
+    let (mut tries, mut first_failure) = (0, None::<Instant>);
+    loop {
+        let error = match call() {
+            Err(error) if is_of_the_medium(&error) && works() => error,
+            done => return done,
+        };
+        tries += 1;
+        if tries == TRIES || first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, error));
         }
     }
 }

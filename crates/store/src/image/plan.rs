@@ -82,6 +82,16 @@ impl Plan {
             }
             *planner.plan.catalog.shard_mut(shard) = state;
         }
+        // A file with a bad inode cannot be replaced, and an install that has begun must end.
+        for want in planner.plan.wants.values().filter(|want| want.target.kind == BlobKind::Log) {
+            files.size(want.target.file).map_err(|error| match error.is_unreadable() {
+                true => Error::Unavailable(format!(
+                    "{} cannot be replaced: `compact` the shard, so that its log gets a new name",
+                    want.target.file.path().display()
+                )),
+                false => error,
+            })?;
+        }
         Ok(planner.plan)
     }
 

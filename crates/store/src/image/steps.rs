@@ -179,7 +179,7 @@ impl Steps {
     fn superseded_room(&self) -> Result<Room> {
         let outset = self.staging.outset.lock();
         outset.superseded.values().flatten().try_fold(Room::NONE, |sum, &name| {
-            Ok(sum + self.staging.files.size(name)?.map_or(Room::NONE, Room::file))
+            Ok(sum + self.staging.files.removable_size(name)?.map_or(Room::NONE, Room::file))
         })
     }
 

@@ -103,7 +103,7 @@ impl<'a> Stock<'a> {
 
     /// Bytes in all its files. Those that an image does not use are free once that is installed.
     pub fn bytes(&self, files: &Files) -> Result<u64> {
-        self.names.iter().map(|&name| Ok(files.size(name)?.unwrap_or(0))).sum()
+        self.names.iter().map(|&name| Ok(files.removable_size(name)?.unwrap_or(0))).sum()
     }
 
     fn own_state(&self, shard: ShardId) -> Option<&ShardState> {

@@ -218,7 +218,17 @@ impl Snapshot {
         let (mut expiry, mut root) = (state.tables.expiry.clone(), state.flushed_root);
         for log in &state.logs {
             let bytes = self.pinned.view.read_log(RULES_SHARD, log, LogPlace { offset: 0, root });
-            for entry in entry::entries(&self.checked(bytes)?) {
+            let bytes = match self.checked(bytes) {
+                // No other copy can answer, and a dump is how the other shards are saved.
+                Err(error @ Error::Damaged { .. })
+                    if !error.is_unreadable() && !self.catalog().overview.replicated =>
+                {
+                    tracing::warn!(%error, "keys that were loaded lately may count as newer");
+                    break;
+                }
+                bytes => bytes?,
+            };
+            for entry in entry::entries(&bytes) {
                 entry.decoded().for_each(|op| expiry.apply(op, entry.seq));
             }
             root = log.root;

@@ -32,9 +32,8 @@ impl Cutter<'_> {
     ) -> Result<(Vec<Cut>, Vec<Cut>)> {
         let (mut unsaved, too_long): (Vec<_>, Vec<_>) =
             cuts.into_iter().partition(|&(_, len)| len == 0);
-        let sizes = self.each(too_long.clone(), unsaved_bytes)?;
         let mut padded = Vec::new();
-        for (cut, bytes) in too_long.into_iter().zip(sizes) {
+        for (cut, bytes) in self.each_readable(too_long, unsaved_bytes, recovery)? {
             recovery.dropped_bytes += bytes;
             if bytes == 0 { &mut padded } else { &mut unsaved }.push(cut);
         }
@@ -45,19 +44,26 @@ impl Cutter<'_> {
     /// those bytes must be durably gone.
     ///
     /// This run may write where the last one has cut. If those cuts are not durable, it syncs all `logs`.
-    pub fn cut(&self, cuts: Vec<Cut>, logs: impl Iterator<Item = Cut>) -> Result<()> {
+    pub fn cut(
+        &self,
+        cuts: Vec<Cut>,
+        logs: impl Iterator<Item = Cut>,
+        recovery: &mut Recovery,
+    ) -> Result<()> {
         let is_unfinished = self.files.is_unfinished(Unfinished::Cuts)?;
         if cuts.is_empty() && !is_unfinished {
             return Ok(());
         }
         self.files.note(Unfinished::Cuts, true)?;
-        self.each(cuts, |files, cut| match cut {
+        let cut = |files: &Files, cut| match cut {
             (name, 0) => files.remove(name),
             _ => blank_and_cut(files, cut),
-        })?;
-        self.each(logs.filter(|_| is_unfinished).collect(), |files, (name, _)| {
+        };
+        self.each_readable(cuts, cut, recovery)?;
+        let sync = |files: &Files, (name, _)| {
             files.try_open(name, Mode::Write)?.map_or(Ok(()), |file| file.sync())
-        })?;
+        };
+        self.each_readable(logs.filter(|_| is_unfinished).collect(), sync, recovery)?;
         self.files.sync_dir(Dir::Logs)?;
         self.files.note(Unfinished::Cuts, false)
     }
@@ -74,22 +80,50 @@ impl Cutter<'_> {
 
     /// Cuts padding off. If a crash brings it back, it is still only zeros.
     pub fn trim(&self, padded: Vec<Cut>) -> Result<()> {
-        self.each(padded, |files, (name, len)| files.open(name, Mode::Write)?.set_size(len))?;
-        Ok(())
+        let trim = |files: &Files, (name, len)| files.open(name, Mode::Write)?.set_size(len);
+        self.each(padded, trim)?.into_iter().collect()
+    }
+
+    /// Does `work` to each file, and leaves out those that cannot be read.
+    fn each_readable<T: Send + 'static>(
+        &self,
+        cuts: Vec<Cut>,
+        work: fn(&Files, Cut) -> Result<T>,
+        recovery: &mut Recovery,
+    ) -> Result<Vec<(Cut, T)>> {
+        let mut done = Vec::new();
+        for (&cut, result) in cuts.iter().zip(self.each(cuts.clone(), work)?) {
+            done.extend(recovery.unless_unreadable(result)?.map(|it| (cut, it)));
+        }
+        Ok(done)
     }
 
     fn each<T: Send + 'static>(
         &self,
         cuts: Vec<Cut>,
         work: fn(&Files, Cut) -> Result<T>,
-    ) -> Result<Vec<T>> {
+    ) -> Result<Vec<Result<T>>> {
         let (files, count, (sender, receiver)) =
             (self.files.clone(), cuts.len(), oneshot::channel());
         // A simulation opens stores inside its jobs, where nothing may wait.
         let width = if self.env.scheduler.is_simulated() { 1 } else { self.width };
         let work = move |at: usize| work(&files, cuts[at]);
         self.env.fan_out(Pool::Wait, width, count, work, |results| drop(sender.send(results)));
-        self.env.wait(receiver).ok_or_else(Error::closed)?.into_iter().collect()
+        self.env.wait(receiver).ok_or_else(Error::closed)
+    }
+}
+
+impl Recovery {
+    /// Notes a log that cannot be read, so that the other shards go on. Nothing more is appended to
+    /// it in this run, so whatever lies past its saved length stays there.
+    pub(super) fn unless_unreadable<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(error) if error.is_unreadable() => {
+                self.damaged.push(error);
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
     }
 }
 

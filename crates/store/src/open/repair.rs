@@ -96,7 +96,7 @@ pub(super) fn repair(
     if !recovery.clean {
         cutter.take_old_errors(logs_of(&tail.durable));
     }
-    cutter.cut(cuts, logs_of(&tail.durable))?;
+    cutter.cut(cuts, logs_of(&tail.durable), &mut recovery)?;
     if !recovery.clean {
         cutter.trim(padded)?;
     }
@@ -191,7 +191,7 @@ fn survey(
         |state: &ShardState| if replicated { state.last_seq() } else { state.flushed_seq };
     let (mut orphans, mut next_table) = (Vec::new(), layout.manifest.next_table);
     for name in unnamed {
-        let size = files.size(name)?.unwrap_or(0);
+        let size = files.removable_size(name)?.unwrap_or(0);
         match name {
             // Flushed or replaced by an image, and kept for readers or for history. Which records
             // name it is not known. It is removed later, so its name must never be used again, and
@@ -231,7 +231,9 @@ fn check_named(
         }
         for log in &state.logs {
             let name = log.extent(shard).file;
-            let size = if listed.remove(&name) { files.size(name)?.unwrap_or(0) } else { 0 };
+            let size = if listed.remove(&name) { files.size(name) } else { Ok(None) };
+            let Some(size) = recovery.unless_unreadable(size)? else { continue };
+            let size = size.unwrap_or(0);
             let synced = manifest.synced_len(checkpointed, (shard, log.first_seq));
             if size > log.len {
                 cuts.push((name, log.len));

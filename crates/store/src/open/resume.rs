@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, LogFile};
 use crate::disk::Files;
 use crate::format::batch::Batch;
 use crate::format::manifest::Manifest;
@@ -96,6 +96,13 @@ impl Tail {
         checkpointed: &Catalog,
         damaged: &[Error],
     ) {
+        let unreadable: BTreeSet<_> = damaged
+            .iter()
+            .filter_map(|error| match error {
+                Error::Damaged { file, .. } if error.is_unreadable() => Some(file),
+                _ => None,
+            })
+            .collect();
         let damaged: BTreeSet<_> = damaged
             .iter()
             .filter_map(|error| match error {
@@ -104,14 +111,19 @@ impl Tail {
             })
             .collect();
         for (shard, state) in self.durable.written() {
-            let tail = state.logs.last().map(|log| {
+            // A log that the open could not cut takes no more.
+            let is_usable = |log: &&LogFile| {
+                unreadable.is_empty() || !unreadable.contains(&log.extent(shard).file.path())
+            };
+            let tail = state.logs.last().filter(is_usable).map(|log| {
                 let synced = manifest.synced_len(checkpointed, (shard, log.first_seq));
                 // Damage that the open has reported must not stop the other shards later.
                 let (named, synced) =
                     (synced > 0, if damaged.contains(&shard) { 0 } else { synced });
                 ShardTail { first_seq: log.first_seq, len: log.len, named, synced }
             });
-            let closed_through = state.logs.iter().rev().nth(1).map_or(0, |log| log.last_seq);
+            let last_closed = state.logs.iter().rev().nth(usize::from(tail.is_some()));
+            let closed_through = last_closed.map_or(0, |log| log.last_seq);
             // The shard's own last batch, so that only a shard with an unreturned one waits to flush.
             logs.reset(shard, tail, closed_through, state.last_seq());
         }

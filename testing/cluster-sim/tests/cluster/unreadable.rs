@@ -2,6 +2,7 @@
 
 use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_sim::{CallKind, Fault};
+use shardroot_store::Scan;
 use shardroot_store::disk::{Files, Mode};
 use shardroot_store::format::{Dir, Name};
 
@@ -186,4 +187,46 @@ fn a_read_error_that_passes_lets_no_image_replace_another_store() {
     cluster.nodes[node].process.clear_hook();
     cluster.run_for(ms(15_000));
     assert_eq!(cluster.counts.get("images installed"), None);
+}
+
+/// Starts a follower again with a bad inode under the first of its files that `is_hit`.
+fn with_bad_inode(is_compacted: bool, is_hit: fn(&Name) -> bool) -> (Cluster, usize) {
+    let (mut cluster, node) = at_rest();
+    if is_compacted {
+        cluster.nodes[node].store().unwrap().compact(None).unwrap();
+    }
+    cluster.stop(node);
+    let bad = cluster.nodes[node].machine.disk().names().into_iter().find(is_hit).unwrap();
+    cluster.start_with_hook(node, move |call| match call.name() == Some(bad) {
+        true => Fault::Fail,
+        false => Fault::None,
+    });
+    (cluster, node)
+}
+
+#[test]
+fn a_table_with_a_bad_inode_is_repaired() {
+    let (mut cluster, node) = with_bad_inode(true, |it| it.dir() == Dir::Tables);
+    let store = cluster.nodes[node].store().unwrap();
+    assert!((0..store.info().shards).any(|shard| store.scan(Scan::all(shard)).is_err()));
+    cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
+    cluster.finish();
+}
+
+#[test]
+fn a_log_with_a_bad_inode_is_repaired_once_the_peers_have_flushed_theirs() {
+    let (mut cluster, node) = with_bad_inode(false, |it| it.dir() == Dir::Logs);
+    cluster.wait_for("advice", |it| it.nodes[node].why_closed.contains("`compact`"));
+    for peer in [(node + 1) % 3, (node + 2) % 3] {
+        cluster.nodes[peer].store().unwrap().compact(None).unwrap();
+    }
+    cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
+    cluster.finish();
+}
+
+#[test]
+#[should_panic(expected = "waited in vain for a repair")]
+fn a_manifest_with_a_bad_inode_is_repaired() {
+    let (mut cluster, _) = with_bad_inode(false, |it| matches!(it, Name::Manifest(_)));
+    cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
 }

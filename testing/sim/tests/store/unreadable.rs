@@ -174,3 +174,67 @@ fn no_store_is_made_beside_a_restore_that_cannot_be_listed() {
     });
     assert!(shardroot_store::Store::open_in(process.env(), roomy_options(1, 0)).is_err());
 }
+
+fn fail_inode_of(process: &Process, file: Name) {
+    process.set_hook(move |call| if call.name() == Some(file) { Fault::Fail } else { Fault::None });
+}
+
+#[test]
+fn a_shard_file_with_a_bad_inode_is_damage_and_the_other_shards_go_on() {
+    for dir in [Dir::Tables, Dir::Logs] {
+        let mut node = Node::new(roomy_options(2, 0));
+        node.store.commit(put_in([0, 1])).unwrap();
+        if dir == Dir::Tables {
+            node.store.compact(None).unwrap();
+        }
+        node.store.close().unwrap();
+        node.process = node.machine.process();
+        fail_inode_of(&node.process, first_in(&node, dir));
+        node.store =
+            shardroot_store::Store::open_in(node.process.env(), roomy_options(2, 0)).unwrap();
+        assert!(node.store.scan(Scan::all(0)).unwrap_err().is_unreadable());
+        assert_eq!(node.store.damage().len(), 1);
+        node.store.commit(put_in([0, 1])).unwrap();
+        node.store.checkpoint().unwrap();
+        assert_eq!(node.store.scan(Scan::all(1)).unwrap().entries[0].version, 2);
+    }
+}
+
+#[test]
+fn a_log_whose_end_cannot_be_read_after_a_crash_stops_no_other_shard() {
+    for unsaved in [&[0; 4096][..], b"part of a torn commit"] {
+        let mut node = Node::new(roomy_options(2, 1 << 20));
+        node.store.commit(put_in([0, 1])).unwrap();
+        node.process.kill();
+        node.process = node.machine.process();
+        let log = first_in(&node, Dir::Logs);
+        let file = Files::new(node.process.env().disk, 1).open(log, Mode::Write).unwrap();
+        let end = file.size().unwrap();
+        file.write(&unsaved[..unsaved.len().min(4096 - end as usize)], end).unwrap();
+        fail_reads_of(&node.process, log);
+        node.store =
+            shardroot_store::Store::open_in(node.process.env(), roomy_options(2, 1 << 20)).unwrap();
+        assert_eq!(node.store.damage().len(), 1);
+        node.store.commit(put_in([0, 1])).unwrap();
+        node.store.close().unwrap();
+        node.reopen();
+        for shard in [0, 1] {
+            assert_eq!(node.store.scan(Scan::all(shard)).unwrap().entries[0].version, 2);
+        }
+        assert!(node.store.damage().is_empty());
+    }
+}
+
+#[test]
+fn wrong_bytes_in_shard_0_leave_the_other_shards_their_ages_and_a_read_error_fails() {
+    let node = Node::new(roomy_options(2, 0));
+    node.store.commit(put_in([0, 1])).unwrap();
+    node.store.close().unwrap();
+    let (log, process) = (first_in(&node, Dir::Logs), node.machine.process());
+    let ages = || Observer::open_in(process.env(), Default::default())?.snapshot()?.ages();
+    fail_reads_of(&process, log);
+    assert!(ages().is_err_and(|error| error.is_unreadable()));
+    process.clear_hook();
+    node.machine.disk().flip_bit(log.path(), 20, 0);
+    assert!(ages().is_ok());
+}

@@ -1,0 +1,22 @@
+# 384. A file that could not be opened was no damage
+
+Status: partly fixed
+Found by: the tester of the core
+
+**How it showed.** One bit flipped in a table's inode, on ext4. Reads of that shard failed while its node led, no repair began, and the status said healthy. With a log, the node did not start.
+
+**Cause.** Only a failed read of an open file counted as damage.
+
+**Fix.** An open or a `stat` of a shard's table or log counts too, if it keeps failing as a bad medium does while its directory works. An open and a fetch bear with a file that has no size
+and cannot be removed. Such a log takes no more appends. It cannot be replaced either, so a fetch that would need its name is refused before it changes anything, and asks for `compact`.
+
+**Test.** `unreadable::a_shard_file_with_a_bad_inode_is_damage_and_the_other_shards_go_on` in the simulator's `store` suite, and `a_table_with_a_bad_inode_is_repaired` and
+`a_log_with_a_bad_inode_is_repaired_once_the_peers_have_flushed_theirs` in the cluster's, fail without the fix. The tester's script holds.
+
+**What failed.** The same for a manifest or a segment was weighed and not built. Each reclaim must remove the old ones before it frees anything else, so the repaired node would fill its disk.
+
+**Cost.** The dead file stays, with a warning at each try to remove it, and a purge of that copy fails. Both end with a check of the file system.
+
+Known issue: a node whose manifest or commit log has a bad inode, so that the file cannot be opened, stays closed and names the file. A shard's log with a bad inode may be repaired only after its peers have flushed that shard. Check the file system, or replace the disk.
+
+Expected to fail: testing/cluster-sim/tests/cluster/unreadable.rs::a_manifest_with_a_bad_inode_is_repaired
