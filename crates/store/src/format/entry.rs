@@ -186,8 +186,12 @@ pub fn entries(mut log: &[u8]) -> impl Iterator<Item = Entry<'_>> {
 
 /// The shard root that the entries in `log` lead to from `root`.
 pub fn advance(root: Root, log: &[u8]) -> Root {
-    let mut roots = [root];
-    advance_all(&mut roots, [log]);
+    /// Entries that are hashed together. Each takes over a hundred bytes meanwhile.
+    const STEP: usize = 1024;
+    let (mut roots, mut rest) = ([root], entries(log).map(|it| (it.seq, it.ops)).peekable());
+    while rest.peek().is_some() {
+        roots::advance_all(&mut roots, [rest.by_ref().take(STEP)]);
+    }
     roots[0]
 }
 

@@ -178,7 +178,7 @@ impl Maintenance {
     }
 
     /// The work is paced as `backlog` allows, and each table is taken from `booking`.
-    fn write_tables<T>(
+    pub(super) fn write_tables<T>(
         &self,
         shard: ShardId,
         holds_most: bool,

@@ -13,6 +13,7 @@ mod loads;
 mod merges;
 mod planner;
 mod policy;
+mod redo;
 mod resident;
 mod reviews;
 mod stats;

@@ -88,7 +88,7 @@ pub(super) enum Job {
 
 /// The room for up to `bytes` of keys, in tables of `table_bytes`. Their indexes and filters may
 /// make them a little larger than they were.
-fn room_for(bytes: u64, table_bytes: u64) -> Room {
+pub(super) fn room_for(bytes: u64, table_bytes: u64) -> Room {
     Room { files: bytes / table_bytes + 1, ..Room::file(bytes + bytes / 8) }
 }
 

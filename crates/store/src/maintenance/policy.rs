@@ -51,6 +51,11 @@ impl Budget {
         (self.0 / 8).min(32 << 20)
     }
 
+    /// The logs that an open flushes at one time weigh this much, unless one alone is larger.
+    pub fn redone_logs(self) -> u64 {
+        self.0 / 4
+    }
+
     /// What the logs that damage keeps from being flushed may take together.
     pub fn damaged_logs(self) -> u64 {
         self.0 / 8

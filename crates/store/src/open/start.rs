@@ -116,6 +116,9 @@ impl Opening {
             writer_lock: Mutex::new(Some(writer_lock)),
             closer: Mutex::default(),
         });
+        if !core.recovery.clean {
+            core.maintenance.redo_flushes(&tail.durable);
+        }
         core.recheck_suspects();
         core.reclaimer.survey_history(&tail.durable);
         core.recovery.damaged.iter().for_each(|error| core.report(error));

@@ -1,0 +1,89 @@
+//! Does again, as a store opens, the flushes that its crash has undone.
+//!
+//! A crash brings back every log that was flushed since the last checkpoint, which may be twice the
+//! budget. A read loads its shard's log and waits for no flush, so they must fit before the first.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use futures_channel::oneshot;
+
+use super::Maintenance;
+use super::planner::room_for;
+use super::policy::Budget;
+use crate::ShardId;
+use crate::catalog::Catalog;
+use crate::env::Pool;
+use crate::governor::{Backlog, Behind};
+
+/// The most flushes at once.
+const WIDTH: usize = 8;
+
+impl Maintenance {
+    /// Flushes the largest logs of the `durable` catalog until the rest fit, as far as the disk
+    /// allows. It must come before the planner's first run, which finds the tables as it does any.
+    pub fn redo_flushes(self: &Arc<Self>, durable: &Catalog) {
+        let (shared, budget) = (&self.shared, Budget(self.shared.options.memory));
+        let weight = |shard| shared.tree(shard).status(&shared.forest).weight;
+        let mut logs = Vec::from_iter(durable.written().map(|(shard, _)| (weight(shard), shard)));
+        let mut total: u64 = logs.iter().map(|&(weight, _)| weight).sum();
+        if total <= budget.logs(0) {
+            return;
+        }
+        logs.sort_unstable_by_key(|&log| Reverse(log));
+        shared.governor.report(Backlog::Logs, Behind { lag: 1.0, pressure: 0.0 });
+        let returned = shared.ledger.lock().catalog.position().head.seq;
+        let mut logs = logs.into_iter().filter(|&(weight, _)| weight > 0).peekable();
+        while total > budget.logs(0) && logs.peek().is_some() {
+            let (mut shards, mut bytes) = (Vec::new(), 0);
+            while let Some((weight, shard)) = logs.next_if(|(weight, _)| {
+                bytes == 0 || bytes + weight <= budget.redone_logs().min(total - budget.logs(0))
+            }) {
+                // A file with a batch that is not returned must stay, but those before it can go.
+                if durable.shard(shard).last_seq() <= returned {
+                    shared.close_log(shard);
+                }
+                shards.push(shard);
+                bytes += weight;
+            }
+            if !self.flush_all(shards.clone()) {
+                return;
+            }
+            total = total - bytes + shards.into_iter().map(weight).sum::<u64>();
+        }
+    }
+
+    /// Says whether the disk took them all.
+    fn flush_all(self: &Arc<Self>, shards: Vec<ShardId>) -> bool {
+        let (env, this, (sender, receiver)) = (&self.shared.env, self.clone(), oneshot::channel());
+        // A simulation opens stores inside its jobs, where nothing may wait.
+        let width =
+            if env.scheduler.is_simulated() { 1 } else { WIDTH.min(self.shared.sync_width) };
+        let (count, work) = (shards.len(), move |at: usize| this.flush_closed(shards[at]));
+        env.fan_out(Pool::Wait, width, count, work, |took| drop(sender.send(took)));
+        env.wait(receiver).is_some_and(|took| took.into_iter().all(|it| it))
+    }
+
+    /// Says whether the disk took it. Damage stops only its own shard.
+    fn flush_closed(&self, shard: ShardId) -> bool {
+        let (shared, tree) = (&self.shared, self.shared.tree(shard));
+        let Some(seq) = shared.flushable(shard).filter(|&seq| seq > tree.tables().1) else {
+            return true;
+        };
+        let table_bytes = Budget(shared.options.memory).table(0, shared.space.level());
+        let need = room_for(tree.status(&shared.forest).weight, table_bytes);
+        let Ok(mut booking) = shared.space.book(need) else { return false };
+        let flushed =
+            self.write_tables(shard, false, Backlog::Logs, Some(&mut booking), |output| {
+                tree.flush(&shared.forest, seq, output)
+            });
+        match flushed {
+            Ok(run) => {
+                self.install(&mut self.planner.lock(), shard, run.onto(&tree.tables().0), seq)
+            }
+            Err(crate::Error::Damaged { .. }) => {}
+            Err(_) => return false,
+        }
+        true
+    }
+}
