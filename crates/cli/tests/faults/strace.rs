@@ -7,14 +7,13 @@ use crate::mounts::skip;
 use crate::support::shardroot;
 
 const CHANGES: &str =
-    "trace=/^(p?write|f(data)?sync|sync|f?truncate|fallocate|rename|unlink|mkdir|mmap|process_vm)";
+    "trace=/^(p?write|f(data)?sync|sync|f?truncate|fallocate|rename|unlink|mkdir|mmap)";
 
 const FIRST: &str = r#"{"id":{"client":"c","n":1},"ops":[{"op":"put","shard":3,"key":"k","value":"v"},
     {"op":"put","shard":7,"key":"k","value":"v"},{"op":"put","shard":9,"key":"k","value":"v"}]}"#;
 
 /// Applies `requests` to a store that has had [`FIRST`]. Gives each system call that changed the
-/// store, as `fdatasync logs/00003` and the like, with `reply` for each write of results. A copy
-/// into mappings names no file, and shows as `copy` with its number of targets.
+/// store, as `fdatasync logs/00003` and the like, with `reply` for each write of results.
 fn traced(requests: &[&str], carry_limit: &str) -> Option<Vec<String>> {
     if Command::new("strace").arg("-V").output().is_err() {
         skip("strace is not installed");
@@ -39,10 +38,6 @@ fn traced(requests: &[&str], carry_limit: &str) -> Option<Vec<String>> {
         "{output:?}"
     );
     let describe = |line: &str| {
-        if line.contains("process_vm_readv") {
-            let targets = line.split_once("}], ")?.1.split_once(',')?.0;
-            return Some(format!("copy {targets}"));
-        }
         let (call, arguments) = line.split_once(' ')?.1.trim().split_once('(')?;
         if arguments.starts_with("1<") {
             return Some("reply".to_owned());
@@ -82,13 +77,14 @@ fn a_commit_touches_its_shards_and_then_one_record() {
     }
 }
 
+/// A write through a mapping would stop the whole process on a frozen file system.
 #[test]
-fn a_commit_to_busy_shards_is_one_copy_into_their_logs_and_then_one_record() {
+fn a_commit_to_busy_shards_writes_to_their_logs_and_maps_nothing() {
     let commit = r#"{"ops":[{"op":"put","shard":3,"key":"a","value":"v"},
         {"op":"put","shard":9,"key":"b","value":"v"}]}"#;
     let Some(calls) = traced(&[commit; 8], "4KiB") else { return };
     let commits: Vec<_> = calls.split(|call| call == "reply").collect();
-    assert_eq!(commits[7], ["copy 2", "pwrite64 commits", "fdatasync commits"]);
-    let mapped: Vec<_> = calls.iter().filter(|call| call.starts_with("mmap")).collect();
-    assert_eq!(mapped, ["mmap logs/00003", "mmap logs/00009"]);
+    let writes = ["pwrite64 logs/00003", "pwrite64 logs/00009", "pwrite64 commits"];
+    assert_eq!(commits[7], [&writes[..], &["fdatasync commits"]].concat());
+    assert!(!calls.iter().any(|call| call.starts_with("mmap")), "{calls:?}");
 }

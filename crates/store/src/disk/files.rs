@@ -12,7 +12,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 
 use super::reads::ReadWatch;
 use super::relief::Relief;
-use super::{Disk, File, Lock, MappedWrite, Mapping, Mode, Space, Watch};
+use super::{Disk, File, Lock, Mode, Space, Watch};
 use crate::error::UNREADABLE;
 use crate::format::{Dir, Extent, Name};
 use crate::{Error, Result, watermark};
@@ -265,11 +265,6 @@ impl Files {
         self.disk.sync_dir_checked(dir.path()).map_err(dir_error(dir))
     }
 
-    /// See [`Disk::write_mapped`]. Only shard logs are mapped.
-    pub fn write_mapped(&self, writes: &[MappedWrite<'_>]) -> Result<usize> {
-        self.disk.write_mapped(writes).map_err(dir_error(Dir::Logs))
-    }
-
     /// See [`Disk::space`].
     pub fn space(&self) -> Result<Space> {
         self.disk.space().map_err(dir_error(Dir::Top))
@@ -351,11 +346,6 @@ impl Handle {
             }
         }
         Ok(())
-    }
-
-    /// See [`File::map`].
-    pub fn map(&self, range: Range<u64>) -> Option<Box<dyn Mapping>> {
-        self.file.map(range)
     }
 
     /// See [`File::sync`].

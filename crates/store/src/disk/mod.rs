@@ -7,7 +7,6 @@ mod file_system;
 mod files;
 mod forks;
 mod liveness;
-mod mapping;
 mod os;
 mod page_cache;
 mod reads;
@@ -15,7 +14,6 @@ mod relief;
 mod unreadable;
 mod watch;
 
-use std::any::Any;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -30,7 +28,7 @@ pub use page_cache::PageCache;
 /// behind them.
 pub(crate) const STEP_BYTES: u64 = 256 << 10;
 
-/// A [`Mapping`] starts and ends at multiples of this.
+/// The unit in which the kernel caches files.
 pub const PAGE: u64 = 4096;
 
 /// One store's directory. Paths are relative to it, and the empty path is the directory itself.
@@ -67,12 +65,6 @@ pub trait Disk: Send + Sync {
     /// As [`File::check_alive`], for a directory.
     fn check_alive(&self, _path: &Path) -> io::Result<()> {
         Ok(())
-    }
-    /// Makes some of `writes`, in order, and says how many of them are whole. Each counts as a
-    /// [`write_at`](File::write_at) on the file that was mapped. None at all means that the first
-    /// cannot be made this way, and it may then be partly made.
-    fn write_mapped(&self, _writes: &[MappedWrite<'_>]) -> io::Result<usize> {
-        Ok(0)
     }
     /// The file system's size and free space.
     fn space(&self) -> io::Result<Space>;
@@ -124,10 +116,6 @@ pub trait File: Send + Sync {
     fn prefetch(&self, _range: Range<u64>) {}
     /// Writes some of `bytes` at `offset`, and says how many.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize>;
-    /// Maps `range` for [`Disk::write_mapped`], if that can be done. It may lie past the end.
-    fn map(&self, _range: Range<u64>) -> Option<Box<dyn Mapping>> {
-        None
-    }
     /// Makes the contents and length durable. After an error, the bytes written since the last
     /// good sync may never reach the disk, whatever later syncs say. A file system that fails
     /// meanwhile may give no error, so callers use `sync_checked`.
@@ -194,19 +182,6 @@ impl dyn File + '_ {
     pub fn sync_checked(&self) -> io::Result<()> {
         self.sync().and_then(|()| self.check_alive())
     }
-}
-
-/// Some pages of a file, which only the disk that mapped them can use. It needs no descriptor.
-pub trait Mapping: Any + Send + Sync {}
-
-/// Bytes for a mapped file. They must lie within the mapping, and within the file's length.
-pub struct MappedWrite<'a> {
-    /// The file.
-    pub mapping: &'a dyn Mapping,
-    /// Where in the file they go.
-    pub offset: u64,
-    /// The bytes.
-    pub bytes: &'a [u8],
 }
 
 /// How to open a file.

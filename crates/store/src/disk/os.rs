@@ -22,11 +22,8 @@ use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, pwrite, retry_on_intr};
 
 use super::claim::Claim;
 use super::file_system::FileSystem;
-use super::mapping::{self, OsMapping};
 use super::watch::{Disturbance, OsWatch};
-use super::{
-    Disk, File, Lock, MappedWrite, Mapping, Mode, PageCache, Space, Watch, forks, liveness,
-};
+use super::{Disk, File, Lock, Mode, PageCache, Space, Watch, forks, liveness};
 use crate::format::{Dir, Name};
 
 /// A directory on a real file system. Until it is [claimed](Disk::claim), each call looks the path
@@ -244,11 +241,6 @@ impl Disk for OsDisk {
         liveness::check(self.open_dir(path)?)
     }
 
-    fn write_mapped(&self, writes: &[MappedWrite<'_>]) -> io::Result<usize> {
-        self.current_watch().map_or(Ok(()), |watch| watch.disturbance.check())?;
-        Ok(mapping::write(writes))
-    }
-
     fn space(&self) -> io::Result<Space> {
         let stat = match self.claim.get() {
             Some(claim) => rustix::fs::fstatvfs(claim.dir())?,
@@ -317,10 +309,6 @@ impl File for OsFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
         self.check_may_change()?;
         Ok(retry_on_intr(|| pwrite(&self.file, bytes, offset))?)
-    }
-
-    fn map(&self, range: Range<u64>) -> Option<Box<dyn Mapping>> {
-        Some(Box::new(OsMapping::new(self.file.as_fd(), range)?))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -23,15 +23,12 @@ pub enum Use {
     Readers,
     /// Changes that wait to be sent to watchers, and the chunks of dumps.
     Watchers,
-    /// The ends of busy shard logs, which are mapped.
-    Windows,
     /// The keys that conditions and counters have lately read.
     Keys,
 }
 
 impl Use {
-    const ALL: [Self; 6] =
-        [Self::Commits, Self::Peers, Self::Readers, Self::Watchers, Self::Windows, Self::Keys];
+    const ALL: [Self; 5] = [Self::Commits, Self::Peers, Self::Readers, Self::Watchers, Self::Keys];
 
     /// Its share of `budget`. Even a tiny budget leaves room for ordinary traffic.
     fn share(self, budget: u64) -> u64 {
@@ -40,7 +37,7 @@ impl Use {
             Self::Commits => (budget / 8).clamp(8 << 20, 2 * limits::COMMIT_BYTES as u64),
             Self::Keys => (budget / 32).max(256 << 10),
             Self::Peers => (budget / 8).max(4 << 20),
-            Self::Readers | Self::Watchers | Self::Windows => (budget / 16).max(4 << 20),
+            Self::Readers | Self::Watchers => (budget / 16).max(4 << 20),
         }
     }
 }

@@ -17,6 +17,6 @@ pub use reader::{Reader, Remains, batch_of};
 pub(crate) use reader::{history_segments, list_segments};
 pub(crate) use segments::Segments;
 pub use segments::create_segments;
-pub(crate) use shard::{Allowance, Appended, ShardLogs, ShardTail, Unsent};
+pub(crate) use shard::{Appended, ShardLogs, ShardTail, Unsent};
 pub(crate) use unfinished::Unfinished;
 pub(crate) use writer::{OpenSegment, SYNC_LANES, Writer};

@@ -6,8 +6,8 @@
 //! from the commit log before their copies may go.
 
 mod cuts;
+mod padding;
 mod unsent;
-mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -17,15 +17,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 pub(crate) use unsent::Unsent;
-pub(crate) use window::Allowance;
 
 use self::cuts::Cuts;
-use self::window::{Deferred, Recent, Window};
-use crate::disk::{Files, Handle, Mapping, Mode};
+use self::padding::Recent;
+use crate::disk::{Files, Handle, Mode};
 use crate::format::Name;
 use crate::format::manifest::LogId;
 use crate::format::record::Placed;
-use crate::prefetch::{prefetch, prefetch_counts};
+use crate::prefetch::prefetch;
 use crate::{Result, Root, Seq, ShardId};
 
 /// Every shard's log, as far as batches have been written, saved or not.
@@ -42,7 +41,6 @@ pub(crate) struct ShardLogs {
     dirty: Mutex<VecDeque<ShardId>>,
     /// Files that may have space booked past their ends, whether or not they are open.
     booked: Mutex<BTreeSet<(ShardId, Seq)>>,
-    allowance: Allowance,
 }
 
 #[derive(Default)]
@@ -91,8 +89,8 @@ struct OpenLog {
     booked: u64,
     /// How much the kernel had scanned when those pages were last marked as in use.
     marked_at: u64,
-    /// Only the tail has one.
-    window: Option<Window>,
+    /// Where its padding ends, or 0. Only the tail has any to use.
+    padded: u64,
     recent: Recent,
     _counted: Arc<()>,
 }
@@ -121,13 +119,13 @@ impl ShardLog {
         }
     }
 
-    fn drop_windows(&mut self) {
-        self.handles.iter_mut().for_each(|open| open.window = None);
+    fn forget_padding(&mut self) {
+        self.handles.iter_mut().for_each(|open| open.padded = 0);
     }
 }
 
 impl ShardLogs {
-    pub fn new(files: Arc<Files>, shards: u32, descriptors: usize, allowance: Allowance) -> Self {
+    pub fn new(files: Arc<Files>, shards: u32, descriptors: usize) -> Self {
         let shards = (0..shards).map(|_| Slot::default()).collect();
         let (holders, census, cuts, dirty, booked) = Default::default();
         Self {
@@ -138,7 +136,6 @@ impl ShardLogs {
             cuts,
             dirty,
             booked,
-            allowance,
             most_handles: descriptors.max(1),
         }
     }
@@ -148,7 +145,7 @@ impl ShardLogs {
     pub fn reset(&self, shard: ShardId, tail: Option<ShardTail>, closed_through: Seq, seq: Seq) {
         let mut log = self.slot(shard).log.lock();
         (log.tail, log.closed_through, log.last_seq) = (tail, closed_through, seq);
-        log.drop_windows();
+        log.forget_padding();
     }
 
     /// Gives each part of the batch with the `seq`s in `batch` its place in its shard's log. Those
@@ -164,7 +161,6 @@ impl ShardLogs {
             needs_names: false,
             written: self.free_names(batch.start),
         };
-        let mut deferred = Vec::with_capacity(parts.len());
         for (shard, entries, carried) in parts {
             let mut log = self.slot(shard).log.lock();
             let fresh = ShardTail { first_seq: batch.start, len: 0, named: false, synced: 0 };
@@ -178,16 +174,7 @@ impl ShardLogs {
                 carried,
             };
             if carried {
-                match self.carry(&mut log, &placed, entries) {
-                    Ok(mapping) => {
-                        deferred.extend(mapping.map(|mapping| Deferred {
-                            mapping,
-                            placed,
-                            entries,
-                        }));
-                    }
-                    Err(error) => appended.written = appended.written.and(Err(error)),
-                }
+                appended.written = appended.written.and(self.carry(&mut log, &placed, entries));
                 log.last_carried = batch.end - 1;
             }
             log.tail = Some(ShardTail { len: placed.end(), named: tail.named || !carried, ..tail });
@@ -195,17 +182,11 @@ impl ShardLogs {
             appended.placed.push(placed);
             appended.needs_names |= !carried && !tail.named;
         }
-        appended.written = appended.written.and_then(|()| self.copy(&deferred));
         appended
     }
 
-    /// Writes a carried part at the end of `log`, or else gives the mapping that it must be copied to.
-    fn carry(
-        &self,
-        log: &mut ShardLog,
-        placed: &Placed,
-        entries: &[u8],
-    ) -> Result<Option<Arc<dyn Mapping>>> {
+    /// Writes a carried part at the end of `log`.
+    fn carry(&self, log: &mut ShardLog, placed: &Placed, entries: &[u8]) -> Result<()> {
         if !std::mem::replace(&mut log.is_dirty, true) {
             self.dirty.lock().push_back(placed.shard);
         }
@@ -213,9 +194,10 @@ impl ShardLogs {
         let open = self.open(placed.shard, log, placed.log)?;
         let start = if open.unsent.is_empty() { placed.offset } else { open.unsent.start };
         open.unsent = start..placed.end();
-        let mapping = self.write_or_defer(open, placed, entries, known_len)?;
+        self.files.check_not_shortened(&open.handle, known_len)?;
+        open.write(placed, entries)?;
         open.reached = placed.end();
-        Ok(mapping)
+        Ok(())
     }
 
     /// Writes uncarried parts at their offsets in one log file, and syncs it.
@@ -258,7 +240,7 @@ impl ShardLogs {
         let mut log = self.slot(shard).log.lock();
         if log.tail.take().is_some() {
             log.closed_through = log.last_seq;
-            log.drop_windows();
+            log.forget_padding();
         }
     }
 
@@ -317,7 +299,7 @@ impl ShardLogs {
             unsent: 0..0,
             booked: 0,
             marked_at: 0,
-            window: None,
+            padded: 0,
             recent: Recent::default(),
             _counted: self.census.clone(),
         });
@@ -355,15 +337,8 @@ impl ShardLogs {
     }
 }
 
-/// Takes each step toward the logs' windows for all of them at once.
+/// Takes each step toward the logs' handles for all of them at once.
 fn prefetch_logs<'a>(slots: impl Iterator<Item = &'a Slot> + Clone) {
     slots.clone().for_each(prefetch);
-    slots.clone().for_each(|slot| prefetch(slot.log.lock().handles.as_slice()));
-    for slot in slots {
-        let log = slot.log.lock();
-        for window in log.handles.iter().flat_map(|open| &open.window) {
-            prefetch_counts(&window.mapping);
-            prefetch(&*window.mapping);
-        }
-    }
+    slots.for_each(|slot| prefetch(slot.log.lock().handles.as_slice()));
 }

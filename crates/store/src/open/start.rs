@@ -14,7 +14,7 @@ use crate::format::Name;
 use crate::format::record::Place;
 use crate::governor::Governor;
 use crate::layout::Layout;
-use crate::log::{Allowance, Segments, ShardLogs, Writer};
+use crate::log::{Segments, ShardLogs, Writer};
 use crate::maintenance::Maintenance;
 use crate::pipeline::{Background, Pipeline, Role, State};
 use crate::reclaim::{Garbage, Reclaimer, Retained};
@@ -46,12 +46,7 @@ impl Opening {
         let info = tail.saved.overview.info;
         let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes, started);
         let governor = Governor::new(options.memory, env.scheduler.cores(), started);
-        let logs = ShardLogs::new(
-            files.clone(),
-            info.shards,
-            descriptors.writers,
-            Allowance::new(&env, governor.memory.clone()),
-        );
+        let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers);
         tail.resume_logs(&logs, &manifest, &checkpointed, &recovery.damaged);
         if !recovery.clean {
             for (shard, state) in tail.durable.written() {

@@ -1,12 +1,11 @@
 //! A process's way to a simulated disk: the store's traits, with the hook before every call.
 
-use std::any::Any;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use shardroot_store::disk::{Disk, File, Lock, MappedWrite, Mapping, Mode, PAGE, PageCache, Space};
+use shardroot_store::disk::{Disk, File, Lock, Mode, PageCache, Space};
 use shardroot_store::format::Name;
 
 use super::call::name_of;
@@ -22,23 +21,17 @@ pub(crate) struct View {
     writable: bool,
 }
 
-#[derive(Clone)]
 struct OpenFile {
     process: Process,
     disk: SimDisk,
     handle: u64,
     path: Arc<Path>,
     writable: bool,
-    _held: Arc<Held>,
+    _held: Held,
 }
 
-/// Closes a handle once its file and that file's mappings are all dropped.
+/// Closes a handle once its file is dropped.
 struct Held(SimDisk, u64);
-
-struct Mapped {
-    file: OpenFile,
-    range: Range<u64>,
-}
 
 /// Asks the hook about a call.
 fn admit(
@@ -111,7 +104,7 @@ impl Disk for View {
             let handle = volume.open(node, self.process.id(), self.writable)?;
             Ok(Box::new(OpenFile {
                 handle,
-                _held: Arc::new(Held(disk.clone(), handle)),
+                _held: Held(disk.clone(), handle),
                 process: self.process.clone(),
                 disk: disk.clone(),
                 path: path.into(),
@@ -166,21 +159,6 @@ impl Disk for View {
 
     fn check_alive(&self, _: &Path) -> io::Result<()> {
         self.disk().volume().check_alive()
-    }
-
-    /// The hook sees each as a write of its own. As on Linux, a failure gives no reason.
-    fn write_mapped(&self, writes: &[MappedWrite<'_>]) -> io::Result<usize> {
-        let is_whole = |write: &&MappedWrite<'_>| {
-            let mapping: &dyn Any = write.mapping;
-            let Mapped { file, range } = mapping.downcast_ref().expect("this disk made it");
-            let end = write.offset + write.bytes.len() as u64;
-            assert!(range.start <= write.offset && end <= range.end, "a write left its mapping");
-            // Linux would take such bytes if they were in the last page, and then lose them.
-            let size = file.edit(|content| content.size()).unwrap_or(end);
-            assert!(end <= size, "a mapped write went past the end of {:?}", file.path);
-            file.write_at(write.bytes, write.offset).is_ok_and(|len| len == write.bytes.len())
-        };
-        Ok(writes.iter().take_while(is_whole).count())
     }
 
     fn page_cache(&self) -> Option<PageCache> {
@@ -271,12 +249,6 @@ impl File for OpenFile {
         })
     }
 
-    fn map(&self, range: Range<u64>) -> Option<Box<dyn Mapping>> {
-        assert!(self.writable, "{:?} mapped without the right to write", self.path);
-        assert!(range.start.is_multiple_of(PAGE) && range.end.is_multiple_of(PAGE));
-        Some(Box::new(Mapped { file: self.clone(), range }))
-    }
-
     fn sync(&self) -> io::Result<()> {
         match self.admit(CallKind::Sync, 0..0)? {
             Fault::Lie => Ok(()),
@@ -346,8 +318,6 @@ impl File for OpenFile {
         })
     }
 }
-
-impl Mapping for Mapped {}
 
 impl Drop for Held {
     fn drop(&mut self) {

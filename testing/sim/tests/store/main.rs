@@ -20,6 +20,7 @@ mod lies;
 mod model;
 mod node;
 mod overlapping_syncs;
+mod padding;
 mod repeats;
 mod replay;
 mod retention;
@@ -36,7 +37,6 @@ mod unchanged;
 mod unreadable;
 mod unreturned;
 mod unsynced;
-mod windows;
 mod worst_cases;
 
 use std::sync::atomic::{AtomicBool, Ordering};

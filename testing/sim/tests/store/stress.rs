@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use shardroot_sim::{CARRY_LIMITS, Ledger, Rng, Workload, tiny_options};
-use shardroot_store::disk::{Disk, File, Lock, MappedWrite, Mapping, Mode, OsDisk, Space};
+use shardroot_store::disk::{Disk, File, Lock, Mode, OsDisk, Space};
 use shardroot_store::env::Env;
 use shardroot_store::observer::Observer;
 use shardroot_store::{CommitError, Error, Options, Reads, Result, Store};
@@ -64,7 +64,6 @@ impl Disk for Flaky<OsDisk> {
         fn list(path: &Path) -> io::Result<Vec<String>>;
         fn size(path: &Path) -> io::Result<u64>;
         fn space() -> io::Result<Space>;
-        #[risk] fn write_mapped(writes: &[MappedWrite<'_>]) -> io::Result<usize>;
         #[risk] fn rename(from: &Path, to: &Path) -> io::Result<()>;
         #[risk] fn remove(path: &Path) -> io::Result<()>;
         #[risk] fn sync_dir(path: &Path) -> io::Result<()>;
@@ -75,7 +74,6 @@ impl File for Flaky<Box<dyn File>> {
     forward! {
         fn read_at(buffer: &mut [u8], offset: u64) -> io::Result<usize>;
         fn size() -> io::Result<u64>;
-        fn map(range: Range<u64>) -> Option<Box<dyn Mapping>>;
         fn uncache() -> ();
         fn try_lock(lock: Lock, range: Range<u64>) -> io::Result<bool>;
         fn exclusive_lock_start(range: Range<u64>) -> io::Result<Option<u64>>;

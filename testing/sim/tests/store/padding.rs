@@ -1,8 +1,8 @@
-//! Busy logs take their appends through mapped windows, and have padding past their entries.
+//! Busy logs have padding past their entries.
 
 use std::time::Duration;
 
-use shardroot_sim::{Call, CallKind, Fault, Rig, Survival};
+use shardroot_sim::{CallKind, Fault, Rig, Survival};
 use shardroot_store::disk::PAGE;
 use shardroot_store::format::Name;
 use shardroot_store::{Cause, Commit, CommitError, Options};
@@ -12,7 +12,7 @@ use crate::{on_commit_log, on_log, put_in, roomy_options, strike_once};
 /// The shards that commits go to. The ledger keeps its markers in a few after them.
 const SHARDS: u32 = 3;
 
-/// A store whose logs all have windows.
+/// A store whose logs all have padding.
 fn busy_with(options: Options) -> Rig {
     let rig = Rig::opened(1, options);
     let shards = rig.ledger().free_shards();
@@ -100,7 +100,7 @@ fn padding_is_no_dropped_tail_and_goes_without_a_sync() {
 }
 
 #[test]
-fn a_commit_that_was_torn_inside_a_window_leaves_no_trace() {
+fn a_commit_that_was_torn_inside_padding_leaves_no_trace() {
     let mut rig = busy();
     tear_a_commit(&mut rig);
     rig.recover();
@@ -125,20 +125,7 @@ fn torn_bytes_that_are_blank_only_in_the_cache_do_not_pass_for_padding() {
 }
 
 #[test]
-fn a_part_that_could_not_be_copied_is_written_before_its_record() {
-    let faults = [Fault::Fail, Fault::Short(5), Fault::Torn(5)];
-    for (shard, fault) in (0..SHARDS).flat_map(|shard| faults.map(|fault| (shard, fault))) {
-        let rig = busy();
-        let is_target = move |call: &Call| call.name().and_then(Name::shard) == Some(shard);
-        let struck = strike_once(&rig.process, fault, is_target);
-        rig.commit(marked("whole")).unwrap().unwrap();
-        assert!(struck());
-        assert_eq!(logs_with(&rig, "whole"), SHARDS as usize);
-    }
-}
-
-#[test]
-fn a_part_that_cannot_be_written_either_is_refused_with_the_reason() {
+fn a_part_that_cannot_be_written_is_refused_with_the_reason() {
     for (fault, cause) in [(Fault::Fail, Cause::DiskError), (Fault::Full, Cause::DiskFull)] {
         let rig = busy();
         rig.process.set_hook(move |call| {
@@ -152,7 +139,7 @@ fn a_part_that_cannot_be_written_either_is_refused_with_the_reason() {
 }
 
 #[test]
-fn copied_parts_whose_write_back_failed_are_written_again() {
+fn parts_whose_write_back_failed_are_written_again() {
     let mut rig = busy();
     rig.commit(marked("kept")).unwrap().unwrap();
     let struck = strike_once(&rig.process, Fault::Fail, |call| on_log(call, CallKind::Sync));
@@ -161,25 +148,6 @@ fn copied_parts_whose_write_back_failed_are_written_again() {
     rig.store().checkpoint().unwrap();
     rig.power_loss(Survival::Nothing);
     assert_eq!(logs_with(&rig, "kept"), SHARDS as usize);
-}
-
-#[test]
-fn windows_take_at_most_a_sixteenth_of_the_memory_budget() {
-    let (memory, descriptors) = (64 << 20, Some(4096));
-    let rig = busy_with(Options { memory, descriptors, ..roomy_options(1100, 1 << 20) });
-    for _ in 0..40 {
-        rig.world.run_for(Duration::from_millis(10));
-        rig.commit(put_in(0..1098)).unwrap().unwrap();
-    }
-    assert_eq!(padded_logs(&rig) as u64, memory / 16 / PAGE);
-}
-
-#[test]
-fn windows_open_a_few_at_a_time() {
-    let descriptors = Some(4096);
-    let rig = Rig::opened(1, Options { descriptors, ..roomy_options(1000, 1 << 20) });
-    (0..4).for_each(|_| _ = rig.commit(put_in(0..998)).unwrap().unwrap());
-    assert!((1..500).contains(&padded_logs(&rig)), "{}", padded_logs(&rig));
 }
 
 #[test]
