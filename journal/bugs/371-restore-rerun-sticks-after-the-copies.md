@@ -15,4 +15,8 @@ never gets that far, since no peer can seat it.
 **Test.** `a_partition_is_created_on_two_copies_that_a_lost_founder_had_made`, in the simulator, which gets that refusal without
 the fix. `stuck/restore-rerun-sticks-after-the-copies` exits 0.
 
+A run of random interruptions then showed a second way, once in 26 rounds. A rerun within a second of the founder's loss was told
+that the partition exists, since the peer had just heard from that founder, and waited for it in vain. The next rerun ended. The
+command now asks again until some node names the members. No test forces that order, and a script that aimed at it missed it.
+
 **Cost.** None.

@@ -276,7 +276,12 @@ async fn create_one(
         let call =
             fleet.call(founder, ACTING, |mut node| async move { node.create(request).await });
         match call.await {
-            Err(status) if status.code() == Code::AlreadyExists => Ok(Ok(())),
+            // A node may say so only because it has just heard from a founder that is now lost.
+            Err(status) if status.code() == Code::AlreadyExists => {
+                let mut nodes = reports.iter().flat_map(|it| &it.answer);
+                let exists = nodes.any(|node| !node.members.is_empty());
+                Ok(exists.then_some(()).ok_or_else(|| status.message().to_owned()))
+            }
             answer => fleet::retry_if_unavailable(answer.map(drop)).with_context(|| {
                 format!("{founder} could not create partition {partition} in its --dir")
             }),
