@@ -53,8 +53,8 @@ pub struct Progress {
     before_purge: Option<(Option<u64>, BTreeSet<PackId>)>,
     /// The number that a full backup names its packs for, and the place's last full one by then.
     full: Option<(u64, u64)>,
-    /// The highest `seq` that the store has been given time to reach.
-    awaited: Seq,
+    /// The store was given time to reach the place's newest backup, and did not.
+    pub is_behind: bool,
 }
 
 /// What a try found in the place and the directory.
@@ -105,10 +105,9 @@ impl Attempt<'_> {
         let (place, snapshot) = (self.place, self.latest.snapshot.in_background()?);
         let numbers = Numbers::list(place)?;
         let last = newest_readable(place, &numbers)?;
-        let known = progress.awaited.max(snapshot.head().seq);
+        let (known, may_wait) = (snapshot.head().seq, !self.scope.take_over && !progress.is_behind);
         let is_ahead = |last: &&Record| last.info == snapshot.info() && last.head.seq > known;
-        if let Some(ahead) = last.as_ref().filter(is_ahead).filter(|_| !self.scope.take_over) {
-            progress.awaited = ahead.head.seq;
+        if let Some(ahead) = last.as_ref().filter(is_ahead).filter(|_| may_wait) {
             return Ok(Ended::Behind(ahead.head.seq));
         }
         let mut scene = self.survey(snapshot, numbers, last)?;

@@ -9,7 +9,7 @@ use crate::attempt::{Attempt, Ended, Progress};
 use crate::latest::{Latest, Look};
 use crate::pack::Stock;
 use crate::record::{Numbers, Record};
-use crate::{Damage, Error, Place, Result, Work};
+use crate::{Damage, Error, Lease, Place, Result, Work};
 
 /// A backup gives up after this many pins in a row that left it no nearer its end.
 const PATIENCE: u32 = 3;
@@ -56,12 +56,33 @@ pub struct Made {
 /// the result is [`Error::Gap`].
 pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> Result<Made> {
     let (env, may_be_stale) = (snapshot.env().clone(), snapshot.status().stale.is_some());
+    if may_be_stale && snapshot.catalog().overview.replicated && !scope.take_over {
+        refuse_unsaved(&snapshot, place)?;
+    }
     let look = || {
         let next = Observer::open_in(env.clone(), Default::default())?.snapshot()?;
         let will_do = may_be_stale || next.status().stale.is_none();
         will_do.then(|| Latest::observed(next)).transpose()
     };
     backup_latest(Latest::observed(snapshot)?, &look, place, &[], scope, work)
+}
+
+/// A crashed replica's log may end with commits that its partition will give up. A backup of those
+/// would be what a restore gives, and the place would refuse the partition's own from then on.
+fn refuse_unsaved(snapshot: &Snapshot, place: &Place) -> Result<()> {
+    let seq = snapshot.head().seq;
+    let saved = Observer::open_in(snapshot.env().clone(), Default::default())?.poll()?.head.seq;
+    let would_extend = match newest_readable(place, &Numbers::list(place)?)? {
+        Some(last) => last.info != snapshot.info() || last.head.seq < seq,
+        None => Lease::read(place)?.0 > 0,
+    };
+    if saved < seq && would_extend {
+        return Err(Error::Invalid(format!(
+            "this replica has commits after seq {saved} that its partition may never save, and {place} \
+             is in use: give this backup a place of its own. If no other copy is left, add --take-over"
+        )));
+    }
+    Ok(())
 }
 
 /// As [`backup`], for the process that has the store open, which knows more than an observer does.
@@ -76,7 +97,7 @@ pub fn backup_latest(
 ) -> Result<Made> {
     let mut progress = Progress::avoiding(damaged);
     let running = scope.full.then(|| place.lock(File::lock_shared)).flatten();
-    let (mut least_lacking, mut in_vain, mut overtaken) = (u64::MAX, 0, 0);
+    let (mut least_lacking, mut in_vain, mut overtaken, mut outrun) = (u64::MAX, 0, 0, 0);
     loop {
         let attempt = Attempt { latest: &latest, place, scope, work };
         latest = match attempt.run(&mut progress) {
@@ -84,7 +105,14 @@ pub fn backup_latest(
             // A schedule's backup may be of a root that was saved just now, or was never returned.
             Ok(Ended::Behind(seq)) => match latest.reaching(seq, look)? {
                 // If the store cannot reach it, the next try says that it was rolled back.
-                Some(next) if scope.full || next.snapshot.head().seq < seq => next,
+                Some(next) if next.snapshot.head().seq < seq => {
+                    progress.is_behind = true;
+                    next
+                }
+                Some(next) if scope.full && outrun < OVERTAKINGS => {
+                    outrun += 1;
+                    next
+                }
                 _ => {
                     let ours = latest.snapshot.head().seq;
                     return Err(Error::Invalid(format!(

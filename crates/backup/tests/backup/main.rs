@@ -9,6 +9,7 @@ mod moments;
 mod restoring;
 mod rivals;
 mod slow;
+mod stale;
 mod support;
 mod unreadable;
 mod upkeep;
