@@ -13,7 +13,7 @@ do. After a restart of the leader there was none until the disk answered.
 limit on openings are gone. Padding stays, since it spares most appends a change of the file's length.
 
 **Test.** `strace::a_commit_to_busy_shards_writes_to_their_logs_and_maps_nothing` in the command's `faults` suite takes the place of a test that required the mappings.
-`stuck/frozen-disk-freezes-the-whole-node` holds. The tests of the mappings' limits and of a failed copy, and the planted bug `failed-copy-ignored`, went with that code.
+`stuck/frozen-disk-freezes-the-whole-node` held five times in a row, and fails on the build before. The tests of the mappings' limits and of a failed copy, and the planted bug `failed-copy-ignored`, went with that code.
 
 **What failed.** Nothing was tried before this.
 

@@ -17,6 +17,6 @@ and cannot be removed. Such a log takes no more appends. It cannot be replaced e
 
 **Cost.** The dead file stays, with a warning at each try to remove it, and a purge of that copy fails. Both end with a check of the file system.
 
-Known issue: a node whose manifest or commit log has a bad inode, so that the file cannot be opened, stays closed and names the file. A shard's log with a bad inode may be repaired only after its peers have flushed that shard. Check the file system, or replace the disk.
+Known issue: a node in which a file other than a shard's, such as a manifest, has a bad inode, so that it cannot be opened, stays closed and names the file. A shard's log with a bad inode may be repaired only after its peers have flushed that shard. Check the file system, or replace the disk.
 
 Expected to fail: testing/cluster-sim/tests/cluster/unreadable.rs::a_manifest_with_a_bad_inode_is_repaired

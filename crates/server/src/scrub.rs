@@ -89,6 +89,7 @@ impl Pass<'_> {
         // Taken first, so that a store which a repair reopens hears of no damage from before.
         let store = self.service.replica.store();
         // Files that take the place of these meanwhile have just been written.
+        let mut whole = Vec::new();
         for (file, size) in files_of(self.snapshot()?, shard) {
             let mut found = verify_file(self.snapshot()?, file);
             if !matches!(found, Ok(None)) {
@@ -104,8 +105,9 @@ impl Pass<'_> {
             if found.is_some() {
                 return Ok(());
             }
+            whole.push(file);
         }
-        store.inspect(|store| store.report_whole(shard));
+        store.inspect(|store| store.report_whole(shard, &whole));
         Ok(())
     }
 

@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 use std::time::Duration;
 use std::{fs, io};
@@ -41,8 +40,8 @@ pub struct OsDisk {
 struct OsFile {
     file: fs::File,
     sync_delay: Duration,
-    /// It may hold locks, or be withheld from children.
-    has_locked: AtomicBool,
+    /// The process that may hold locks through it, or withholds it from children.
+    locker: OnceLock<u32>,
     sync_turn: Option<Arc<Mutex<()>>>,
     disturbance: Option<Arc<Disturbance>>,
 }
@@ -146,7 +145,9 @@ impl Disk for OsDisk {
         let open = || self.open_untouched(path, flags, permissions);
         let file = if is_withheld { forks::open_withheld(open) } else { open() }?;
         let mut file = OsFile::new(file.into(), self.sync_delay);
-        *file.has_locked.get_mut() = is_withheld;
+        if is_withheld {
+            file.locker = std::process::id().into();
+        }
         if let Some(watch) = self.current_watch() {
             if flags.contains(OFlags::CREATE) {
                 watch.note_made(path);
@@ -403,7 +404,7 @@ impl File for OsFile {
             Lock::Shared => libc::F_RDLCK,
             Lock::Exclusive => libc::F_WRLCK,
         };
-        self.has_locked.store(true, Ordering::Relaxed);
+        self.locker.get_or_init(std::process::id);
         if lock == Lock::Exclusive {
             forks::withhold(self.file.as_raw_fd());
         }
@@ -424,10 +425,13 @@ impl File for OsFile {
 }
 
 impl Drop for OsFile {
-    /// Closing is not enough: a child process may share the locks until it calls `exec`.
+    /// Closing is not enough: a child process may share the locks until it calls `exec`. Nor may
+    /// that child end them.
     fn drop(&mut self) {
-        if *self.has_locked.get_mut() {
-            let _ = self.try_lock(Lock::None, 0..i64::MAX as u64);
+        if let Some(&locker) = self.locker.get() {
+            if locker == std::process::id() {
+                let _ = self.try_lock(Lock::None, 0..i64::MAX as u64);
+            }
             forks::forget(self.file.as_raw_fd());
         }
     }
@@ -435,8 +439,7 @@ impl Drop for OsFile {
 
 impl OsFile {
     fn new(file: fs::File, sync_delay: Duration) -> Self {
-        let has_locked = AtomicBool::new(false);
-        Self { file, sync_delay, has_locked, sync_turn: None, disturbance: None }
+        Self { file, sync_delay, locker: OnceLock::new(), sync_turn: None, disturbance: None }
     }
 
     fn check_may_change(&self) -> io::Result<()> {
@@ -489,10 +492,34 @@ mod tests {
 
     #[test]
     #[expect(unsafe_code, reason = "the standard library cannot fork without exec")]
+    fn a_child_that_drops_a_pin_leaves_it_to_its_parent() {
+        let path = tempfile::NamedTempFile::new().unwrap();
+        let open = || OsFile::new(path.reopen().unwrap(), Duration::ZERO);
+        let (pin, node) = (open(), open());
+        assert!(pin.try_lock(Lock::Shared, 0..1).unwrap());
+        // As in any process that has had a writer. It keeps the list from being locked at the fork.
+        assert!(node.try_lock(Lock::Exclusive, 1..2).unwrap());
+        // SAFETY: the child makes only calls that are safe after a fork, and never returns.
+        let child = unsafe {
+            match libc::fork() {
+                -1 => panic!("{}", io::Error::last_os_error()),
+                0 => {
+                    drop(pin);
+                    libc::_exit(0)
+                }
+                child => libc::waitpid(child, &mut 0, 0),
+            }
+        };
+        assert!(child > 0);
+        assert!(!node.try_lock(Lock::Exclusive, 0..1).unwrap(), "the pin has ended");
+    }
+
+    #[test]
+    #[expect(unsafe_code, reason = "the standard library cannot fork without exec")]
     fn a_lock_ends_with_a_killed_process_even_if_it_has_forked() {
         let path = tempfile::NamedTempFile::new().unwrap();
         let open = || OsFile::new(path.reopen().unwrap(), Duration::ZERO);
-        let (first, second) = (open(), open());
+        let (mut first, second) = (open(), open());
         assert!(first.try_lock(Lock::Exclusive, 0..1).unwrap());
         let mut status = 0;
         // SAFETY: the child makes only calls that are safe after a fork, and never returns.
@@ -507,7 +534,7 @@ mod tests {
         assert!(!second.try_lock(Lock::Exclusive, 0..1).unwrap());
         // A killed process closes its descriptors, and unlocks nothing.
         forks::forget(first.file.as_raw_fd());
-        first.has_locked.store(false, Ordering::Relaxed);
+        first.locker.take();
         drop(first);
         let is_free = second.try_lock(Lock::Exclusive, 0..1).unwrap();
         // SAFETY: the child is this test's own, and has not been waited for.

@@ -152,13 +152,15 @@ impl Store {
             Vec::from_iter(found.iter().map(|(key, it)| (key.clone(), it.error.clone())));
         drop(found);
         // A shared file may expire before any repair, which a lone store never gets.
-        let is_gone =
-            |file: &Path| self.env().disk.size(file).is_err_and(|it| it.kind() == NotFound);
-        errors.retain(|((shard, file), _)| shard.is_some() || !is_gone(file));
+        errors.retain(|((shard, file), _)| shard.is_some() || !self.is_gone(file));
         // The last of each shard's is kept, and wrong bytes say more than an error that may pass.
         errors.sort_by_key(|(_, error)| !error.is_unreadable());
         let by_shard = errors.into_iter().map(|((shard, _), error)| (shard, error));
         BTreeMap::from_iter(by_shard).into_values().collect()
+    }
+
+    fn is_gone(&self, file: &Path) -> bool {
+        self.env().disk.size(file).is_err_and(|error| error.kind() == NotFound)
     }
 
     /// Takes note of an error from another reader of the store's files, if it is damage.
@@ -167,10 +169,15 @@ impl Store {
         self.core.checkpointer.replace_if_damaged(error);
     }
 
-    /// Takes note that all of `shard` was read, and is whole.
-    pub fn report_whole(&self, shard: ShardId) {
+    /// Takes note that these `files` of `shard` were read, and are whole. Its damage is forgotten,
+    /// unless it is in another file that is still there, such as a newer one.
+    pub fn report_whole(&self, shard: ShardId, files: &[Name]) {
+        let found = self.core.damage.found.lock();
+        let mut ended = Vec::from_iter(found.keys().filter(|key| key.0 == Some(shard)).cloned());
+        drop(found);
+        ended.retain(|(_, file)| files.iter().any(|it| it.path() == *file) || self.is_gone(file));
         let mut found = self.core.damage.found.lock();
-        let was_damaged = found.extract_if(.., |key, _| key.0 == Some(shard)).count() > 0;
+        let was_damaged = ended.iter().filter_map(|key| found.remove(key)).count() > 0;
         drop(found);
         if was_damaged && !self.core.is_closing() {
             // A list that stays costs the next open only a check.

@@ -238,3 +238,17 @@ fn wrong_bytes_in_shard_0_leave_the_other_shards_their_ages_and_a_read_error_fai
     node.machine.disk().flip_bit(log.path(), 20, 0);
     assert!(ages().is_ok());
 }
+
+#[test]
+fn a_scrub_clears_only_the_damage_of_files_that_it_read_or_that_are_gone() {
+    let node = Node::new(roomy_options(1, 0));
+    node.store.commit(put_in([0])).unwrap();
+    let (log, gone) = (first_in(&node, Dir::Logs), Name::Table { shard: 0, id: 1 });
+    [log, gone].iter().for_each(|file| node.store.report_damage(&file.damaged("it is wrong")));
+    node.store.report_whole(0, &[]);
+    assert!(
+        matches!(&node.store.damage()[..], [Error::Damaged { file, .. }] if *file == log.path())
+    );
+    node.store.report_whole(0, &[log]);
+    assert!(node.store.damage().is_empty());
+}
