@@ -92,6 +92,18 @@ async fn each_role_may_do_its_part_and_no_more() {
 }
 
 #[tokio::test]
+async fn a_running_client_takes_up_the_role_of_its_new_certificate() {
+    let site = Site::new();
+    let rig = node(&site.files(Access::Peer)).await;
+    let (own, new) = (site.files(Access::Read), site.files(Access::Write));
+    let client = connect(&rig, Some(&own)).await.unwrap();
+    let is_saved = async || client.commit(Commit::new().put(0, "k", "v")).await.is_ok();
+    assert!(!is_saved().await);
+    fs::copy(new.key, own.key).and(fs::copy(new.cert, own.cert)).unwrap();
+    eventually("it may write", is_saved).await;
+}
+
+#[tokio::test]
 async fn a_missing_role_is_named_and_nothing_is_saved() {
     let site = Site::new();
     let rig = node(&site.files(Access::Peer)).await;
