@@ -7,7 +7,7 @@ Found by: the second tester of the clients' newest fixes
 
 **Cause.** Every first try had a second. Since the fixes of 100 and 152 a try that runs out costs its connection, and since that of 68 a feed needs a new one.
 
-**Fix.** A first try gets five times what the leader took to answer `Locate`, from 1 s up to 8 s. The quicker of the last two answers counts, so one pause changes nothing.
+**Fix.** A first try gets five times what an answer to `Locate` took, from 1 s up to 16 s (8 s before bug 415). The quicker of the last two answers counts, so one pause changes nothing.
 
 **Test.** `test_a_first_try_on_a_long_link_has_time_for_a_new_connection` saw a limit of 1 s without the fix. With 2.4 s the feed then took 7.2 s and the commit 4.8 s, and with 0.6 s the feed took 1.2 s. Two older tests that count on a first try of 1 s now pin it.
 

@@ -8,7 +8,9 @@ import pytest
 from conftest import serve_proxy
 from meddler import Meddler, hang
 from shardroot import Denied, Unavailable
+from shardroot._cluster import Cluster
 from shardroot._patience import Patience
+from shardroot._transport import Failure, Redial
 
 
 @pytest.fixture
@@ -34,7 +36,16 @@ def test_a_first_try_on_a_long_link_has_time_for_a_new_connection(proxy, connect
 
 def test_one_slow_answer_lengthens_no_try_and_two_only_up_to_a_limit():
     firsts = [Patience(30, trips).timeout("db1:7400") for trips in ([], [0.01, 9], [9, 9])]
-    assert firsts == [1, 1, 8]
+    assert firsts == [1, 1, 16]
+
+
+@pytest.mark.parametrize(("round_trip", "steps"), [(0.01, [Redial("db1:7400", True)]), (2, [])])
+def test_a_try_that_turns_out_too_short_for_its_link_keeps_the_connection(round_trip, steps):
+    trips, addr = [], "db1:7400"
+    early, other = Patience(30, trips), Patience(30, trips)
+    early.timeout(addr)
+    other.note_round_trip(round_trip)
+    assert list(Cluster(addr, 30).note_failure(addr, Failure.silence(1), early)) == steps
 
 
 def test_a_denial_that_is_over_fails_no_later_request(proxy, other, connect, monkeypatch):

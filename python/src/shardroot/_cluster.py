@@ -98,6 +98,7 @@ class Cluster:
 
     def locate(self, addr: str, patience: Patience) -> Operation[node_pb2.NodeInfo]:
         """Asks `addr` what it is. Raises `Astray` unless it is the right node of ours."""
+        asked_at = time.monotonic()
         try:
             info: node_pb2.NodeInfo = yield Call(
                 addr, "Locate", node_pb2.LocateRequest(), node_pb2.NodeInfo, patience.timeout(addr)
@@ -113,6 +114,7 @@ class Cluster:
                 raise
             raise Astray(str(failure)) from None
         patience.refusing.discard(addr)
+        patience.note_round_trip(time.monotonic() - asked_at)
         if (is_ours := self._meet(addr, info)) is None:
             is_ours = self._recognizes(addr, info, (yield _ask_for_map(addr, patience)))
         if not is_ours and not info.store_id:
@@ -135,8 +137,10 @@ class Cluster:
         """Raises unless the failure is worth another try."""
         self.failed_at[addr] = time.monotonic()
         # A connection that stays open never looks its name up again.
-        if failure.code in SUSPECT or isinstance(failure, Astray):
-            yield Redial(addr, may_work=failure.code == StatusCode.DEADLINE_EXCEEDED)
+        is_silent = failure.code == StatusCode.DEADLINE_EXCEEDED
+        is_suspect = failure.code in SUSPECT and not (is_silent and patience.was_hasty())
+        if is_suspect or isinstance(failure, Astray):
+            yield Redial(addr, may_work=is_silent)
         patience.failed(addr, failure)
 
     def confirm_default(self, patience: Patience) -> Operation[None]:

@@ -2,7 +2,6 @@
 
 import random
 import time
-from collections.abc import Sequence
 
 from grpc import StatusCode
 
@@ -13,7 +12,7 @@ from shardroot._transport import Failure, Sleep
 FIRST_TRY_SECONDS = 1.0
 # On a long link it gets this many round trips, which a new connection and its call need, up to
 # a limit. A try that is cut short would cost its connection.
-FIRST_TRY_TRIPS, LONGEST_FIRST_TRY_SECONDS = 5, 8.0
+FIRST_TRY_TRIPS, LONGEST_FIRST_TRY_SECONDS = 5, 16.0
 # How it grows there when it runs out. A request goes again only to a node that has just answered,
 # so it most likely needs the time, and each try that is cut short takes up the link for nothing.
 PROBE_GROWTH, REQUEST_GROWTH = 2, 8
@@ -45,8 +44,10 @@ ERRORS: dict[StatusCode, type[Error]] = {
 class Patience:
     """One request's deadline, timeouts and backoff."""
 
-    def __init__(self, seconds: float, round_trips: Sequence[float]) -> None:
-        self._seconds, self._round_trips = seconds, round_trips
+    def __init__(self, seconds: float, round_trips: list[float]) -> None:
+        self._seconds = seconds
+        # How long the last two answers to `Locate` took, for all requests. One may be a pause.
+        self._round_trips = round_trips
         self._deadline = time.monotonic() + seconds
         # By address and growth, and the last of those to be used.
         self._try_seconds: dict[tuple[str, int], float] = {}
@@ -68,9 +69,19 @@ class Patience:
                 "check the addresses, the certificates and `shardroot status`"
             )
         self._last = addr, growth
+        self._try_seconds[self._last] = max(self._try_seconds.get(self._last, 0), self._first_try())
+        return min(left, self._try_seconds[self._last])
+
+    def note_round_trip(self, seconds: float) -> None:
+        self._round_trips[:] = [*self._round_trips[-1:], seconds]
+
+    def was_hasty(self) -> bool:
+        """Whether the last try got far less time than the link has since been found to need."""
+        return 2 * self._try_seconds[self._last] <= self._first_try()
+
+    def _first_try(self) -> float:
         trips = FIRST_TRY_TRIPS * min(self._round_trips, default=0)
-        first = max(FIRST_TRY_SECONDS, min(trips, LONGEST_FIRST_TRY_SECONDS))
-        return min(left, self._try_seconds.setdefault(self._last, first))
+        return max(FIRST_TRY_SECONDS, min(trips, LONGEST_FIRST_TRY_SECONDS))
 
     def is_young(self) -> bool:
         """Whether an election could still explain the wait."""

@@ -64,7 +64,6 @@ class Router:
         self._addrs: list[str] = []
         self._route: Route | None = None
         self._seen = 0
-        # How long a leader took to say that it is one, the last two times. One may be a pause.
         self._round_trips: list[float] = []
         # Set once the store was found without `_seen`. Later commits only hide that.
         self._rollback: str | None = None
@@ -213,9 +212,7 @@ class Router:
         self._addrs = [addr, *info.members]
         self.cluster.failed_at.pop(addr, None)
         self.saw(info.head.seq)
-        now = time.monotonic()
-        self._round_trips[:] = [*self._round_trips[-1:], now - asked_at]
-        return Route(addr, info, asked_at, now)
+        return Route(addr, info, asked_at, time.monotonic())
 
 
 def _replaced(what: str) -> Invalid:
