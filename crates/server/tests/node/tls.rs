@@ -240,6 +240,39 @@ async fn a_spare_certificate_that_has_expired_ends_no_later_connection() {
     assert_eq!(stream.write(&[]).await.unwrap(), 0);
 }
 
+#[tokio::test]
+async fn an_intermediate_among_the_authorities_is_trusted_only_until_it_expires() {
+    let site = Site::new();
+    let (serving, calling) = (site.files(Access::Peer), site.files(Access::Write));
+    let read = |path| fs::read_to_string(path).unwrap();
+    let key = |path| rcgen::KeyPair::from_pem(&read(path)).unwrap();
+    let root = read(serving.ca.clone());
+    let issuer = rcgen::Issuer::from_ca_cert_pem(&root, key(serving.ca.with_extension("key")));
+    let (issuer, rig) = (issuer.unwrap(), node(&serving).await);
+
+    // On a slow machine it may expire before the handshake. The caller does not present it.
+    let mut seconds = 0;
+    let connects = async || {
+        seconds += 2;
+        let mut middle = rcgen::CertificateParams::default();
+        middle.distinguished_name.push(rcgen::DnType::CommonName, "middle");
+        middle.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        middle.not_after = time::OffsetDateTime::now_utc() + Duration::from_secs(seconds);
+        let middle_key = rcgen::KeyPair::generate().unwrap();
+        let listed = middle.signed_by(&middle_key, &issuer).unwrap();
+        fs::write(&serving.ca, root.clone() + &listed.pem()).unwrap();
+        let mut own = rcgen::CertificateParams::default();
+        own.distinguished_name.push(rcgen::DnType::OrganizationalUnitName, "read");
+        let own = own.signed_by(&key(calling.key.clone()), &rcgen::Issuer::new(middle, middle_key));
+        fs::write(&calling.cert, own.unwrap().pem()).unwrap();
+        tokio::time::sleep(Duration::from_millis(250)).await;
+        connect(&rig, Some(&calling)).await.is_ok()
+    };
+    eventually("it connects", connects).await;
+    eventually("it is turned away", async || connect(&rig, Some(&calling)).await.is_err()).await;
+    connect(&rig, Some(&serving)).await.unwrap();
+}
+
 async fn assert_ends_as_own_chain_expires(is_intermediate: bool) {
     let site = Site::new();
     let (serving, calling) = (site.files(Access::Peer), site.files(Access::Write));

@@ -105,6 +105,11 @@ impl Tls {
         let mut loaded = self.loaded.lock();
         if loaded.read_at.elapsed() >= RELOAD_AFTER {
             loaded.read_at = Instant::now();
+            if loaded.set.is_outdated()
+                && let Ok(set) = Set::parse(&self.files, &loaded.pems)
+            {
+                loaded.set = Arc::new(set);
+            }
             // Refused files are tried again, since time alone may make them valid.
             let pems = self.files.read();
             let found = pems.as_ref().ok().cloned().unwrap_or_default();

@@ -28,24 +28,33 @@ pub(super) struct Set {
     of_nodes: Arc<WebPkiServerVerifier>,
     /// When it was read.
     parsed_at: UnixTime,
+    /// When the first of the intermediates that it trusts expires.
+    good_until: i64,
 }
 
 impl Set {
     pub fn parse(files: &TlsFiles, [ca, cert, key]: &Pems) -> io::Result<Self> {
-        let mut roots = RootCertStore::empty();
-        for authority in certificates(&files.ca, ca)? {
-            roots.add(authority).map_err(|error| blame(&files.ca, error))?;
+        let (mut roots, listed) = (RootCertStore::empty(), certificates(&files.ca, ca)?);
+        let (now, mut good_until) = (UnixTime::now().as_secs() as i64, i64::MAX);
+        for authority in &listed {
+            // A trust anchor has no dates, so an intermediate must stop being one.
+            let expires = expiry_if_issued_by_one_of(authority, &listed).unwrap_or(i64::MAX);
+            if expires >= now {
+                good_until = good_until.min(expires);
+                roots.add(authority.clone()).map_err(|error| blame(&files.ca, error))?;
+            }
         }
         let chain = certificates(&files.cert, cert)?;
         let key = PrivateKeyDer::from_pem_slice(key)
             .map_err(|error| blame(&files.key, format!("no private key in PEM form: {error}")))?;
-        Self::new(Arc::new(roots), chain, key).map_err(|error| {
+        Self::new(Arc::new(roots), good_until, chain, key).map_err(|error| {
             blame(&files.key, format!("not a usable key for {}: {error}", files.cert.display()))
         })
     }
 
     fn new(
         roots: Arc<RootCertStore>,
+        good_until: i64,
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, Box<dyn Error>> {
@@ -73,7 +82,12 @@ impl Set {
         client.alpn_protocols = vec![b"h2".to_vec()];
         server.alpn_protocols = vec![b"h2".to_vec()];
         let (client, server, parsed_at) = (Arc::new(client), Arc::new(server), UnixTime::now());
-        Ok(Self { client, server, chain, of_callers, of_nodes, parsed_at })
+        Ok(Self { client, server, chain, of_callers, of_nodes, parsed_at, good_until })
+    }
+
+    /// Whether the same files would now make another set.
+    pub fn is_outdated(&self) -> bool {
+        UnixTime::now().as_secs() as i64 > self.good_until
     }
 
     pub fn own(&self) -> &CertificateDer<'static> {
@@ -142,6 +156,14 @@ impl Set {
         });
         names.collect::<Option<_>>().unwrap_or_default()
     }
+}
+
+fn expiry_if_issued_by_one_of(der: &CertificateDer, all: &[CertificateDer]) -> Option<i64> {
+    let (_, own) = parse_x509_certificate(der).ok()?;
+    let mut others = all.iter().flat_map(|der| parse_x509_certificate(der));
+    let is_issued =
+        own.issuer() != own.subject() && others.any(|(_, it)| it.subject() == own.issuer());
+    is_issued.then(|| own.validity().not_after.timestamp())
 }
 
 fn certificates(path: &Path, pem: &[u8]) -> io::Result<Vec<CertificateDer<'static>>> {
