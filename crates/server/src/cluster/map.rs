@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use super::files;
 
 const FILE: &str = "map";
-/// Written first, and read if the other is damaged or missing. Without it, the only node of partition 0 could
+/// A second copy, which is written first. Without it, the only node of partition 0 could
 /// not tell a lost map from that of a cluster of one, and would let a live number be given out.
 const SPARE: &str = "map.spare";
 
@@ -113,7 +113,13 @@ impl MapFile {
             read => read,
         };
         let (map, is_whole) = match (read(FILE), read(SPARE)) {
-            (Ok(Some(map)), spare) => (map, matches!(spare, Ok(Some(_)))),
+            // The spare has the news if only the second write failed.
+            (Ok(Some(map)), Ok(Some(spare))) if map.cluster == spare.cluster => {
+                let (is_whole, mut map) = (map == spare, without_runaways(map));
+                merge(&mut map, without_runaways(spare).placements);
+                (map, is_whole)
+            }
+            (Ok(Some(map)), _) => (map, false),
             (Ok(None), Ok(spare)) => (spare.unwrap_or_default(), false),
             (Err(error), Ok(Some(spare))) if files::is_unreadable(&error) => (spare, false),
             (Err(error), _) => return Err(failed(FILE, error)),
@@ -282,6 +288,21 @@ mod tests {
         fs::remove_dir(&draft).unwrap();
         file.catch_up().unwrap();
         assert_eq!(open(dir.path()).unwrap().load(), news);
+    }
+
+    #[test]
+    fn news_that_reached_only_the_spare_outlives_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, path) = (open(dir.path()).unwrap(), dir.path().join(FILE));
+        file.absorb(merged([placed(0, 0, 1, 7)])).unwrap();
+        let old = fs::read(&path).unwrap();
+        let news = file.absorb(merged([placed(0, 1, 1, 8)])).unwrap();
+        let new = fs::read(&path).unwrap();
+        fs::write(&path, old).unwrap();
+        let file = open(dir.path()).unwrap();
+        assert_eq!(file.load(), news);
+        file.catch_up().unwrap();
+        assert_eq!(fs::read(&path).unwrap(), new);
     }
 
     #[test]
