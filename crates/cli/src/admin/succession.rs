@@ -44,8 +44,11 @@ pub async fn check(
         return Ok(());
     }
     check_not_empty(Some(lost), new)?;
-    let mut answers = old.iter().flat_map(|report| &report.answer);
-    if let Some(ahead) = answers.find(|node| node.seat.is_some() && seq_of(node) > seed) {
+    // One that has lost its seat still has its store, unless that is the seed.
+    let is_survivor =
+        |it: &&Description| it.seat.is_some() || new.iter().all(|new| new.addr != it.addr);
+    let survivors = || old.iter().flat_map(|report| &report.answer).filter(is_survivor);
+    if let Some(ahead) = survivors().find(|node| seq_of(node) > seed) {
         bail!(
             "{} still has partition {number} at seq {}, and these nodes only at {seed}: use \
              `cluster force-recover`, or add --accept-data-loss",
@@ -53,7 +56,7 @@ pub async fn check(
             seq_of(ahead)
         );
     }
-    if let Some(apart) = old.iter().flat_map(|it| &it.answer).find(|it| may_have_left(it, new)) {
+    if let Some(apart) = survivors().find(|it| may_have_left(it, new)) {
         bail!(
             "{} still has partition {number} at seq {}, and may have other commits than these nodes, \
              which are at {seed}. To go on from that node, use `cluster force-recover`, and from \
@@ -96,7 +99,7 @@ pub fn check_not_empty(lost: Option<&Placement>, new: &[Description]) -> Result<
 /// a seed with a higher `seq` may be from before a rollback, or have been written to since.
 fn may_have_left(old: &Description, new: &[Description]) -> bool {
     let is_same = |seed: &Description| seed.last_head.is_some() && seed.last_head == old.last_head;
-    old.seat.is_some() && seq_of(old) > 0 && !new.iter().filter(|it| it.seed.is_some()).any(is_same)
+    seq_of(old) > 0 && !new.iter().filter(|it| it.seed.is_some()).any(is_same)
 }
 
 /// The last commit that `node` holds. Release 0.2.0 gives only its root.

@@ -68,3 +68,16 @@ fn partitions_that_are_split_from_one_store_share_no_epoch() {
     });
     assert!(a != b && b != c && a != c, "{a}, {b} and {c}");
 }
+
+#[test]
+fn a_survivor_that_has_lost_its_seat_stops_a_recreation_too() {
+    let mut rig = two_of(3);
+    seed(&rig, 2, &rig.path(1));
+    rig.put(0, 1, "since the backup").run().success();
+    rig.take(1).stop(Signal::TERM);
+    fs::remove_file(rig.path(1).join("member")).unwrap();
+    rig.start(1);
+    recreate(&rig, &[2]).run().fails_with("at seq 2, and these nodes only at 1");
+    recreate(&rig, &[1]).run().success();
+    assert_eq!(rig.get(0, 1), "since the backup");
+}
