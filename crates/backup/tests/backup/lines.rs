@@ -114,11 +114,13 @@ fn a_partition_owns_its_place_through_any_node_and_into_later_generations() {
     let [first, peer, next] = ["store", "peer", "next"].map(|name| subject.path(name));
     put(&first, "k");
     seat(&first, 5, 0);
-    back_up(&first, &place, false).unwrap();
+    let before = back_up(&first, &place, false).unwrap();
     copy(&first, &peer);
+    put(&peer, "k");
     let (replica, _log) = Store::open_replica(Env::os(&peer), Options::default(), drop).unwrap();
     replica.close().unwrap();
-    back_up(&peer, &place, false).unwrap();
+    let made = back_up(&peer, &place, false).unwrap();
+    assert_eq!((made.number, made.from_seq), (before.number + 1, before.head.seq));
 
     let restored = restore(&place, Target::default(), &next, &Work::default()).unwrap();
     assert_eq!(restored.partition, Some(5));

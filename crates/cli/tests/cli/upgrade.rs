@@ -5,6 +5,8 @@
 //! Copy 2 had been killed 20 commits earlier. `backups` has two backups of copy 0.
 //! From 0.2.0 on, the requests also set rules, expire and backdate, and `scheduled` has what the
 //! nodes' own schedule had made by then.
+//! `0.1.0-clients` has a lone store and its backup, whose requests have identities of the clients' own form.
+//! That release's `apply` knew no `since`, and was given them without it.
 
 use std::fs::{self, File};
 use std::process::Command;
@@ -19,7 +21,7 @@ const ADDRS: [&str; 3] = ["127.0.1.77:7411", "127.0.1.77:7412", "127.0.1.77:7413
 const LAST: usize = 120;
 const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
 
-/// Its files, and whether its receipts have digests.
+/// Its files, and whether a retry of its requests can be told from another commit.
 struct Released(TempDir, bool);
 
 impl Released {
@@ -56,7 +58,7 @@ impl Released {
         let input: String = requests[..count].iter().map(|line| format!("{line}\n")).collect();
         let (again, first) = (apply.input(input).run(), self.lines("results.jsonl"));
         if !self.1 {
-            assert_eq!(again.lines().len(), count);
+            assert_eq!((again.status.code(), again.lines().len()), (Some(1), count));
             for (again, first) in again.lines().iter().zip(first) {
                 let seq = format!("as seq {} under release 0.1.0", first["seq"]);
                 assert!(again["message"].as_str().is_some_and(|it| it.contains(&seq)), "{again}");
@@ -164,6 +166,20 @@ fn assert_restores(released: &Released) {
         assert_eq!(&restore.run().success().last()["root"], root);
         let server = Node::start(released.path(near + 1000), &[]);
         released.assert_retries(server.call(["apply"]), near);
+        assert_eq!(&server.call(["status"]).run().success().last()["root"], root);
+    }
+}
+
+#[test]
+fn what_the_clients_sent_to_the_first_release_gets_its_receipts_again() {
+    let released = Released::unpack("0.1.0-clients");
+    let restore = shardroot(["restore", "--from"]).args([released.path("backups")]);
+    restore.dir(released.path("restored")).run().success();
+    // The second time, this release has written the store.
+    for dir in ["0", "0", "restored"] {
+        let server = Node::start(released.path(dir), &[]);
+        released.assert_retries(server.call(["apply"]), released.lines("results.jsonl").len());
+        released.assert_dump(server.call(["dump"]));
     }
 }
 
