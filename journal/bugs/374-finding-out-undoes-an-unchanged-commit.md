@@ -13,11 +13,14 @@ since. Finding out then applied the first put.
 **Test.** `test_finding_out_undoes_no_later_commit_that_changed_nothing` got a receipt without the fix. `lose/finding-out-undoes-an-unchanged-commit`
 exits 0.
 
+`python/tests/test_order.py` drives this logic against a model of the store, through lost and late messages, refusals, restarts and elections. In 40,000 seeds it found only the known issue below.
+With the fixes of 311, 335 and 374 taken out it failed within 100 seeds, and without that of 346 at seed 4,730. CI runs 1,000. The model leaves out the bounds on listings.
+
 **What failed.** No fix is possible for another client, by the proof of 137. The later commit changes no shard, so it may write nothing. The node then
 starts from the same bytes as if there had been none, and there it must run the retry.
 
 **Cost.** One more empty commit in that case.
 
-Known issue: if a Python commit ends as `Unknown`, its client's later ones change nothing, and a crash or an election comes before anything is saved, then finding out from another client can apply it behind them. Find out from the same client, or before the next commit.
+Known issue: if a Python commit ends as `Unknown`, its client's later ones change nothing or end as `Unknown` too, and a crash or an election comes before anything is saved, then finding out from another client can apply it behind them. Find out from the same client, or before the next commit.
 
 Expected to fail: lose/another-client-finds-out-after-a-crash

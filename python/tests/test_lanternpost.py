@@ -64,7 +64,8 @@ def test_each_message_is_delivered_once_while_nodes_and_relays_die(processes, tm
 
     for source, client in enumerate(service.partitions):
         outbox = Scan.prefix(service.shard(f"outbox/{1 - source}/"), "outbox/")
-        eventually(lambda at=client, of=outbox: not any(it.value for it in at.scan(of).entries))
+        # Only the last key stays, emptied.
+        eventually(lambda at=client, of=outbox: [it.value for it in at.scan(of).entries] == [b""])
     for reader, writer in [("ada", "max"), ("max", "ada")]:
         messages, _ = service.history(reader, chat, limit=1_000_000)
         for author, ids in sent.items():

@@ -1,4 +1,16 @@
-"""Saves commits exactly once, through any number of retries."""
+"""Saves commits exactly once, through any number of retries.
+
+The invariant: a commit is sent under a fence only when each commit that was given up before it
+began is decided, or cannot run under that fence. Such a one could still run in two ways.
+
+- A try is on its way. That ends with a verdict on it, with a later fence, or with a verdict on a
+  higher number of its name.
+- Its caller has an identity that we made, and sends it again to find out. No fence stops that, and
+  a verdict that changes nothing is only in the node's memory. So it is shut out again under each
+  fence, until a record has been saved behind the stand-in.
+
+`tests/test_order.py` checks this against a model, and lists the exceptions.
+"""
 
 import os
 import random
