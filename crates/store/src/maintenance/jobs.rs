@@ -11,6 +11,7 @@ use super::planner::{Job, Planner};
 use super::policy::{Budget, SMALLEST_TABLE};
 use super::reviews::{self, Findings, Tolerance};
 use crate::governor::Backlog;
+use crate::shared::Shared;
 use crate::space::{Booking, NoRoom, Room};
 use crate::tree::{Merge, Output, TableMeta, TableSet, Unreviewed};
 use crate::{Error, Result, Seq, ShardId};
@@ -126,7 +127,8 @@ impl Maintenance {
         let enough = |bytes: u64| least.max(tolerance.unnoticed(bytes));
         let pacer = self.shared.pacer(Backlog::Space);
         let survey = self.attempt(shard, || {
-            self.shared.tree(shard).survey(&self.shared.forest, flushed, enough, &|| pacer.step(0))
+            let Shared { forest, closing, .. } = &*self.shared;
+            self.shared.tree(shard).survey(forest, flushed, enough, &|| pacer.step(0), closing)
         });
         let has_garbage = matches!(survey, Ok(Some(survey)) if survey.garbage > least);
         let search = || self.shared.tree(shard).sweepable(&self.shared.forest, &|| pacer.step(0));

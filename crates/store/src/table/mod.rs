@@ -37,7 +37,7 @@ pub(crate) use forms::{Forms, SAMPLE_KEYS};
 pub(crate) use frame::Location;
 pub(crate) use parts::{Record, key_hash};
 pub(crate) use ranges::{Moment, Ranges};
-pub(crate) use reader::{Access, Reader, Sought, Step, Stop};
+pub(crate) use reader::{Access, LastBlock, Reader, Sought, Step, Stop};
 pub(crate) use span::{Direction, Edge, Span};
 pub(crate) use stems::Stems;
 pub use verify::verify_table;

@@ -111,6 +111,13 @@ impl<'a> Sought<'a> {
     }
 }
 
+/// The block of a shard that was last sampled, by its table and offset.
+#[derive(Default)]
+pub(crate) struct LastBlock {
+    place: Option<(u64, u64)>,
+    data: Block,
+}
+
 impl Reader<'_> {
     /// Looks for a key in `table`, which may be the `last` that could have it.
     ///
@@ -230,6 +237,16 @@ impl Reader<'_> {
 
     /// The key and version that take up about the byte at `offset` of the file.
     pub fn sample(&self, table: &TableMeta, offset: u64) -> Step<Option<(Vec<u8>, Seq)>> {
+        self.sample_after(table, offset, &mut LastBlock::default())
+    }
+
+    /// As [`sample`](Self::sample), with no read if it falls in the `last` one's block.
+    pub fn sample_after(
+        &self,
+        table: &TableMeta,
+        offset: u64,
+        last: &mut LastBlock,
+    ) -> Step<Option<(Vec<u8>, Seq)>> {
         // A top block with no range deletes lives as long as the keys that it leads to.
         let spread = u128::from(offset) * u128::from(table.top.offset) / u128::from(table.size);
         let offset = if table.has_ranges { offset } else { spread as u64 };
@@ -246,7 +263,11 @@ impl Reader<'_> {
                     location = self.data_location(table, &index, at)?.unwrap_or_default();
                 }
             }
-            let data: Block = self.part(table, location)?;
+            let place = Some((table.id, location.offset));
+            if last.place != place {
+                *last = LastBlock { place, data: self.part(table, location)? };
+            }
+            let data = &last.data;
             let within = offset.saturating_sub(location.offset).min(location.len);
             let at = data.at_byte((within * data.bytes().len() as u64 / location.len) as usize);
             return Ok(

@@ -4,13 +4,17 @@
 //! overwrite leaves no tombstone at all. So the survey picks bytes of the shard at even steps, and
 //! asks of each whether the version that it belongs to is still the current one.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use super::log::Place;
 use super::memtable::indexed;
 use super::output::Ticker;
 use super::read::View;
 use super::{Forest, Tree};
 use crate::format::entry::LoggedOp;
-use crate::table::{Access, Step, TableMeta, key_hash};
+use crate::table::{Access, LastBlock, Step, TableMeta, key_hash};
 use crate::{Result, Seq};
 
 /// Samples in a round. One round is enough to clear a shard that has next to no garbage.
@@ -64,12 +68,14 @@ impl Unreviewed {
 impl Tree {
     /// Surveys the shard, unless its log and the `flushed` history cannot have turned `enough`
     /// bytes of it into garbage. `enough` is given the shard's size, and `pause` paces the work.
+    /// It finds nothing once it is `cancelled`.
     pub(crate) fn survey(
         &self,
         forest: &Forest,
         flushed: Unreviewed,
         enough: impl Fn(u64) -> u64,
         pause: &dyn Fn(),
+        cancelled: &AtomicBool,
     ) -> Result<Option<Survey>> {
         self.state.read().memtable.write().is_changed = false;
         let view = self.bulk_view(forest)?;
@@ -98,18 +104,24 @@ impl Tree {
             pause();
         }
         let (mut dead, mut taken) = (0, 0);
+        let mut sampler = Sampler::new(&view, log.last_seq());
         let first = ROUND * (bytes / 10 / enough(bytes).max(1)).clamp(1, FINEST);
-        while taken < first * ROUNDS && (taken != first || dead > 0) {
+        for until in [first, first * ROUNDS] {
             // The same shard gives the same picks, so a simulation repeats itself.
             let step = bytes.div_ceil(ROUND);
             let jitter =
                 |at: u64| key_hash([bytes, at].map(u64::to_le_bytes).as_flattened()) % step;
-            let picks = (0..ROUND).map(|at| (at * step + jitter(taken + at)) % bytes);
+            let pick = |at| (at % ROUND * step + jitter(at)) % bytes;
+            let mut picks = Vec::from_iter((taken..until).map(pick));
+            picks.sort_unstable();
             let mut ops = log.ops(Place::default()).peekable();
             let mut passed = 0;
             for pick in picks {
+                if cancelled.load(Ordering::Relaxed) {
+                    return Ok(None);
+                }
                 let is_live = match pick.checked_sub(view.tables.bytes()) {
-                    None => view.is_live_at(pick, log.last_seq())?,
+                    None => sampler.is_live_at(pick)?,
                     Some(offset) => {
                         while let Some(early) = ops.next_if(|it| passed + op_bytes(it.op) <= offset)
                         {
@@ -118,7 +130,7 @@ impl Tree {
                         }
                         match ops.peek().map(|logged| (logged.op, logged.moment.seq)) {
                             Some((LoggedOp::Put { key, .. }, seq)) => {
-                                view.is_current(key, seq, log.last_seq())?
+                                sampler.is_current(key, seq)?
                             }
                             _ => false,
                         }
@@ -127,7 +139,10 @@ impl Tree {
                 dead += u64::from(!is_live);
                 pause();
             }
-            taken += ROUND;
+            taken = until;
+            if dead == 0 {
+                break;
+            }
         }
         Ok(Some(Survey { bytes, garbage: bytes * dead / taken, has_log: log.last_seq() > 0 }))
     }
@@ -142,14 +157,28 @@ fn op_bytes(op: LoggedOp<'_>) -> u64 {
     }) as u64
 }
 
-impl View<'_> {
-    /// Whether byte `offset` of all the tables belongs to a version that is current as of `at`.
-    fn is_live_at(&self, mut offset: u64, at: Seq) -> Step<bool> {
-        for table in self.tables.tables() {
+/// Judges picks as of one `seq`. Hundreds may fall in one value of megabytes, so it must get them in
+/// order, and then reads that value for the first alone.
+struct Sampler<'a> {
+    view: &'a View<'a>,
+    at: Seq,
+    last: LastBlock,
+    /// The current version of each key that it has looked up.
+    versions: BTreeMap<Vec<u8>, Option<Seq>>,
+}
+
+impl<'a> Sampler<'a> {
+    fn new(view: &'a View<'a>, at: Seq) -> Self {
+        Self { view, at, last: LastBlock::default(), versions: BTreeMap::new() }
+    }
+
+    /// Whether byte `offset` of all the tables belongs to a version that is current.
+    fn is_live_at(&mut self, mut offset: u64) -> Step<bool> {
+        for table in self.view.tables.tables() {
             let Some(beyond) = offset.checked_sub(table.size) else {
-                return match self.reader.sample(table, offset)? {
+                return match self.view.reader.sample_after(table, offset, &mut self.last)? {
                     Some((key, seq)) => {
-                        Ok(table.span.contains(&key) && self.is_current(&key, seq, at)?)
+                        Ok(table.span.contains(&key) && self.is_current(&key, seq)?)
                     }
                     None => Ok(!table.has_ranges),
                 };
@@ -159,7 +188,11 @@ impl View<'_> {
         Ok(true)
     }
 
-    fn is_current(&self, key: &[u8], seq: Seq, at: Seq) -> Step<bool> {
-        Ok(self.get(key, at)?.is_some_and(|found| found.version == seq))
+    fn is_current(&mut self, key: &[u8], seq: Seq) -> Step<bool> {
+        let version = match self.versions.entry(key.to_vec()) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => *new.insert(self.view.get(key, self.at)?.map(|it| it.version)),
+        };
+        Ok(version == Some(seq))
     }
 }

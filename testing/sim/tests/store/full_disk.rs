@@ -1,6 +1,7 @@
 //! On a full disk, commits are refused as `disk_full`, and all else goes on.
 
 mod last_room;
+mod reviews;
 mod rewrites;
 mod tight;
 

@@ -452,9 +452,11 @@ fn a_survey_finds_garbage_of_every_kind() {
         rig.commit(&put(0..2000));
         rig.flush(1);
         rig.commit(&[change]);
-        let survey =
-            rig.tree.survey(&rig.forest, Unreviewed::default(), |_| 0, &|| {}).unwrap().unwrap();
-        survey.garbage as f64 / rig.tree.tables().0.bytes() as f64
+        let survey = |cancelled: bool| {
+            rig.tree.survey(&rig.forest, Unreviewed::default(), |_| 0, &|| {}, &cancelled.into())
+        };
+        assert!(survey(true).unwrap().is_none());
+        survey(false).unwrap().unwrap().garbage as f64 / rig.tree.tables().0.bytes() as f64
     };
     let range = |age| Change::DeleteRange { start: 0, end: Some(1000), age };
     assert!((0.4..0.6).contains(&garbage_after(range(None))));
