@@ -14,4 +14,7 @@ neither the bytes nor a note, and did not sync the log.
 
 **What failed.** The test first failed the record's write. With no note to be had, that commit got no answer.
 
+The tester of the core then read a second way in: the rollback ended all its shards' logs first, and noted each debt only as it came to that cut. It now notes them all before it ends any.
+`padding::nor_does_a_checkpoint_that_overtakes_the_rollback` holds a rollback on real threads while a checkpoint passes it, and the bytes came back without this.
+
 **Cost.** One more short lock for each log that a checkpoint syncs. Not measured.

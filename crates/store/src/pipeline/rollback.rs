@@ -3,7 +3,7 @@
 //! The records are voided first, durably. Until then a crash could bring a batch back, so its
 //! commits cannot be called refused and its shard bytes must stay.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::finish::Verdict;
@@ -76,13 +76,9 @@ impl Pipeline {
     /// records that stay, and `last` is the last record of all that does.
     fn undo(&self, dropped: &[Flight], unsaved: &[Record], last: Position) {
         let mut shards: BTreeSet<ShardId> = BTreeSet::new();
-        let mut first_parts = BTreeMap::new();
         for flight in dropped {
             shards.extend(flight.batch.parts.iter().map(|part| part.shard));
-            for part in &flight.placed {
-                shards.insert(part.shard);
-                first_parts.entry((part.shard, part.log)).or_insert(part);
-            }
+            shards.extend(flight.placed.iter().map(|part| part.shard));
         }
 
         let mut ledger = self.shared.ledger.lock();
@@ -94,18 +90,10 @@ impl Pipeline {
         let roots: Vec<_> = shards.into_iter().map(root_of).collect();
         drop(ledger);
 
-        for &(shard, _) in &roots {
-            self.unshow(shard, last.head.seq);
-            // With no tail, the next part starts a new file, whatever becomes of the old one.
-            self.shared.logs.reset(shard, None, last.head.seq, last.head.seq);
-        }
-        for part in first_parts.into_values() {
-            // No record names these bytes, so they do no harm until the next open removes them.
-            self.shared
-                .logs
-                .cut(part)
-                .unwrap_or_else(|error| tracing::warn!(%error, "could not cut a shard's log back"));
-        }
+        let shards = roots.iter().map(|&(shard, _)| shard);
+        shards.clone().for_each(|shard| self.unshow(shard, last.head.seq));
+        let parts = dropped.iter().flat_map(|flight| &flight.placed);
+        self.shared.logs.roll_back(shards, last.head.seq, parts);
         self.hash_tree.write().update(roots);
         self.sequencer.lock().rewind(last);
     }

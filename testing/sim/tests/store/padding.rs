@@ -1,11 +1,14 @@
 //! Busy logs have padding past their entries.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use shardroot_sim::{CallKind, Fault, Rig, Survival};
 use shardroot_store::disk::PAGE;
+use shardroot_store::env::Env;
 use shardroot_store::format::Name;
-use shardroot_store::{Cause, Commit, CommitError, Options};
+use shardroot_store::{Cause, Commit, CommitError, Options, Store};
 
 use crate::{on_commit_log, on_log, put_in, roomy_options, strike_once};
 
@@ -169,4 +172,42 @@ fn a_checkpoint_does_not_cut_off_a_refused_commit_as_padding() {
     rig.recover();
     rig.power_loss(Survival::Nothing);
     assert_eq!(logs_with(&rig, "phantom"), 0);
+}
+
+/// On real threads: the rollback is held at its first shard while a checkpoint comes to the second.
+#[test]
+fn nor_does_a_checkpoint_that_overtakes_the_rollback() {
+    let mut rig = Rig::new(1, roomy_options(SHARDS + 2, 1 << 20));
+    // Its clock stands still, so no other checkpoint comes.
+    let Env { clock, disk, .. } = rig.process.env();
+    let store = Store::open_in(Env { clock, ..Env::os_with(disk) }, rig.options.clone()).unwrap();
+    store.commit(put_in([1])).unwrap();
+    let (has_failed, door) = (AtomicBool::new(false), Arc::new(Barrier::new(2)));
+    let held = door.clone();
+    rig.process.set_hook(move |call| match call.name() {
+        Some(Name::Log { shard: 1, .. }) if call.kind == CallKind::Write => {
+            has_failed.store(true, SeqCst);
+            Fault::FailAfter
+        }
+        Some(Name::Watermark) if call.kind.changes_disk() && has_failed.swap(false, SeqCst) => {
+            held.wait();
+            held.wait();
+            Fault::Kill
+        }
+        Some(Name::Log { shard: 1, .. }) if call.kind == CallKind::Sync => Fault::Kill,
+        _ => Fault::None,
+    });
+    store.submit(Commit::new().put(0, "first", "").put(1, "marked", "phantom"), drop);
+    door.wait();
+    rig.disk().sync_everything();
+    assert_eq!(logs_with(&rig, "phantom"), 1);
+    assert!(store.checkpoint().is_err());
+    door.wait();
+    store.abandon();
+
+    rig.process = rig.machine.process();
+    let store = Store::open_in(rig.process.env(), rig.options.clone()).unwrap();
+    rig.disk().power_loss(Survival::Nothing);
+    assert_eq!(logs_with(&rig, "phantom"), 0);
+    store.abandon();
 }

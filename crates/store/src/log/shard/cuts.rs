@@ -15,7 +15,7 @@ use crate::format::manifest::LogId;
 use crate::format::record::Placed;
 use crate::format::{Dir, Name};
 use crate::log::Unfinished;
-use crate::{Result, Seq};
+use crate::{Result, Seq, ShardId};
 
 #[derive(Default)]
 pub(super) struct Cuts {
@@ -40,15 +40,31 @@ impl Cuts {
 }
 
 impl ShardLogs {
-    /// Removes the bytes of a part that will not be saved, and of all after it in that file. If that
-    /// fails, [`sync_cuts`](Self::sync_cuts) tries again.
-    pub fn cut(&self, part: &Placed) -> Result<()> {
-        let (log, _turn) = ((part.shard, part.log), self.cuts.turn.lock());
-        let mut pending = self.cuts.pending.lock();
-        let len = pending.get(&log).map_or(part.offset, |earlier| earlier.len.min(part.offset));
-        pending.insert(log, Cut { len, is_made: false });
+    /// Takes `shards` back to the batch that ends at `seq`, and removes the bytes of `parts`, and of all
+    /// after them in their files. Where that fails, [`sync_cuts`](Self::sync_cuts) tries again.
+    pub fn roll_back<'a>(
+        &self,
+        shards: impl Iterator<Item = ShardId>,
+        seq: Seq,
+        parts: impl Iterator<Item = &'a Placed>,
+    ) {
+        let _turn = self.cuts.turn.lock();
+        // They are owed first: a checkpoint takes whatever else lies past a log's end for padding.
+        let (mut pending, mut lens) = (self.cuts.pending.lock(), BTreeMap::new());
+        for part in parts {
+            let log = (part.shard, part.log);
+            let len = pending.get(&log).map_or(part.offset, |earlier| earlier.len.min(part.offset));
+            pending.insert(log, Cut { len, is_made: false });
+            lens.insert(log, len);
+        }
         drop(pending);
-        self.make_cut(log, len)
+        // With no tail, the next part starts a new file, whatever becomes of the old one.
+        shards.for_each(|shard| self.reset(shard, None, seq, seq));
+        for (log, len) in lens {
+            // No record names these bytes, so they do no harm until the next open removes them.
+            self.make_cut(log, len)
+                .unwrap_or_else(|error| tracing::warn!(%error, "could not cut a shard's log back"));
+        }
     }
 
     fn make_cut(&self, log @ (shard, first_seq): LogId, len: u64) -> Result<()> {
