@@ -37,6 +37,7 @@ pub struct DumpSource {
 }
 
 /// An entry that `dump` printed.
+#[derive(Clone)]
 pub struct Dumped {
     /// Its shard.
     pub shard: ShardId,

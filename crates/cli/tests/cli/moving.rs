@@ -1,9 +1,11 @@
 //! Moving keys between stores: `dump` of a part, `load`, and `apply --stop-on-error`.
 
+use std::io::Write;
+
 use serde_json::{Value, json};
 use tempfile::tempdir;
 
-use crate::support::{Call, Node, eventually, shardroot};
+use crate::support::{Call, Node, Signal, eventually, shardroot, signal};
 
 const DAY: u64 = 86_400;
 
@@ -262,4 +264,25 @@ fn an_equal_key_without_an_age_counts_as_new() {
     renew("repeated", &["load", "--overwrite"]);
     node.call(["retention", "set", "--keys=*", "--after=30d"]).run().success();
     renew("under a rule", &["load"]);
+}
+
+#[test]
+fn a_rerun_goes_on_when_a_key_that_it_has_found_goes_meanwhile() {
+    let dir = tempdir().unwrap();
+    // Each age takes a commit of its own, and the youngest comes last.
+    let line = |n: u64| json!({"shard": 1, "key": format!("k{n}"), "value": "v", "age_s": (32 + n % 32) << (10 + n / 32)});
+    let dump: String = (0..128).map(|n| format!("{}\n", line(n))).collect();
+    shardroot(["load", "--create", "--shards=8"]).dir(&dir).input(dump.clone()).run().success();
+    let node = Node::start(&dir, &["--fsync-delay=50ms"]);
+    let seq = || node.call(["status"]).run().success().last()["seq"].as_u64().unwrap();
+    let (before, mut rerun) = (seq(), node.call(["load"]).spawn());
+    rerun.stdin().write_all(dump.as_bytes()).unwrap();
+    eventually("it has looked, and begun to put", || (seq() > before).then_some(()));
+    signal(rerun.pid(), Signal::STOP);
+    let delete = json!({"ops": [{"op": "delete", "shard": 1, "key": "k0"}]});
+    node.call(["apply"]).input(delete.to_string()).run().success();
+    signal(rerun.pid(), Signal::CONT);
+    assert!(rerun.wait().success());
+    assert_eq!(rerun.line()["loaded"], 1);
+    assert_eq!(column(node.call(["dump", "--ages"]), "key").len(), 128);
 }

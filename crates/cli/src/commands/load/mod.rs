@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use shardroot_store::{Bytes, Commit, Expect, Op, Seq, ShardId};
+use shardroot_store::{Bytes, Commit, CommitError, Expect, Op, Seq, ShardId};
 
 use crate::json::{DumpLine, DumpSource, Dumped, Failure, Input, key_mark};
 use crate::output::Output;
@@ -162,19 +162,20 @@ impl Args {
             .map(|all| (all[0].shard, [all[0].key.clone(), all[all.len() - 1].key.clone()]))
             .collect();
         let mut new = self.to_put(writer, &chunk, made)?;
-        let loaded = new.iter().filter(|put| put.renews.is_none()).count();
         new.sort_by_key(|put| Reverse(put.step_of_age()));
         let (mut from, mut bytes) = (0, 0);
-        for (at, put @ Put { entry, .. }) in new.iter().enumerate() {
+        for at in 0..new.len() {
+            let put @ Put { entry, .. } = &new[at];
             bytes += weight(entry) + ranges[&entry.shard].iter().map(Bytes::len).sum::<usize>();
             let is_last =
                 new.get(at + 1).is_none_or(|next| next.step_of_age() != put.step_of_age());
             if is_last || bytes >= COMMIT_BYTES {
-                let saved = runtime::block_on(writer.commit(self.commit(&new[from..=at], &ranges)));
-                saved.map_err(Failure::from).context("the load is incomplete: run it again")?;
+                let saved = self.save(writer, &mut new[from..=at], &ranges);
+                saved.context("the load is incomplete: run it again")?;
                 (from, bytes) = (at + 1, 0);
             }
         }
+        let loaded = new.iter().filter(|put| put.renews.is_none()).count();
         line.loaded += loaded;
         line.unchanged += chunk.len() - loaded;
         Ok(())
@@ -214,6 +215,32 @@ impl Args {
             Put { entry, age_s: there.min(here), renews: Some(version) }
         }));
         Ok(new)
+    }
+
+    /// Commits `puts`. A key that has gone since it was found, as by expiry, is put as a new one.
+    fn save(
+        &self,
+        writer: &Writer,
+        puts: &mut [Put],
+        ranges: &BTreeMap<ShardId, [Bytes; 2]>,
+    ) -> Result<()> {
+        loop {
+            let conflict = match runtime::block_on(writer.commit(self.commit(puts, ranges))) {
+                Err(conflict @ CommitError::Conflict(_)) => Failure::from(conflict),
+                saved => return Ok(saved.map(drop).map_err(Failure::from)?),
+            };
+            let mut any_gone = false;
+            for group in puts.chunks_mut(READ_KEYS) {
+                let entries = Vec::from_iter(group.iter().map(|put| put.entry.clone()));
+                let mut group = group.iter_mut();
+                present::values(writer, &entries, &mut |_, found| {
+                    let put = group.next().expect("each is answered, in order");
+                    any_gone |= put.renews.take_if(|_| found.is_none()).is_some();
+                    Ok(())
+                })?;
+            }
+            ensure!(any_gone, conflict);
+        }
     }
 
     /// A commit of `entries`, which all get the age of the youngest.
