@@ -21,6 +21,6 @@ record in the store of its own ancestry could tell them apart, and the format do
 **Cost.** One more read in a backup that has a gap. If the right directory is put back after its history has gone, it needs
 `--take-over` too.
 
-Known issue: If a directory is put back to an older state, writes again every shard that it had lost commits in, and no backup is tried until its history is gone and the lost stretch is under 2% of its age, the place takes it as the same line. That backup reports a gap. Back up on a schedule, and use `--take-over` after a rollback.
+Known issue: If a directory is put back to an older state, writes again every shard that it had lost commits in, and no backup is refused for that until its history is gone and the lost stretch is under 2% of its age, the place takes it as the same line. A refusal of a replica or a stale directory that was only behind does not count. That backup reports a gap. Back up on a schedule, and use `--take-over` after a rollback.
 
 Expected to fail: crates/backup/tests/backup/clocks.rs::a_rollback_is_refused_by_a_first_try_that_comes_after_its_dates_are_thinned

@@ -244,6 +244,10 @@ pub fn continued(
                 "{place} covers up to seq {theirs} already, and this directory is stale at {ours}"
             )));
         }
+        // A replica catches up.
+        if to_owner.is_none() && !owner.replicated && snapshot.status().stale.is_none() {
+            note_parting(place, last, snapshot);
+        }
         Some(format!("has a backup at seq {theirs}, and this directory is only at {ours}"))
     } else {
         has_parted(place, (last, image), snapshot, to_owner.is_none())?
@@ -265,8 +269,6 @@ fn has_parted(
     snapshot: &Snapshot,
     is_owner: bool,
 ) -> Result<bool> {
-    let note = format!("{}/parted-{:016x}", lease::DIR, copy_of(snapshot));
-    let from = Bytes::from(seal(&(last.info, last.head)));
     let is_seen = match image {
         _ if snapshot.head() == last.head => return Ok(false),
         _ if snapshot.head().seq == last.head.seq => true,
@@ -274,13 +276,27 @@ fn has_parted(
         None => history::leaves_root(snapshot, last.head)?,
     };
     if !is_seen {
+        let (note, from) = parting(last, snapshot);
         let is_open = history::batch_after(snapshot, last.head.seq)?.is_none();
         return Ok(is_open && lease::if_whole(place.get(&note))? == Some(from));
     }
-    if is_owner && let Err(error) = place.put(&note, from) {
-        tracing::warn!("a later backup may not see that this store has other commits: {error}");
+    if is_owner {
+        note_parting(place, last, snapshot);
     }
     Ok(true)
+}
+
+fn note_parting(place: &Place, last: &Record, snapshot: &Snapshot) {
+    let (note, from) = parting(last, snapshot);
+    if let Err(error) = place.put(&note, from) {
+        tracing::warn!("a later backup may not see that this store has other commits: {error}");
+    }
+}
+
+/// The name and the bytes of the note that `snapshot` does not go on from `last`.
+fn parting(last: &Record, snapshot: &Snapshot) -> (String, Bytes) {
+    let name = format!("{}/parted-{:016x}", lease::DIR, copy_of(snapshot));
+    (name, seal(&(last.info, last.head)).into())
 }
 
 /// Tells the copies of a store apart, and one that was rebuilt from what it was before.

@@ -151,7 +151,7 @@ fn an_empty_first_backup_that_is_dated_ahead_hides_no_later_time() {
 }
 
 /// A directory is rolled back by a few seconds, and goes on for so long that its dates lose them.
-fn expect_refusal_long_after_a_rollback(is_tried_early: bool) {
+fn expect_refusal_long_after_a_rollback(tried_at: Option<u64>) {
     let ((subject, place), passed) = (lines::scene(), Arc::<AtomicU64>::default());
     let [real, old] = ["store", "old"].map(|name| subject.path(name));
     let go_on = |commits| {
@@ -168,9 +168,9 @@ fn expect_refusal_long_after_a_rollback(is_tried_early: bool) {
     go_on(1);
     lines::back_up(&real, &place, false).unwrap();
     roll_back(&real, &old);
-    go_on(3);
-    if is_tried_early {
-        assert_invalid(lines::back_up(&real, &place, false), "other commits up to seq 6");
+    if let Some(seq) = tried_at {
+        go_on(seq - 5);
+        assert_invalid(lines::back_up(&real, &place, false), "seq 6");
     }
     go_on(4100);
     end_history(&real);
@@ -182,11 +182,16 @@ fn expect_refusal_long_after_a_rollback(is_tried_early: bool) {
 
 #[test]
 fn a_rollback_that_was_refused_once_stays_refused_when_its_dates_are_thinned() {
-    expect_refusal_long_after_a_rollback(true);
+    expect_refusal_long_after_a_rollback(Some(8));
+}
+
+#[test]
+fn a_rollback_that_was_refused_as_behind_stays_refused_too() {
+    expect_refusal_long_after_a_rollback(Some(5));
 }
 
 #[test]
 #[should_panic(expected = "Err(Gap")]
 fn a_rollback_is_refused_by_a_first_try_that_comes_after_its_dates_are_thinned() {
-    expect_refusal_long_after_a_rollback(false);
+    expect_refusal_long_after_a_rollback(None);
 }
