@@ -32,7 +32,7 @@ pub async fn init_as(
     let earlier = existing(fleet, nodes).await?;
     let mut map = earlier.clone().unwrap_or(planned);
 
-    let mut founders = Vec::new();
+    let (mut founders, mut losses) = (Vec::new(), Vec::new());
     let mut rest = nodes;
     for (number, machines) in (0..).zip(&topology.partitions) {
         let nodes = rest.split_off(..machines.len()).expect("every machine has answered");
@@ -55,10 +55,11 @@ pub async fn init_as(
             "{} holds a store: list it in a [[partition]] to say which number that has",
             founder.addr
         );
-        seeding::keep_to(placement, founder, overrides)?;
+        losses.extend(seeding::keep_to(placement, founder));
         founders.push((number, founder));
     }
-    seeding::check_cluster(&founders, overrides)?;
+    losses.extend(seeding::check_cluster(&founders, overrides)?);
+    seeding::accept(&losses, overrides.accept_data_loss)?;
     // The next run must know what this one has seen, even if no more founders take their seats.
     if earlier.is_some_and(|earlier| earlier != map) {
         fleet.spread(&map).await;

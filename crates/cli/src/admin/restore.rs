@@ -14,7 +14,7 @@ use shardroot_wire::pb::{ClusterMap, Description, Intent, RestoreRequest, Role, 
 
 use super::archive::Archive;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
-use super::seeding::Overrides;
+use super::seeding::{self, Overrides};
 use super::topology::Topology;
 use super::{create, init};
 use crate::runtime::block_on;
@@ -53,13 +53,7 @@ impl Restore<'_> {
             self.at.is_none() || !roots.is_empty() || partitions.len() < saved,
             "that time is before the cluster's first commit: check the date, and its offset from UTC"
         );
-        // The override covers them all, so it is asked for all at once.
-        ensure!(
-            losses.is_empty() || self.accept_data_loss,
-            "nothing was changed, since saved commits may be lost. To go on, add --accept-data-loss:\n  {}",
-            losses.join("\n  ")
-        );
-        losses.iter().for_each(|loss| tracing::warn!("{loss}"));
+        seeding::accept(&losses, self.accept_data_loss)?;
         for (number, found) in &roots {
             let shards = found.info.shards;
             ensure!(

@@ -21,23 +21,34 @@ pub struct Overrides {
     pub accept_data_loss: bool,
 }
 
-/// Notes in `plan` what its `founder` holds, and refuses one with less than an earlier run saw.
-pub fn keep_to(plan: &mut Placement, founder: &Description, overrides: Overrides) -> Result<()> {
+/// Refuses `losses`, unless the operator has `accepted` them. One flag covers all, so all are named.
+pub fn accept(losses: &[String], accepted: bool) -> Result<()> {
+    ensure!(
+        losses.is_empty() || accepted,
+        "nothing was changed, since saved commits may be lost. To go on all the same, add \
+         --accept-data-loss:\n  {}",
+        losses.join("\n  ")
+    );
+    losses.iter().for_each(|loss| tracing::warn!("accepted: {loss}"));
+    Ok(())
+}
+
+/// Notes in `plan` what its `founder` holds. It is a loss if that is less than an earlier run saw.
+pub fn keep_to(plan: &mut Placement, founder: &Description) -> Option<String> {
     if founder.seat.is_some() {
-        return Ok(());
+        return None;
     }
     let (held, intent) =
         (founder.seed.map_or(0, |seed| seed.seq), plan.intent.get_or_insert_default());
-    ensure!(
-        held >= intent.seq || overrides.accept_data_loss,
-        "partition {} would start {}, and an earlier run planned it from a store at seq {}: restore \
-         its backup on one of its nodes, or add --accept-data-loss",
-        plan.partition,
-        if held == 0 { "empty".into() } else { format!("at seq {held}") },
-        intent.seq
-    );
-    intent.seq = held;
-    Ok(())
+    let planned = std::mem::replace(&mut intent.seq, held);
+    (held < planned).then(|| {
+        format!(
+            "partition {} would start {}, and an earlier run planned it from a store at seq {planned}: \
+             restore its backup on one of its nodes",
+            plan.partition,
+            if held == 0 { "empty".into() } else { format!("at seq {held}") },
+        )
+    })
 }
 
 /// Refuses a `founder` that holds the data of another partition than `number`.
@@ -81,8 +92,11 @@ pub fn check_store(
     )
 }
 
-/// Checks the `founders` of a new cluster's partitions, each with its number.
-pub fn check_cluster(founders: &[(u32, &Description)], overrides: Overrides) -> Result<()> {
+/// Checks the `founders` of a new cluster's partitions, each with its number, and gives the losses.
+pub fn check_cluster(
+    founders: &[(u32, &Description)],
+    overrides: Overrides,
+) -> Result<Vec<String>> {
     let mut stores = BTreeMap::new();
     for &(number, founder) in founders {
         check_number(number, founder, overrides)?;
@@ -99,15 +113,15 @@ pub fn check_cluster(founders: &[(u32, &Description)], overrides: Overrides) -> 
     }
     let is_restored = |node: &Description| node.seed.is_some_and(|seed| seed.partition.is_some());
     let restored = founders.iter().find(|(_, node)| is_restored(node));
-    let blank = founders.iter().find(|(_, node)| {
+    let Some((restored, _)) = restored else { return Ok(Vec::new()) };
+    let blank = founders.iter().filter(|(_, node)| {
         node.seat.is_none() && node.seed.is_none_or(|it| it.seq == 0 && it.partition.is_none())
     });
-    if let Some(((restored, _), (blank, _))) = restored.zip(blank) {
-        ensure!(
-            overrides.accept_data_loss,
+    let loss = |(blank, _): &(u32, _)| {
+        format!(
             "partition {restored} is restored, but partition {blank} would start empty: restore \
-             its backup on one of its nodes, or add --accept-data-loss"
-        );
-    }
-    Ok(())
+             its backup on one of its nodes"
+        )
+    };
+    Ok(blank.map(loss).collect())
 }

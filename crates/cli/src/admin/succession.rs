@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use shardroot_wire::pb::{Description, Placement};
 
 use super::fleet::{self, ASKING, Fleet, Report};
-use super::seeding::Overrides;
+use super::seeding::{self, Overrides};
 
 /// Refuses `new` nodes for a partition that is not `lost`, or that has or may have more than they.
 pub async fn check(
@@ -40,46 +40,34 @@ pub async fn check(
             planned.host.addr
         );
     }
-    if overrides.accept_data_loss {
-        return Ok(());
-    }
-    check_not_empty(Some(lost), new)?;
+    let mut losses =
+        Vec::from_iter(check_not_empty(Some(lost), new).err().map(|it| it.to_string()));
     // One that has lost its seat still has its store, unless that is the seed.
     let is_survivor =
         |it: &&Description| it.seat.is_some() || new.iter().all(|new| new.addr != it.addr);
-    let survivors = || old.iter().flat_map(|report| &report.answer).filter(is_survivor);
-    if let Some(ahead) = survivors().find(|node| seq_of(node) > seed) {
-        bail!(
-            "{} still has partition {number} at seq {}, and these nodes only at {seed}: use \
-             `cluster force-recover`, or add --accept-data-loss",
-            ahead.addr,
-            seq_of(ahead)
-        );
-    }
-    if let Some(apart) = survivors().find(|it| may_have_left(it, new)) {
-        bail!(
-            "{} still has partition {number} at seq {}, and may have other commits than these nodes, \
-             which are at {seed}. To go on from that node, use `cluster force-recover`, and from \
-             these, add --accept-data-loss",
-            apart.addr,
-            seq_of(apart)
-        );
-    }
-    if let Some(closed) = old.iter().find(|report| report.is_closed()) {
-        bail!(
+    let survivors = old.iter().flat_map(|report| &report.answer).filter(is_survivor);
+    losses.extend(survivors.filter(|it| may_have_left(it, new)).map(|node| {
+        let (addr, seq) = (&node.addr, seq_of(node));
+        let against = if seq > seed { "these nodes only at" } else { "may have other commits than these nodes at" };
+        let way = if node.seat.is_some() { "use `cluster force-recover`" } else { "make it the seed" };
+        format!("{addr} still has partition {number} at seq {seq}, and {against} {seed}. To go on from it, {way}")
+    }));
+    losses.extend(old.iter().filter(|report| report.is_closed()).map(|closed| {
+        format!(
             "{closed}. It may have more of partition {number} than these nodes: wait until it has \
-             opened its store, or add --accept-data-loss"
-        );
-    }
-    if let Some(copy) = new.iter().find(|node| node.seed.is_some_and(|seed| seed.copied_open)) {
-        bail!(
+             opened its store"
+        )
+    }));
+    let copies = new.iter().filter(|node| node.seed.is_some_and(|seed| seed.copied_open));
+    losses.extend(copies.map(|copy| {
+        format!(
             "the directory of {} was copied from a node that had not stopped cleanly, so it may \
              lack that node's last commits. Stop the old node, or start and stop it if it crashed, \
-             and copy it again. If it is gone, add --accept-data-loss",
+             and copy it again",
             copy.addr
-        );
-    }
-    Ok(())
+        )
+    }));
+    seeding::accept(&losses, overrides.accept_data_loss)
 }
 
 /// Refuses `new` nodes that hold nothing, unless the partition was never more than planned.

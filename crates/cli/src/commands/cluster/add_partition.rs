@@ -104,7 +104,10 @@ async fn add_before(
     if recreated && founder.seat.is_none() && !args.overrides.accept_data_loss {
         succession::check_not_empty(map::placement(&map, number), &nodes)?;
     }
-    seeding::keep_to(&mut plan, founder, args.overrides)?;
+    seeding::accept(
+        seeding::keep_to(&mut plan, founder).as_slice(),
+        args.overrides.accept_data_loss,
+    )?;
     let reports = census::take(&fleet, &map.placements).await?;
     let answers = || reports.iter().flatten().flat_map(|report| &report.answer);
     let seats: Vec<Seat> = answers().flat_map(|node| node.seat.clone()).collect();

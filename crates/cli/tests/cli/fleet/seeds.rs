@@ -81,3 +81,10 @@ fn a_survivor_that_has_lost_its_seat_stops_a_recreation_too() {
     recreate(&rig, &[1]).run().success();
     assert_eq!(rig.get(0, 1), "since the backup");
 }
+
+#[test]
+fn init_names_every_partition_that_its_override_would_start_empty() {
+    let (old, new) = (two_of(2), Rig::blank(3, &[]));
+    seed(&new, 0, &old.path(0));
+    new.init(3, 1).run().fails_with("partition 1 would").fails_with("partition 2 would");
+}
