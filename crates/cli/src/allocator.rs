@@ -10,7 +10,7 @@
 //! calls away from the arena's lock.
 //!
 //! What mimalloc keeps after an overload is about 100 MiB whatever the budget. A large one can give
-//! that up. With a small one, mimalloc gets only the tiniest blocks.
+//! that up. With a small one, mimalloc gets nothing: even for the tiniest blocks it kept 80 MiB.
 
 #![expect(unsafe_code, reason = "an allocator is unsafe by nature")]
 
@@ -22,7 +22,6 @@ use std::sync::atomic::{AtomicBool, AtomicPtr};
 use libmimalloc_sys::mi_any_heap_contains;
 use mimalloc::MiMalloc;
 
-const TINY: usize = 128;
 const SMALL: usize = 1024;
 
 const SMALL_BUDGET: u64 = 512 << 20;
@@ -87,7 +86,7 @@ impl Source {
 
     fn choose(layout: Layout, is_mimallocs: impl Fn() -> bool) -> Self {
         let is_small = layout.size() <= SMALL;
-        if is_small && (layout.size() <= TINY || !IS_FRUGAL.load(Relaxed) || is_mimallocs()) {
+        if is_small && (!IS_FRUGAL.load(Relaxed) || is_mimallocs()) {
             return Source::Mimalloc;
         }
         let class = (layout.size() + HEADER).div_ceil(STEP);
@@ -171,7 +170,7 @@ mod tests {
 
     #[test]
     fn a_block_keeps_its_bytes_through_every_source_and_across_a_fit() {
-        let sizes = [1, TINY, TINY + 1, SMALL, SMALL + 1, 4100, 4200, 1 << 20];
+        let sizes = [1, 128, SMALL, SMALL + 1, 4100, 4200, 1 << 20];
         let largest_spare = (SPARES.len() - 1) * STEP - HEADER;
         let sizes = [&sizes[..], &[largest_spare, largest_spare + 1]].concat();
         let mut held = Vec::new();

@@ -51,6 +51,12 @@ impl Budget {
         (self.0 / 8).min(32 << 20)
     }
 
+    /// What an open after a crash leaves of the logs. Reads may load and index all of it at once,
+    /// before anything has shown what the rest of the process takes.
+    pub fn cold_logs(self) -> u64 {
+        self.logs(48 << 20)
+    }
+
     /// The logs that an open flushes at one time weigh this much, unless one alone is larger.
     pub fn redone_logs(self) -> u64 {
         self.0 / 4

@@ -27,17 +27,17 @@ impl Maintenance {
         let weight = |shard| shared.tree(shard).status(&shared.forest).weight;
         let mut logs = Vec::from_iter(durable.written().map(|(shard, _)| (weight(shard), shard)));
         let mut total: u64 = logs.iter().map(|&(weight, _)| weight).sum();
-        if total <= budget.logs(0) {
+        if total <= budget.cold_logs() {
             return;
         }
         logs.sort_unstable_by_key(|&log| Reverse(log));
         shared.governor.report(Backlog::Logs, Behind { lag: 1.0, pressure: 0.0 });
         let returned = shared.ledger.lock().catalog.position().head.seq;
         let mut logs = logs.into_iter().filter(|&(weight, _)| weight > 0).peekable();
-        while total > budget.logs(0) && logs.peek().is_some() {
+        while total > budget.cold_logs() && logs.peek().is_some() {
             let (mut shards, mut bytes) = (Vec::new(), 0);
             while let Some((weight, shard)) = logs.next_if(|(weight, _)| {
-                bytes == 0 || bytes + weight <= budget.redone_logs().min(total - budget.logs(0))
+                bytes == 0 || bytes + weight <= budget.redone_logs().min(total - budget.cold_logs())
             }) {
                 // A file with a batch that is not returned must stay, but those before it can go.
                 if durable.shard(shard).last_seq() <= returned {
