@@ -8,8 +8,8 @@ recovery was forced, in 5 runs of 5.
 
 **Cause.** The fix of 361 let the voters pass through the leader and the slow node alone.
 
-**Fix.** That fix was undone, and 361 was later fixed in another way.
+**Fix.** That fix was undone, and 361 is open again.
 
-**Test.** `progress::that_voter_can_be_lost_at_any_step_of_the_replacement` fails with that fix. `stuck/replace-stakes-all-on-a-slow-voter` holds.
+**Test.** The expected failure of 361 shows that the old node keeps its vote, and did not fail with that fix. `stuck/replace-stakes-all-on-a-slow-voter` holds.
 
-**Cost.** Bug 361, for a while.
+**Cost.** Bug 361.

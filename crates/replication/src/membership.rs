@@ -230,8 +230,7 @@ impl Membership {
                 seat.was_voter = seat.voter;
             }));
         }
-        let demoted = self.to_demote(&health).or_else(|| self.to_stand_aside(&health));
-        if let Some(id) = demoted.or_else(|| self.to_promote(&health)) {
+        if let Some(id) = self.to_demote(&health).or_else(|| self.to_promote(&health)) {
             return Some(self.with(|seat| seat.voter ^= seat.id() == id));
         }
         let gone = self.seats.iter().find(|seat| seat.leaving && !seat.voter)?.id();
@@ -255,26 +254,13 @@ impl Membership {
         voters.filter(due).map(Seat::id).find(|&id| self.can_spare(id, health))
     }
 
-    /// A slow voter that holds up a replacement, since the partition must not rest on it. The new
-    /// node takes its vote, and it gets the old node's.
-    fn to_stand_aside(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
-        let staying = |voter: bool, state: Health| {
-            let mut seats = self.seats.iter().filter(|seat| !seat.leaving && seat.voter == voter);
-            seats.find(|seat| health(seat.id()) == state).map(Seat::id)
-        };
-        let is_held_up = self.seats.iter().any(|seat| seat.leaving && seat.voter)
-            && staying(false, Health::Good).is_some();
-        staying(true, Health::Slow).filter(|&id| is_held_up && self.can_spare(id, health))
-    }
-
     fn to_promote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
         let ready = |seat: &&Seat| !seat.voter && !seat.leaving && health(seat.id()).keeps_pace();
         // Two voters stop when either does, so a sole voter waits until it can go on to three.
         let needed = if self.is_growing() { VOTERS - 1 } else { 1 };
         let has_room = self.voters().count() < VOTERS;
         let is_due = has_room && self.seats.iter().filter(ready).count() >= needed;
-        let ready = self.seats.iter().filter(ready).map(Seat::id);
-        ready.min_by_key(|&id| health(id) != Health::Good).filter(|_| is_due)
+        self.seats.iter().find(ready).map(Seat::id).filter(|_| is_due)
     }
 
     /// Whether commits would go on, on two copies, without `id`.

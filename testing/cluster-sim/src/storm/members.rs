@@ -26,7 +26,7 @@ impl Storm {
         self.cluster.network.rejoin(leader);
     }
 
-    /// Some node loses power while the votes change hands.
+    /// Some node loses power just as the new one has caught up.
     fn replace_beside_a_slow_voter(&mut self, node: usize) {
         let leader = self.make_whole();
         let followers = self.cluster.member_nodes().into_iter().filter(|&it| it != leader);
@@ -34,16 +34,12 @@ impl Storm {
         self.cluster.network.late.insert(slow);
         self.cluster.run_for(ms(1500));
         self.replace(node);
-        let stands_aside = |it: &Cluster| {
-            let mut members = it.status().into_iter().flat_map(|status| status.members);
-            members.any(|it| !it.voter && it.member.id == slow as u64 + 1)
-        };
-        if self.cluster.run_until(ms(3000), stands_aside) {
-            self.cluster.count("slow voters that stood aside");
-            let span = Duration::from_micros(self.cluster.rng.u64(..8000));
-            self.cluster.run_for(span);
-            let any = self.cluster.rng.usize(..self.cluster.nodes.len());
-            self.power_loss(any);
-        }
+        let new = self.cluster.nodes.len() - 1;
+        let is_ready = |it: &Cluster| it.nodes[new].status().is_some_and(|status| status.trusted);
+        self.cluster.run_until(ms(3000), is_ready);
+        let span = Duration::from_micros(self.cluster.rng.u64(..8000));
+        self.cluster.run_for(span);
+        let any = self.cluster.rng.usize(..self.cluster.nodes.len());
+        self.power_loss(any);
     }
 }
