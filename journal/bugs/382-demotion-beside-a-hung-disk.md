@@ -14,4 +14,6 @@ the same members again, and decides once that is committed. The model allows suc
 
 **Test.** `progress::no_voter_is_demoted_beside_one_whose_disk_has_hung`, idle and under load: without the fix no commit came in 60 s.
 
+**What failed.** It left out the leader's own disk, and replacements (423).
+
 **Cost.** One more entry before a demotion on a quiet partition. A disk that hangs after that entry is one of two voters, and stops commits as before.

@@ -4,7 +4,7 @@ use shardroot_replication::Status;
 use shardroot_sim::{SimDisk, Survival, World};
 use shardroot_store::{Options, Read, ReplicaLog, Scan, Store};
 
-use crate::SHARDS;
+use crate::{Cluster, SHARDS};
 
 /// A replica that has just opened may acknowledge its whole log, so all of that log must be on the
 /// medium, and readable there. `status` is what the replica on `disk` reports.
@@ -16,9 +16,11 @@ pub(crate) fn check_durable(node: usize, disk: &SimDisk, status: &Status) {
     read.unwrap_or_else(|error| panic!("the medium of node {node} cannot be read: {error}"));
 }
 
-/// The last index of the log that is on the medium.
-pub(crate) fn durable_end(node: usize, disk: &SimDisk) -> u64 {
-    on_medium(node, disk, |_, log| log.bounds().last_index)
+impl Cluster {
+    /// The last index of the log that is on the medium of `node`.
+    pub fn durable_end(&self, node: usize) -> u64 {
+        on_medium(node, &self.nodes[node].machine.disk(), |_, log| log.bounds().last_index)
+    }
 }
 
 fn on_medium<T>(node: usize, disk: &SimDisk, look: impl FnOnce(&Store, &ReplicaLog) -> T) -> T {

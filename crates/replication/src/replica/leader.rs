@@ -12,7 +12,7 @@ use super::handover::{Handover, LAST_ANSWERS};
 use super::progress::Flow;
 use super::rounds::Rounds;
 use crate::NodeId;
-use crate::membership::{Health, Membership, Reservation, Seat};
+use crate::membership::{Health, Membership, Reservation};
 use crate::message::{Answer, Verdict};
 
 pub(super) struct Leader {
@@ -248,16 +248,13 @@ impl Replica {
         }
     }
 
-    /// Whether `next` gives up a voter that is away, beside one that has lately written nothing. That
-    /// one looks caught up even if its disk has hung, and no quorum could then do without it.
-    fn would_rest_on_an_untried_disk(&self, next: &Membership) -> bool {
-        let Some(Leader { marks: [_, recent, ..], .. }) = &self.leader else { return false };
-        let is_given_up = |seat: &Seat| seat.was_voter && !seat.voter;
-        let is_untried = |seat: &Seat| {
-            seat.voter && seat.id() != self.me() && self.matched(seat.id()) <= *recent
-        };
-        next.seats.iter().any(|seat| is_given_up(seat) && self.health(seat.id()) == Health::Away)
-            && next.seats.iter().any(is_untried)
+    /// If `next` gives up a voter: an index that each of the others, this node too, must first have
+    /// written past. One that has had nothing to write looks caught up even if its disk has hung.
+    fn mark_to_pass(&self, next: &Membership) -> Option<u64> {
+        let [_, recent, .., old] = self.leader.as_ref()?.marks;
+        let demoted = next.seats.iter().find(|seat| seat.was_voter && !seat.voter)?;
+        // Commits do not wait for a slow voter while the demoted one answers, so it needs longer.
+        Some(if self.health(demoted.id()) == Health::Away { recent } else { old })
     }
 
     fn change_members(&mut self) {
@@ -268,13 +265,19 @@ impl Replica {
         let Some(next) = self.membership.next(position, |id| self.health(id)) else {
             return self.end_reservation_if_due();
         };
-        if self.would_rest_on_an_untried_disk(&next) {
-            // The same members again, so that there is something to write.
-            self.propose_members(&self.membership.clone());
-        } else if next.seat(self.me()).is_some_and(|seat| seat.voter) {
+        let is_untried =
+            |&mark: &u64| next.seats.iter().any(|it| it.voter && self.matched(it.id()) <= mark);
+        if !next.seat(self.me()).is_some_and(|seat| seat.voter) {
+            if let Some(heir) = self.heir() {
+                self.hand_over(heir, LAST_ANSWERS, "this node is being replaced");
+            }
+        } else if let Some(mark) = self.mark_to_pass(&next).filter(is_untried) {
+            if self.raft.raft_log.committed <= mark {
+                // The same members again, so that there is something to write.
+                self.propose_members(&self.membership.clone());
+            }
+        } else {
             self.propose_members(&next);
-        } else if let Some(heir) = self.heir() {
-            self.hand_over(heir, LAST_ANSWERS, "this node is being replaced");
         }
     }
 }

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Blow, LONGEST_FAULT, Storm, aimed_storm};
-use crate::medium::durable_end;
 use crate::{Cluster, ms};
 
 /// A node takes its disk for hung after 5 s, and a leader demotes it after 10 s at most.
@@ -85,7 +84,7 @@ impl Storm {
         if self.cluster.rng.bool() {
             self.kill(second);
         }
-        let end = |node: usize| durable_end(node, &self.cluster.nodes[node].machine.disk());
+        let end = |node| self.cluster.durable_end(node);
         // For all that the others know, it then has the only copy of a commit.
         let is_needed = end(hung) > end(first).max(end(second));
         if is_needed {
