@@ -11,10 +11,10 @@ use futures_channel::oneshot;
 use super::Maintenance;
 use super::planner::room_for;
 use super::policy::Budget;
-use crate::ShardId;
 use crate::catalog::Catalog;
 use crate::env::Pool;
 use crate::governor::{Backlog, Behind};
+use crate::{Error, ShardId};
 
 /// The most flushes at once.
 const WIDTH: usize = 8;
@@ -53,6 +53,17 @@ impl Maintenance {
         }
     }
 
+    /// Has the shards flushed whose logs the open could not read. Until then no checkpoint can write
+    /// their carried parts again, but a flush reads those from the commit log.
+    pub fn flush_unreadable(self: &Arc<Self>, damaged: &[Error]) {
+        for error in damaged.iter().filter(|error| error.is_unreadable()) {
+            if let Error::Damaged { shard: Some(shard), .. } = error {
+                self.planner.lock().flushes.request(*shard);
+                self.poke();
+            }
+        }
+    }
+
     /// Says whether the disk took them all.
     fn flush_all(self: &Arc<Self>, shards: Vec<ShardId>) -> bool {
         let (env, this, (sender, receiver)) = (&self.shared.env, self.clone(), oneshot::channel());
@@ -81,7 +92,7 @@ impl Maintenance {
             Ok(run) => {
                 self.install(&mut self.planner.lock(), shard, run.onto(&tree.tables().0), seq)
             }
-            Err(crate::Error::Damaged { .. }) => {}
+            Err(Error::Damaged { .. }) => {}
             Err(_) => return false,
         }
         true

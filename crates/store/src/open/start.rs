@@ -113,6 +113,7 @@ impl Opening {
         });
         if !core.recovery.clean {
             core.maintenance.redo_flushes(&tail.durable);
+            core.maintenance.flush_unreadable(&core.recovery.damaged);
         }
         core.recheck_suspects();
         core.reclaimer.survey_history(&tail.durable);

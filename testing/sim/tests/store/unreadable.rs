@@ -252,3 +252,43 @@ fn a_scrub_clears_only_the_damage_of_files_that_it_read_or_that_are_gone() {
     node.store.report_whole(0, &[log]);
     assert!(node.store.damage().is_empty());
 }
+
+fn crash_with_a_bad_inode(node: &mut Node, file: Name, options: Options) {
+    node.process.kill();
+    node.process = node.machine.process();
+    fail_inode_of(&node.process, file);
+    let opened = shardroot_store::Store::open_in(node.process.env(), options);
+    node.store = opened.expect("the store does not open");
+}
+
+fn checkpoint_past_a_bad_log(was_synced: bool) {
+    let mut node = Node::new(roomy_options(2, 1 << 20));
+    node.store.commit(put_in([0, 1])).unwrap();
+    if was_synced {
+        node.store.checkpoint().unwrap();
+    }
+    node.store.commit(put_in([0, 1])).unwrap();
+    let log = first_in(&node, Dir::Logs);
+    crash_with_a_bad_inode(&mut node, log, roomy_options(2, 1 << 20));
+    node.store.commit(put_in([1])).unwrap();
+    node.world.run_for(MINUTE / 20);
+    node.store.checkpoint().expect("checkpoints fail");
+}
+
+#[test]
+fn a_log_with_a_bad_inode_is_flushed_from_its_copies_and_stops_no_checkpoint() {
+    checkpoint_past_a_bad_log(false);
+}
+
+#[test]
+#[should_panic(expected = "checkpoints fail")]
+fn a_log_with_a_bad_inode_and_only_some_copies_stops_no_checkpoint() {
+    checkpoint_past_a_bad_log(true);
+}
+
+#[test]
+#[should_panic(expected = "the store does not open")]
+fn a_store_opens_though_its_reserve_has_a_bad_inode() {
+    let mut node = Node::new(roomy_options(1, 0));
+    crash_with_a_bad_inode(&mut node, Name::Reserve, roomy_options(1, 0));
+}
