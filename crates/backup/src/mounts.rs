@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::{env, fs};
 
 use crate::{Error, Result};
@@ -15,12 +15,14 @@ const MOUNTED: &str = "/proc/self/mountinfo";
 /// How those two spell a path's blanks.
 const ESCAPES: [(&str, &str); 4] =
     [("\\", r"\134"), (" ", r"\040"), ("\t", r"\011"), ("\n", r"\012")];
+/// As many as Linux follows in one path.
+const MOST_LINKS: u32 = 40;
 
 /// Fails if `folder` would be a new place on the disk beneath a mount point. The user has `given`
 /// it, or the one above it.
 pub fn expect_mounted(folder: &Path, given: &Path) -> Result<()> {
-    let (Some(folder), Ok(mounted)) = (resolved(folder), volumes()) else { return Ok(()) };
-    let (expected, given) = (expected(&mounted), given.canonicalize().ok());
+    let (Some(real), Ok(mounted)) = (resolved(folder), volumes()) else { return Ok(()) };
+    let (expected, given) = (expected(&mounted, folder), given.canonicalize().ok());
     let seen = list_of_seen().and_then(|list| table(list).ok()).unwrap_or_default();
     let is_absent = |point: &&Path| {
         // A plain file is often left there, to say that nothing is mounted.
@@ -28,7 +30,7 @@ pub fn expect_mounted(folder: &Path, given: &Path) -> Result<()> {
             let mut entries = fs::read_dir(point).into_iter().flatten().flatten();
             !entries.any(|entry| entry.path().is_dir())
         };
-        let is_meant = || folder.exists() || given.as_ref().is_some_and(|given| given != point);
+        let is_meant = || real.exists() || given.as_ref().is_some_and(|given| given != point);
         // One that has folders may have been a mount point only for another process, or long ago.
         match lists(&expected, point) {
             true => !is_meant() || is_bare(),
@@ -36,7 +38,7 @@ pub fn expect_mounted(folder: &Path, given: &Path) -> Result<()> {
         }
     };
     // A volume hides whatever was meant to be mounted above it.
-    let mut points = below_root(&folder).take_while(|point| !lists(&mounted, point));
+    let mut points = below_root(&real).take_while(|point| !lists(&mounted, point));
     points.find(is_absent).map_or(Ok(()), |point| {
         Err(Error::Invalid(format!(
             "no volume is mounted at {}: mount it. To keep backups on the disk beneath, make a \
@@ -48,10 +50,12 @@ pub fn expect_mounted(folder: &Path, given: &Path) -> Result<()> {
 
 /// Notes the mount point of the volume that has `folder`, unless that is known already.
 pub fn remember(folder: &Path) -> io::Result<()> {
-    let (folder, mounted) = (folder.canonicalize()?, volumes()?);
-    let point = below_root(&folder).find(|point| lists(&mounted, point));
+    let (real, mounted) = (folder.canonicalize()?, volumes()?);
+    let point = below_root(&real).find(|point| lists(&mounted, point));
     let Some((point, list)) = point.zip(list_of_seen()) else { return Ok(()) };
-    if lists(&expected(&mounted), point) || table(&list).is_ok_and(|seen| lists(&seen, point)) {
+    if lists(&expected(&mounted, folder), point)
+        || table(&list).is_ok_and(|seen| lists(&seen, point))
+    {
         return Ok(());
     }
     fs::create_dir_all(list.parent().expect("it is in a folder"))?;
@@ -79,10 +83,32 @@ fn volumes() -> io::Result<Vec<PathBuf>> {
     Ok(mounts.values().filter(|it| is_on_itself(it) != Some(true)).map(|it| path(it[4])).collect())
 }
 
-/// Where volumes should be, with no links. Those that are `mounted` are left alone: one may hang.
-fn expected(mounted: &[PathBuf]) -> Vec<PathBuf> {
+/// Where volumes should be, with no links. A volume that is `mounted` off the way to `folder` may
+/// hang, so it is never entered.
+fn expected(mounted: &[PathBuf], folder: &Path) -> Vec<PathBuf> {
+    let ways = [std::path::absolute(folder).ok(), resolved(folder)];
+    let is_off =
+        |path: &Path| lists(mounted, path) && !ways.iter().flatten().any(|it| it.starts_with(path));
     let points = table(EXPECTED).unwrap_or_default().into_iter().filter(|it| it.is_absolute());
-    points.filter_map(|it| if lists(mounted, &it) { Some(it) } else { resolved(&it) }).collect()
+    points.filter_map(|it| followed(&it, &is_off, MOST_LINKS)).collect()
+}
+
+/// `path` with up to `links` links followed, unless that leads through a folder that `is_off`.
+fn followed(path: &Path, is_off: &dyn Fn(&Path) -> bool, links: u32) -> Option<PathBuf> {
+    let (mut done, mut rest) = (PathBuf::new(), path.components());
+    while let Some(part) = rest.next() {
+        match part {
+            Component::ParentDir => _ = done.pop(),
+            part => done.push(part),
+        }
+        if is_off(&done) {
+            return None;
+        } else if let Ok(target) = fs::read_link(&done) {
+            done.pop();
+            return followed(&done.join(target).join(rest), is_off, links.checked_sub(1)?);
+        }
+    }
+    Some(done)
 }
 
 /// The second field of each line.
@@ -123,4 +149,26 @@ fn resolved(path: &Path) -> Option<PathBuf> {
         let rest = path.strip_prefix(it).ok()?;
         Some(it.canonicalize().ok()?.components().chain(rest.components()).collect())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn links_are_followed_but_not_through_a_volume_that_may_hang() {
+        let temp = tempfile::tempdir().unwrap();
+        let at = |name: &str| temp.path().canonicalize().unwrap().join(name);
+        fs::create_dir(at("hung")).unwrap();
+        let links = [("near", "hung/../point"), ("far", "hung/link"), ("hung/link", "../point")];
+        links.iter().for_each(|(link, target)| symlink(target, at(link)).unwrap());
+        symlink("loop", at("loop")).unwrap();
+        for name in ["near", "far"] {
+            assert_eq!(followed(&at(name), &|_| false, MOST_LINKS), Some(at("point")));
+            assert_eq!(followed(&at(name), &|it| it == at("hung"), MOST_LINKS), None);
+        }
+        assert_eq!(followed(&at("loop"), &|_| false, MOST_LINKS), None);
+    }
 }
