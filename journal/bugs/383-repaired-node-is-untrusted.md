@@ -13,4 +13,6 @@ A repair that leaves a shorter log, or a stand-in, still ends the trust.
 
 **Test.** `fetches::so_is_one_that_was_repaired_while_the_other_follower_died`: without the fix no commit came in 60 s. On the real programs commits then went on in 5 runs of 5.
 
+**What failed.** It did not hold on a quiet partition (425).
+
 **Cost.** None.

@@ -87,6 +87,11 @@ impl Log {
         self.recent.iter().rev().find_map(|entry| Batch::decode_head(&entry.data))
     }
 
+    /// Whether the last entry is known to hold a commit.
+    pub fn ends_in_a_commit(&self) -> bool {
+        self.recent.back().is_some_and(|entry| Batch::decode_head(&entry.data).is_some())
+    }
+
     /// Whether the entry at `index` must be read from the store.
     pub fn is_old(&self, index: u64) -> bool {
         index <= self.base.index

@@ -113,7 +113,10 @@ impl Replica {
                 Health::Slow if is_overdue => Health::Good,
                 health => health,
             };
-            self.membership.can_spare(id, &health).then_some(id)
+            // An image lacks the entries after the last commit until a checkpoint has come, and a
+            // follower that comes back with less is not trusted.
+            let is_in_images = is_overdue || self.raft.store().ends_in_a_commit();
+            (is_in_images && self.membership.can_spare(id, &health)).then_some(id)
         };
         let next = leader.followers.iter().find_map(|(&id, tracked)| is_due(id, tracked));
         // An heir must be fed to the end, and a membership on its way may need this follower.

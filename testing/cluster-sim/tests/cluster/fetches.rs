@@ -107,6 +107,25 @@ fn so_is_one_that_was_repaired_while_the_other_follower_died() {
     }
 }
 
+/// It hands over first, so its log ends in an entry with no commit, which an image may lack.
+#[test]
+fn and_the_repaired_leader_of_a_quiet_partition() {
+    for seed in 0..8 {
+        let (mut cluster, [repaired, ..]) = crate::loaded(seed);
+        cluster.stop_clients();
+        cluster.run_for(ms(3000));
+        assert_eq!(cluster.request(repaired, Request::Repair(0)), Ok(()));
+        cluster.wait_for("a fetch", |it| it.nodes[repaired].status().is_none());
+        let dead = 3 - repaired - cluster.leader().unwrap();
+        cluster.kill(dead);
+        cluster.wait_for("an image", |it| it.counts.contains_key("images installed"));
+        cluster.add_client(ms(10));
+        crate::await_commit(&mut cluster);
+        cluster.start(dead);
+        cluster.finish();
+    }
+}
+
 #[test]
 fn one_whose_process_ended_meanwhile_is_not() {
     let (mut cluster, behind) = lose_a_follower_during_a_fetch(4);
