@@ -81,6 +81,8 @@ impl Replica {
             None
         } else if self.has_a_hung_read() {
             Some("a read of its disk has not returned for seconds")
+        } else if self.leader.is_some() && self.end_before_a_hang().is_some() {
+            Some("a write to its disk has not returned for seconds")
         } else if self.are_commits_stalled() {
             Some(
                 "its followers answer, but take no entries: check their disks, and the network's MTU",
@@ -206,7 +208,7 @@ impl Replica {
             )
         } else if self.objection(false).is_some() {
             LISTENING.into()
-        } else if self.has_a_hung_promise() {
+        } else if self.has_a_hung_promise() || self.end_before_a_hang().is_some() {
             "a write to its disk has not returned for seconds. If no leader comes, restart its machine"
                 .into()
         } else if self.membership.is_empty() && !missing.is_empty() {

@@ -1,6 +1,7 @@
 //! A vote that is not on its voter's disk may be forgotten, so some elections must not count it.
 
 use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_store::Commit;
 
 use crate::{loaded, votes};
 
@@ -52,4 +53,23 @@ fn it_does_not_count_while_voters_change() {
     cluster.kill(leader);
     cluster.start(leader);
     assert_no_win(cluster, hung);
+}
+
+/// It never bids, so no term waits for its disk.
+#[test]
+fn a_node_whose_log_has_hung_says_so_while_it_leads_and_after() {
+    let (mut cluster, [hung, follower, away]) = loaded(3);
+    cluster.stop_clients();
+    cluster.run_for(ms(1000));
+    cluster.kill(away);
+    let status = |it: &Cluster| it.nodes[hung].status().unwrap();
+    let before = status(&cluster).last_index;
+    cluster.slow_down(hung, ms(20));
+    cluster.nodes[hung].store().unwrap().submit(Commit::new().put(0, "k", "v"), drop);
+    cluster.wait_for("an entry", |it| status(it).last_index > before);
+    cluster.nodes[hung].process.pause();
+    let says_so = |why: Option<String>| why.is_some_and(|it| it.contains("a write to its disk"));
+    cluster.wait_for("a stall", |it| says_so(status(it).stall));
+    cluster.kill(follower);
+    cluster.wait_for("a reason", |it| says_so(status(it).waiting));
 }
