@@ -266,23 +266,39 @@ fn an_equal_key_without_an_age_counts_as_new() {
     renew("under a rule", &["load"]);
 }
 
-#[test]
-fn a_rerun_goes_on_when_a_key_that_it_has_found_goes_meanwhile() {
+/// Loads 128 keys again, of which `k1` is missing, and commits `ops` once the load has looked at all.
+/// Gives what the load printed, and the keys' ages afterwards.
+fn rerun_around(flags: &[&str], ops: Value) -> (Value, Vec<Value>) {
     let dir = tempdir().unwrap();
-    // Each age takes a commit of its own, and the youngest comes last.
-    let line = |n: u64| json!({"shard": 1, "key": format!("k{n}"), "value": "v", "age_s": (32 + n % 32) << (10 + n / 32)});
-    let dump: String = (0..128).map(|n| format!("{}\n", line(n))).collect();
-    shardroot(["load", "--create", "--shards=8"]).dir(&dir).input(dump.clone()).run().success();
+    // Each age takes a commit of its own, and the youngest come last.
+    let line = |n: u64| {
+        let age_s = (32 + n % 32) << (10 + n / 32);
+        format!("{}\n", json!({"shard": 1, "key": format!("k{n}"), "value": "v", "age_s": age_s}))
+    };
+    let first: String = (0..128).filter(|&n| n != 1).map(line).collect();
+    shardroot(["load", "--create", "--shards=8"]).dir(&dir).input(first).run().success();
     let node = Node::start(&dir, &["--fsync-delay=50ms"]);
     let seq = || node.call(["status"]).run().success().last()["seq"].as_u64().unwrap();
-    let (before, mut rerun) = (seq(), node.call(["load"]).spawn());
-    rerun.stdin().write_all(dump.as_bytes()).unwrap();
+    let (before, mut rerun) = (seq(), node.call(["load"]).args(flags).spawn());
+    rerun.stdin().write_all(String::from_iter((0..128).map(line)).as_bytes()).unwrap();
     eventually("it has looked, and begun to put", || (seq() > before).then_some(()));
     signal(rerun.pid(), Signal::STOP);
-    let delete = json!({"ops": [{"op": "delete", "shard": 1, "key": "k0"}]});
-    node.call(["apply"]).input(delete.to_string()).run().success();
+    node.call(["apply"]).input(json!({"ops": ops}).to_string()).run().success();
     signal(rerun.pid(), Signal::CONT);
     assert!(rerun.wait().success());
-    assert_eq!(rerun.line()["loaded"], 1);
-    assert_eq!(column(node.call(["dump", "--ages"]), "key").len(), 128);
+    (rerun.line(), column(node.call(["dump", "--ages"]), "age_s"))
+}
+
+#[test]
+fn a_rerun_goes_on_when_a_key_that_it_has_found_goes_meanwhile() {
+    let (printed, ages) = rerun_around(&[], json!([{"op": "delete", "shard": 1, "key": "k0"}]));
+    assert_eq!((&printed["loaded"], ages.len()), (&json!(2), 128));
+}
+
+#[test]
+fn a_load_that_overwrites_does_not_age_a_key_that_was_written_meanwhile() {
+    let put = |key| json!({"op": "put", "shard": 1, "key": key, "value": "v"});
+    let (_, ages) = rerun_around(&["--overwrite"], json!([put("k0"), put("k1")]));
+    let is_young = Vec::from_iter(ages.iter().map(|age| age.as_u64().unwrap() < 3600));
+    assert_eq!(is_young, [vec![true; 2], vec![false; 126]].concat());
 }

@@ -65,8 +65,10 @@ struct Put<'a> {
     entry: &'a Dumped,
     /// In seconds. It is never more than the time since the key was last written, here or there.
     age_s: u64,
-    /// The version of a key that has the value already.
-    renews: Option<Seq>,
+    /// The version that the key was found with. Its age holds only while it has that.
+    found: Option<Seq>,
+    /// It had the value already.
+    is_equal: bool,
 }
 
 impl Put<'_> {
@@ -175,7 +177,7 @@ impl Args {
                 (from, bytes) = (at + 1, 0);
             }
         }
-        let loaded = new.iter().filter(|put| put.renews.is_none()).count();
+        let loaded = new.iter().filter(|put| !put.is_equal).count();
         line.loaded += loaded;
         line.unchanged += chunk.len() - loaded;
         Ok(())
@@ -199,7 +201,10 @@ impl Args {
                         entry.key.escape_ascii(),
                         entry.shard
                     ),
-                    _ => new.push(Put { entry, age_s: entry.age_s.unwrap_or(0), renews: None }),
+                    _ => {
+                        let (age_s, found) = (entry.age_s.unwrap_or(0), found.map(|it| it.version));
+                        new.push(Put { entry, age_s, found, is_equal: false });
+                    }
                 }
                 Ok(())
             })?;
@@ -212,49 +217,63 @@ impl Args {
         new.extend(equal.into_iter().map(|(entry, version)| {
             let there = entry.age_s.map_or(0, |age_s| age_s.saturating_add(elapsed));
             let here = ages.get(&(entry.shard, entry.key.clone())).map_or(there, Duration::as_secs);
-            Put { entry, age_s: there.min(here), renews: Some(version) }
+            Put { entry, age_s: there.min(here), found: Some(version), is_equal: true }
         }));
         Ok(new)
     }
 
-    /// Commits `puts`. A key that has gone since it was found, as by expiry, is put as a new one.
+    /// Commits `puts`. A key that has gone since it was found, as by expiry, is put as a new one. One
+    /// that was written since fails the load, or else is overwritten with no age.
     fn save(
         &self,
         writer: &Writer,
         puts: &mut [Put],
         ranges: &BTreeMap<ShardId, [Bytes; 2]>,
     ) -> Result<()> {
-        loop {
-            let conflict = match runtime::block_on(writer.commit(self.commit(puts, ranges))) {
-                Err(conflict @ CommitError::Conflict(_)) => Failure::from(conflict),
-                saved => return Ok(saved.map(drop).map_err(Failure::from)?),
-            };
-            let mut any_gone = false;
-            for group in puts.chunks_mut(READ_KEYS) {
-                let entries = Vec::from_iter(group.iter().map(|put| put.entry.clone()));
-                let mut group = group.iter_mut();
-                present::values(writer, &entries, &mut |_, found| {
-                    let put = group.next().expect("each is answered, in order");
-                    any_gone |= put.renews.take_if(|_| found.is_none()).is_some();
-                    Ok(())
-                })?;
-            }
-            ensure!(any_gone, conflict);
+        let conflict = match runtime::block_on(writer.commit(Self::commit(puts, ranges))) {
+            Err(conflict @ CommitError::Conflict(_)) => Failure::from(conflict),
+            saved => return Ok(saved.map(drop).map_err(Failure::from)?),
+        };
+        let mut versions = Vec::new();
+        for group in puts.chunks(READ_KEYS) {
+            let entries = Vec::from_iter(group.iter().map(|put| put.entry.clone()));
+            present::values(writer, &entries, &mut |_, found| {
+                versions.push(found.map(|it| it.version));
+                Ok(())
+            })?;
         }
+        let (mut written, mut left, mut any_gone) = (Commit::new(), 0, false);
+        for (at, version) in versions.into_iter().enumerate() {
+            let put = &mut puts[at];
+            if version.is_some() && version != put.found {
+                let Dumped { shard, key, value, .. } = put.entry;
+                written = written.put(*shard, key.clone(), value.clone());
+                continue;
+            }
+            if version != put.found {
+                (put.found, put.is_equal, any_gone) = (None, false, true);
+            }
+            puts.swap(left, at);
+            left += 1;
+        }
+        if written.ops.is_empty() {
+            ensure!(any_gone, conflict);
+        } else {
+            ensure!(self.overwrite, conflict);
+            runtime::block_on(writer.commit(written)).map_err(Failure::from)?;
+        }
+        // Fewer keys are less likely to change again before their commit.
+        let mut halves = puts[..left].chunks_mut(left.div_ceil(2).max(1));
+        halves.try_for_each(|half| self.save(writer, half, ranges))
     }
 
     /// A commit of `entries`, which all get the age of the youngest.
-    fn commit(&self, entries: &[Put], ranges: &BTreeMap<ShardId, [Bytes; 2]>) -> Commit {
+    fn commit(entries: &[Put], ranges: &BTreeMap<ShardId, [Bytes; 2]>) -> Commit {
         let mut commit = Commit::new();
-        for Put { entry: Dumped { shard, key, value, .. }, renews, .. } in entries {
-            commit = commit.put(*shard, key.clone(), value.clone());
-            if !self.overwrite {
-                commit = commit.when(
-                    *shard,
-                    key.clone(),
-                    renews.map_or(Expect::Absent, Expect::Version),
-                );
-            }
+        for Put { entry: Dumped { shard, key, value, .. }, found, .. } in entries {
+            let expect = found.map_or(Expect::Absent, Expect::Version);
+            commit =
+                commit.put(*shard, key.clone(), value.clone()).when(*shard, key.clone(), expect);
         }
         let age = Duration::from_secs(entries.iter().map(|put| put.age_s).min().unwrap_or(0));
         let shards: BTreeSet<ShardId> = entries.iter().map(|put| put.entry.shard).collect();

@@ -1,0 +1,19 @@
+# 438. `load --overwrite` aged a key that a client had just renewed
+
+Status: fixed
+Found by: the tester of the operator's tools
+
+**How it showed.** 100 of 103 keys that were put during such a load expired at most 53 s later, under a rule of 90 s. The fix for
+370 caused it in this case.
+
+**Cause.** With `--overwrite` a put had no condition, and carried an age from before the client's write. The same held for a key
+that was absent, or had another value, when the load looked.
+
+**Fix.** Every put is on the condition that its key is as it was found. After a conflict, a key that was written since is
+overwritten with no age, and the others are tried again in two halves.
+
+**Test.** `a_load_that_overwrites_does_not_age_a_key_that_was_written_meanwhile`, for a key that was equal and one that was
+absent. Without the fix both get their old ages. The tester's script exits 0.
+
+**Cost.** `--overwrite` sends conditions too, and a conflict costs a read of its commit's keys. Not measured. A key that was
+written meanwhile expires by that write, and so later than its age in the dump says.
