@@ -10,7 +10,7 @@ half was never loaded. Release 0.2.0 passes.
 Retention deleted one meanwhile.
 
 **Fix.** After a conflict the commit's keys are read again, and those that have gone are put as new, with the age that they were
-to get. Any other change still fails the load. Each repeat has fewer keys that can go, so it ends.
+to get. Bug 438 has what became of other changes. Each repeat has fewer keys that can go, so it ends.
 
 **Test.** `a_rerun_goes_on_when_a_key_that_it_has_found_goes_meanwhile`, in which the rerun fails without the fix. The tester's
 script exits 0.

@@ -21,6 +21,8 @@ use crate::{progress, runtime};
 
 const CHUNK_BYTES: usize = 64 << 20;
 const COMMIT_BYTES: usize = 4 << 20;
+/// A commit's conditions may read this many times as much.
+const READ_SHARE: usize = 16;
 /// What an entry counts as beyond its key and value, which also bounds a commit's operations.
 const ENTRY_BYTES: usize = 256;
 /// Keys in one look for those that are there already.
@@ -69,6 +71,8 @@ struct Put<'a> {
     found: Option<Seq>,
     /// It had the value already.
     is_equal: bool,
+    /// The bytes of another value that it had, which its condition reads.
+    replaces: usize,
 }
 
 impl Put<'_> {
@@ -169,6 +173,7 @@ impl Args {
         for at in 0..new.len() {
             let put @ Put { entry, .. } = &new[at];
             bytes += weight(entry) + ranges[&entry.shard].iter().map(Bytes::len).sum::<usize>();
+            bytes += put.replaces / READ_SHARE;
             let is_last =
                 new.get(at + 1).is_none_or(|next| next.step_of_age() != put.step_of_age());
             if is_last || bytes >= COMMIT_BYTES {
@@ -202,8 +207,9 @@ impl Args {
                         entry.shard
                     ),
                     _ => {
+                        let replaces = found.as_ref().map_or(0, |it| it.value.len());
                         let (age_s, found) = (entry.age_s.unwrap_or(0), found.map(|it| it.version));
-                        new.push(Put { entry, age_s, found, is_equal: false });
+                        new.push(Put { entry, age_s, found, is_equal: false, replaces });
                     }
                 }
                 Ok(())
@@ -217,13 +223,13 @@ impl Args {
         new.extend(equal.into_iter().map(|(entry, version)| {
             let there = entry.age_s.map_or(0, |age_s| age_s.saturating_add(elapsed));
             let here = ages.get(&(entry.shard, entry.key.clone())).map_or(there, Duration::as_secs);
-            Put { entry, age_s: there.min(here), found: Some(version), is_equal: true }
+            Put { entry, age_s: there.min(here), found: Some(version), is_equal: true, replaces: 0 }
         }));
         Ok(new)
     }
 
     /// Commits `puts`. A key that has gone since it was found, as by expiry, is put as a new one. One
-    /// that was written since fails the load, or else is overwritten with no age.
+    /// that was written since is put with no age.
     fn save(
         &self,
         writer: &Writer,
@@ -248,6 +254,9 @@ impl Args {
             if version.is_some() && version != put.found {
                 let Dumped { shard, key, value, .. } = put.entry;
                 written = written.put(*shard, key.clone(), value.clone());
+                if !self.overwrite {
+                    written = written.when(*shard, key.clone(), Expect::Value(value.clone()));
+                }
                 continue;
             }
             if version != put.found {
@@ -259,7 +268,6 @@ impl Args {
         if written.ops.is_empty() {
             ensure!(any_gone, conflict);
         } else {
-            ensure!(self.overwrite, conflict);
             runtime::block_on(writer.commit(written)).map_err(Failure::from)?;
         }
         // Fewer keys are less likely to change again before their commit.
