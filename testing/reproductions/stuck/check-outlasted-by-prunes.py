@@ -50,7 +50,9 @@ while not within(2, lambda: check.poll() is not None) and time.monotonic() - beg
     )
 if check.poll() is not None:
     said = check.communicate()[1].decode()
-    need(check.returncode == 0 or "pruned faster than" in said, f"the check failed: {said}")
+    if "pruned faster than" in said:
+        verdict("control" not in sys.argv, f"after {prunes} prunes it says: {said}")
+    need(check.returncode == 0, f"the check failed: {said}")
     verdict(True, f"the check ended after {time.monotonic() - began:.0f} s and {prunes} prunes")
 read = int(Path(f"/proc/{check.pid}/io").read_text().split()[1])
 verdict(

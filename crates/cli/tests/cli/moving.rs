@@ -1,6 +1,7 @@
 //! Moving keys between stores: `dump` of a part, `load`, and `apply --stop-on-error`.
 
 use std::io::Write;
+use std::time::Instant;
 
 use serde_json::{Value, json};
 use tempfile::tempdir;
@@ -196,14 +197,20 @@ fn the_same_dump_loaded_again_later_changes_no_value_and_no_age() {
     let ages = || column(target.call(["dump", "--ages"]), "age_s");
     let ages = || Vec::from_iter(ages().iter().map(|age| age.as_u64().unwrap()));
     let dumped = dump.lines()[1]["age_s"].as_u64().unwrap();
-    let before = eventually("it has aged", || Some(ages()).filter(|ages| ages[0] > dumped));
+    let (began, before) = eventually("it has aged", || {
+        Some((Instant::now(), ages())).filter(|(_, ages)| ages[0] > dumped)
+    });
     let again = target.call(["load"]).input(dump.stdout).run().success().last();
     assert_eq!([&again["loaded"], &again["unchanged"]], [0, 2]);
     assert_eq!(column(target.call(["dump"]), "value"), ["v", "old"]);
-    let after = ages();
+    // A store counts an age to within a second, and a dump rounds that down.
+    let (after, passed) = (ages(), began.elapsed().as_secs() + 2);
     assert!(before[1] > 90 * DAY, "{before:?}");
     for (before, after) in before.into_iter().zip(after) {
-        assert!((before..before + 600).contains(&after), "{after}");
+        assert!(
+            (before..=before + passed).contains(&after),
+            "{before} and {after} after {passed} s"
+        );
     }
 }
 
@@ -296,9 +303,11 @@ fn a_rerun_goes_on_when_a_key_that_it_has_found_goes_meanwhile() {
 }
 
 #[test]
-fn a_load_that_overwrites_does_not_age_a_key_that_was_written_meanwhile() {
+fn a_load_does_not_age_a_key_that_was_written_meanwhile() {
     let put = |key| json!({"op": "put", "shard": 1, "key": key, "value": "v"});
-    let (_, ages) = rerun_around(&["--overwrite"], json!([put("k0"), put("k1")]));
-    let is_young = Vec::from_iter(ages.iter().map(|age| age.as_u64().unwrap() < 3600));
-    assert_eq!(is_young, [vec![true; 2], vec![false; 126]].concat());
+    for flags in [&["--overwrite"][..], &[]] {
+        let (_, ages) = rerun_around(flags, json!([put("k0"), put("k1")]));
+        let is_young = Vec::from_iter(ages.iter().map(|age| age.as_u64().unwrap() < 3600));
+        assert_eq!(is_young, [vec![true; 2], vec![false; 126]].concat());
+    }
 }
