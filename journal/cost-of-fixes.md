@@ -15,4 +15,4 @@ Three copies on one machine with 32 AMD EPYC cores, with 1 ms added to every fsy
 
 No run had an error or a wrong answer. At `7c71a55` the latencies' medians lay within the old build's range. At `1086afe` they are 8 to 10% above the old
 build's, and the ranges overlap, so three runs suggest a cost and do not prove one. The peaks vary too much to compare, and the CPU includes their commits.
-Small machines were not measured, nor was any fix by itself. Each bug's entry has its cost in availability and protocol.
+Small machines were not measured, and only one fix by itself: that of 365, whose entry has the figures. Each bug's entry has its cost in availability and protocol.
