@@ -26,13 +26,16 @@ peaked at 439 MiB against 384, and now at 343 and 361 in two runs. `merges_of_la
 about 160 without the limit. 150 dumps that nobody read took a node with a budget of 128 MiB from 38 to 125 MiB, so a dump no longer holds 7 MB.
 
 `reads_after_a_crash_load_no_more_than_the_budget` in `crates/store/tests/crash_memory.rs` fails without the flushes. With them alone `promise/memory-after-crashes` peaked at 253 MiB, where it had
-reached 371, but a lone node under 25,000 commits a second, power losses and full disks still took 288 to 296. With the allocator's change and a lower limit for small budgets that run took 231, against 256.
+reached 371, but a lone node under 25,000 commits a second, power losses and full disks still took 288 to 296. With the allocator's change and a lower limit for small budgets that run took 231, against 256,
+three copies under the same faults 212, and three under repairs 135 against 160. `promise/memory-after-crashes` now holds, at 222. Each of those ran once.
+
+What is left needs no crash: four writers of 8 MiB values took a node to between 259 and 295 MiB, in three runs that stopped at the first excess. That is not traced.
 
 **What failed.** Turns inside the merges gave 402 MiB, and a merge rests while it would hold the turn. They were taken out. The threads' stacks were suspected, and take 7 MiB at most.
 
 **Cost.** Scans over values of more than 2 MiB run one at a time, and so do merges of such values. Speed was not measured. An open after a crash takes as long as those flushes.
 A node with 128 MiB took 49 and 51 µs of processor time a commit without mimalloc, and 54 and 56 with it, on a busy machine; its highest rate was not measured.
 
-Known issue: when it is killed again and again under load, a node can pass `--memory` plus 128 MiB. So could one merge of many runs with values of megabytes. Leave it twice the budget plus 256 MiB: 390 MiB was seen on a budget of 128.
+Known issue: on a small budget, a node that is written many values of megabytes can pass `--memory` plus 128 MiB. With values of 8 MiB, 295 MiB was seen on a budget of 128, and that may not be the most. Give such a node 256 MiB more.
 
-Expected to fail: promise/memory-after-crashes (race)
+Expected to fail: promise/memory-with-many-large-values (race)

@@ -17,6 +17,8 @@ manifest or its pages, the next checkpoint writes them all again. A close reads 
 **What failed.** Checking the shared pages at each checkpoint was not built. It would read every shard's state each time, which promise 4 forbids, and
 damage after the last checkpoint would do the same harm.
 
+A small change cannot close the rest. Damage just before a crash is found by nothing in time, so only a second copy of every page would do.
+
 **Cost.** A close reads the catalog once. Not measured.
 
 Known issue: a lone node that crashes before the scrub or a reader has found wrong bytes in a `.pages` file does not open, though it had those pages in memory. Run three copies, or restore a backup.

@@ -10,7 +10,7 @@ Found by: the tester of the store's fixes
 **Fix.** After a crash, a shard whose log the open could not read is flushed at once. That reads the copies, and leaves no log to write. It also mends the shard.
 It works only if the rest of the log can be read, or has copies too.
 
-**Test.** `unreadable::a_log_with_a_bad_inode_is_flushed_from_its_copies_and_stops_no_checkpoint` in the simulator's `store` suite fails without the fix.
+**Test.** `unreadable::a_log_with_a_bad_inode_is_flushed_from_its_copies_and_stops_no_checkpoint` in the simulator's `store` suite fails without the fix. The tester's script holds.
 
 **What failed.** A checkpoint that gives the file up was not built. If the error passed, the saved commits whose copies it had dropped would be lost.
 

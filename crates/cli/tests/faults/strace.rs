@@ -7,7 +7,7 @@ use crate::mounts::skip;
 use crate::support::shardroot;
 
 const CHANGES: &str =
-    "trace=/^(p?write|f(data)?sync|sync|f?truncate|fallocate|rename|unlink|mkdir|mmap)";
+    "trace=/^(p?write|f(data)?sync|sync|f?truncate|fallocate|rename|unlink|mkdir|mmap|process_vm)";
 
 const FIRST: &str = r#"{"id":{"client":"c","n":1},"ops":[{"op":"put","shard":3,"key":"k","value":"v"},
     {"op":"put","shard":7,"key":"k","value":"v"},{"op":"put","shard":9,"key":"k","value":"v"}]}"#;
@@ -38,6 +38,10 @@ fn traced(requests: &[&str], carry_limit: &str) -> Option<Vec<String>> {
         "{output:?}"
     );
     let describe = |line: &str| {
+        // A copy into a mapping names no file.
+        if line.contains("process_vm_") {
+            return Some("copy".to_owned());
+        }
         let (call, arguments) = line.split_once(' ')?.1.trim().split_once('(')?;
         if arguments.starts_with("1<") {
             return Some("reply".to_owned());
