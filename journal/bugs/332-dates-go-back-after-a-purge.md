@@ -15,3 +15,6 @@ with no history takes it from there.
 
 **Cost.** After a clock was up to two minutes ahead, however briefly, `SeqAt` and `restore --at` are early by up to that much, for moments before the
 clock has passed those dates. They were so already after a longer stretch.
+
+From reading `Timeline::advance`: the commits that were made while the clock was behind are all dated at once, after the latest date by at most as much as the last of them was behind it. So an answer can
+be early for that much longer. It is never late for this, and the store cannot tell which of the two clocks was right.
