@@ -1,5 +1,7 @@
 # One system call for a batch's appends
 
+The mappings have since been removed, and only the padding stays: see `bugs/365`.
+
 ## The problem
 
 A batch makes about 2.6 appends a commit, nearly all to different files. With a `pwrite` each, they were 26 to 28% of a one-core

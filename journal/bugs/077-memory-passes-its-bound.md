@@ -33,7 +33,7 @@ What is left needs no crash: four writers of 8 MiB values took a node to between
 
 **What failed.** Turns inside the merges gave 402 MiB, and a merge rests while it would hold the turn. They were taken out. The threads' stacks were suspected, and take 7 MiB at most.
 
-**Cost.** Scans over values of more than 2 MiB run one at a time, and so do merges of such values. Speed was not measured. An open after a crash takes as long as those flushes.
+**Cost.** Scans over values of more than 2 MiB run one at a time, and so do merges of such values. Speed was not measured. An open after a crash takes as long as those flushes: a tester saw 1.2 to 2.7 s against 0.3 to 0.5, with 4,096 shards on 32 MiB. Their tables take room until the next checkpoint.
 A node with 128 MiB took 49 and 51 µs of processor time a commit without mimalloc, and 54 and 56 with it, on a busy machine; its highest rate was not measured.
 
 Known issue: on a small budget, a node that is written many values of megabytes can pass `--memory` plus 128 MiB. With values of 8 MiB, 295 MiB was seen on a budget of 128, and that may not be the most. Give such a node 256 MiB more.

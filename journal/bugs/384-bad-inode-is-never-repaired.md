@@ -16,6 +16,7 @@ and cannot be removed. Such a log takes no more appends. It cannot be replaced e
 **What failed.** The same for a manifest or a segment was weighed and not built. Each reclaim must remove the old ones before it frees anything else, so the repaired node would fill its disk.
 
 **Cost.** The dead file stays, with a warning at each try to remove it, and a purge of that copy fails. Both end with a check of the file system.
+From reading, a log whose inode goes bad under a running node refuses the batches that have its shard, until a restart.
 
 Known issue: a node in which a file other than a shard's, such as a manifest, has a bad inode, so that it cannot be opened, stays closed and names the file. A shard's log with a bad inode may be repaired only after its peers have flushed that shard. Check the file system, or replace the disk.
 

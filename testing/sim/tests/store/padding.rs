@@ -154,6 +154,28 @@ fn parts_whose_write_back_failed_are_written_again() {
 }
 
 #[test]
+fn padding_takes_at_most_an_eighth_more_blocks_however_many_logs_are_busy() {
+    const BUSY: u32 = 2000;
+    let options = Options { descriptors: Some(8192), ..roomy_options(BUSY + 2, 1 << 20) };
+    let rig = Rig::opened(1, options);
+    let put = |commit: Commit, shard| commit.put(shard, "key", vec![1; 150]);
+    (0..8).for_each(|_| _ = rig.commit((0..BUSY).fold(Commit::new(), put)).unwrap().unwrap());
+    assert!(padded_logs(&rig) >= BUSY as usize);
+    let mut most_padding = 0;
+    for _ in 0..8 {
+        // Some logs grow long enough for steps of many pages.
+        (0..150)
+            .for_each(|_| _ = rig.commit((0..SHARDS).fold(Commit::new(), put)).unwrap().unwrap());
+        for log in logs(&rig) {
+            let used = log.iter().rposition(|&byte| byte != 0).unwrap() + 1;
+            assert!(log.len() <= (used + used / 8).next_multiple_of(PAGE as usize), "{used}");
+            most_padding = most_padding.max(log.len() - used);
+        }
+    }
+    assert!(most_padding > PAGE as usize);
+}
+
+#[test]
 fn a_checkpoint_does_not_cut_off_a_refused_commit_as_padding() {
     let mut rig = Rig::opened(1, roomy_options(SHARDS + 2, 1 << 20));
     rig.commit(put_in(0..SHARDS)).unwrap().unwrap();
