@@ -81,19 +81,22 @@ impl Storm {
         let span = ms(self.cluster.rng.u64(..400) >> self.cluster.rng.u8(..8));
         self.cluster.run_for(span);
         self.power_loss(first);
-        if self.cluster.rng.bool() {
+        let are_both_down = self.cluster.rng.bool();
+        if are_both_down {
             self.kill(second);
         }
+        let is_back = |it: &Cluster| [first, second].iter().all(|&n| it.nodes[n].store().is_some());
+        self.cluster.wait_for("the restarts", is_back);
         let end = |node| self.cluster.durable_end(node);
         // For all that the others know, it then has the only copy of a commit.
-        let is_needed = end(hung) > end(first).max(end(second));
+        let is_needed = are_both_down && end(hung) > end(first).max(end(second));
         if is_needed {
             self.cluster.count("hung disks that had the longest log");
             self.end_hang(hung, LONGEST_FAULT);
             self.outlast_hangs();
         }
         let is_led = |it: &Cluster| it.leader().is_some_and(|it| is_needed || it != hung);
-        if self.cluster.wait_for("a leader beside a hung disk", is_led) > ms(5000) {
+        if self.cluster.wait_for("a leader beside a hung disk", is_led) > ms(4000) {
             self.cluster.count("elections that waited out a hung disk");
         }
         [hung, first, second]
