@@ -16,4 +16,5 @@ again, and what was on its way was lost.
 Script in CI: stuck/entries-are-sent-again-under-100-kb-a-second
 
 **Cost.** More frames for large entries. 500 commits of 1 MB on three nodes took 1.8 to 2.7 s, against 1.8 to 2.5 s, in three runs each of a debug build on
-a loaded machine. The same fault remains under about 7 kB/s.
+a loaded machine. The waste remains on still slower links: a tester saw 800 kB take 0.93 MB at 256 kbit/s, 1.5 MB at 160 and 1.9 MB at 128. That was not
+traced.

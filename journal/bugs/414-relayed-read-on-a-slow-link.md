@@ -17,4 +17,4 @@ Script in CI: stuck/relayed-read-dies-on-a-slow-link
 
 **What failed.** The script at first raced with the repair, which began before the leader had missed the third node.
 
-**Cost.** Not measured. The same fault remains under about 16 kB/s, or if a link that is seconds behind stops for a second. The error says to try again.
+**Cost.** Not measured. From reading, the same fault remains under about 16 kB/s, or if a link that is seconds behind stops for a second. The error says to try again.
