@@ -9,12 +9,12 @@ for as long as the hang lasted. In the simulation, a replacement on an idle part
 **Cause.** That of 382. Its fix asked for a fresh write only of the follower, and only if the demoted node was away.
 
 **Fix.** Before any demotion, each voter that stays must have written an entry lately, the leader too. That is within two heartbeats if the demoted node is
-away, and otherwise within 3 s, so that a replacement still ends beside a slow voter once the load pauses.
+away, and otherwise since the demotion fell due.
 
 **Test.** `progress::nor_beside_a_leader_that_has_yet_to_write_an_entry` and `nor_is_one_that_is_being_replaced`. Without the fix, the demotion began before
 the leader's write in the one, and the replacement stopped in the other. The reproduction holds, with a put waiting and idle.
 
-**What failed.** The simulation cannot hang a sync while its store goes on proposing, so the first test has a slow leader, and checks the order.
+**What failed.** A replacement at first asked for a write within 3 s (443). The simulation cannot hang a sync while its store goes on proposing, so the first test has a slow leader, and checks the order.
 
-**Cost.** One more entry before a replacement's demotion on a quiet partition. A disk that hangs within those times before a demotion still stops commits,
+**Cost.** One more entry before a replacement's demotion on a quiet partition. A disk that hangs between that write and the demotion still stops commits,
 as one that hangs just after it does.

@@ -31,6 +31,8 @@ pub(super) struct Leader {
     pub marks: [u64; 30],
     /// The follower that is about to be repaired, and where the log ended when its feed stopped.
     pub stopped_feed: Option<(NodeId, u64)>,
+    /// What was committed when the demotion of a voter that is being replaced first fell due.
+    pub trial: Option<u64>,
     pub handover: Option<Handover>,
     pub gearbox: Gearbox,
     /// The membership's reservation, and when this leader first saw it.
@@ -87,6 +89,7 @@ impl Replica {
             rounds: Rounds::new(self.now, self.config.timing.election),
             marks: [first_index; _],
             stopped_feed: None,
+            trial: None,
             handover: None,
             gearbox: Gearbox::default(),
             reserved: None,
@@ -250,11 +253,13 @@ impl Replica {
 
     /// If `next` gives up a voter: an index that each of the others, this node too, must first have
     /// written past. One that has had nothing to write looks caught up even if its disk has hung.
-    fn mark_to_pass(&self, next: &Membership) -> Option<u64> {
-        let [_, recent, .., old] = self.leader.as_ref()?.marks;
+    fn mark_to_pass(&mut self, next: &Membership) -> Option<u64> {
         let demoted = next.seats.iter().find(|seat| seat.was_voter && !seat.voter)?;
-        // Commits do not wait for a slow voter while the demoted one answers, so it needs longer.
-        Some(if self.health(demoted.id()) == Health::Away { recent } else { old })
+        let is_away = self.health(demoted.id()) == Health::Away;
+        let (leader, committed) = (self.leader.as_mut()?, self.raft.raft_log.committed);
+        // Commits do not wait for a slow voter while the demoted one answers, so a mark that moved
+        // might never be passed.
+        Some(if is_away { leader.marks[1] } else { *leader.trial.get_or_insert(committed) })
     }
 
     fn change_members(&mut self) {
@@ -265,18 +270,19 @@ impl Replica {
         let Some(next) = self.membership.next(position, |id| self.health(id)) else {
             return self.end_reservation_if_due();
         };
-        let is_untried =
-            |&mark: &u64| next.seats.iter().any(|it| it.voter && self.matched(it.id()) <= mark);
         if !next.seat(self.me()).is_some_and(|seat| seat.voter) {
             if let Some(heir) = self.heir() {
                 self.hand_over(heir, LAST_ANSWERS, "this node is being replaced");
             }
-        } else if let Some(mark) = self.mark_to_pass(&next).filter(is_untried) {
+        } else if let Some(mark) = self.mark_to_pass(&next)
+            && next.seats.iter().any(|seat| seat.voter && self.matched(seat.id()) <= mark)
+        {
             if self.raft.raft_log.committed <= mark {
                 // The same members again, so that there is something to write.
                 self.propose_members(&self.membership.clone());
             }
         } else {
+            self.leader.iter_mut().for_each(|leader| leader.trial = None);
             self.propose_members(&next);
         }
     }

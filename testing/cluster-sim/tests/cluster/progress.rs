@@ -258,6 +258,31 @@ fn it_is_once_the_load_pauses() {
 }
 
 #[test]
+fn and_on_a_quiet_partition_however_slow_that_voter_is() {
+    for seed in 0..4 {
+        let (mut cluster, [leader, slow, old]) = loaded(seed);
+        cluster.stop_clients();
+        cluster.run_for(ms(4000));
+        let new = cluster.add_node();
+        cluster.start(new);
+        cluster.nodes[slow].process.pause();
+        let request = Request::Replace { old: id(old), new: cluster.nodes[new].config.me.clone() };
+        assert_eq!(cluster.request(leader, request), Ok(()));
+        // Each of its writes takes 4 s.
+        let is_swapped = (0..20).any(|_| {
+            cluster.run_for(ms(4000));
+            let status = |it: &Cluster| it.nodes[slow].status().unwrap();
+            let last = status(&cluster).last_index;
+            cluster.nodes[slow].process.resume();
+            cluster.run_until(ms(50), |it| status(it).last_index > last);
+            cluster.nodes[slow].process.pause();
+            !cluster.member_nodes().contains(&old)
+        });
+        assert!(is_swapped && votes(&cluster, new), "seed {seed}");
+    }
+}
+
+#[test]
 fn the_slow_voter_or_the_old_node_can_be_lost_as_the_new_one_catches_up() {
     for seed in 0..8 {
         let (mut cluster, [slow, old, new]) = replace_beside_a_slow_voter(seed);
