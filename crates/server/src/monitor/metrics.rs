@@ -132,7 +132,7 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
         ("queue_ratio", "How full the queue of commits is", service.queue_ratio()),
     ];
     gauges.extend(info.head.map(|head| ("seq", "The last saved commit", head.seq as f64)));
-    let expiry = service.tls.as_ref().and_then(expiry);
+    let expiry = service.tls.as_ref().and_then(Tls::expiry);
     gauges.extend(expiry.map(|at| ("certificate_expiry_seconds", "As a Unix time", at as f64)));
     gauges.extend(service.tls.as_ref().map(|tls| {
         ("certificates_refused", "1 if it keeps an earlier set", flag(tls.has_refused_files()))
@@ -160,11 +160,6 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("a string takes any text");
     text
-}
-
-fn expiry(tls: &Tls) -> Option<i64> {
-    let der = tls.certificate();
-    Some(x509_parser::parse_x509_certificate(&der).ok()?.1.validity().not_after.timestamp())
 }
 
 type Reading = (&'static str, &'static str, f64);

@@ -310,3 +310,31 @@ async fn assert_ends_as_own_chain_expires(is_intermediate: bool) {
         async || stream.write(&[]).await.is_err_and(|it| it.to_string().contains("this side"));
     eventually("the node ends it", is_ended).await;
 }
+
+#[test]
+fn the_expiry_is_that_of_the_first_intermediate_above_the_certificate() {
+    let site = Site::new();
+    let files = site.files(Access::Peer);
+    let read = |path| fs::read_to_string(path).unwrap();
+    let key = |path| rcgen::KeyPair::from_pem(&read(path)).unwrap();
+    let (root, now) = (read(files.ca.clone()), time::OffsetDateTime::now_utc());
+    let hour = Duration::from_hours(1);
+    for upper_ends in [now + hour, now - hour] {
+        let issuer = rcgen::Issuer::from_ca_cert_pem(&root, key(files.ca.with_extension("key")));
+        let (mut issuer, mut listed) = (issuer.unwrap(), root.clone());
+        for (name, ends) in [("upper", upper_ends), ("middle", now + 9 * hour)] {
+            let mut params = rcgen::CertificateParams::default();
+            params.distinguished_name.push(rcgen::DnType::CommonName, name);
+            params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+            params.not_after = ends;
+            let its_key = rcgen::KeyPair::generate().unwrap();
+            listed = params.signed_by(&its_key, &issuer).unwrap().pem() + &listed;
+            issuer = rcgen::Issuer::new(params, its_key);
+        }
+        let own = rcgen::CertificateParams::default().signed_by(&key(files.key.clone()), &issuer);
+        fs::write(&files.cert, own.unwrap().pem()).and(fs::write(&files.ca, listed)).unwrap();
+        // A date that has passed counts only if the certificate is no longer trusted.
+        let expiry = Tls::load(files.clone()).unwrap().expiry();
+        assert_eq!(expiry, Some(upper_ends.unix_timestamp()));
+    }
+}

@@ -55,6 +55,7 @@ impl Tls {
     pub fn load(files: TlsFiles) -> io::Result<Self> {
         let pems = files.read()?;
         let (read_at, set) = (Instant::now(), Arc::new(Set::parse(&files, &pems)?));
+        set.warn_of_expired(&files);
         let loaded = Loaded { read_at, pems, set, is_for_node: false, refused: None };
         Ok(Self { files, loaded: Arc::new(Mutex::new(loaded)) })
     }
@@ -95,6 +96,11 @@ impl Tls {
         self.current().own().as_ref().into()
     }
 
+    /// When that or an intermediate next expires, as a Unix time, or when one did that it needs.
+    pub fn expiry(&self) -> Option<i64> {
+        self.current().expiry()
+    }
+
     /// Whether an earlier set is in use, because the files do not make a valid one.
     pub fn has_refused_files(&self) -> bool {
         self.current();
@@ -108,6 +114,7 @@ impl Tls {
             if loaded.set.is_outdated()
                 && let Ok(set) = Set::parse(&self.files, &loaded.pems)
             {
+                set.warn_of_expired(&self.files);
                 loaded.set = Arc::new(set);
             }
             // Refused files are tried again, since time alone may make them valid.
@@ -136,6 +143,7 @@ impl Loaded {
         if pems != self.pems {
             let set = Set::parse(files, &pems)?;
             set.may_replace(&self.set, self.is_for_node).map_err(|why| blame(&files.cert, why))?;
+            set.warn_of_expired(files);
             (self.pems, self.set) = (pems, Arc::new(set));
             tracing::info!(cert = %files.cert.display(), "reloaded the TLS certificates");
         }

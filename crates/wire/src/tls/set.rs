@@ -28,33 +28,31 @@ pub(super) struct Set {
     of_nodes: Arc<WebPkiServerVerifier>,
     /// When it was read.
     parsed_at: UnixTime,
-    /// When the first of the intermediates that it trusts expires.
-    good_until: i64,
+    /// When each of the authorities stops being trusted.
+    trusted_until: Vec<i64>,
 }
 
 impl Set {
     pub fn parse(files: &TlsFiles, [ca, cert, key]: &Pems) -> io::Result<Self> {
         let (mut roots, listed) = (RootCertStore::empty(), certificates(&files.ca, ca)?);
-        let (now, mut good_until) = (UnixTime::now().as_secs() as i64, i64::MAX);
-        for authority in &listed {
+        let (now, until) = (UnixTime::now(), trusted_until(&listed));
+        for (authority, &until) in listed.into_iter().zip(&until) {
             // A trust anchor has no dates, so an intermediate must stop being one.
-            let expires = expiry_if_issued_by_one_of(authority, &listed).unwrap_or(i64::MAX);
-            if expires >= now {
-                good_until = good_until.min(expires);
-                roots.add(authority.clone()).map_err(|error| blame(&files.ca, error))?;
+            if until >= now.as_secs() as i64 {
+                roots.add(authority).map_err(|error| blame(&files.ca, error))?;
             }
         }
         let chain = certificates(&files.cert, cert)?;
         let key = PrivateKeyDer::from_pem_slice(key)
             .map_err(|error| blame(&files.key, format!("no private key in PEM form: {error}")))?;
-        Self::new(Arc::new(roots), good_until, chain, key).map_err(|error| {
+        Self::new(Arc::new(roots), (now, until), chain, key).map_err(|error| {
             blame(&files.key, format!("not a usable key for {}: {error}", files.cert.display()))
         })
     }
 
     fn new(
         roots: Arc<RootCertStore>,
-        good_until: i64,
+        (parsed_at, trusted_until): (UnixTime, Vec<i64>),
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, Box<dyn Error>> {
@@ -81,13 +79,31 @@ impl Set {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         client.alpn_protocols = vec![b"h2".to_vec()];
         server.alpn_protocols = vec![b"h2".to_vec()];
-        let (client, server, parsed_at) = (Arc::new(client), Arc::new(server), UnixTime::now());
-        Ok(Self { client, server, chain, of_callers, of_nodes, parsed_at, good_until })
+        let (client, server) = (Arc::new(client), Arc::new(server));
+        Ok(Self { client, server, chain, of_callers, of_nodes, parsed_at, trusted_until })
     }
 
     /// Whether the same files would now make another set.
     pub fn is_outdated(&self) -> bool {
-        UnixTime::now().as_secs() as i64 > self.good_until
+        let since = self.parsed_at.as_secs() as i64..UnixTime::now().as_secs() as i64;
+        self.trusted_until.iter().any(|until| since.contains(until))
+    }
+
+    /// Says so if it leaves out an authority. Those who need that one only learn of an unknown issuer.
+    pub fn warn_of_expired(&self, files: &TlsFiles) {
+        if self.trusted_until.iter().any(|&until| until < self.parsed_at.as_secs() as i64) {
+            let ca = files.ca.display();
+            tracing::warn!(%ca, "an intermediate has expired, so what it signed is not trusted");
+        }
+    }
+
+    /// When its own certificate or an intermediate next expires, or when one did if it no longer passes.
+    pub fn expiry(&self) -> Option<i64> {
+        let (now, mut own) = (UnixTime::now(), expiries(&self.chain));
+        let (leaf, passes) = (own.next(), self.verify(&self.chain, None, now).is_ok());
+        let others = own.chain(self.trusted_until.iter().copied());
+        let others = others.filter(|&expires| !passes || expires >= now.as_secs() as i64);
+        leaf.map(|leaf| others.fold(leaf, i64::min))
     }
 
     pub fn own(&self) -> &CertificateDer<'static> {
@@ -158,12 +174,26 @@ impl Set {
     }
 }
 
-fn expiry_if_issued_by_one_of(der: &CertificateDer, all: &[CertificateDer]) -> Option<i64> {
-    let (_, own) = parse_x509_certificate(der).ok()?;
-    let mut others = all.iter().flat_map(|der| parse_x509_certificate(der));
-    let is_issued =
-        own.issuer() != own.subject() && others.any(|(_, it)| it.subject() == own.issuer());
-    is_issued.then(|| own.validity().not_after.timestamp())
+pub(super) fn expiries(chain: &[CertificateDer<'_>]) -> impl Iterator<Item = i64> {
+    let parsed = chain.iter().flat_map(|der| parse_x509_certificate(der));
+    parsed.map(|(_, it)| it.validity().not_after.timestamp())
+}
+
+/// One that others of `listed` have issued lasts until it expires, or the last of those has ended.
+fn trusted_until(listed: &[CertificateDer<'_>]) -> Vec<i64> {
+    let parsed = Vec::from_iter(listed.iter().map(|der| parse_x509_certificate(der).ok()));
+    let parsed = || parsed.iter().enumerate().filter_map(|(at, it)| Some((at, &it.as_ref()?.1)));
+    let mut until = vec![i64::MAX; listed.len()];
+    // Each round carries the dates at least one step down.
+    for _ in listed {
+        for (at, own) in parsed().filter(|(_, it)| it.issuer() != it.subject()) {
+            let issuers = parsed().filter(|(_, it)| it.subject() == own.issuer());
+            if let Some(above) = issuers.map(|(at, _)| until[at]).max() {
+                until[at] = above.min(own.validity().not_after.timestamp());
+            }
+        }
+    }
+    until
 }
 
 fn certificates(path: &Path, pem: &[u8]) -> io::Result<Vec<CertificateDer<'static>>> {

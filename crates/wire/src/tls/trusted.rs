@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use x509_parser::parse_x509_certificate;
 
+use super::set::expiries;
 use super::{Set, Tls};
 
 const CHECK_AFTER: Duration = Duration::from_millis(500);
@@ -77,11 +77,6 @@ impl<S: Unpin> Trusted<S> {
 /// one that is out of date, that is a spare, or its clock is behind. So it is asked ever more seldom.
 fn doubted_after(expires: i64, now: i64) -> i64 {
     if expires >= now { expires } else { now + (now - expires) / 4 }
-}
-
-fn expiries(chain: &[CertificateDer<'_>]) -> impl Iterator<Item = i64> {
-    let parsed = chain.iter().flat_map(|der| parse_x509_certificate(der));
-    parsed.map(|(_, it)| it.validity().not_after.timestamp())
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Trusted<S> {
