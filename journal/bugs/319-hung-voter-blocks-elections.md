@@ -18,7 +18,7 @@ the three rules taken out of the replica.
 
 A storm hangs disks for up to 16 s, and requires that two sound nodes go on beside a hung one. It found 382. It then failed in 1 seed of 9,500, where the
 hung leader alone had synced an entry and both followers had restarted. That wait is right, since for all that they know the entry is saved. The node now
-says that its disk hangs, and the storm expects the wait. With any one of the three rules taken out, 500 such storms still passed: they show that a
+says that its disk hangs, and the storm expects the wait, as does `hung_votes::an_entry_that_only_a_hung_disk_has_synced_is_waited_for`. With any one of the three rules taken out, 500 such storms still passed: they show that a
 partition goes on, and only the model shows the harm.
 
 **What failed.** At first any such vote counted as an untrusted one. The model then found one term led twice: with two voters, and with two hung disks.

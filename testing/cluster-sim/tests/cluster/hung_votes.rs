@@ -73,3 +73,18 @@ fn a_node_whose_log_has_hung_says_so_while_it_leads_and_after() {
     cluster.kill(follower);
     cluster.wait_for("a reason", |it| says_so(status(it).waiting));
 }
+
+/// For all that the others know, that entry is a saved commit which one of them has lost.
+#[test]
+fn an_entry_that_only_a_hung_disk_has_synced_is_waited_for() {
+    let (mut cluster, [hung, sound @ ..]) = loaded(4);
+    cluster.network.starved.extend(sound);
+    cluster.run_for(ms(100));
+    sound.into_iter().for_each(|node| cluster.kill(node));
+    cluster.network.heal();
+    cluster.run_for(ms(1500));
+    cluster.nodes[hung].process.pause();
+    sound.into_iter().for_each(|node| cluster.start(node));
+    assert!(sound.iter().all(|&node| cluster.durable_end(node) < cluster.durable_end(hung)));
+    assert_no_win(cluster, hung);
+}
