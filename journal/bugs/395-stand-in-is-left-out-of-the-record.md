@@ -15,8 +15,10 @@ overwrote that value.
 **Fix.** Stand-ins have 16,384 places of their own, and past those are refused as `overloaded`, which the client already handles. The next record lists them without asking for room. A repeated stand-in
 is judged again until a saved record lists it.
 
-**Test.** The four tests of `stand_ins` in the simulator's `store` suite each failed without the fix. The first case was also run with real programs, as `lose/finding-out-applies-an-unknown-commit late`
+**Test.** The five tests of `stand_ins` in the simulator's `store` suite each failed without the fix. The first case was also run with real programs, as `lose/finding-out-applies-an-unknown-commit late`
 with the conflicts added: it lost the value before the fix, and holds with it. The other two were shown only in the simulator.
+
+**What failed.** In the first form a later conflict of the same client took the place of the stand-in's debt, which made the listing optional again. A tester read that, and the fifth test failed on it.
 
 **Cost.** One record can take up to 2 MiB more than a full disk was priced for. If over 16,384 stand-ins come with no change among them, their clients' later commits are refused until some other
 commit changes data. Speed was not measured.

@@ -61,8 +61,8 @@ fn a_stand_in_that_cannot_wait_for_a_record_is_refused() {
     assert_shut_out(&node, taken - 1);
 }
 
-#[test]
-fn a_stand_in_is_listed_by_a_delete_that_takes_the_last_room() {
+/// Runs `after` behind a stand-in, and then saves a delete that leaves no room for listings.
+fn assert_listed_on_a_full_disk(after: impl FnOnce(&Node)) {
     const DISK: u64 = 16 << 20;
     let disk = SimDisk::new(1);
     disk.set_capacity(DISK);
@@ -71,10 +71,25 @@ fn a_stand_in_is_listed_by_a_delete_that_takes_the_last_room() {
     disk.write("filler", &vec![1; (DISK - disk.used()) as usize]);
     (0..MANY / 2).for_each(|client| conflict(&node, client, 1));
     stand_in(&node, 0).unwrap();
+    after(&node);
     node.store.commit(Commit::new().delete(1, "title")).unwrap();
     disk.set_capacity(64 * DISK);
     crash(&mut node);
     assert_shut_out(&node, 0);
+}
+
+#[test]
+fn a_stand_in_is_listed_by_a_delete_that_takes_the_last_room() {
+    assert_listed_on_a_full_disk(|_| {});
+}
+
+#[test]
+fn a_later_conflict_of_its_client_does_not_make_a_stand_ins_listing_optional() {
+    assert_listed_on_a_full_disk(|node| {
+        let claim = Commit::new().when(1, "absent", Expect::Present).put(1, "absent", "");
+        let outcome = node.store.commit(of_python(claim, 0, 3));
+        assert!(matches!(outcome, Err(CommitError::Conflict(_))));
+    });
 }
 
 #[test]

@@ -42,6 +42,16 @@ struct Debt {
     after: u64,
 }
 
+impl Debt {
+    /// The one debt of a client that also has an `earlier` one. A stand-in's is never put off.
+    fn with(self, earlier: Option<&Debt>) -> Self {
+        match earlier {
+            Some(&it) if it.is_stand_in => Self { transient: it.transient && self.transient, ..it },
+            _ => self,
+        }
+    }
+}
+
 impl Used {
     pub fn is_owed(&self, name: &[u8]) -> bool {
         self.owed.contains_key(name)
@@ -55,17 +65,24 @@ impl Used {
         self.owed.len() + self.deferred.len()
     }
 
+    fn owe(&mut self, name: Bytes, debt: Debt) {
+        let debt = debt.with(self.owed.get(&name));
+        self.owed.insert(name, debt);
+    }
+
     /// Ends a round whose answers wait for the batch `index`.
     pub fn end_round(&mut self, index: u64, saved_index: u64) {
-        let wait = |(name, debt)| (name, Debt { after: index, ..debt });
-        self.owed.extend(self.deferred.drain(..).map(wait));
+        for (name, debt) in std::mem::take(&mut self.deferred) {
+            self.owe(name, Debt { after: index, ..debt });
+        }
         while self.listed.pop_front_if(|listed| listed.0 <= saved_index).is_some() {}
     }
 
     /// Takes back what the batches after `index` have listed.
     pub fn rewind(&mut self, index: u64) {
         while let Some((_, name, debt)) = self.listed.pop_back_if(|listed| listed.0 > index) {
-            self.owed.entry(name).or_insert(debt);
+            let debt = self.owed.get(&name).map_or(debt, |later| later.with(Some(&debt)));
+            self.owed.insert(name, debt);
         }
     }
 }
@@ -81,7 +98,7 @@ impl Sequencer {
         let debt = Debt { transient, is_stand_in, after: 0 };
         match id.is_made_by_a_client() && !is_stand_in {
             true => self.used.deferred.push((name, debt)),
-            false => drop(self.used.owed.insert(name, debt)),
+            false => self.used.owe(name, debt),
         }
     }
 
