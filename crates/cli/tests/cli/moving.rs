@@ -311,3 +311,22 @@ fn a_load_does_not_age_a_key_that_was_written_meanwhile() {
         assert_eq!(is_young, [vec![true; 2], vec![false; 126]].concat());
     }
 }
+
+/// The key must come and go between a load's look, its commit and its next look, so this tries often.
+#[test]
+fn a_load_that_overwrites_passes_a_key_that_comes_and_goes() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(&dir, &["--shards=8"]);
+    let mut client = node.call(["apply", "--in-flight=1"]).spawn();
+    let (mut stdin, key) = (client.stdin(), json!({"shard": 1, "key": "k0"}));
+    let mut ops = [key.clone(), key];
+    (ops[0]["op"], ops[0]["value"], ops[1]["op"]) = ("put".into(), "held".into(), "delete".into());
+    let steps = String::from_iter(ops.map(|op| format!("{}\n", json!({"ops": [op]}))));
+    let churn = std::thread::spawn(move || while stdin.write_all(steps.as_bytes()).is_ok() {});
+    client.line();
+    let keys = String::from_iter((0..20).map(|n| entry(1, &format!("k{n}"), 1)));
+    (0..60)
+        .for_each(|_| drop(node.call(["load", "--overwrite"]).input(keys.clone()).run().success()));
+    client.stop(Signal::KILL);
+    churn.join().unwrap();
+}

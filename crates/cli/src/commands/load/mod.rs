@@ -249,9 +249,11 @@ impl Args {
             })?;
         }
         let (mut written, mut left, mut any_gone) = (Commit::new(), 0, false);
+        // A key may have come and gone again, which shows only once it is alone in a conflict.
+        let is_alone = self.overwrite && puts.len() == 1;
         for (at, version) in versions.into_iter().enumerate() {
             let put = &mut puts[at];
-            if version.is_some() && version != put.found {
+            if (is_alone && put.found.is_none()) || (version.is_some() && version != put.found) {
                 let Dumped { shard, key, value, .. } = put.entry;
                 written = written.put(*shard, key.clone(), value.clone());
                 if !self.overwrite {
@@ -266,7 +268,7 @@ impl Args {
             left += 1;
         }
         if written.ops.is_empty() {
-            ensure!(any_gone, conflict);
+            ensure!(any_gone || (self.overwrite && left > 1), conflict);
         } else {
             runtime::block_on(writer.commit(written)).map_err(Failure::from)?;
         }
