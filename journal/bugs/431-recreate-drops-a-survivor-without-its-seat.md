@@ -8,7 +8,7 @@ flipped.
 
 **Cause.** That of 433, which is the same bug, found at the same time.
 
-**Fix.** That of 433. The refusal advises making such a node the seed, since it cannot be forced to recover.
+**Fix.** That of 433. Bug 444 corrected its advice.
 
 **Test.** That of 433. The tester's script exits 0.
 

@@ -15,6 +15,7 @@ use shardroot_wire::pb::{ClusterMap, CreateRequest, Description, Expected, Host,
 use tonic::Code;
 
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, STARTING};
+use super::succession::seq_of;
 use super::topology::Machine;
 
 /// An id. Replication gives 0 and the highest number meanings of their own.
@@ -195,14 +196,13 @@ pub fn founder<'a>(placement: &Placement, nodes: &'a [Description]) -> Result<&'
         [] => Ok(&nodes[0]),
         [one] => Ok(one),
         [one, other, ..] => {
-            let seq = |node: &Description| node.head.as_ref().map_or(0, |head| head.seq);
             bail!(
                 "{} holds a store at seq {}, and {} one at seq {}, but a partition starts from one \
                  store: decide which, and move the other away",
                 one.addr,
-                seq(one),
+                seq_of(one),
                 other.addr,
-                seq(other)
+                seq_of(other)
             )
         }
     }

@@ -49,7 +49,10 @@ pub async fn check(
     losses.extend(survivors.filter(|it| may_have_left(it, new)).map(|node| {
         let (addr, seq) = (&node.addr, seq_of(node));
         let against = if seq > seed { "these nodes only at" } else { "may have other commits than these nodes at" };
-        let way = if node.seat.is_some() { "use `cluster force-recover`" } else { "make it the seed" };
+        let way = match node.seat {
+            Some(_) => "use `cluster force-recover`",
+            None => "stop it, make a `backup --durable` of it in a new place, and restore that",
+        };
         format!("{addr} still has partition {number} at seq {seq}, and {against} {seed}. To go on from it, {way}")
     }));
     losses.extend(old.iter().filter(|report| report.is_closed()).map(|closed| {
@@ -91,7 +94,7 @@ fn may_have_left(old: &Description, new: &[Description]) -> bool {
 }
 
 /// The last commit that `node` holds. Release 0.2.0 gives only its root.
-fn seq_of(node: &Description) -> u64 {
+pub fn seq_of(node: &Description) -> u64 {
     [&node.last_head, &node.head].into_iter().flatten().map(|head| head.seq).max().unwrap_or(0)
 }
 

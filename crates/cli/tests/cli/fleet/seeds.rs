@@ -88,3 +88,33 @@ fn init_names_every_partition_that_its_override_would_start_empty() {
     seed(&new, 0, &old.path(0));
     new.init(3, 1).run().fails_with("partition 1 would").fails_with("partition 2 would");
 }
+
+#[test]
+fn a_crashed_replica_with_no_seat_is_named_at_its_last_commit_and_can_be_gone_on_from() {
+    let mut rig = Rig::blank(9, &["--shards=8"]);
+    rig.init(2, 3).run().success();
+    rig.put(0, 1, "in the backup").run().success();
+    seed(&rig, 6, &rig.path(3));
+    rig.put(0, 1, "only in the logs").run().success();
+    let survivor = 3;
+    rig.status_when("every copy has it", |status| {
+        status["partitions"][1]["nodes"].as_array().unwrap().iter().all(|node| node["seq"] == 2)
+    });
+    (3..6).for_each(|machine| rig.kill(machine));
+    fs::remove_file(rig.path(survivor).join("member")).unwrap();
+    rig.start(survivor);
+    recreate(&rig, &[6, 7, survivor]).run().fails_with("one at seq 2");
+    recreate(&rig, &[6, 7, 8]).run().fails_with("`backup --durable`");
+
+    rig.kill(survivor);
+    fs::remove_dir_all(rig.path(6)).unwrap();
+    let place = rig.path("new place");
+    shardroot(["backup", "--durable", "--to"])
+        .args([&place])
+        .dir(rig.path(survivor))
+        .run()
+        .success();
+    shardroot(["restore", "--from"]).args([&place]).dir(rig.path(6)).run().success();
+    recreate(&rig, &[6, 7, 8]).run().success();
+    assert_eq!(rig.get(0, 1), "only in the logs");
+}
