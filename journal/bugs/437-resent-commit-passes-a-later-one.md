@@ -8,8 +8,10 @@ and got `seq` 3 behind the second's 2.
 
 **Cause.** Commits of other names wait for the answer to one that may leave no trace. The client knew that of conditions, `add` and `skip_unchanged`, and not of a rule, or of an `append` after the highest number.
 
-**Fix.** Those count too, if the commit has the client's own name. Under a caller's identity the store lists the number in its next record, since 137.
+**Fix.** The store lists the number of a commit that failed and reads no key in the first record behind it, whatever its name. So the resend is refused as `superseded`.
 
-**Test.** `another_client_s_commit_waits_for_one_that_only_the_state_can_fail` saw the later commit saved first without the fix.
+**Test.** `unchanged::a_failed_rule_or_append_is_listed_by_the_first_change_that_is_ordered_behind_it` saw the repeat run without the fix.
 
-**Cost.** A commit with an identity waits for the answer to an earlier `append` that has none. Not measured.
+**What failed.** The first fix had the client wait for these too. That made plain use 70 times slower, and was undone: see 446.
+
+**Cost.** It needs nodes of this release, and has the bounds of 137's listings.

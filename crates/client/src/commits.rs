@@ -83,14 +83,9 @@ impl Lane<Commits> {
         if !self.has_room() {
             return done(Err(unsaved(foreign, Cause::Overloaded, TOO_FAST.into())));
         }
-        let may_fail = |op: &Op| match op {
-            Op::Add { .. } => true,
-            // These seldom do, and under a caller's identity the store's next record has the trace.
-            Op::Append { .. } | Op::SetRetention { .. } => !foreign,
-            _ => false,
-        };
+        let is_add = |op: &Op| matches!(op, Op::Add { .. });
         let may_be_void = !commit.conditions.is_empty()
-            || commit.ops.iter().any(|op| commit.skip_unchanged || may_fail(op));
+            || commit.ops.iter().any(|op| commit.skip_unchanged || is_add(op));
         let is_empty = commit.ops.is_empty() && commit.conditions.is_empty();
         let (commit, done) = (commit.into(), Box::new(done));
         let (is_hollow, sent_under) = (false, (0, 0));

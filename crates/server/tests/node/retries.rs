@@ -94,29 +94,6 @@ async fn a_lost_conflict_does_not_apply_behind_a_later_commit() {
     }
 }
 
-/// After a crash the store would not know that the first had failed, and its resend would apply.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn another_client_s_commit_waits_for_one_that_only_the_state_can_fail() {
-    let (day, most) = (Duration::from_hours(24), shardroot_store::limits::RULES);
-    let rule = |commit: Commit, number| commit.set_retention(format!("{number}/"), day);
-    let last = "m/99999999999999999999";
-    let full = (0..most).fold(Commit::new(), rule).put(0, last, "");
-    for first in [rule(Commit::new(), most), Commit::new().append(0, "m/", "")] {
-        let rig = Rig::start().await;
-        let client = rig.client();
-        client.commit(full.clone()).await.unwrap();
-
-        rig.proxy.set(Flow::Deaf);
-        let makes_room = Commit::new().remove_retention("0/").delete(0, last).id("b", 1);
-        let outcomes = [first, makes_room].map(|commit| client.commit(commit));
-        tokio::time::sleep(Duration::from_millis(200)).await;
-        assert_eq!(rig.store.head().seq, 1);
-        rig.proxy.set(Flow::Open);
-        let outcomes = join_all(outcomes).await;
-        assert!(outcomes[0].is_err() && outcomes[1].is_ok(), "{outcomes:?}");
-    }
-}
-
 #[tokio::test]
 async fn only_a_commit_that_no_one_sent_is_refused_when_time_runs_out() {
     let mut rig = Rig::start().await;

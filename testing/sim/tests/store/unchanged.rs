@@ -157,3 +157,20 @@ fn a_stand_in_lasts_from_the_first_change_that_is_ordered_behind_it() {
     crash(&mut node);
     assert_superseded(&node, named(Commit::new().put(1, "title", "old"), 1));
 }
+
+/// No client waits for the answer to these before it sends a commit of another name.
+#[test]
+fn a_failed_rule_or_append_is_listed_by_the_first_change_that_is_ordered_behind_it() {
+    let rule = |commit: Commit, number| commit.set_retention(format!("{number}/"), 1000 * MINUTE);
+    let last = "m/99999999999999999999";
+    for first in [rule(Commit::new(), limits::RULES), Commit::new().append(1, "m/", "")] {
+        let mut first = first.id("0123456789abcdef01234567", 1);
+        first.id.as_mut().unwrap().since = Some(0);
+        let mut node = Node::new(roomy_options(4, 1 << 20));
+        node.store.commit((0..limits::RULES).fold(Commit::new(), rule).put(1, last, "")).unwrap();
+        node.store.forward(first.clone(), drop);
+        node.store.commit(Commit::new().remove_retention("0/").delete(1, last)).unwrap();
+        crash(&mut node);
+        assert_superseded(&node, first);
+    }
+}

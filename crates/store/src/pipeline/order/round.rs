@@ -149,7 +149,7 @@ impl<'a> Round<'a> {
                         return None;
                     }
                 };
-                id.into_iter().for_each(|id| self.decide(id, &pending.reply, &verdict));
+                id.into_iter().for_each(|id| self.decide(id, &pending, &verdict));
                 verdict
             }
         };
@@ -192,7 +192,8 @@ impl<'a> Round<'a> {
         }
     }
 
-    fn decide(&mut self, id: &Identity, reply: &Reply, verdict: &Verdict) {
+    fn decide(&mut self, id: &Identity, pending: &Pending, verdict: &Verdict) {
+        let Pending { request, reply, .. } = pending;
         let Sequencer { clients, draft, round, index, .. } = &mut *self.sequencer;
         let client = match clients.get_mut(&id.client) {
             Some(client) => client,
@@ -215,7 +216,8 @@ impl<'a> Round<'a> {
                 | Verdict::Failed(CommitError::Conflict(_) | CommitError::Invalid(_))
         );
         if is_void && (reply.has_ops || is_stand_in) {
-            self.sequencer.note_used(id, is_stand_in);
+            let reads = request.iter().flat_map(Request::keys_read).next().is_some();
+            self.sequencer.note_used(id, is_stand_in, reads);
         }
     }
 

@@ -88,15 +88,16 @@ impl Used {
 }
 
 impl Sequencer {
-    /// Notes that the commit `id`, which was just decided, changed nothing.
-    pub(super) fn note_used(&mut self, id: &Identity, is_stand_in: bool) {
+    /// Notes that the commit `id`, which was just decided, changed nothing. The project's clients
+    /// foresee that only of one that `reads` keys. Behind any other they send on without waiting.
+    pub(super) fn note_used(&mut self, id: &Identity, is_stand_in: bool, reads: bool) {
         if self.used.len() >= MOST_OWED && !is_stand_in {
             return;
         }
         let name = self.clients[&id.client].name.clone();
         let transient = id.since.is_some_and(|since| since <= self.seq);
         let debt = Debt { transient, is_stand_in, after: 0 };
-        match id.is_made_by_a_client() && !is_stand_in {
+        match id.is_made_by_a_client() && !is_stand_in && reads {
             true => self.used.deferred.push((name, debt)),
             false => self.used.owe(name, debt),
         }
