@@ -213,12 +213,17 @@ fn a_slow_lookup_does_not_use_up_the_time_to_connect() {
 
 #[tokio::test]
 async fn a_node_ends_a_connection_once_its_own_certificate_has_expired() {
-    assert_ends_as_own_chain_expires(false).await;
+    assert_ends_as_own_chain_expires(Brief::Own).await;
 }
 
 #[tokio::test]
 async fn a_node_ends_a_connection_once_its_own_intermediate_has_expired() {
-    assert_ends_as_own_chain_expires(true).await;
+    assert_ends_as_own_chain_expires(Brief::Presented).await;
+}
+
+#[tokio::test]
+async fn a_node_ends_a_connection_once_an_intermediate_that_it_only_lists_has_expired() {
+    assert_ends_as_own_chain_expires(Brief::Listed).await;
 }
 
 #[tokio::test]
@@ -273,7 +278,15 @@ async fn an_intermediate_among_the_authorities_is_trusted_only_until_it_expires(
     connect(&rig, Some(&serving)).await.unwrap();
 }
 
-async fn assert_ends_as_own_chain_expires(is_intermediate: bool) {
+/// Which certificate expires: the node's, or an intermediate in its own file or in the authorities'.
+#[derive(PartialEq)]
+enum Brief {
+    Own,
+    Presented,
+    Listed,
+}
+
+async fn assert_ends_as_own_chain_expires(which: Brief) {
     let site = Site::new();
     let (serving, calling) = (site.files(Access::Peer), site.files(Access::Write));
     let read = |path| fs::read_to_string(path).unwrap();
@@ -281,7 +294,7 @@ async fn assert_ends_as_own_chain_expires(is_intermediate: bool) {
     let issuer = key(serving.ca.with_extension("key"));
     let issuer = rcgen::Issuer::from_ca_cert_pem(&read(serving.ca.clone()), issuer).unwrap();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (addr, caller) = (listener.local_addr().unwrap().to_string(), Tls::load(calling).unwrap());
+    let addr = listener.local_addr().unwrap().to_string();
 
     // On a slow machine the certificate may expire before the handshake.
     let mut accepted = None;
@@ -290,13 +303,16 @@ async fn assert_ends_as_own_chain_expires(is_intermediate: bool) {
         let mut middle = rcgen::CertificateParams::default();
         middle.distinguished_name.push(rcgen::DnType::CommonName, "middle");
         middle.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
-        let brief = if is_intermediate { &mut middle } else { &mut params };
+        let brief = if which == Brief::Own { &mut params } else { &mut middle };
         brief.not_after = time::OffsetDateTime::now_utc() + Duration::from_secs(2);
         let middle_key = rcgen::KeyPair::generate().unwrap();
         let above = middle.signed_by(&middle_key, &issuer).unwrap();
         let middle = rcgen::Issuer::new(middle, middle_key);
         let signed = params.signed_by(&key(serving.key.clone()), &middle).unwrap();
-        fs::write(&serving.cert, signed.pem() + &above.pem()).unwrap();
+        fs::write(&serving.cert, signed.pem()).unwrap();
+        let file = if which == Brief::Listed { &serving.ca } else { &serving.cert };
+        fs::write(file, read(file.clone()) + &above.pem()).unwrap();
+        let caller = Tls::load(calling.clone()).unwrap();
         // Nothing wakes the caller after its first call, so it never checks.
         let mut rpc = StoreClient::new(shardroot_wire::dial_untimed(&addr, Some(&caller)).unwrap());
         tokio::spawn(async move { rpc.locate(pb::LocateRequest {}).await });

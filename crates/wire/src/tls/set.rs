@@ -89,6 +89,11 @@ impl Set {
         self.trusted_until.iter().any(|until| since.contains(until))
     }
 
+    /// When each of its intermediates ends, presented or listed.
+    pub fn intermediates_end(&self) -> impl Iterator<Item = i64> {
+        expiries(&self.chain[1..]).chain(self.trusted_until.iter().copied())
+    }
+
     /// Says so if it leaves out an authority. Those who need that one only learn of an unknown issuer.
     pub fn warn_of_expired(&self, files: &TlsFiles) {
         if self.trusted_until.iter().any(|&until| until < self.parsed_at.as_secs() as i64) {
@@ -99,10 +104,10 @@ impl Set {
 
     /// When its own certificate or an intermediate next expires, or when one did if it no longer passes.
     pub fn expiry(&self) -> Option<i64> {
-        let (now, mut own) = (UnixTime::now(), expiries(&self.chain));
-        let (leaf, passes) = (own.next(), self.verify(&self.chain, None, now).is_ok());
-        let others = own.chain(self.trusted_until.iter().copied());
-        let others = others.filter(|&expires| !passes || expires >= now.as_secs() as i64);
+        let (now, leaf) = (UnixTime::now(), expiries(&self.chain).next());
+        let passes = self.verify(&self.chain, None, now).is_ok();
+        let others =
+            self.intermediates_end().filter(|&expires| !passes || expires >= now.as_secs() as i64);
         leaf.map(|leaf| others.fold(leaf, i64::min))
     }
 

@@ -40,10 +40,11 @@ impl<S: Unpin> Trusted<S> {
         chain: Vec<CertificateDer<'static>>,
         name: Option<ServerName<'static>>,
     ) -> Self {
-        let (mut own, time) = (expiries(set.own_chain()), UnixTime::now());
-        let (leaf, now) = (own.next().unwrap_or(0), time.as_secs() as i64);
+        let (leaf, time) = (expiries(set.own_chain()).next(), UnixTime::now());
+        let (leaf, now) = (leaf.unwrap_or(0), time.as_secs() as i64);
         // One that is out of date is a spare, if this side's own authorities do without it.
-        let own = own
+        let own = set
+            .intermediates_end()
             .filter(|&expires| expires >= now || set.verify(set.own_chain(), None, time).is_err());
         let own_expires = own.map(|expires| doubted_after(expires, now)).fold(leaf, i64::min);
         let expires = expiries(&chain).min().unwrap_or(0);
