@@ -14,7 +14,9 @@ cluster = Cluster().form()
 
 
 def seconds(name: str, op: dict) -> float:
-    named = lambda n: {"id": {"client": name, "n": n + 1}, "ops": [put(1, "k", "v")]}
+    def named(n):
+        return {"id": {"client": name, "n": n + 1}, "ops": [put(1, "k", "v")]}
+
     text = lines({"ops": [op]} if n % 2 else named(n) for n in range(4000))
     began = time.monotonic()
     run("apply", "--addr", cluster.addr, stdin=text)
