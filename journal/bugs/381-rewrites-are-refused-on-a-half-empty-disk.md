@@ -22,5 +22,5 @@ waiting behind a put.
 **Cost.** On a disk that is short, deletes and empty commits can wait behind a put, for up to 5 s each time. A tester saw a delete wait 6 s on a full disk, and a put of 6 MiB wait 17 s
 among four such writers on disks of 128 MiB. From reading, the Rust client may shed commits as `overloaded` meanwhile. Speed was not measured.
 
-The same tester still had up to 1% of puts refused under repeated kills, on disks of 56 MiB with 32 MB live, and none in a run without kills. That was not traced. A store that opens on a short disk
+The same tester still had up to 1% of puts refused under repeated kills, on disks of 56 MiB with 32 MB live, and none in a run without kills. That was not traced: three more runs showed none, nor did three of 5e87bd0. A store that opens on a short disk
 counts as having nothing to reclaim, as it did in 5e87bd0, which may be the cause.
