@@ -262,12 +262,22 @@ impl Replica {
         Some(if is_away { leader.marks[1] } else { *leader.trial.get_or_insert(committed) })
     }
 
+    /// A trial that ended while something else held the demotion up says nothing of later.
+    fn drop_trial_if_passed(&mut self) {
+        let staying = self.membership.seats.iter().filter(|seat| seat.voter && !seat.leaving);
+        let least = staying.map(|seat| self.matched(seat.id())).min();
+        if let Some(leader) = &mut self.leader {
+            leader.trial.take_if(|mark| least > Some(*mark));
+        }
+    }
+
     fn change_members(&mut self) {
         if !self.can_change_members() {
             return;
         }
         let position = self.position(self.membership_index).unwrap_or(self.last());
         let Some(next) = self.membership.next(position, |id| self.health(id)) else {
+            self.drop_trial_if_passed();
             return self.end_reservation_if_due();
         };
         if !next.seat(self.me()).is_some_and(|seat| seat.voter) {

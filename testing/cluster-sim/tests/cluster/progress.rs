@@ -204,6 +204,18 @@ fn nor_is_one_that_is_being_replaced() {
         cluster.run_for(ms(3000));
         cluster.nodes[hung].process.pause();
         cluster.start(new);
+        if seed % 2 == 1 {
+            // The disk passes one trial while the new node is away, and then hangs for good.
+            cluster
+                .wait_for("the new node", |it| it.nodes[new].status().is_some_and(|it| it.trusted));
+            cluster.run_for(ms(200));
+            cluster.kill(new);
+            cluster.run_for(ms(600));
+            cluster.nodes[hung].process.resume();
+            cluster.run_for(ms(2000));
+            cluster.nodes[hung].process.pause();
+            cluster.start(new);
+        }
         cluster.wait_for("a promotion", |it| votes(it, new));
         cluster.add_client(ms(10));
         await_commit(&mut cluster);
