@@ -1,6 +1,6 @@
 # 388. A feed or a dump waited for ever on a node whose read hung
 
-Status: fixed
+Status: partly fixed
 Found by: the tester of the clients and connectors
 
 **How it showed.** A node knew that it had stalled, and both peers were well. `watch --follower-reads` printed 1 of 11 commits and `dump` 393 of 801 lines, and neither ended in 100 s.
@@ -11,4 +11,11 @@ Found by: the tester of the clients and connectors
 
 **Test.** `a_read_that_does_not_return_is_given_up_once_the_node_has_stalled` ran out of time without the fix. `stuck/hung-read-holds-a-stream-for-ever` holds, also with `dump`.
 
-**Cost.** A dump can be cut by one slow read on a node that has stalled for another reason. A lone node that is in no cluster reports no stall, so its callers still wait for its disk.
+**Cost.** A dump can be cut by one slow read on a node that has stalled for another reason.
+
+**What is left.** A lone node reports no stall, and a partition with `replicas = 1` runs as one. There the feed printed 1 of 11 commits and the dump 393 of 801 lines, and both still waited after 30 s,
+while `cluster status --check` passed. The feed did the same on a node in no cluster. With no read hung, all three came whole. The tester of the clients found the case of `replicas = 1`. No fix was tried.
+
+Known issue: on a lone node, or in a partition with `replicas = 1`, a disk read that hangs leaves feeds and dumps waiting past their `--timeout`, while `cluster status` says healthy. Run three copies, or give such callers a time limit of your own.
+
+Expected to fail: stuck/hung-read-on-a-lone-node-passes-for-health (race)

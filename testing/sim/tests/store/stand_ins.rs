@@ -4,7 +4,7 @@
 use shardroot_sim::{SimDisk, Survival};
 use shardroot_store::{Cause, Commit, CommitError, Expect, Outcome};
 
-use crate::node::Node;
+use crate::node::{MINUTE, Node};
 use crate::roomy_options;
 
 /// The store keeps so many verdicts, and so many clients with conflicts can wait for a record.
@@ -98,4 +98,15 @@ fn a_stand_in_is_not_called_superseded_until_a_record_lists_it() {
     let first = stand_in(&node, 0).unwrap();
     (1..=MANY).for_each(|number| conflict(&node, 0, number.into()));
     assert_eq!(stand_in(&node, 0), Ok(first));
+}
+
+/// A client sends no change while its stand-in is refused, so it cannot end this by itself.
+#[test]
+#[should_panic(expected = "too many clients wait for a record")]
+fn a_refused_stand_in_is_taken_later_though_no_other_client_changes_data() {
+    let node = roomy();
+    let next = (0..2 * MANY).take_while(|&client| stand_in(&node, client).is_ok()).count() as u32;
+    node.world.run_for(10 * MINUTE);
+    node.store.checkpoint().unwrap();
+    node.store.commit(of_python(Commit::new(), next, 3)).unwrap();
 }

@@ -7,7 +7,7 @@ use shardroot_store::disk::{Files, Mode};
 use shardroot_store::format::{Dir, Name, purge_mark};
 use shardroot_store::image::WORKSHOP;
 use shardroot_store::observer::Observer;
-use shardroot_store::{Error, Options, Scan};
+use shardroot_store::{Commit, Error, Options, Scan};
 
 use super::node::{MINUTE, Node};
 use super::{put_in, roomy_options};
@@ -291,4 +291,25 @@ fn a_log_with_a_bad_inode_and_only_some_copies_stops_no_checkpoint() {
 fn a_store_opens_though_its_reserve_has_a_bad_inode() {
     let mut node = Node::new(roomy_options(1, 0));
     crash_with_a_bad_inode(&mut node, Name::Reserve, roomy_options(1, 0));
+}
+
+#[test]
+#[should_panic(expected = "checkpoints keep failing")]
+fn a_log_whose_inode_goes_bad_under_a_running_store_stops_no_other_shard() {
+    let options =
+        Options { descriptors: Some(16), checkpoint_bytes: 1 << 20, ..roomy_options(64, 1 << 20) };
+    let node = Node::new(options);
+    node.store.commit(put_in([0])).unwrap();
+    let log = first_in(&node, Dir::Logs);
+    // The other shards take its descriptor, so the log must be opened again.
+    (1..64).for_each(|shard| _ = node.store.commit(put_in([shard])).unwrap());
+    node.store.checkpoint().unwrap();
+    fail_inode_of(&node.process, log);
+    // The commit that meets the fault may be refused.
+    _ = node.store.commit(put_in([0]));
+    node.world.run_for(10 * MINUTE);
+    for round in 0..=u8::MAX {
+        node.store.commit(Commit::new().put(1, "key", vec![round; 64 << 10])).unwrap();
+        node.world.run_for(MINUTE / 600);
+    }
 }
