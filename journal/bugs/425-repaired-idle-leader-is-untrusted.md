@@ -1,6 +1,6 @@
 # 425. The repaired leader of a quiet partition still lost its trust
 
-Status: fixed
+Status: partly fixed
 Found by: the tester of replication's newest fixes
 
 **How it showed.** A damaged leader handed over, and was repaired while no commits flowed. If the third node died during the fetch, there was no leader
@@ -13,5 +13,17 @@ shorter log, which ends its trust (383).
 
 **Test.** `fetches::and_the_repaired_leader_of_a_quiet_partition`: without the fix no commit came. The reproduction held three times of three.
 
-**Cost.** Such a repair begins up to 5 s later. From reading, a node still comes back untrusted if the last commit was never returned, or if an election
-or a change of members falls in the last 2 s of that wait. The partition then needs its third node, as it did before 383.
+**Cost.** Such a repair begins up to 5 s later.
+
+**What is left.** In two cases the image is still short, the node comes back untrusted, and the partition needs its third node, as it did before 383.
+No checkpoint covers a last commit that was never returned. And a repair that is already overdue begins right after a change of members, such as the
+promotion that it waited for. In the simulator each left no leader on 4 seeds of 4. With an empty commit first, or with the damage after the promotion, the
+node kept its trust. Neither was tried on the real programs, and no fix was tried.
+
+**What failed.** From reading, an election late in the wait was thought to do the same. It does not, since a new leader begins the 5 s again. With a handover
+0.1 to 4.6 s into the wait, the node kept its trust in 21 simulated runs of 21.
+
+Known issue: if a node of a quiet partition is repaired just after a change of members, or while the last commit has never been returned (its leader died first), it comes back untrusted. If another node goes down during that repair, there is no leader until it is back. Start that node.
+
+Expected to fail: testing/cluster-sim/tests/cluster/fetches.rs::and_one_that_was_repaired_after_a_commit_that_was_never_returned
+Expected to fail: testing/cluster-sim/tests/cluster/fetches.rs::and_one_whose_repair_had_waited_for_a_third_voter

@@ -126,6 +126,51 @@ fn and_the_repaired_leader_of_a_quiet_partition() {
     }
 }
 
+/// Kills the third node during the fetch, and requires that the other two go on.
+fn go_on_after_a_repair(mut cluster: Cluster, repaired: usize) {
+    cluster.wait_for("a fetch", |it| it.nodes[repaired].status().is_none());
+    let last = cluster.status().unwrap().last_index;
+    cluster.kill(3 - repaired - cluster.leader().unwrap());
+    cluster.wait_for("an image", |it| it.counts.contains_key("images installed"));
+    cluster.run_for(ms(10_000));
+    let status = cluster.nodes[repaired].status().unwrap();
+    assert!(status.trusted || status.last_index >= last, "a short image has cost it its trust");
+    cluster.commit_nothing();
+}
+
+/// A known issue. No checkpoint covers a commit that was never returned, so no image does.
+#[test]
+#[should_panic(expected = "a short image has cost it its trust")]
+fn and_one_that_was_repaired_after_a_commit_that_was_never_returned() {
+    let (mut cluster, [old, second, third]) = crate::loaded(0);
+    cluster.stop_clients();
+    cluster.network.cuts.extend([(second, old), (third, old)]);
+    cluster.nodes[old].store().unwrap().submit(Commit::new().put(0, "k", "v"), drop);
+    cluster.run_for(ms(100));
+    cluster.kill(old);
+    cluster.network.heal();
+    cluster.wait_for("a leader", |it| it.leader().is_some());
+    cluster.start(old);
+    let repaired = 3 - old - cluster.await_health();
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.request(repaired, Request::Repair(0)), Ok(()));
+    go_on_after_a_repair(cluster, repaired);
+}
+
+/// A known issue. The repair is overdue, so it waits for no checkpoint after the promotion.
+#[test]
+#[should_panic(expected = "a short image has cost it its trust")]
+fn and_one_whose_repair_had_waited_for_a_third_voter() {
+    let (mut cluster, [_, repaired, third]) = crate::loaded(0);
+    cluster.stop_clients();
+    cluster.kill(third);
+    cluster.wait_for("a demotion", |it| !crate::votes(it, third));
+    assert_eq!(cluster.request(repaired, Request::Repair(0)), Ok(()));
+    cluster.run_for(ms(6000));
+    cluster.start(third);
+    go_on_after_a_repair(cluster, repaired);
+}
+
 #[test]
 fn one_whose_process_ended_meanwhile_is_not() {
     let (mut cluster, behind) = lose_a_follower_during_a_fetch(4);
