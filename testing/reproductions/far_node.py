@@ -3,11 +3,14 @@
 Call `isolate(network=True)` first. Needs root and iproute2.
 """
 
+import base64
 import json
+import os
 import subprocess
 import time
+from typing import NoReturn
 
-from rig import TMP, cleanup, kill, need, run, spawn, stop, system, within
+from rig import TMP, cleanup, kill, need, run, spawn, stop, system, verdict, within
 
 ADDRS = ["10.9.0.1:7400", "10.9.0.1:7401", "10.9.0.2:7400"]
 
@@ -52,3 +55,17 @@ class FarCluster:
         """The bytes that have passed since."""
         show = ["tc", "-s", "qdisc", "show", "dev", "near"]
         return int(subprocess.check_output(show, text=True).split("Sent ")[-1].split()[0])
+
+
+def judge_one_commit(rate: str, size: int, limit: int) -> NoReturn:
+    """A commit of `size` bytes should reach the far node before its link has carried `limit`."""
+    cluster = FarCluster()
+    cluster.shape(rate)
+    value = base64.b64encode(os.urandom(size * 3 // 4)).decode()
+    seq = run("put", "--addr", ADDRS[0], "--shard", 1, "k", stdin=value)[0]["seq"]
+
+    def has_come() -> bool:
+        return bool(run("status", "--dir", TMP / "n2")[0]["seq"] >= seq)
+
+    within(120, lambda: has_come() or cluster.carried() > limit, 0.2)
+    verdict(has_come(), f"the link has carried {cluster.carried()} bytes for a commit of {size}")

@@ -7,23 +7,8 @@ has carried half as much again. With `control` the link has 4 Mbit/s. Needs root
 from isolation import isolate
 
 isolate(network=True)
-import base64
-import os
 import sys
 
-from far_node import ADDRS, FarCluster
+from far_node import judge_one_commit
 
-from rig import TMP, run, verdict, within
-
-cluster = FarCluster()
-cluster.shape("4mbit" if "control" in sys.argv else "256kbit")
-value = base64.b64encode(os.urandom(450_000)).decode()
-seq = run("put", "--addr", ADDRS[0], "--shard", 1, "k", stdin=value)[0]["seq"]
-
-
-def has_come() -> bool:
-    return bool(run("status", "--dir", TMP / "n2")[0]["seq"] >= seq)
-
-
-within(120, lambda: has_come() or cluster.carried() > 900_000, 0.2)
-verdict(has_come(), f"the link has carried {cluster.carried()} bytes for a commit of {len(value)}")
+judge_one_commit("4mbit" if "control" in sys.argv else "256kbit", size=600_000, limit=900_000)
