@@ -84,13 +84,21 @@ extern "C" fn in_child() {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::io::Seek;
 
     use super::*;
 
+    /// Each test that forks holds this. Its child has every descriptor that is not withheld just
+    /// then, and so would keep another test's lock.
+    pub(in crate::disk) fn turn_to_fork() -> MutexGuard<'static, ()> {
+        static TURN: Mutex<()> = Mutex::new(());
+        TURN.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     #[test]
     fn a_child_that_comes_during_an_open_does_not_share_the_file() {
+        let _turn = turn_to_fork();
         let (path, child) = (tempfile::NamedTempFile::new().unwrap(), Cell::new(None));
         let opened = open_withheld(|| {
             let mut file = path.reopen()?;

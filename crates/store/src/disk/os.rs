@@ -493,6 +493,7 @@ mod tests {
     #[test]
     #[expect(unsafe_code, reason = "the standard library cannot fork without exec")]
     fn a_child_that_drops_a_pin_leaves_it_to_its_parent() {
+        let _turn = forks::tests::turn_to_fork();
         let path = tempfile::NamedTempFile::new().unwrap();
         let open = || OsFile::new(path.reopen().unwrap(), Duration::ZERO);
         let (pin, node) = (open(), open());
@@ -517,6 +518,7 @@ mod tests {
     #[test]
     #[expect(unsafe_code, reason = "the standard library cannot fork without exec")]
     fn a_lock_ends_with_a_killed_process_even_if_it_has_forked() {
+        let _turn = forks::tests::turn_to_fork();
         let path = tempfile::NamedTempFile::new().unwrap();
         let open = || OsFile::new(path.reopen().unwrap(), Duration::ZERO);
         let (mut first, second) = (open(), open());
