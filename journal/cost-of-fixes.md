@@ -12,7 +12,10 @@ Three copies on one machine with 32 AMD EPYC cores, with 1 ms added to every fsy
 | `7c71a55` | 5.6, 5.1, 5.4 | 8.8, 7.7, 8.0 | 4.7, 4.2, 4.4 | 238,000, 235,000, 261,000 | 398, 353, 397 |
 | 0.2.0 again, beside the next | 5.4, 5.4, 5.8 | 8.3, 8.3, 8.6 | 4.6, 4.5, 4.9 | 198,000, 220,000, 226,000 | 385, 381, 393 |
 | `1086afe` | 5.6, 5.9, 5.9 | 8.2, 9.2, 9.2 | 4.6, 5.1, 4.9 | 221,000, 231,000, 170,000 | 387, 393, 343 |
+| 0.2.0 again, beside the next | 4.9, 5.3, 5.2 | 7.2, 7.8, 8.0 | 3.9, 4.3, 4.6 | 225,000, 224,000, 251,000 | 380, 379, 375 |
+| `39b09ee` | 5.2, 7.0, 5.4 | 7.7, 13.8, 8.1 | 4.2, 6.3, 4.5 | 257,000, 162,000, 251,000 | 399, 350, 387 |
 
 No run had an error or a wrong answer. At `7c71a55` the latencies' medians lay within the old build's range. At `1086afe` they are 8 to 10% above the old
-build's, and the ranges overlap, so three runs suggest a cost and do not prove one. The peaks vary too much to compare, and the CPU includes their commits.
+build's, and the ranges overlap, so three runs suggest a cost and do not prove one. At `39b09ee` they are 4% above it. Its worst run waited 91 s for the host's CPUs, where the
+others waited 2 to 6 s. The peaks vary too much to compare, and the CPU includes their commits.
 Small machines were not measured, and only one fix by itself: that of 365, whose entry has the figures. Each bug's entry has its cost in availability and protocol.
