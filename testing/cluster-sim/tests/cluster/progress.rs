@@ -195,7 +195,7 @@ fn nor_beside_a_leader_that_has_yet_to_write_an_entry() {
 
 #[test]
 fn nor_is_one_that_is_being_replaced() {
-    for seed in 0..4 {
+    for (seed, is_away) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut cluster, [leader, hung, old]) = loaded(seed);
         cluster.stop_clients();
         let new = cluster.add_node();
@@ -204,7 +204,7 @@ fn nor_is_one_that_is_being_replaced() {
         cluster.run_for(ms(3000));
         cluster.nodes[hung].process.pause();
         cluster.start(new);
-        if seed % 2 == 1 {
+        if is_away {
             // The disk passes one trial while the new node is away, and then hangs for good.
             cluster
                 .wait_for("the new node", |it| it.nodes[new].status().is_some_and(|it| it.trusted));
