@@ -8,9 +8,9 @@ from functools import partial
 from itertools import count
 from math import inf
 
-from model import ADDR, World
 from shardroot import Commit, Conflict, Identity, Receipt, Refused, Unknown
 from shardroot._operations import Partition
+from world import ADDR, World
 
 SEEDS = int(os.environ.get("ORDER_SEEDS", 1000))
 
