@@ -1,8 +1,13 @@
-"""Falsifies a good record, one way at a time. The judge must reject each, for the right reason."""
+"""Falsifies a good record, one way at a time. The judge must reject each, for the right reason.
+
+Records differ from run to run, so a forgery picks a place where no order of events can excuse it.
+"""
 
 import pickle
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import pairwise
+from statistics import mode
 
 from judge import judge
 from record import CHAT, IMPOSTOR, PYTHON, SPREAD, TAGS, Call, Record, Sighting, Tally
@@ -17,13 +22,13 @@ def saved(record: Record) -> list[Call]:
     return sorted((c for c in first.values() if c.outcome == "ok"), key=lambda c: c.result["seq"])
 
 
-def answered(record: Record, request: str, field: str) -> Call:
-    calls = reversed(record.calls)
-    return next(call for call in calls if request in call.request and call.result.get(field))
+def answered(record: Record, request: str) -> list[Call]:
+    return [call for call in record.calls if request in call.request and call.outcome == "ok"]
 
 
 def last_seen(record: Record, kind: str) -> Sighting:
-    return [seen for seen in record.sightings if seen.kind == kind][-1]
+    """The last to begin, which need not be the last to end."""
+    return max((seen for seen in record.sightings if seen.kind == kind), key=lambda it: it.after)
 
 
 def lose_a_commit(record: Record) -> None:
@@ -63,19 +68,27 @@ def invent_a_conflict(record: Record) -> None:
 
 
 def read_the_past(record: Record) -> None:
-    """Gives a counter's first answer again, after the last commit."""
-    gets = [call for call in record.calls if call.request.get("get") == {"shard": 0, "key": "n/0"}]
-    old, now = next(call for call in gets if call.outcome == "ok"), record.calls[-1].received
+    """Gives an outdated answer again, after the last commit."""
+    final = {(shard, key): value for shard, key, value in record.final}
+
+    def is_outdated(call: Call) -> bool:
+        get = call.request["get"]
+        return bool(call.result["value"] != final.get((get["shard"], get["key"])))
+
+    old, now = next(filter(is_outdated, answered(record, "get"))), record.calls[-1].received
     record.calls.append(replace(old, stream="forged", sent=now, received=now + 1))
 
 
 def skip_a_key(record: Record) -> None:
-    answered(record, "scan", "entries").result["entries"].pop(0)
+    """Tags are never deleted, so no state has a later one without an earlier."""
+    pages = [call.result["entries"] for call in answered(record, "scan")]
+    page = [it for it in pages if len(it) > 1 and it[0]["key"].startswith(TAGS)][-1]
+    page.remove(min(page, key=lambda entry: entry["key"]))
 
 
 def mix_two_roots(record: Record) -> None:
     """Claims that what was read at a late root was read at the first."""
-    answered(record, "reads", "results").result["seq"] = 0
+    answered(record, "reads")[-1].result["seq"] = 0
 
 
 def change_a_root(record: Record) -> None:
@@ -96,7 +109,8 @@ def observe_before_the_sync(record: Record) -> None:
 
 
 def observe_backward(record: Record) -> None:
-    last_seen(record, "follow").line.update(seq=0, stale=True)
+    seen = [it for it in record.sightings if it.kind == "follow" and it.line["seq"]][-1]
+    record.sightings.append(replace(seen, line={**seen.line, "seq": 0, "stale": True}))
 
 
 def lag_in_silence(record: Record) -> None:
@@ -152,8 +166,12 @@ def skip_a_seq(record: Record) -> None:
 
 
 def split_a_batch(record: Record) -> None:
-    inside = next(c.result for c in saved(record) if c.result["seq"] < c.result["root_seq"])
-    inside["root_seq"] += 1
+    """Takes a commit whose successor in its batch has a receipt too, and changes its retries'."""
+    pairs = pairwise(call.result for call in saved(record))
+    inside = next(dict(a) for a, b in pairs if a["seq"] + 1 == b["seq"] <= a["root_seq"])
+    for call in record.calls:
+        if call.tag and call.result == inside:
+            call.result["root_seq"] += 1
 
 
 def answer_before_the_sync(record: Record) -> None:
@@ -162,7 +180,9 @@ def answer_before_the_sync(record: Record) -> None:
 
 
 def swap_two_lines(record: Record) -> None:
-    first, *_, last = (c for c in saved(record) if c.stream == saved(record)[0].stream)
+    calls = saved(record)
+    busiest = mode(call.stream for call in calls)
+    first, *_, last = (call for call in calls if call.stream == busiest)
     a, b = record.calls.index(first), record.calls.index(last)
     record.calls[a], record.calls[b] = last, first
 
@@ -193,10 +213,8 @@ def change_a_copy(record: Record) -> None:
 
 
 def give_an_impostor_the_receipt(record: Record) -> None:
-    calls = (call for call in record.calls if call.tag.startswith(IMPOSTOR))
-    impostor = next(call for call in calls if call.outcome == "invalid")
-    real = (call for call in record.calls if IMPOSTOR + call.tag == impostor.tag)
-    impostor.result = next(call.result for call in real if call.outcome == "ok")
+    real = saved(record)[-1]
+    record.calls.append(replace(real, stream="forged", tag=IMPOSTOR + real.tag))
 
 
 def append_over_a_key(record: Record) -> None:
