@@ -13,6 +13,7 @@ from isolation import isolate
 isolate()
 import shutil
 import time
+from contextlib import suppress
 
 from rig import TMP, call, fill, lines, mount, need, parse, run, serve, verdict
 
@@ -50,10 +51,13 @@ while time.monotonic() < deadline and (left or not takes_puts()):
     answers = parse(call("apply", "--addr", addr, stdin=lines(requests)).stdout)
     left = [shard for shard, answer in zip(left, answers, strict=True) if "seq" not in answer]
     time.sleep(3)
-tables = sum(table.stat().st_size for table in (disk / "store/tables").iterdir()) >> 20
+tables = 0
+for table in (disk / "store/tables").iterdir():
+    with suppress(FileNotFoundError):  # The node is still removing them.
+        tables += table.stat().st_size
 failed = (TMP / "serve.log").read_text().count("a checkpoint failed")
 verdict(
     not left and takes_puts(),
-    f"{SHARDS - len(left)} of {SHARDS} shards were emptied; the tables still take {tables} MiB, "
+    f"{SHARDS - len(left)} of {SHARDS} shards were emptied; the tables still take {tables >> 20} MiB, "
     f"{shutil.disk_usage(disk).free} bytes are free, and {failed} checkpoints have failed",
 )

@@ -1,7 +1,7 @@
 """A forced recovery should leave a partition that takes commits, also while a node that an earlier
 recovery left behind is running.
 
-Two machines go down, and a recovery is forced on the third, which had missed a commit. One of the
+Two machines go down, and a recovery is forced on the third, which had missed commits. One of the
 two is replaced. The other comes back, and waits with its "holds saved commits". Then the new
 machine is lost, so a second recovery is forced. With `control` the machine that came back is off
 during the second recovery.
@@ -36,7 +36,15 @@ def write(key):
 
 
 cluster.stop(SURVIVOR)
-run("put", "--addr", cluster.addr, "--shard", 1, "missed", "v")
+
+
+# A disk may learn that a commit is saved only from a later record.
+def knows_of_a_commit():
+    run("put", "--addr", cluster.addr, "--shard", 1, "missed", "v")
+    return run("observe", "--dir", cluster.dirs[BACK])[0]["seq"] > 1
+
+
+need(within(20, knows_of_a_commit), "the node does not get the commits")
 time.sleep(0.5)
 cluster.kill(BACK)
 cluster.kill(LOST)
