@@ -34,6 +34,23 @@ def test_a_first_try_on_a_long_link_has_time_for_a_new_connection(proxy, connect
     assert limits[0] > 1.5
 
 
+def test_neither_silence_nor_a_slow_read_counts_as_a_round_trip(proxy, connect, monkeypatch):
+    def slowly(forward, _):
+        before.append(len(noted))
+        time.sleep(0.5)
+        return forward()
+
+    noted, before = [], []
+    monkeypatch.setattr(Patience, "note_round_trip", lambda _, seconds: noted.append(seconds))
+    proxy.once["Locate"] = [hang] * 100
+    with pytest.raises(Unavailable):
+        connect(proxy.addr, timeout=1.5).get(0, "n")
+    assert not noted
+    proxy.once["Locate"], proxy.once["Read"] = [], [slowly] * 100
+    connect(proxy.addr).get(0, "n")
+    assert len(noted) == before[-1] > 0
+
+
 def test_one_slow_answer_lengthens_no_try_and_two_only_up_to_a_limit():
     firsts = [Patience(30, trips).timeout("db1:7400") for trips in ([], [0.01, 9], [9, 9])]
     assert firsts == [1, 1, 16]

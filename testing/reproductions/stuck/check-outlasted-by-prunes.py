@@ -2,8 +2,8 @@
 backup or check" (docs/backup.md).
 
 Nothing is damaged. Every 2 s all but the last four backups are pruned, so none lasts as long as one
-pass. The --rate makes one pass last longer than that, as a large place does by its size. With
-`control` the prunes are dry runs.
+pass. The --rate makes one pass last longer than that, as a large place does by its size. The check
+must then fail and say why. With `control` the prunes are dry runs, and it must pass.
 """
 
 import subprocess
@@ -51,7 +51,8 @@ while not within(2, lambda: check.poll() is not None) and time.monotonic() - beg
 if check.poll() is not None:
     said = check.communicate()[1].decode()
     if "pruned faster than" in said:
-        verdict("control" not in sys.argv, f"after {prunes} prunes it says: {said}")
+        is_due = "control" not in sys.argv and prunes and check.returncode != 0
+        verdict(is_due, f"after {prunes} prunes it exits {check.returncode}, and says: {said}")
     need(check.returncode == 0, f"the check failed: {said}")
     verdict(True, f"the check ended after {time.monotonic() - began:.0f} s and {prunes} prunes")
 read = int(Path(f"/proc/{check.pid}/io").read_text().split()[1])

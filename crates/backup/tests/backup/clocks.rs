@@ -151,7 +151,8 @@ fn an_empty_first_backup_that_is_dated_ahead_hides_no_later_time() {
 }
 
 /// A directory is rolled back by a few seconds, and goes on for so long that its dates lose them.
-fn expect_refusal_long_after_a_rollback(tried_at: Option<u64>) {
+/// An early try has its `seq`, and what its refusal must say.
+fn expect_refusal_long_after_a_rollback(early_try: Option<(u64, &str)>) {
     let ((subject, place), passed) = (lines::scene(), Arc::<AtomicU64>::default());
     let [real, old] = ["store", "old"].map(|name| subject.path(name));
     let go_on = |commits| {
@@ -168,9 +169,9 @@ fn expect_refusal_long_after_a_rollback(tried_at: Option<u64>) {
     go_on(1);
     lines::back_up(&real, &place, false).unwrap();
     roll_back(&real, &old);
-    if let Some(seq) = tried_at {
+    if let Some((seq, refusal)) = early_try {
         go_on(seq - 5);
-        assert_invalid(lines::back_up(&real, &place, false), "seq 6");
+        assert_invalid(lines::back_up(&real, &place, false), refusal);
     }
     go_on(4100);
     end_history(&real);
@@ -182,12 +183,12 @@ fn expect_refusal_long_after_a_rollback(tried_at: Option<u64>) {
 
 #[test]
 fn a_rollback_that_was_refused_once_stays_refused_when_its_dates_are_thinned() {
-    expect_refusal_long_after_a_rollback(Some(8));
+    expect_refusal_long_after_a_rollback(Some((8, "other commits up to seq 6")));
 }
 
 #[test]
 fn a_rollback_that_was_refused_as_behind_stays_refused_too() {
-    expect_refusal_long_after_a_rollback(Some(5));
+    expect_refusal_long_after_a_rollback(Some((5, "at seq 6, and this directory is only at 5")));
 }
 
 #[test]

@@ -33,10 +33,13 @@ impl Storm {
         let slow = self.cluster.rng.choice(Vec::from_iter(followers)).expect("there are two");
         self.cluster.network.late.insert(slow);
         self.cluster.run_for(ms(1500));
+        let known = self.cluster.nodes.len();
         self.replace(node);
         let new = self.cluster.nodes.len() - 1;
         let is_ready = |it: &Cluster| it.nodes[new].status().is_some_and(|status| status.trusted);
-        self.cluster.run_until(ms(3000), is_ready);
+        if self.cluster.run_until(ms(3000), is_ready) && new == known {
+            self.cluster.count("new nodes that caught up beside a slow voter");
+        }
         let span = Duration::from_micros(self.cluster.rng.u64(..8000));
         self.cluster.run_for(span);
         let any = self.cluster.rng.usize(..self.cluster.nodes.len());

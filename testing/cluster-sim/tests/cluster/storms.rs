@@ -69,7 +69,9 @@ fn every_promise_holds_while_disks_hang() {
 #[test]
 fn every_promise_holds_while_members_change() {
     let runs = run_seeds(member_storm, 60);
-    for what in ["changes of members that are overwritten", "replacements beside a slow voter"] {
+    for what in
+        ["changes of members that are overwritten", "new nodes that caught up beside a slow voter"]
+    {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
         assert!(count > 5, "too few {what}");
     }

@@ -66,6 +66,8 @@ enum Action {
     StartMerge {
         newest: usize,
         count: usize,
+        /// It counts only if the merge has all the runs, which an ordinary one may have too.
+        is_whole: bool,
     },
     StepMerge(usize),
     Expire,
@@ -230,12 +232,12 @@ impl Rig {
                 scans.for_each(|scan| self.check(scan.clone(), self.back(age)));
             }
             Action::Flush { age } => self.flush(self.back(age)),
-            Action::StartMerge { newest, count } => {
+            Action::StartMerge { newest, count, is_whole } => {
                 let (tables, _) = self.tree.tables();
                 let runs = &tables.runs()[newest.min(tables.depth())..];
                 if let Some(runs) = runs.chunks(count).next() {
                     let mut new = Merge::of(runs);
-                    new.is_whole = runs.len() == tables.depth();
+                    new.is_whole = is_whole && runs.len() == tables.depth();
                     let is_apart = |(old, _): &(Merge, _)| {
                         old.runs.end() < new.runs.start() || new.runs.end() < old.runs.start()
                     };
@@ -336,7 +338,8 @@ fn action() -> impl Strategy<Value = Action> {
         }),
         10 => (0..8usize, 0..4u64).prop_map(|(which, age)| Action::ReadAgain { which, age }),
         5 => (0..3u64).prop_map(|age| Action::Flush { age }),
-        3 => (0..4usize, 1..6usize).prop_map(|(newest, count)| Action::StartMerge { newest, count }),
+        3 => (0..4usize, 1..6usize, any::<bool>())
+            .prop_map(|(newest, count, is_whole)| Action::StartMerge { newest, count, is_whole }),
         10 => any::<usize>().prop_map(Action::StepMerge),
         2 => Just(Action::Expire),
         1 => (0..4u64).prop_map(|age| Action::RollBack { age }),
