@@ -13,4 +13,4 @@ ran after 20 s. The fix for 340 caused it.
 **Test.** `stuck/backup-waits-for-another-volume` fails without the fix, and exits 0 with it. It needs `/dev/fuse`, so CI does not run
 it. `links_are_followed_but_not_through_a_volume_that_may_hang` tests the new function alone.
 
-**Cost.** An entry that names the place's mount point through a link on such a volume is not seen. That is bug 451.
+**Cost.** An entry that names the place's mount point through a link on such a volume was not seen. That is bug 451.

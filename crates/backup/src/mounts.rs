@@ -3,10 +3,13 @@
 //! Such a volume leaves a plain folder behind, and a backup may not write in the store's directory.
 //! So a mount point is known from `/etc/fstab`, or from a list that this user's backups keep.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 use std::io::{self, Write};
 use std::path::{Component, Path, PathBuf};
-use std::{env, fs};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
 
 use crate::{Error, Result};
 
@@ -17,12 +20,20 @@ const ESCAPES: [(&str, &str); 4] =
     [("\\", r"\134"), (" ", r"\040"), ("\t", r"\011"), ("\n", r"\012")];
 /// As many as Linux follows in one path.
 const MOST_LINKS: u32 = 40;
+/// How long other volumes have to say where their links lead.
+const PATIENCE: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(2);
 
 /// Fails if `folder` would be a new place on the disk beneath a mount point. The user has `given`
 /// it, or the one above it.
 pub fn expect_mounted(folder: &Path, given: &Path) -> Result<()> {
     let (Some(real), Ok(mounted)) = (resolved(folder), volumes()) else { return Ok(()) };
-    let (expected, given) = (expected(&mounted, folder), given.canonicalize().ok());
+    // It may wait for other volumes, and a place that is in use never needs it.
+    let expected = LazyCell::new(|| {
+        let (near, far) = expected(&mounted, folder);
+        [near, resolved_apart(&far)].concat()
+    });
+    let given = given.canonicalize().ok();
     let seen = list_of_seen().and_then(|list| table(list).ok()).unwrap_or_default();
     let is_absent = |point: &&Path| {
         // A plain file is often left there, to say that nothing is mounted.
@@ -32,10 +43,8 @@ pub fn expect_mounted(folder: &Path, given: &Path) -> Result<()> {
         };
         let is_meant = || real.exists() || given.as_ref().is_some_and(|given| given != point);
         // One that has folders may have been a mount point only for another process, or long ago.
-        match lists(&expected, point) {
-            true => !is_meant() || is_bare(),
-            false => lists(&seen, point) && is_bare(),
-        }
+        (lists(&seen, point) && is_bare())
+            || ((!is_meant() || is_bare()) && lists(&expected, point))
     };
     // A volume hides whatever was meant to be mounted above it.
     let mut points = below_root(&real).take_while(|point| !lists(&mounted, point));
@@ -53,7 +62,7 @@ pub fn remember(folder: &Path) -> io::Result<()> {
     let (real, mounted) = (folder.canonicalize()?, volumes()?);
     let point = below_root(&real).find(|point| lists(&mounted, point));
     let Some((point, list)) = point.zip(list_of_seen()) else { return Ok(()) };
-    if lists(&expected(&mounted, folder), point)
+    if lists(&expected(&mounted, folder).0, point)
         || table(&list).is_ok_and(|seen| lists(&seen, point))
     {
         return Ok(());
@@ -84,13 +93,57 @@ fn volumes() -> io::Result<Vec<PathBuf>> {
 }
 
 /// Where volumes should be, with no links. A volume that is `mounted` off the way to `folder` may
-/// hang, so it is never entered.
-fn expected(mounted: &[PathBuf], folder: &Path) -> Vec<PathBuf> {
+/// hang, so it is never entered. The second list has the entries that lead into one, as they are.
+fn expected(mounted: &[PathBuf], folder: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) {
     let ways = [std::path::absolute(folder).ok(), resolved(folder)];
     let is_off =
         |path: &Path| lists(mounted, path) && !ways.iter().flatten().any(|it| it.starts_with(path));
-    let points = table(EXPECTED).unwrap_or_default().into_iter().filter(|it| it.is_absolute());
-    points.filter_map(|it| followed(&it, &is_off, MOST_LINKS)).collect()
+    let (mut near, mut far) = (Vec::new(), Vec::new());
+    for entry in table(EXPECTED).unwrap_or_default().into_iter().filter(|it| it.is_absolute()) {
+        match followed(&entry, &is_off, MOST_LINKS) {
+            Some(point) => near.push(point),
+            None if lists(mounted, &entry) => {}
+            None => far.push(entry),
+        }
+    }
+    (near, far)
+}
+
+/// Those of `entries` that can be resolved in time, with no links.
+///
+/// Each has a process. A thread would not do: nothing ends one whose request a FUSE server has
+/// taken, and its process could then not exit.
+fn resolved_apart(entries: &[PathBuf]) -> Vec<PathBuf> {
+    let start = |entry| {
+        let mut command = Command::new("realpath");
+        command.arg("-m").arg(entry).current_dir("/");
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()
+    };
+    let (children, deadline) =
+        (Vec::from_iter(entries.iter().map(start)), Instant::now() + PATIENCE);
+    let answers = children.into_iter().zip(entries).filter_map(|(child, entry)| {
+        let warn = |error: &io::Error| {
+            let entry = entry.display();
+            tracing::warn!(%error, %entry, "cannot tell where an entry of {EXPECTED} leads");
+        };
+        child.and_then(|child| printed_by(child, deadline)).inspect_err(warn).ok()
+    });
+    answers.collect()
+}
+
+/// The path that `child` prints, if it ends by the `deadline`.
+fn printed_by(mut child: Child, deadline: Instant) -> io::Result<PathBuf> {
+    while child.try_wait()?.is_none() {
+        if Instant::now() >= deadline {
+            child.kill()?;
+            thread::Builder::new().spawn(move || child.wait())?;
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        thread::sleep(POLL);
+    }
+    let printed = child.wait_with_output()?.stdout;
+    let line = printed.strip_suffix(b"\n").ok_or(io::Error::other("`realpath -m` failed"))?;
+    Ok(String::from_utf8_lossy(line).into_owned().into())
 }
 
 /// `path` with up to `links` links followed, unless that leads through a folder that `is_off`.

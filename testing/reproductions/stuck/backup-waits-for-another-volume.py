@@ -1,7 +1,8 @@
 """No command hangs (P90). `backup` should not wait for a volume that it does not use. Needs root.
 
 /etc/fstab names a mount point inside a file system that answers nothing, as a lost NFS server's
-does. With `control` it names that file system's own mount point.
+does. With `control` it names that file system's own mount point. With `taken` its server reads each
+request, after which not even SIGKILL ends the wait for the answer.
 """
 
 from isolation import isolate
@@ -9,6 +10,8 @@ from isolation import isolate
 isolate()
 
 import os
+import select
+import struct
 import subprocess
 import sys
 
@@ -26,8 +29,19 @@ device = os.open("/dev/fuse", os.O_RDWR)
 options = f"fd={device},rootmode=40000,user_id=0,group_id=0"
 mount = ["mount", "-inc", "-t", "fuse", "-o", options, "hung", str(hung)]
 need(subprocess.run(mount, pass_fds=[device], check=False).returncode == 0, "it was not mounted")
+if "taken" in sys.argv:
+    (unique,) = struct.unpack_from("<Q", os.read(device, 1 << 20), 8)
+    os.write(device, struct.pack("<IiQII56x", 80, 0, unique, 7, 31))
 backup = spawn("backup", "--dir", store, "--to", TMP / "place")
-has_ended = within(20, lambda: backup.poll() is not None)
+
+
+def is_over() -> bool:
+    if "taken" in sys.argv and select.select([device], [], [], 0)[0]:
+        os.read(device, 1 << 20)
+    return backup.poll() is not None
+
+
+has_ended = within(20, is_over)
 code = backup.returncode
 os.close(device)
 kill(backup)
