@@ -15,7 +15,6 @@ test, and nearly all were never run, so they are leads and not confirmed bugs. B
 | 401 | Security | A Python client whose clock is behind, and which trusts other authorities than the node, can keep a connection made by way of an expired certificate that only it needs. |
 | 406 | Security | A Rust client's stream that stays busy keeps the replaced certificate's role until it ends. |
 | 339 | Loss (backups) | A clone that seeds a partition passes for the place's owner if its 12-bit mark collides (1 in 4,095 for each), or the origin is of 0.2.0 and has none. |
-| 27 | Loss | A whole dump without `--ages` names no store [so loading it onto its own partition passes as a move]. |
 | 437 | Wrong answer | A failed rule or `append` can still run behind a later commit after a crash, on old nodes or beyond the bounds of 137's listings. |
 | 34 | Wrong answer | On a disk with no room for `runs`, a run may go unlisted [so a paused observer can miss a swap, and say fresh]. |
 | 103 | Loss (unclear) | A log that the open reported as damaged is exempt from the check for shortening [so commits into it may be called saved, and be unreadable]. |
@@ -35,7 +34,6 @@ test, and nearly all were never run, so they are leads and not confirmed bugs. B
 
 | Bug | Kind | What may be left |
 |---|---|---|
-| 27 | Loss | A dump that 0.2.0 printed or served has no end mark [so a cut one loads with exit 0, and the manual then has the source deleted]. |
 | 319 | Loss (possible) | A candidate of 0.2.0 counts a hung disk's unwritten vote as any untrusted one [which is the rule under which the entry's model found one term led twice]. |
 | 276 | Loss | A node of 0.2.0 drops a plan's seed `seq`, so its plans are finished unchecked [and a rerun can start a restored partition empty]. |
 | 15 | Loss | Backdate ranges that an earlier release stored stay as wide as they were [so new keys in them can still expire early after the upgrade]. |

@@ -28,3 +28,7 @@ fails if that key does not come. `a_whole_dump_without_ages_that_was_cut_does_no
 **Cost.** Two new flags for loads that are meant. A whole dump begins with one reverse seek, not measured, and `DumpChunk` has a
 new field. A dump that 0.2.0 printed or served has no mark. A whole dump without `--ages` still names no store, so that two copies
 give the same one.
+
+Both were run. A cut dump of 0.2.0 loads with exit 0, as does a cut one without ages that a node of 0.2.0 served. A whole dump without ages loads onto its own store with `loaded: 0`.
+Neither has anything to go by: the first is byte for byte a whole dump of fewer keys but for its root, which covers commits and not contents. The second looks like a rerun onto a store that was
+filled by the same commits, as when one load's result is moved on, so a refusal by the root would fail plain reruns. The manual now says which dumps have which marks.

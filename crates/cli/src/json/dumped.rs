@@ -47,6 +47,8 @@ pub struct Dumped {
     pub value: Bytes,
     /// Its age in seconds, if the dump has ages.
     pub age_s: Option<u64>,
+    /// Its dump's [`fingerprint`](DumpSource::fingerprint), which only the first line gives.
+    pub dump: Option<blake3::Hash>,
 }
 
 #[derive(Deserialize)]
@@ -98,6 +100,12 @@ impl DumpSource {
         self.store == other.store && self.partition.zip(other.partition).is_none_or(|(a, b)| a == b)
     }
 
+    /// What no other dump has, not even a later one of the same root.
+    pub fn fingerprint(&self) -> Option<blake3::Hash> {
+        let Self { store, clock, .. } = self;
+        (!clock.is_empty()).then(|| blake3::hash(format!("{store} {clock}").as_bytes()))
+    }
+
     /// Time that has surely passed since then. No wall clock can prove any.
     pub fn elapsed(&self) -> Duration {
         let clock = Env::os("").clock;
@@ -136,6 +144,7 @@ impl DumpLine {
             key: Spelled::new("key", raw.key, raw.key_base64)?.take()?,
             value: Spelled::new("value", raw.value, raw.value_base64)?.take()?,
             age_s: raw.age_s,
+            dump: None,
         };
         Ok(Self { entry: Some(entry), source: None, is_last: raw.last, ends_at: None })
     }

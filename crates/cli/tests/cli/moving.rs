@@ -187,13 +187,13 @@ fn a_dump_for_a_feed_s_consumer_has_the_versions_that_expiries_go_by() {
 }
 
 #[test]
-fn the_same_dump_loaded_again_later_changes_no_value_and_no_age() {
+fn the_same_dump_loaded_again_later_changes_nothing() {
     let dirs = [(); 2].map(|()| tempdir().unwrap());
     let [source, target] = [0, 1].map(|at| Node::start(&dirs[at], &["--shards=8"]));
     source.call(["put", "--shard=1", "k", "v"]).run().success();
     source.call(["load"]).input(entry(2, "old", 90)).run().success();
     let dump = source.call(["dump", "--ages"]).run().success();
-    target.call(["load"]).input(dump.stdout.clone()).run().success();
+    let first = target.call(["load"]).input(dump.stdout.clone()).run().success().last();
     let ages = || column(target.call(["dump", "--ages"]), "age_s");
     let ages = || Vec::from_iter(ages().iter().map(|age| age.as_u64().unwrap()));
     let dumped = dump.lines()[1]["age_s"].as_u64().unwrap();
@@ -202,6 +202,7 @@ fn the_same_dump_loaded_again_later_changes_no_value_and_no_age() {
     });
     let again = target.call(["load"]).input(dump.stdout).run().success().last();
     assert_eq!([&again["loaded"], &again["unchanged"]], [0, 2]);
+    assert_eq!(again["root"], first["root"]);
     assert_eq!(column(target.call(["dump"]), "value"), ["v", "old"]);
     // A store counts an age to within a second, and a dump rounds that down.
     let (after, passed) = (ages(), began.elapsed().as_secs() + 2);
@@ -212,6 +213,53 @@ fn the_same_dump_loaded_again_later_changes_no_value_and_no_age() {
             "{before} and {after} after {passed} s"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "its keys were put again")]
+fn a_second_load_of_a_dump_without_ages_changes_nothing() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let load = |at: usize| shardroot(["load", "--create", "--shards=8"]).dir(&dirs[at]);
+    load(0).input(entry(1, "k", 1)).run().success();
+    let dump = shardroot(["dump"]).dir(&dirs[0]).run().success().stdout;
+    let [first, second] = [(); 2].map(|()| load(1).input(dump.clone()).run().success().last());
+    assert_eq!(first["root"], second["root"], "its keys were put again");
+}
+
+/// Each load opens the store anew, so nothing that it goes by is only in memory.
+#[test]
+fn a_rerun_skips_only_versions_that_the_same_dump_has_made() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let source = Node::start(&dirs[0], &["--shards=8"]);
+    let target =
+        |command: &[&str]| shardroot(command).args(["--create", "--shards=8"]).dir(&dirs[1]);
+    let is_put = |dump: &str| {
+        let version =
+            || shardroot(["get", "--shard=1", "k"]).dir(&dirs[1]).run().last()["version"].take();
+        let before = version();
+        target(&["load"]).input(dump).run().success();
+        version() != before
+    };
+    target(&["apply"]).input("").run().success();
+    let [earlier, later] = [(); 2].map(|()| {
+        source.call(["put", "--shard=1", "k", "k"]).run().success();
+        source.call(["dump", "--ages"]).run().success().stdout
+    });
+    assert_eq!(
+        [&earlier, &earlier, &later, &later].map(|it| is_put(it)),
+        [true, false, true, false]
+    );
+
+    let delete = r#"{"ops":[{"op":"delete","shard":1,"key":"k"}]}"#;
+    target(&["apply"]).input(delete).run().success();
+    assert!(is_put(&entry(1, "k", 20)));
+    assert_eq!([&later, &later].map(|it| is_put(it)), [true, false]);
+    let age = &column(shardroot(["dump", "--ages"]).dir(&dirs[1]), "age_s")[0];
+    assert!(age.as_u64().unwrap() < DAY, "{age}");
+
+    // Lines that name no dump may be the same bytes after the source has renewed them.
+    let unnamed = later.lines().nth(1).unwrap();
+    assert_eq!([unnamed, unnamed].map(is_put), [true, true]);
 }
 
 /// The node that answers may have lost time, and a later leader goes by its own count.

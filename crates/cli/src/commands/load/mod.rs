@@ -4,6 +4,7 @@
 //! oldest first, with a commit for each step of age.
 
 mod present;
+mod seal;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use shardroot_store::{Bytes, Commit, CommitError, Expect, Op, Seq, ShardId};
 
+use self::seal::Seal;
 use crate::json::{DumpLine, DumpSource, Dumped, Failure, Input, key_mark};
 use crate::output::Output;
 use crate::writer::{Writer, WriterArgs};
@@ -73,6 +75,8 @@ struct Put<'a> {
     is_equal: bool,
     /// The bytes of another value that it had, which its condition reads.
     replaces: usize,
+    /// The version that it got with `age_s`.
+    saved: Option<Seq>,
 }
 
 impl Put<'_> {
@@ -88,7 +92,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let (mut line, mut chunk, mut bytes) = (Line::default(), BTreeMap::new(), 0);
         let (mut is_empty, mut lacks_ages, mut awaits_last) = (true, false, false);
         // A time by which all the ages so far were taken. Dumps may be joined, or lack a first line.
-        let (mut made, mut awaited_key) = (None, None::<String>);
+        let (mut made, mut awaited_key, mut dump) = (None, None::<String>, None);
         while let Some(parsed) =
             input.read_with(DumpLine::parse).context("cannot read standard input")?
         {
@@ -97,7 +101,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let is_open = awaits_last || awaited_key.is_some();
             ensure!(entry.is_some() || !is_open, input.mistake(CUT_SHORT));
             if entry.is_some() && !awaits_last {
-                made = Some(Instant::now());
+                (made, dump) = (Some(Instant::now()), None);
             }
             awaited_key = awaited_key.or(ends_at);
             awaits_last = (awaits_last || source.is_some()) && !is_last;
@@ -105,8 +109,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 args.check_source(writer, &source)?;
                 let elapsed = source.elapsed();
                 made = made.max(Some(Instant::now() - elapsed));
+                dump = source.fingerprint();
             }
-            let Some(entry) = entry else { continue };
+            let Some(entry) = entry.map(|entry| Dumped { dump, ..entry }) else { continue };
             awaited_key.take_if(|mark| *mark == key_mark(entry.shard, &entry.key));
             let put = Commit::new().put(entry.shard, entry.key.clone(), entry.value.clone());
             put.validate(writer.shards()).map_err(|cause| input.mistake(cause))?;
@@ -183,6 +188,10 @@ impl Args {
             }
         }
         let loaded = new.iter().filter(|put| !put.is_equal).count();
+        let versions = new.iter().map(|put| put.saved.map(|version| (put.entry, version)));
+        if let Some(seal) = versions.collect::<Option<_>>().and_then(Seal::of) {
+            seal.save(writer);
+        }
         line.loaded += loaded;
         line.unchanged += chunk.len() - loaded;
         Ok(())
@@ -209,11 +218,21 @@ impl Args {
                     _ => {
                         let replaces = found.as_ref().map_or(0, |it| it.value.len());
                         let (age_s, found) = (entry.age_s.unwrap_or(0), found.map(|it| it.version));
-                        new.push(Put { entry, age_s, found, is_equal: false, replaces });
+                        new.push(Put {
+                            entry,
+                            age_s,
+                            found,
+                            is_equal: false,
+                            replaces,
+                            saved: None,
+                        });
                     }
                 }
                 Ok(())
             })?;
+        }
+        if new.is_empty() && Seal::of(equal.clone()).is_some_and(|seal| seal.is_saved(writer)) {
+            return Ok(new);
         }
         // The source may have written the same value again since an earlier load. An age here is only
         // the least that the key has, and another copy may count more, so none shows that it has not.
@@ -223,7 +242,8 @@ impl Args {
         new.extend(equal.into_iter().map(|(entry, version)| {
             let there = entry.age_s.map_or(0, |age_s| age_s.saturating_add(elapsed));
             let here = ages.get(&(entry.shard, entry.key.clone())).map_or(there, Duration::as_secs);
-            Put { entry, age_s: there.min(here), found: Some(version), is_equal: true, replaces: 0 }
+            let (age_s, found) = (there.min(here), Some(version));
+            Put { entry, age_s, found, is_equal: true, replaces: 0, saved: None }
         }));
         Ok(new)
     }
@@ -238,7 +258,11 @@ impl Args {
     ) -> Result<()> {
         let conflict = match runtime::block_on(writer.commit(Self::commit(puts, ranges))) {
             Err(conflict @ CommitError::Conflict(_)) => Failure::from(conflict),
-            saved => return Ok(saved.map(drop).map_err(Failure::from)?),
+            outcome => {
+                let seq = outcome.map_err(Failure::from)?.seq;
+                puts.iter_mut().for_each(|put| put.saved = Some(seq));
+                return Ok(());
+            }
         };
         let mut versions = Vec::new();
         for group in puts.chunks(READ_KEYS) {
@@ -316,8 +340,13 @@ mod tests {
 
     #[test]
     fn a_large_value_ends_one_read_and_shortens_no_other() {
-        let entry =
-            |size| Dumped { shard: 0, key: "k".into(), value: vec![0; size].into(), age_s: None };
+        let entry = |size| Dumped {
+            shard: 0,
+            key: "k".into(),
+            value: vec![0; size].into(),
+            age_s: None,
+            dump: None,
+        };
         let sizes = [1, 8 << 20].into_iter().chain([1; 2000]).chain([8 << 20]);
         let entries = Vec::from_iter(sizes.map(entry));
         assert_eq!([0, 1, 2].map(|from| one_read(&entries[from..])), [2, 1, READ_KEYS]);
