@@ -12,7 +12,7 @@ do. After a restart of the leader there was none until the disk answered.
 **Fix.** No log is mapped any more. Each part is a `pwrite`, after the same check of the file's length that unmapped logs always had. The mappings, their share of the memory and their
 limit on openings are gone. Padding stays, since it spares most appends a change of the file's length.
 
-**Test.** `strace::a_commit_to_busy_shards_writes_to_their_logs_and_maps_nothing` in the command's `faults` suite takes the place of a test that required the mappings.
+**Test.** `strace::a_commit_to_busy_shards_writes_to_their_logs_and_maps_nothing` in the command's `faults` suite takes the place of a test that required the mappings. With the fix taken out it saw one copy in place of the two writes, and failed.
 `stuck/frozen-disk-freezes-the-whole-node` held five times in a row, and fails on the build before. The tests of the mappings' limits and of a failed copy, and the planted bug `failed-copy-ignored`, went with that code. `padding::padding_takes_at_most_an_eighth_more_blocks_however_many_logs_are_busy` bounds what stays.
 
 **What failed.** Nothing was tried before this.

@@ -9,6 +9,6 @@ Found by: a tester, from reading
 
 **Fix.** Each read takes keys until their own entries come to 4 MiB.
 
-**Test.** `a_large_value_ends_one_read_and_shortens_no_other` checks the new rule, and cannot run on the old code. The same load now took 0.3 s.
+**Test.** `a_large_value_ends_one_read_and_shortens_no_other` fails with the old rule put back, which gave one key a read. The same load now took 0.3 s.
 
 **Cost.** None.

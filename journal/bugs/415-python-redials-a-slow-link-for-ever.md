@@ -9,7 +9,7 @@ Found by: the tester of the clients and connectors
 
 **Fix.** First tries follow the round trip, as in 396, now from any node's first answer and up to 16 s. A try that began before that was known, and got under half of it, does not cost its connection.
 
-**Test.** `test_a_try_that_turns_out_too_short_for_its_link_keeps_the_connection` checks the new rule, and cannot run on the old code. `stuck/python-redials-a-slow-link-for-ever` held three times of three, with about 60 commits on 5
+**Test.** `test_a_try_that_turns_out_too_short_for_its_link_keeps_the_connection` fails with that rule taken out. `stuck/python-redials-a-slow-link-for-ever` held three times of three, with about 60 commits on 5
 connections, and also with 1.2, 1.7 and 2.4 s, and with 1 and 16 threads.
 
 **What failed.** The fix of 396 alone saved 5 commits and failed 6. With the new rule and a limit of 8 s it still failed, since the first call on a new connection with TLS took four round trips, which is just that.

@@ -9,6 +9,6 @@ Found by: the tester of the clients and TLS
 
 **Fix.** The metric has the next date of the node's certificate and of any intermediate, presented or listed. A date that has passed stays while the node's own chain fails. The log says when a listed one is left out.
 
-**Test.** `the_expiry_is_that_of_the_first_intermediate_above_the_certificate` checks the new rule, and cannot run on the old code. `stuck/intermediate-expires-unannounced` holds.
+**Test.** `the_expiry_is_that_of_the_first_intermediate_above_the_certificate` fails when only the node's own date counts, and so does `stuck/intermediate-expires-unannounced`, which reads the metric.
 
 **Cost.** An intermediate that nobody needs any more raises the alert for its last 14 days, unless it is removed. Each scrape verifies one chain.

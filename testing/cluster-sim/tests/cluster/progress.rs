@@ -296,9 +296,15 @@ fn and_on_a_quiet_partition_however_slow_that_voter_is() {
 
 #[test]
 fn the_slow_voter_or_the_old_node_can_be_lost_as_the_new_one_catches_up() {
-    for seed in 0..8 {
+    for (seed, is_later) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut cluster, [slow, old, new]) = replace_beside_a_slow_voter(seed);
         cluster.wait_for("the new node", |it| it.nodes[new].status().is_some_and(|it| it.trusted));
+        if is_later {
+            // If either loses its vote, the partition rests on the other just then.
+            let has_lost =
+                |it: &Cluster| it.leader().is_some() && !(votes(it, slow) && votes(it, old));
+            cluster.run_until(ms(3000), has_lost);
+        }
         cluster.kill(if seed < 4 { slow } else { old });
         cluster.run_for(ms(2000));
         await_commit(&mut cluster);
