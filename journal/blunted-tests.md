@@ -17,3 +17,22 @@ else had shown it.
 compare. So the story missed the bug in some seeds, and any change of timing drew again. It now waits for that first.
 
 No test was removed.
+
+## Older tests that a fix had changed
+
+Each was read again by someone who had not changed it.
+
+| Test | Found | What was done |
+|---|---|---|
+| The model's rule on witnesses | It is not the earlier rule, but a stronger one, and the one that the code has: a voter refuses its vote. With the earlier rule the model fails among former members. No property was weakened | Nothing |
+| `damage_to_any_file_of_a_closed_store` | With both the checksum and the chain of hashes ignored, it fails as it used to | Nothing |
+| The tree's random merges | One of all runs was always a whole one | It is either |
+| The tests that fork | They take turns, and assert the same | Nothing |
+| A rollback's first refusal | Two cases shared a looser match | Each has its own words |
+| The storm on members | It counted blows, whether or not the new node caught up | It counts those that did |
+| The guard of 361 | It passed with the undone fix of 428 put back | It also kills just as a vote is given up, and fails with either undone fix |
+| `stuck/check-outlasted-by-prunes` | It took the refusal's words, with any exit code | It requires a failure, and a prune before it |
+| Two Python tests with a fixed first try | They no longer saw what counts as a round trip | A test of its own does |
+
+The self-test of `testing/promises` failed in one record of 23. It had changed one receipt of a commit that was also retried, and the judge looked at the other. The forgeries
+now choose places that no run can excuse, and all were caught in each of 60 records.
