@@ -12,8 +12,6 @@ test, and nearly all were never run, so they are leads and not confirmed bugs. B
 | 287 | Loss (a backup) | A network file system may not keep two machines' `--full` backups apart [so one that runs out of room removes the packs of the other, which exits 0]. |
 | 324 | Loss | A new partition that serves, and loses all its disks before it reaches another node, leaves no trace [so a rerun of `init` founds it empty, in silence]. |
 | 334, 409, 115 | Loss, wrong answer | A lone store's backup made with a damaged or unreadable `label` names no partition, so nothing stops its restore from seeding the wrong one; nor can another cluster's unlabelled store be told once the lost partition's nodes are gone. |
-| 401 | Security | A Python client whose clock is behind, and which trusts other authorities than the node, can keep a connection made by way of an expired certificate that only it needs. |
-| 406 | Security | A Rust client's stream that stays busy keeps the replaced certificate's role until it ends. |
 | 339 | Loss (backups) | A clone that seeds a partition passes for the place's owner if its 12-bit mark collides (1 in 4,095 for each), or the origin is of 0.2.0 and has none. |
 | 437 | Wrong answer | A failed rule or `append` can still run behind a later commit after a crash, on old nodes or beyond the bounds of 137's listings. |
 | 34 | Wrong answer | On a disk with no room for `runs`, a run may go unlisted [so a paused observer can miss a swap, and say fresh]. |

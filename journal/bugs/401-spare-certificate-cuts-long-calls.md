@@ -11,4 +11,4 @@ Found by: the tester of the last fixes
 
 **Test.** `a_spare_certificate_that_has_expired_ends_no_later_connection` failed without the fix. The tester's dump came whole, and the scripts of 348 and 364 still hold.
 
-**Cost.** One more check of the chain for each handshake, while it has such a certificate. A Python client whose clock is behind, and which trusts other authorities than the node does, can keep a connection that it made by way of a certificate that only it needs.
+**Cost.** One more check of the chain for each handshake, while it has such a certificate. A client that needed what the node took for a spare was left out: see 476.

@@ -11,4 +11,4 @@ Found by: the tester of the clients and connectors
 
 **Test.** `a_running_client_takes_up_the_role_of_its_new_certificate` gave up without the fix. `promise/rust-keeps-its-replaced-certificate` holds.
 
-**Cost.** A new connection, with its name lookup, to each node after a renewal. A stream that stays busy keeps the old role until it ends.
+**Cost.** A new connection, with its name lookup, to each node after a renewal. Streams that stay busy were left out: see 475.

@@ -1,6 +1,6 @@
 # 450. An expired spare in `ca.pem` cuts the calls of a side that does not list its own issuer
 
-Status: open
+Status: fixed
 Found by: the tester of the last fixes
 
 **How it showed.** The clients' certificates came from an authority that only the nodes listed. Once an unused intermediate in the clients' `ca.pem` had expired, each new
@@ -8,9 +8,10 @@ connection ended after a quarter of the time since, and a dump failed with "this
 
 **Cause.** If a side's own chain does not pass its own `ca.pem`, `tls/trusted.rs` takes every expired intermediate there for a needed one.
 
-**What failed.** No fix was tried: it was found after the code was frozen. That of 447 stays, since without it a connection outlives an intermediate that it needs. Left to try: count a listed
-intermediate only if it issued the top of the own chain.
+**Fix.** A listed intermediate that has expired counts only if it issued one of the own chain, and no renewal of it is listed. A spare in the own file had
+the same effect, and is no longer presented or counted: see 476.
 
-Known issue: If a client's `ca.pem` lacks the authority of its own certificate, and lists an unused intermediate that has lately expired, its long calls are cut. Take that intermediate out.
+**Test.** `a_spare_ends_no_later_connection_of_a_side_that_does_not_list_its_own_authority` failed without the fix. `stuck/spare-in-ca-cuts-later-calls` holds, and so do the scripts of
+310, 416, 442 and 447.
 
-Expected to fail: stuck/spare-in-ca-cuts-later-calls (race)
+**Cost.** None.

@@ -103,6 +103,8 @@ impl Traffic for Commits {
     const MESSAGES: u32 = 8;
     const ENOUGH: usize = 24;
     const LONGEST_HOLD: Duration = Duration::from_millis(5);
+    // The new certificate may lack the role to ask how they ended.
+    const DRAINS: bool = true;
 
     async fn open(
         node: &Node,

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
+use shardroot_wire::Line;
 use shardroot_wire::pb::{self, store_client::StoreClient};
-use shardroot_wire::{Line, Tls};
 use tokio::runtime::Handle;
 use tonic::transport::Channel;
 
@@ -16,7 +16,6 @@ use crate::unnamed::Unnamed;
 use crate::{Config, Error, Result};
 
 pub(crate) type Rpc = StoreClient<Channel>;
-type Certificate = Arc<[u8]>;
 
 pub(crate) fn rpc(channel: Channel) -> Rpc {
     StoreClient::new(channel).max_decoding_message_size(usize::MAX)
@@ -32,8 +31,7 @@ pub(crate) struct Fleet {
     pub runtime: Handle,
     pub known: Arc<Known>,
     pub unnamed: Arc<Unnamed>,
-    /// Each with the certificate that was in use when it was dialled.
-    connections: Mutex<HashMap<String, (Line, Option<Certificate>)>>,
+    connections: Mutex<HashMap<String, Line>>,
     /// When the map was last asked for.
     map_asked: Mutex<Option<Instant>>,
     /// The addresses whose last answer to `Locate` was a lasting error.
@@ -81,18 +79,13 @@ impl Fleet {
     /// The connection to `addr` that short calls share. It is made when it is first used, and
     /// again for a new certificate, since it keeps its role. Calls end on the one that they began on.
     pub fn line(&self, addr: &str) -> Result<Line> {
-        let certificate = self.certificate();
         let mut connections = self.connections.lock();
-        if let Some((line, _)) = connections.get(addr).filter(|it| it.1 == certificate) {
+        if let Some(line) = connections.get(addr).filter(|line| !line.is_outdated()) {
             return Ok(line.clone());
         }
         let line = self.dial(addr)?;
-        connections.insert(addr.to_owned(), (line.clone(), certificate));
+        connections.insert(addr.to_owned(), line.clone());
         Ok(line)
-    }
-
-    fn certificate(&self) -> Option<Certificate> {
-        self.config.tls.as_ref().map(Tls::certificate)
     }
 
     /// A connection for one stream that its caller reads at its own pace. On a shared one, a few such
@@ -148,7 +141,7 @@ impl Fleet {
             !info.members.is_empty() && info.addr != addr && self.known.is_member(&addr.to_owned());
         if is_misdirected || !is_ours {
             // The name may lead elsewhere by now, and a connection that works never looks it up again.
-            let fresh = (self.dial(addr)?, self.certificate());
+            let fresh = self.dial(addr)?;
             self.connections.lock().insert(addr.to_owned(), fresh);
         }
         if !is_ours {

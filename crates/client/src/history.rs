@@ -82,6 +82,7 @@ impl Watch {
 
     /// The open stream's next batch. A lasting failure shows again when the stream is reopened.
     async fn receive(&mut self) -> Option<pb::ChangeBatch> {
+        self.open.take_if(|(node, _)| node.line.is_outdated());
         let (node, batches) = self.open.as_mut()?;
         let rival = async {
             sleep(SILENCE).await;

@@ -123,6 +123,8 @@ impl Traffic for Queries {
     const MESSAGES: u32 = 2;
     const ENOUGH: usize = 512;
     const LONGEST_HOLD: Duration = Duration::from_micros(1);
+    // One slow read would hold up all that come after it.
+    const DRAINS: bool = false;
 
     async fn open(
         node: &Node,

@@ -44,6 +44,8 @@ pub struct Line {
     /// The channel.
     pub channel: Channel,
     received: Arc<AtomicU64>,
+    /// With the certificate that was in use when it was dialled.
+    tls: Option<Arc<(Tls, Arc<[u8]>)>>,
 }
 
 /// Runs a channel's tasks until they are cut off.
@@ -78,6 +80,11 @@ impl Line {
     /// How many bytes its connections have received.
     pub fn received(&self) -> u64 {
         self.received.load(Relaxed)
+    }
+
+    /// Whether this side's certificate has been replaced. A connection keeps the role of the old one.
+    pub fn is_outdated(&self) -> bool {
+        self.tls.as_deref().is_some_and(|(tls, dialled)| tls.certificate() != *dialled)
     }
 
     fn new(
@@ -121,6 +128,7 @@ impl Line {
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(limit);
 
+        let dialled = tls.map(|tls| Arc::new((tls.clone(), tls.certificate())));
         let (tls, name, counter) = (tls.cloned(), name.to_owned(), received.clone());
         let channel = endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
             let (tcp, tls, name, counter) =
@@ -135,7 +143,7 @@ impl Line {
                 }))
             }
         }));
-        Ok(Self { channel, received })
+        Ok(Self { channel, received, tls: dialled })
     }
 }
 

@@ -60,6 +60,8 @@ pub(crate) trait Traffic: Send + 'static {
     const ENOUGH: usize;
     /// The most that they gather for, before the timer rounds it up to a millisecond.
     const LONGEST_HOLD: Duration;
+    /// Whether a stream with an outdated certificate is kept until those in flight are answered.
+    const DRAINS: bool;
 
     fn open(
         node: &Node,
@@ -272,12 +274,15 @@ impl<T: Traffic> Pump<T> {
                 return Left::Failed(error);
             }
             let is_held = self.window.peek().is_some_and(|slot| !is_meant(slot, route));
-            if is_held && self.window.in_flight() == 0 {
+            let is_outdated = watch.is_outdated();
+            if (is_held || is_outdated) && self.window.in_flight() == 0 || is_outdated && !T::DRAINS
+            {
                 break;
             }
             let share = self.window.in_flight() / T::MESSAGES as usize;
             let wanted = if gathering.is_terminated() { 1 } else { T::ENOUGH.min(1 + share) };
-            let sending = sender.as_ref().ok().filter(|_| self.may_send(route)).cloned();
+            let sending =
+                sender.as_ref().ok().filter(|_| !is_outdated && self.may_send(route)).cloned();
             tokio::select! {
                 answer = call.next() => {
                     let Some(Ok(answer)) = answer else {

@@ -20,6 +20,7 @@ pub(super) struct Watch<'a> {
     opened: Instant,
     heard: Instant,
     idle: bool,
+    is_outdated: bool,
     period: Duration,
     tick: Pin<Box<Sleep>>,
     /// The search for a node that has succeeded this one, while it is silent.
@@ -36,7 +37,8 @@ pub(super) enum Alarm {
 impl<'a> Watch<'a> {
     pub fn new(route: &'a Route, node: &'a Node, want: Want, period: Duration) -> Self {
         let (now, tick) = (Instant::now(), Box::pin(sleep(period)));
-        Self { route, node, want, opened: now, heard: now, idle: false, period, tick, rival: None }
+        let (opened, heard, idle, is_outdated) = (now, now, false, false);
+        Self { route, node, want, opened, heard, idle, is_outdated, period, tick, rival: None }
     }
 
     pub async fn alarm(&mut self) -> Alarm {
@@ -52,12 +54,18 @@ impl<'a> Watch<'a> {
     /// `idle` says that no request waits for an answer.
     pub fn rearm(&mut self, idle: bool) {
         self.idle = idle;
+        self.is_outdated = self.is_outdated || self.node.line.is_outdated();
         if idle {
             self.rival = None;
         } else if self.heard.elapsed() >= SUSPECT_AFTER && self.rival.is_none() {
             self.rival = Some(Box::pin(self.route.rival(self.node, self.want)));
         }
         self.tick.set(sleep(if idle { LEASE } else { self.period }));
+    }
+
+    /// Whether the stream has the role of a replaced certificate, as of the last tick or idle spell.
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated
     }
 
     /// How long the node has left its requests without any answer.

@@ -1,19 +1,21 @@
 //! Mutual TLS, and what each role may do.
 
-use std::fs;
+use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
+use futures_util::{StreamExt, stream};
 use shardroot_client::{Client, Commit, CommitError, Error};
 use shardroot_server::certs::Authority;
 use shardroot_server::{Access, Config, Tls, TlsFiles};
-use shardroot_wire::CONNECT_TIMEOUT;
 use shardroot_wire::pb::{self, store_client::StoreClient};
+use shardroot_wire::{CONNECT_TIMEOUT, Trusted};
 use tempfile::TempDir;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use crate::support::{Rig, assert_says, eventually, loopback};
+use crate::support::{Rig, assert_numbered, assert_says, eventually, loopback, numbered};
 
 struct Site {
     authority: Authority,
@@ -101,6 +103,38 @@ async fn a_running_client_takes_up_the_role_of_its_new_certificate() {
     assert!(!is_saved().await);
     fs::copy(new.key, own.key).and(fs::copy(new.cert, own.cert)).unwrap();
     eventually("it may write", is_saved).await;
+}
+
+#[tokio::test]
+async fn streams_that_never_rest_give_up_the_role_of_a_replaced_certificate() {
+    let site = Site::new();
+    let rig = node(&site.files(Access::Peer)).await;
+    let (own, reader) = (site.files(Access::Write), site.files(Access::Read));
+    let client = connect(&rig, Some(&own)).await.unwrap();
+    let install = |new: &TlsFiles| fs::copy(&new.key, &own.key).and(fs::copy(&new.cert, &own.cert));
+
+    // Some are always in flight, and none of them is left in doubt.
+    let mut commits = stream::iter(0..).map(|number| client.commit(numbered(number))).buffered(8);
+    commits.next().await.unwrap().unwrap();
+    install(&reader).unwrap();
+    let mut saved = 1;
+    let is_denied = async || match commits.next().await.unwrap() {
+        Ok(_) => {
+            saved += 1;
+            false
+        }
+        Err(CommitError::Invalid(why)) => why.contains("OU=write"),
+        Err(error) => panic!("{error}"),
+    };
+    eventually("it may not write", is_denied).await;
+    assert_numbered(&rig.store, saved);
+
+    let mut feed = client.watch(client.cursor(saved).unwrap(), Vec::new());
+    feed.next().await.and(client.get(0, "k").await).unwrap();
+    install(&site.files(Access::None)).unwrap();
+    let is_denied = async || matches!(client.get(0, "k").await, Err(Error::Denied(_)));
+    eventually("it may not read", is_denied).await;
+    eventually("its feed ends", async || matches!(feed.next().await, Err(Error::Denied(_)))).await;
 }
 
 #[tokio::test]
@@ -226,23 +260,64 @@ async fn a_node_ends_a_connection_once_an_intermediate_that_it_only_lists_has_ex
     assert_ends_as_own_chain_expires(Brief::Listed).await;
 }
 
+/// An intermediate under the authority of `files`, which has just expired.
+fn expired_spare(files: &TlsFiles) -> String {
+    let read = |path| fs::read_to_string(path).unwrap();
+    let key = rcgen::KeyPair::from_pem(&read(files.ca.with_extension("key"))).unwrap();
+    let issuer = rcgen::Issuer::from_ca_cert_pem(&read(files.ca.clone()), key).unwrap();
+    let mut spare = rcgen::CertificateParams::default();
+    spare.not_after = time::OffsetDateTime::now_utc() - Duration::from_secs(1);
+    spare.signed_by(&rcgen::KeyPair::generate().unwrap(), &issuer).unwrap().pem()
+}
+
+fn append(path: &Path, pem: &str) {
+    fs::write(path, fs::read_to_string(path).unwrap() + pem).unwrap();
+}
+
+/// The accepting end of a connection. Nothing wakes the caller after its first call, so it never checks.
+async fn accept(
+    serving: &TlsFiles,
+    calling: &TlsFiles,
+) -> io::Result<Trusted<impl AsyncWrite + Unpin + use<>>> {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let (addr, caller) = (listener.local_addr()?.to_string(), Tls::load(calling.clone())?);
+    let mut rpc = StoreClient::new(shardroot_wire::dial_untimed(&addr, Some(&caller))?);
+    tokio::spawn(async move { rpc.locate(pb::LocateRequest {}).await });
+    Tls::load(serving.clone())?.accept(listener.accept().await?.0).await
+}
+
+async fn assert_lasts(serving: &TlsFiles, calling: &TlsFiles) {
+    let mut stream = accept(serving, calling).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(stream.write(&[]).await.unwrap(), 0);
+}
+
 #[tokio::test]
 async fn a_spare_certificate_that_has_expired_ends_no_later_connection() {
     let site = Site::new();
     let (serving, calling) = (site.files(Access::Peer), site.files(Access::Write));
-    let mut spare = rcgen::CertificateParams::default();
-    spare.not_after = time::OffsetDateTime::now_utc() - Duration::from_secs(1);
-    let spare = spare.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap();
-    fs::write(&serving.cert, fs::read_to_string(&serving.cert).unwrap() + &spare.pem()).unwrap();
+    append(&serving.cert, &expired_spare(&serving));
+    assert_lasts(&serving, &calling).await;
+}
 
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (addr, caller) = (listener.local_addr().unwrap().to_string(), Tls::load(calling).unwrap());
-    let mut rpc = StoreClient::new(shardroot_wire::dial_untimed(&addr, Some(&caller)).unwrap());
-    tokio::spawn(async move { rpc.locate(pb::LocateRequest {}).await });
-    let socket = listener.accept().await.unwrap().0;
-    let mut stream = Tls::load(serving).unwrap().accept(socket).await.unwrap();
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(stream.write(&[]).await.unwrap(), 0);
+#[tokio::test]
+async fn a_spare_ends_no_later_connection_of_a_side_that_does_not_list_its_own_authority() {
+    for is_listed in [true, false] {
+        let (ours, theirs) = (Site::new(), Site::new());
+        let (mut serving, mut calling) = (ours.files(Access::Peer), theirs.files(Access::Write));
+        std::mem::swap(&mut serving.ca, &mut calling.ca);
+        append(if is_listed { &serving.ca } else { &serving.cert }, &expired_spare(&serving));
+        assert_lasts(&serving, &calling).await;
+    }
+}
+
+/// A peer whose clock is behind could go by it, and keep the connection.
+#[tokio::test]
+async fn an_intermediate_that_has_expired_is_not_presented() {
+    let site = Site::new();
+    let (serving, calling) = (site.files(Access::Peer), site.files(Access::Write));
+    append(&calling.cert, &expired_spare(&calling));
+    assert_eq!(accept(&serving, &calling).await.unwrap().chain().len(), 1);
 }
 
 #[tokio::test]
@@ -293,8 +368,6 @@ async fn assert_ends_as_own_chain_expires(which: Brief) {
     let key = |path| rcgen::KeyPair::from_pem(&read(path)).unwrap();
     let issuer = key(serving.ca.with_extension("key"));
     let issuer = rcgen::Issuer::from_ca_cert_pem(&read(serving.ca.clone()), issuer).unwrap();
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let addr = listener.local_addr().unwrap().to_string();
 
     // On a slow machine the certificate may expire before the handshake.
     let mut accepted = None;
@@ -310,14 +383,8 @@ async fn assert_ends_as_own_chain_expires(which: Brief) {
         let middle = rcgen::Issuer::new(middle, middle_key);
         let signed = params.signed_by(&key(serving.key.clone()), &middle).unwrap();
         fs::write(&serving.cert, signed.pem()).unwrap();
-        let file = if which == Brief::Listed { &serving.ca } else { &serving.cert };
-        fs::write(file, read(file.clone()) + &above.pem()).unwrap();
-        let caller = Tls::load(calling.clone()).unwrap();
-        // Nothing wakes the caller after its first call, so it never checks.
-        let mut rpc = StoreClient::new(shardroot_wire::dial_untimed(&addr, Some(&caller)).unwrap());
-        tokio::spawn(async move { rpc.locate(pb::LocateRequest {}).await });
-        let socket = listener.accept().await.unwrap().0;
-        accepted = Tls::load(serving.clone()).unwrap().accept(socket).await.ok();
+        append(if which == Brief::Listed { &serving.ca } else { &serving.cert }, &above.pem());
+        accepted = accept(&serving, &calling).await.ok();
         accepted.is_some()
     };
     eventually("it connects", connect).await;

@@ -1,10 +1,10 @@
 //! One reading of the files: whom it trusts, and what its own certificate is good for.
 
 use std::error::Error;
-use std::io;
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::{io, slice};
 
 use tokio_rustls::rustls::client::WebPkiServerVerifier;
 use tokio_rustls::rustls::client::danger::ServerCertVerifier;
@@ -15,6 +15,7 @@ use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
+use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
 
@@ -30,29 +31,32 @@ pub(super) struct Set {
     parsed_at: UnixTime,
     /// When each of the authorities stops being trusted.
     trusted_until: Vec<i64>,
+    /// The same for each issuer of `chain` that is among them, with its renewals.
+    issuers_end: Vec<i64>,
 }
 
 impl Set {
     pub fn parse(files: &TlsFiles, [ca, cert, key]: &Pems) -> io::Result<Self> {
         let (mut roots, listed) = (RootCertStore::empty(), certificates(&files.ca, ca)?);
         let (now, until) = (UnixTime::now(), trusted_until(&listed));
-        for (authority, &until) in listed.into_iter().zip(&until) {
+        for (authority, &until) in listed.iter().zip(&until) {
             // A trust anchor has no dates, so an intermediate must stop being one.
-            if until >= now.as_secs() as i64 {
-                roots.add(authority).map_err(|error| blame(&files.ca, error))?;
+            if !has_passed(until, now) {
+                roots.add(authority.clone()).map_err(|error| blame(&files.ca, error))?;
             }
         }
         let chain = certificates(&files.cert, cert)?;
         let key = PrivateKeyDer::from_pem_slice(key)
             .map_err(|error| blame(&files.key, format!("no private key in PEM form: {error}")))?;
-        Self::new(Arc::new(roots), (now, until), chain, key).map_err(|error| {
+        let issuers_end = issuers_end(&chain, &listed, &until);
+        Self::new(Arc::new(roots), (now, until, issuers_end), chain, key).map_err(|error| {
             blame(&files.key, format!("not a usable key for {}: {error}", files.cert.display()))
         })
     }
 
     fn new(
         roots: Arc<RootCertStore>,
-        (parsed_at, trusted_until): (UnixTime, Vec<i64>),
+        (parsed_at, trusted_until, issuers_end): (UnixTime, Vec<i64>, Vec<i64>),
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, Box<dyn Error>> {
@@ -67,38 +71,67 @@ impl Set {
             WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let of_callers =
             WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        // A peer whose clock is behind would go by an expired intermediate, and may never look again.
+        let has_expired = |it| expiries(slice::from_ref(it)).any(|end| has_passed(end, parsed_at));
+        let in_date = chain[1..].iter().filter(|it| !has_expired(*it));
+        let presented = Vec::from_iter(chain[..1].iter().chain(in_date).cloned());
         let mut client = ClientConfig::builder_with_provider(offered.into())
             .with_protocol_versions(&[&TLS13])?
             .with_webpki_verifier(of_nodes.clone())
-            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+            .with_client_auth_cert(presented.clone(), key.clone_key())?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(of_callers.clone())
-            .with_single_cert(chain.clone(), key)?;
+            .with_single_cert(presented, key)?;
         // A resumed session skips the certificate check, and so would outlive the certificate.
         server.session_storage = Arc::new(NoServerSessionStorage {});
         client.alpn_protocols = vec![b"h2".to_vec()];
         server.alpn_protocols = vec![b"h2".to_vec()];
         let (client, server) = (Arc::new(client), Arc::new(server));
-        Ok(Self { client, server, chain, of_callers, of_nodes, parsed_at, trusted_until })
+        Ok(Self {
+            client,
+            server,
+            chain,
+            of_callers,
+            of_nodes,
+            parsed_at,
+            trusted_until,
+            issuers_end,
+        })
     }
 
-    /// Whether the same files would now make another set.
+    /// Whether the same files would now make another set. The clock may have gone either way.
     pub fn is_outdated(&self) -> bool {
-        let since = self.parsed_at.as_secs() as i64..UnixTime::now().as_secs() as i64;
-        self.trusted_until.iter().any(|until| since.contains(until))
+        let now = UnixTime::now();
+        self.intermediates_end().any(|end| has_passed(end, self.parsed_at) != has_passed(end, now))
     }
 
-    /// When each of its intermediates ends, presented or listed.
-    pub fn intermediates_end(&self) -> impl Iterator<Item = i64> {
+    /// When each of its intermediates ends, in its own file or listed.
+    fn intermediates_end(&self) -> impl Iterator<Item = i64> {
         expiries(&self.chain[1..]).chain(self.trusted_until.iter().copied())
     }
 
-    /// Says so if it leaves out an authority. Those who need that one only learn of an unknown issuer.
+    /// When the first expires of its certificate and the intermediates that it uses.
+    pub fn first_end(&self) -> i64 {
+        let in_use = self.intermediates_end().filter(|&end| !has_passed(end, self.parsed_at));
+        in_use.fold(expiries(&self.chain).next().unwrap_or(0), i64::min)
+    }
+
+    /// When a listed intermediate ended that issued its chain, unless its authorities do without that.
+    pub fn lost_issuer(&self, now: UnixTime) -> Option<i64> {
+        let lost = self.issuers_end.iter().copied().filter(|&end| has_passed(end, now)).max();
+        lost.filter(|_| self.verify(&self.chain, None, now).is_err())
+    }
+
+    /// Says so if it leaves out an intermediate. Those who need that one only learn of an unknown issuer.
     pub fn warn_of_expired(&self, files: &TlsFiles) {
-        if self.trusted_until.iter().any(|&until| until < self.parsed_at.as_secs() as i64) {
+        if self.trusted_until.iter().any(|&end| has_passed(end, self.parsed_at)) {
             let ca = files.ca.display();
             tracing::warn!(%ca, "an intermediate has expired, so what it signed is not trusted");
+        }
+        if expiries(&self.chain[1..]).any(|end| has_passed(end, self.parsed_at)) {
+            let cert = files.cert.display();
+            tracing::warn!(%cert, "an intermediate has expired, so it is not presented");
         }
     }
 
@@ -107,17 +140,12 @@ impl Set {
         let (now, leaf) = (UnixTime::now(), expiries(&self.chain).next());
         let passes = self.verify(&self.chain, None, now).is_ok();
         let others =
-            self.intermediates_end().filter(|&expires| !passes || expires >= now.as_secs() as i64);
+            self.intermediates_end().filter(|&expires| !passes || !has_passed(expires, now));
         leaf.map(|leaf| others.fold(leaf, i64::min))
     }
 
     pub fn own(&self) -> &CertificateDer<'static> {
         &self.chain[0]
-    }
-
-    /// That, and then its intermediates.
-    pub fn own_chain(&self) -> &[CertificateDer<'static>] {
-        &self.chain
     }
 
     /// Verifies a `chain` as a handshake would: as that of the node called `name`, or of a caller.
@@ -179,6 +207,10 @@ impl Set {
     }
 }
 
+fn has_passed(end: i64, now: UnixTime) -> bool {
+    end < now.as_secs() as i64
+}
+
 pub(super) fn expiries(chain: &[CertificateDer<'_>]) -> impl Iterator<Item = i64> {
     let parsed = chain.iter().flat_map(|der| parse_x509_certificate(der));
     parsed.map(|(_, it)| it.validity().not_after.timestamp())
@@ -199,6 +231,20 @@ fn trusted_until(listed: &[CertificateDer<'_>]) -> Vec<i64> {
         }
     }
     until
+}
+
+/// For each of `chain` that some of `listed` have issued, when the last of those ends.
+fn issuers_end(
+    chain: &[CertificateDer<'_>],
+    listed: &[CertificateDer<'_>],
+    until: &[i64],
+) -> Vec<i64> {
+    let end = |own: X509Certificate<'_>| {
+        let has_issued =
+            |der| parse_x509_certificate(der).is_ok_and(|it| it.1.subject() == own.issuer());
+        listed.iter().zip(until).filter(|(der, _)| has_issued(der)).map(|(_, &end)| end).max()
+    };
+    chain.iter().filter_map(|der| end(parse_x509_certificate(der).ok()?.1)).collect()
 }
 
 fn certificates(path: &Path, pem: &[u8]) -> io::Result<Vec<CertificateDer<'static>>> {

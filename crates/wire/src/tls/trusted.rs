@@ -40,13 +40,9 @@ impl<S: Unpin> Trusted<S> {
         chain: Vec<CertificateDer<'static>>,
         name: Option<ServerName<'static>>,
     ) -> Self {
-        let (leaf, time) = (expiries(set.own_chain()).next(), UnixTime::now());
-        let (leaf, now) = (leaf.unwrap_or(0), time.as_secs() as i64);
-        // One that is out of date is a spare, if this side's own authorities do without it.
-        let own = set
-            .intermediates_end()
-            .filter(|&expires| expires >= now || set.verify(set.own_chain(), None, time).is_err());
-        let own_expires = own.map(|expires| doubted_after(expires, now)).fold(leaf, i64::min);
+        let now = UnixTime::now();
+        let doubted = set.lost_issuer(now).map(|end| doubted_after(end, now.as_secs() as i64));
+        let own_expires = doubted.into_iter().fold(set.first_end(), i64::min);
         let expires = expiries(&chain).min().unwrap_or(0);
         Self { stream, tls, set, chain, name, expires, own_expires, checked_at: Instant::now() }
     }
@@ -72,10 +68,10 @@ impl<S: Unpin> Trusted<S> {
     }
 }
 
-/// When a connection that is made `now` must end, for an intermediate of its own that `expires`.
+/// When a connection that is made `now` must end, for a listed issuer of its own that `expires`.
 ///
-/// Only the peer knows whether it needs that one, and it looks only in a handshake. If it has taken
-/// one that is out of date, that is a spare, or its clock is behind. So it is asked ever more seldom.
+/// The peer may look only in a handshake. If it has taken the chain although that issuer is out of
+/// date, it has another way to a root, or its clock is behind. So it is asked ever more seldom.
 fn doubted_after(expires: i64, now: i64) -> i64 {
     if expires >= now { expires } else { now + (now - expires) / 4 }
 }
