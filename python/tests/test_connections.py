@@ -267,6 +267,21 @@ def test_a_cancelled_commit_is_not_tried_again_behind_a_later_one(proxy, loop):
     asyncio.run_coroutine_threadsafe(check(), loop).result()
 
 
+def test_a_cancellation_that_was_asked_for_before_a_read_ends_its_task(node):
+    async def check():
+        async with AsyncClient(node.addr) as client:
+            for read in partial(client.get, 0, "k"), partial(anext, client.watch(0)):
+                await read()
+                # As Ctrl-C does while the task runs its own code.
+                asyncio.current_task().cancel()
+                with pytest.raises(asyncio.CancelledError):
+                    await read()
+                # A task that has been cancelled may still use the client as it cleans up.
+                assert await client.get(0, "k") is None
+
+    asyncio.run(check())
+
+
 def test_a_balancer_that_moves_to_another_partition_is_passed_over(processes, connect, tmp_path):
     cluster = Cluster(processes, tmp_path, partitions=2)
     cluster.addr = connect(cluster.addrs).info().leader

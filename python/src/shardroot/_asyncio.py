@@ -150,6 +150,9 @@ async def _run(operation: Operation[T], channels: Channels[grpc.aio.Channel], li
     assert task is not None
     cancels = task.cancelling()
     with closing(operation), ExitStack() as turn:
+        if cancels:
+            # One may have yet to be delivered, and below it would pass for a channel's.
+            await asyncio.sleep(0)
         while not isinstance(step := advance(operation, outcome), Done):
             try:
                 if isinstance(step, Turn):
