@@ -37,6 +37,21 @@ tests:
           - exp_labels: {job: shardroot, partition: "1", severity: page}
             exp_annotations:
               summary: "Partition 1 takes no commits. `shardroot status` says what it waits for."
+  - name: A partition stays empty for days, and another cluster is no longer scraped
+    interval: 4m
+    input_series:
+      - {series: 'shardroot_leader{job="shardroot",instance="a",partition="1"}', values: "1 stale _x800 1x9"}
+      - {series: 'up{job="shardroot",instance="a"}', values: "1x820"}
+      - {series: 'shardroot_leader{job="shardroot-old",instance="b",partition="0"}', values: "1 stale"}
+      - {series: 'up{job="shardroot-old",instance="b"}', values: "1 stale"}
+    alert_rule_test:
+      - eval_time: 50h
+        alertname: ShardrootNoLeader
+        exp_alerts:
+          - exp_labels: {job: shardroot, partition: "1", severity: page}
+            exp_annotations:
+              summary: "Partition 1 takes no commits. `shardroot status` says what it waits for."
+      - {eval_time: 53h40m, alertname: ShardrootNoLeader, exp_alerts: []}
   - name: One node's damage is repaired at once, and another's stays
     interval: 1m
     input_series:

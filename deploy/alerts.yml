@@ -4,9 +4,11 @@ groups:
   - name: shardroot
     rules:
       - alert: ShardrootNoLeader
-        # Nodes that come back empty name no partition, so it looks for those of the last day.
+        # Nodes that come back empty name no partition, so it looks for those of the last day, and for
+        # those that it has fired for, as long as their job is scraped.
         expr: >-
-          max by (job, partition) (max_over_time(shardroot_leader{partition!="none"}[1d]))
+          (max by (job, partition) (max_over_time(shardroot_leader{partition!="none"}[1d]))
+          or max by (job, partition) (max_over_time(ALERTS{alertname="ShardrootNoLeader"}[1d]) and on (job) up))
           unless max by (job, partition) (shardroot_leader) == 1
         for: 15s
         labels: {severity: page}

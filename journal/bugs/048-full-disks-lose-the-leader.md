@@ -19,7 +19,8 @@ five times in a row.
 
 **What failed.** The reports alone did not do against another program, which took the reserve between a delete's admission and its write.
 
-**Cost.** One `statvfs` on each follower every 50 ms at most, about 60 bytes in each echo, and one more file.
+**Cost.** One `statvfs` on each follower every 50 ms at most, about 60 bytes in each echo, and one more file. Nothing tells how much room a follower of 0.2.0 has, and
+the manual says so.
 
 **An older test changed.** `pace::a_leader_with_a_slow_full_or_failing_disk_gives_way` left the leader 800 KiB. When the timing shifted, its seed
 reclaimed 500 KiB of history before any put was refused. The disk was then above its floor, and the leader rightly stayed. It now leaves 400 KiB,

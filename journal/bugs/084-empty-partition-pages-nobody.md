@@ -16,4 +16,4 @@ Script in CI: promise/empty-partition-pages-nobody
 
 **What failed.** Nothing was tried before this.
 
-**Cost.** A cluster that is shut down for good pages for a day, unless its job's rules go too. The alert ends after a day.
+**Cost.** A cluster that is shut down for good pages for a day, unless its job's rules go too. The alert ended after a day (461).

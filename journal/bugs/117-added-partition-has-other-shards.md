@@ -13,4 +13,4 @@ or a restore starts empty beside seeds. `load` refuses a dump with another count
 **Test.** `a_new_partition_has_as_many_shards_as_the_others`, which fails with the binary of 5e87bd0.
 `wrong/added-partition-has-other-shards` exits 0.
 
-**Cost.** A node of 5e87bd0 ignores the new field.
+**Cost.** A node of 5e87bd0 ignores the new field. The manual has the upgrade finished first.

@@ -14,3 +14,4 @@ Found by: the tester of replication
 **What failed.** Nothing was tried before this.
 
 **Cost.** One new field, `FetchRequest.paged`. A source of 0.2.0 still sends one message. Both ends still hold the whole image in memory.
+The manual says that a node of 0.2.0 keeps that limit.

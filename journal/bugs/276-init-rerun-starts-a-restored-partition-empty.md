@@ -14,4 +14,4 @@ that partition had no keys.
 **Test.** `init_does_not_start_a_partition_empty_that_was_planned_with_a_store`. Without the fix the rerun exits 0. The tester's
 script exits 0.
 
-**Cost.** A new field, `Placement.intent`. A node of 0.2.0 drops it, and its plans are finished unchecked.
+**Cost.** A new field, `Placement.intent`. A node of 0.2.0 drops it, and its plans are finished unchecked. The manual has the upgrade finished first.

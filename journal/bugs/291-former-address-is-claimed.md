@@ -17,4 +17,4 @@ is bug 294. The second half was run by hand on the code before the fix, and the 
 **What failed.** Nothing was tried before this.
 
 **Cost.** An emptied node rejoins a second later if the partition's third node is silent, and the new store of bug 5 serves for that second too. If no
-node that knows of the replacement answers in that second, or all are of 0.2.0, the caller is believed as before.
+node that knows of the replacement answers in that second, or all are of 0.2.0, the caller is believed as before (463).

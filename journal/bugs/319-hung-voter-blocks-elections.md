@@ -26,4 +26,4 @@ With the rule of two written votes it found the same during a promotion, among 3
 million, nor with three restarts, nor with three voters and a demotion (65 million). Those
 searches are too long for CI, which has only that election as a story in the model.
 
-**Cost.** A vote may carry a trailer. A candidate of 0.2.0 ignores it, and counts the vote as any untrusted one.
+**Cost.** A vote may carry a trailer. A candidate of 0.2.0 ignores it, and so is given no such vote (462).

@@ -11,7 +11,6 @@ Found by: the tester of the core
 
 **Test.** `a_copy_whose_reads_fail_needs_its_spare` in `crates/server`: without the fix the map opened empty. The reproduction holds.
 
-**What failed.** Nothing was tried before this. Two copies with wrong bytes still count as empty: the only node of a cluster has nobody to ask, and
-must serve.
+**What failed.** Nothing was tried before this. Two copies with wrong bytes still counted as empty (459).
 
 **Cost.** A node with a bad sector under both copies exits until they are removed.

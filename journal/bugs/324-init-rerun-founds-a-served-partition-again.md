@@ -14,5 +14,4 @@ exists. A rerun merges the maps of all seated nodes.
 **Test.** Gossip hides the fault within seconds, so it takes a race. The tester's script fails without the fix. Script in CI:
 lose/init-rerun-founds-a-served-partition-again
 
-**Cost.** Up to three calls for each new partition. A partition serves without waiting for them, so one that loses all its disks
-before it has reached any other node still leaves no trace.
+**Cost.** Up to three calls for each new partition. A partition served without waiting for them (460).

@@ -12,3 +12,4 @@ Found by: the tester of the operator's tools
 **Test.** `under_an_early_release_any_change_may_have_been_this_one`. It fails without the fix. The tester's script exits 0.
 
 **Cost.** There, reversed arguments pass as they did in 0.2.0, if the first does not answer and an earlier change was made.
+The command then warns that the second is a member, whose directory must stay. No test covers that warning. The manual has the upgrade finished first.

@@ -16,4 +16,5 @@ the same members again, and decides once that is committed. The model allows suc
 
 **What failed.** It left out the leader's own disk, and replacements (423).
 
-**Cost.** One more entry before a demotion on a quiet partition. A disk that hangs after that entry is one of two voters, and stops commits as before.
+**Cost.** One more entry before a demotion on a quiet partition. A disk that hangs after that entry is one of two voters, and stops commits as before. No protocol avoids that, since two voters need both. The manual says so, and
+`progress::a_disk_that_hangs_after_its_trial_stops_commits_until_it_works` shows that they go on afterwards.

@@ -17,4 +17,4 @@ the leader's write in the one, and the replacement stopped in the other. The rep
 **What failed.** A replacement at first asked for a write within 3 s (443). The simulation cannot hang a sync while its store goes on proposing, so the first test has a slow leader, and checks the order.
 
 **Cost.** One more entry before a replacement's demotion on a quiet partition. A disk that hangs between that write and the demotion still stops commits,
-as one that hangs just after it does.
+as one that hangs just after it does (see 382).

@@ -26,6 +26,8 @@ pub(crate) struct Peer {
     /// These came with the report: see [`Trailer`].
     pub votes_alone: bool,
     pub is_disproved: bool,
+    /// Its hello had one, so it reads those that it is sent.
+    pub reads_trailers: bool,
     /// Its present incarnation has acknowledged an entry that this node made as leader.
     pub has_followed: bool,
 }
@@ -81,6 +83,7 @@ impl Peers {
             report: Report::default(),
             votes_alone: false,
             is_disproved: false,
+            reads_trailers: false,
             has_followed: false,
         })
     }
@@ -89,7 +92,7 @@ impl Peers {
         &mut self,
         envelope: &Envelope,
         hello: &Hello,
-        trailer: &Trailer,
+        trailer: Option<Trailer>,
         random: &dyn Fn() -> u64,
     ) -> Met {
         let peer = self.add(&hello.member, random);
@@ -103,6 +106,8 @@ impl Peers {
         } else {
             return Met::Unproven;
         };
+        peer.reads_trailers = trailer.is_some();
+        let trailer = trailer.unwrap_or_default();
         (peer.report, peer.votes_alone) = (hello.report, trailer.votes_alone);
         peer.is_disproved = trailer.is_disproved;
         met

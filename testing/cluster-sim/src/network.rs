@@ -25,6 +25,10 @@ pub struct Network {
     pub choked: BTreeSet<usize>,
     /// Nodes whose acknowledgements come a second late, as from a disk that is slow to sync.
     pub late: BTreeSet<usize>,
+    /// The same, for other times than a second.
+    pub lags: BTreeMap<usize, Duration>,
+    /// Nodes whose messages have no trailer, like those of release 0.2.0.
+    pub early: BTreeSet<usize>,
     /// The bytes a second that a connection carries, if that is limited.
     pub rate: Option<u64>,
     /// Every message so far, and whom it was for.
@@ -51,6 +55,8 @@ impl Network {
             starved: BTreeSet::new(),
             choked: BTreeSet::new(),
             late: BTreeSet::new(),
+            lags: BTreeMap::new(),
+            early: BTreeSet::new(),
             rate: None,
             tape: Vec::new(),
             batch_bytes: BTreeMap::new(),
@@ -121,8 +127,9 @@ impl Network {
             *arrival = (now + *delay).max(*arrival) + Duration::from_secs_f64(crossing);
             *delay = *arrival - now;
         }
-        if traffic == Traffic::Acks && self.late.contains(&from) {
-            delays.iter_mut().for_each(|delay| *delay += Duration::from_secs(1));
+        let late = self.late.contains(&from).then_some(Duration::from_secs(1));
+        if let (Traffic::Acks, Some(lag)) = (traffic, late.or(self.lags.get(&from).copied())) {
+            delays.iter_mut().for_each(|delay| *delay += lag);
         }
         delays
     }

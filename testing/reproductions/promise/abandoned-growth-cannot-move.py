@@ -1,7 +1,9 @@
 """A lone node is moved by stopping it, copying its directory and recreating its partition
 (docs/operations.md).
 
-Its growth to three nodes has been abandoned before. With `control` it never began to grow.
+Its growth to three nodes has been abandoned before, and it has crashed since its last commit. With
+`control` it never began to grow, with `clean` it has not crashed, and with `empty` it has had an
+empty commit since.
 """
 
 import shutil
@@ -33,6 +35,12 @@ if "control" not in sys.argv:
     kill(nodes[one]), kill(nodes[two]), kill(growth)
     run("cluster", "add-replicas", "--addr", old, "--abandon")
 run("put", "--addr", old, "--shard", 1, "later", "v")
+if "clean" not in sys.argv:
+    kill(nodes[old])
+    nodes[old] = start(old)
+    run("get", "--addr", old, "--shard", 1, "k")
+if "empty" in sys.argv:
+    run("apply", "--addr", old, stdin='{"ops":[]}')
 stop(nodes[old])
 shutil.copytree(dirs[old], dirs[new])
 (dirs[new] / "member").unlink()

@@ -115,7 +115,8 @@ impl Replica {
             };
             // An image lacks the entries after the last commit until a checkpoint has come, and a
             // follower that comes back with less is not trusted.
-            let is_in_images = is_overdue || self.raft.store().ends_in_a_commit();
+            let is_settled = self.now >= leader.proposed_at + self.config.timing.demotion;
+            let is_in_images = (is_overdue && is_settled) || self.raft.store().ends_in_a_commit();
             (is_in_images && self.membership.can_spare(id, &health)).then_some(id)
         };
         let next = leader.followers.iter().find_map(|(&id, tracked)| is_due(id, tracked));

@@ -22,6 +22,8 @@ pub(super) struct Leader {
     pub serving: bool,
     /// A membership was proposed, and has not yet come back as an entry.
     pub proposing: bool,
+    /// When one last was.
+    pub proposed_at: Duration,
     /// The store has been told that the partition has no other member.
     pub has_no_peers: bool,
     pub followers: BTreeMap<NodeId, Tracked>,
@@ -84,6 +86,7 @@ impl Replica {
             first_index,
             serving: false,
             proposing: false,
+            proposed_at: Duration::ZERO,
             has_no_peers: false,
             followers: BTreeMap::new(),
             rounds: Rounds::new(self.now, self.config.timing.election),
@@ -133,14 +136,20 @@ impl Replica {
         self.next_round();
     }
 
+    /// Whether `id` is a follower that is trusted, is sent entries, and has just answered.
+    fn is_following(&self, id: NodeId) -> bool {
+        let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));
+        self.peers.get(id).is_some_and(|peer| peer.trusted)
+            && tracked.is_some_and(|it| {
+                it.verdict == Verdict::Follow && self.now < it.useful + self.config.timing.election
+            })
+    }
+
     pub(super) fn health(&self, id: NodeId) -> Health {
         let Some(leader) = &self.leader else { return Health::Poor };
         let Some(tracked) = leader.followers.get(&id) else { return Health::Good };
         let timing = &self.config.timing;
-        let trusted = self.peers.get(id).is_some_and(|peer| peer.trusted);
-        let is_following = trusted
-            && tracked.verdict == Verdict::Follow
-            && self.now < tracked.useful + timing.election;
+        let is_following = self.is_following(id);
         let [_, recent, .., old] = leader.marks;
         if self.now >= tracked.useful + timing.demotion || self.is_stuck(id) {
             Health::Away
@@ -236,7 +245,7 @@ impl Replica {
     pub(super) fn propose_members(&mut self, membership: &Membership) {
         tracing::info!(?membership, "changing members");
         if let Some(leader) = &mut self.leader {
-            leader.proposing = true;
+            (leader.proposing, leader.proposed_at) = (true, self.now);
         }
         self.note_peers();
         self.log().propose_note(membership.encode());
@@ -262,10 +271,13 @@ impl Replica {
         Some(if is_away { leader.marks[1] } else { *leader.trial.get_or_insert(committed) })
     }
 
-    /// A trial that ended while something else held the demotion up says nothing of later.
+    /// A trial that ended while something else held the demotion up says nothing of later. It has
+    /// not ended while a learner is still writing its entry, since the next would go the same way.
     fn drop_trial_if_passed(&mut self) {
-        let staying = self.membership.seats.iter().filter(|seat| seat.voter && !seat.leaving);
-        let least = staying.map(|seat| self.matched(seat.id())).min();
+        let is_at_work = |id| self.is_following(id) && !self.is_stuck(id);
+        let staying = self.membership.seats.iter().filter(|seat| !seat.leaving);
+        let tried = staying.filter(|seat| seat.voter || is_at_work(seat.id()));
+        let least = tried.map(|seat| self.matched(seat.id())).min();
         if let Some(leader) = &mut self.leader {
             leader.trial.take_if(|mark| least > Some(*mark));
         }

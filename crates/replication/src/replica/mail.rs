@@ -19,7 +19,7 @@ impl Replica {
             Err(stranger) => return self.peers.refuse(stranger, self.now),
         };
         if let Body::Hello(hello) = body {
-            return self.receive_hello(&envelope, &hello, &trailer.unwrap_or_default());
+            return self.receive_hello(&envelope, &hello, trailer);
         }
         if envelope.to_incarnation != self.incarnation || !self.peers.hear(&envelope, self.now) {
             return self.greet(envelope.from);
@@ -78,7 +78,7 @@ impl Replica {
         }
     }
 
-    fn receive_hello(&mut self, envelope: &Envelope, hello: &Hello, trailer: &Trailer) {
+    fn receive_hello(&mut self, envelope: &Envelope, hello: &Hello, trailer: Option<Trailer>) {
         let (config, from) = (&self.config, envelope.from);
         let ours = (&hello.cluster, hello.partition) == (&config.cluster, config.partition);
         if !ours || envelope.to != self.me() || from == self.me() || from != hello.member.id {
@@ -165,8 +165,9 @@ impl Replica {
         let is_hello = matches!(body, Body::Hello(_));
         let Some(to_incarnation) = peer.incarnation.or(is_hello.then_some(0)) else { return };
         // A hung disk must not hold up an election that needs every voter. Its vote may be forgotten,
-        // so it counts only there, where the others' disks record the term.
-        let is_unwritten_vote = matches!(body, Body::Voted { .. }) && self.has_a_hung_promise();
+        // so it counts only there, where the others' disks record the term. Only a trailer says so.
+        let is_unwritten_vote =
+            matches!(body, Body::Voted { .. }) && peer.reads_trailers && self.has_a_hung_promise();
         let trusted = self.trusted && !is_unwritten_vote;
         let (from, from_incarnation) = (self.me(), self.incarnation);
         let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };

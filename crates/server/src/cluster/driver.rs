@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Accepted, Links};
-use super::{Shared, View, blocking, map, seat};
+use super::{Shared, View, blocking, lone, map, seat};
 use crate::Standing;
 
 /// The most inputs in one turn.
@@ -125,7 +125,12 @@ impl Driver {
         stopper.abort();
         drop(links);
         shared.show_closed("it is closing its store".into());
+        let is_last = matches!(exit, Exit::Stopped) && replica.status().members.len() == 1;
+        let only_copy = is_last.then(|| replica.store().clone());
         let closed = blocking(move || replica.close()).await;
+        if let Some(store) = only_copy.filter(|_| closed.is_ok()) {
+            lone::note_stop(&shared, store.head()).await;
+        }
         // Whatever a failed close leaves behind, the next open deals with.
         if matches!(exit, Exit::Stopped) { closed.map(|()| exit) } else { Ok(exit) }
     }

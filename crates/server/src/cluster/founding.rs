@@ -13,8 +13,12 @@ use shardroot_wire::pb::{self, Expected, Seed};
 
 use super::{files, seat};
 
-/// The root at which a lone node last stopped in order, though its store could not note that.
+/// The root at which a partition's only node last stopped in order, though its store could not note that.
 const STOPPED: &str = "stopped";
+
+/// Why a replica's close may leave commits outside its checkpoint.
+const UNRETURNED: &str = "the old node stopped at a root that it had not returned, as after a crash \
+                          or an expiry: start it, send it an empty commit, stop it and copy it again";
 
 /// A store in a blank node's directory, such as a restored backup.
 pub(super) struct Found {
@@ -51,8 +55,35 @@ pub(super) fn find(env: &Env) -> Result<Option<Found>> {
 
 /// Whether nothing shows that a node stopped in order at the root of `durable`.
 fn is_unclosed(env: &Env, durable: &Snapshot) -> bool {
-    let stopped = || files::read::<pb::Head>(&*env.disk, Path::new(STOPPED)).ok().flatten();
-    durable.status().stale.is_some() && stopped() != Some(durable.head().into())
+    durable.status().stale.is_some() && !has_stopped_at(env, durable.head())
+}
+
+fn has_stopped_at(env: &Env, head: Head) -> bool {
+    files::read::<pb::Head>(&*env.disk, Path::new(STOPPED)).ok().flatten() == Some(head.into())
+}
+
+/// Makes a lone store of a replica's that was stopped as its partition's only copy, as after a growth
+/// that was given up. It gives the epoch that the store had. Any other replica's is left to be refused.
+fn leave_partition(env: &Env) -> Result<Option<u64>> {
+    let durable = match Snapshot::durable(env.clone(), Default::default()) {
+        Err(Error::NoStore(_)) => return Ok(None),
+        durable => durable?,
+    };
+    if !has_stopped_at(env, durable.head()) {
+        return Ok(None);
+    }
+    let epoch = durable.catalog().overview.replicated.then_some(durable.info().epoch);
+    drop(durable);
+    if epoch.is_some() {
+        image::start_epoch(env).map_err(|error| match error {
+            Error::Invalid(_) => Error::Invalid(UNRETURNED.into()),
+            error => error,
+        })?;
+    }
+    // A lone store beside this file would be opened as a replica. An earlier try may have left it.
+    let files = Files::new(env.disk.clone(), 1);
+    files.remove(Name::Replica)?;
+    files.sync_dir(Name::Replica.dir()).map(|()| epoch)
 }
 
 /// Notes that a lone node has closed its store at `head`. The store says so itself only if that root
@@ -96,13 +127,14 @@ pub(super) fn first_store(
         store.commit(Commit::new()).ok();
         store.close().map(|()| store.info())
     };
+    let left = if recreated { leave_partition(env)? } else { None };
     let came = open_and_close()?;
     match expected.and_then(|it| it.lost_epoch) {
         Some(lost) => image::start_epoch_after(env, lost)?,
         None if recreated => image::start_epoch(env)?,
         None => return Ok((came, came.epoch)),
     }
-    Ok((open_and_close()?, came.epoch))
+    Ok((open_and_close()?, left.unwrap_or(came.epoch)))
 }
 
 /// The directory may have changed since the command looked at it. An earlier try that failed later

@@ -40,6 +40,23 @@ pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
     check_generation(seat, map::placement(&shared.load_map().await, seat.partition))
 }
 
+/// Waits until a node that has lost its map is given one, and then [checks in](check_in). The lost
+/// one may have said that it was superseded. If so, it is in no other node's map, and none calls it.
+pub async fn regain_map(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
+    if !shared.map.was_lost {
+        return Ok(());
+    }
+    let mut digests = shared.map.digest.subscribe();
+    while shared.map.is_lost() {
+        let why = "both copies of its map are damaged, so it waits for another node to call. If the \
+                   cluster has no other, remove `map` and `map.spare`, and start it again";
+        tracing::warn!("{why}");
+        shared.show_closed(why.into());
+        digests.changed().await.ok();
+    }
+    check_in(shared, seat).await
+}
+
 /// Fetches the map from the peer at `from`, which has called this node as `seat`. A leader calls a
 /// new member as it writes it into the map, and a copy without it would hide it from a recovery.
 pub async fn fetch_naming(shared: &Arc<Shared>, seat: &Seat, from: &str) -> Result<(), Status> {
@@ -158,6 +175,29 @@ fn correction(seat: &Seat, hosts: Vec<pb::Host>, held: Option<Placement>) -> Opt
         former,
         intent: held.intent.filter(|intent| intent.restores && held.version == 0),
     })
+}
+
+/// Waits until a node of partition 0 knows that the new partition of `host` alone exists. If that
+/// saved commits first, and lost its disk, a rerun of its command would find only the plan.
+pub async fn make_known(shared: &Arc<Shared>, seat: &Seat, host: pb::Host) {
+    let is_new = |held: &&Placement| (held.generation, held.version) == (0, 0);
+    for tries in 0u64.. {
+        let map = shared.load_map().await;
+        let plan =
+            map::placement(&map, seat.partition).filter(is_new).filter(|it| it.partition > 0);
+        let Some((plan, first)) = plan.zip(map::placement(&map, 0)) else { return };
+        if tries > 0 {
+            shared.show_closed("it is new, and waits to tell a node of partition 0 so".into());
+            sleep(WITNESS_TIMEOUT / 4).await;
+        }
+        let news = &Vec::from_iter(correction(seat, vec![host.clone()], Some(plan.clone())));
+        // It counts once it comes back, as it does from a node that could not write it.
+        let tell = async |addr: &str| {
+            call(&PeerClient::new(shared.dial(addr)?), seat, 0, news.clone()).await.ok();
+            exchange(shared, seat, addr).await
+        };
+        successes(first.hosts.iter().map(|host| tell(&host.addr)), 1).await;
+    }
 }
 
 async fn announce(shared: &Arc<Shared>, seat: &Seat, placement: Placement) {

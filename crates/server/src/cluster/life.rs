@@ -35,6 +35,11 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
         seat = shared.seat.wait() => seat,
         Err(why) = seat::read_again(shared) => return Err(Error::Invalid(why)),
     };
+    if let Some(regained) = shared.until_stopped(gossip::regain_map(shared, seat)).await {
+        regained.map_err(Error::Invalid)?;
+    } else {
+        return lone::close(shared, lone::STOPPING).await;
+    }
     let mut store = std::pin::pin!(run(shared, seat));
     tokio::select! {
         biased;

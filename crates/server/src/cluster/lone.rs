@@ -6,14 +6,14 @@
 use std::sync::Arc;
 
 use shardroot_replication::{Replica, Request};
-use shardroot_store::{Error, Result, Store};
+use shardroot_store::{Error, Head, Result, Store};
 use shardroot_wire::pb::{self, ClusterMap, Placement, Role, Seat};
 use shardroot_wire::{Malformed, status_of};
 use tonic::Status;
 
 use super::control::refusal_status;
 use super::driver::member;
-use super::{Shared, View, blocking, founding, map, seat};
+use super::{Shared, View, blocking, founding, gossip, map, seat};
 use crate::Standing;
 
 pub const STOPPING: &str = "it is stopping";
@@ -24,8 +24,11 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
     let (env, options) = (shared.env.clone(), shared.options.clone());
     let store = match shared.lone_store() {
         Some(store) => store,
-        // It was made before the seat was taken.
-        None => blocking(move || Store::open_in(env, options)).await?,
+        None => match shared.until_stopped(gossip::make_known(shared, seat, host_of(seat))).await {
+            // It was made before the seat was taken.
+            Some(()) => blocking(move || Store::open_in(env, options)).await?,
+            None => return Ok(None),
+        },
     };
     let leader = Some(seat.addr.as_str().into());
     shared.view.send_replace(View {
@@ -39,12 +42,17 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
         Some(()) => Ok(Some(store)),
         None => {
             close(shared, STOPPING).await?;
-            let env = shared.env.clone();
-            if let Err(error) = blocking(move || founding::note_stop(&env, store.head())).await {
-                tracing::warn!("a copy of this directory may pass for a crashed node's: {error}");
-            }
+            note_stop(shared, store.head()).await;
             Ok(None)
         }
+    }
+}
+
+/// Notes that the partition's only copy has been closed in order, at `head`.
+pub async fn note_stop(shared: &Shared, head: Head) {
+    let env = shared.env.clone();
+    if let Err(error) = blocking(move || founding::note_stop(&env, head)).await {
+        tracing::warn!("a copy of this directory may pass for a crashed node's: {error}");
     }
 }
 

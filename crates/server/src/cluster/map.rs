@@ -92,6 +92,8 @@ pub(super) struct MapFile {
     held: Mutex<ClusterMap>,
     /// The digest of that.
     pub digest: watch::Sender<u64>,
+    /// At the start the spare was damaged, and no copy was whole. They may have said anything.
+    pub was_lost: bool,
 }
 
 impl MapFile {
@@ -102,12 +104,14 @@ impl MapFile {
             file: disk.location().join(name),
             source: error.into(),
         };
-        let read = |name: &str| match files::read::<ClusterMap>(&*disk, Path::new(name)) {
+        let mut is_spare_damaged = false;
+        let mut read = |name: &str| match files::read::<ClusterMap>(&*disk, Path::new(name)) {
             Err(error)
                 if error.kind() == io::ErrorKind::InvalidData && !files::is_unreadable(&error) =>
             {
                 let file = disk.location().join(name);
                 tracing::warn!("{} is damaged, so it is written or fetched again", file.display());
+                is_spare_damaged |= name == SPARE;
                 Ok(None)
             }
             read => read,
@@ -125,10 +129,16 @@ impl MapFile {
             (Err(error), _) => return Err(failed(FILE, error)),
             (_, Err(error)) => return Err(failed(SPARE, error)),
         };
+        let was_lost = is_spare_damaged && map.placements.is_empty();
         let map = without_runaways(map);
         let is_behind = Mutex::new(!is_whole && !map.placements.is_empty());
         let digest = watch::Sender::new(digest(&map));
-        Ok(Self { disk, is_behind, held: Mutex::new(map), digest })
+        Ok(Self { disk, is_behind, held: Mutex::new(map), digest, was_lost })
+    }
+
+    /// Whether it [was lost](Self::was_lost), and no node has given it another yet.
+    pub fn is_lost(&self) -> bool {
+        self.was_lost && self.held.lock().placements.is_empty()
     }
 
     /// The copy. It does not wait for the disk.

@@ -243,8 +243,8 @@ impl Shared {
             return Err(Status::failed_precondition(format!("{} has left", describe(&seat))));
         }
         self.stop_if_outgrown(from, &seat);
-        let is_outgrown = self.lone_store().is_some();
-        if let Some(held) = self.seat.get().filter(|held| is_outgrown || supersedes(held, &seat)) {
+        let may_be_over = self.lone_store().is_some() || self.map.is_lost();
+        if let Some(held) = self.seat.get().filter(|held| may_be_over || supersedes(held, &seat)) {
             // The map tells whichever of the two is left over that it must stop.
             gossip::exchange(self, held, from).await?;
         }

@@ -157,18 +157,19 @@ fn and_one_that_was_repaired_after_a_commit_that_was_never_returned() {
     go_on_after_a_repair(cluster, repaired);
 }
 
-/// A known issue. The repair is overdue, so it waits for no checkpoint after the promotion.
+/// The repair is overdue, and must still wait for a checkpoint after the promotion.
 #[test]
-#[should_panic(expected = "a short image has cost it its trust")]
 fn and_one_whose_repair_had_waited_for_a_third_voter() {
-    let (mut cluster, [_, repaired, third]) = crate::loaded(0);
-    cluster.stop_clients();
-    cluster.kill(third);
-    cluster.wait_for("a demotion", |it| !crate::votes(it, third));
-    assert_eq!(cluster.request(repaired, Request::Repair(0)), Ok(()));
-    cluster.run_for(ms(6000));
-    cluster.start(third);
-    go_on_after_a_repair(cluster, repaired);
+    for seed in 0..4 {
+        let (mut cluster, [_, repaired, third]) = crate::loaded(seed);
+        cluster.stop_clients();
+        cluster.kill(third);
+        cluster.wait_for("a demotion", |it| !crate::votes(it, third));
+        assert_eq!(cluster.request(repaired, Request::Repair(0)), Ok(()));
+        cluster.run_for(ms(6000));
+        cluster.start(third);
+        go_on_after_a_repair(cluster, repaired);
+    }
 }
 
 #[test]

@@ -294,6 +294,49 @@ fn and_on_a_quiet_partition_however_slow_that_voter_is() {
     }
 }
 
+/// Each is slower than a voter that keeps pace, and the new node is the slower.
+#[test]
+fn and_however_slow_the_new_node_is_too() {
+    for seed in 0..4 {
+        let (mut cluster, [leader, slow, old]) = loaded(seed);
+        cluster.stop_clients();
+        cluster.run_for(ms(4000));
+        let new = cluster.add_node();
+        cluster.network.lags.insert(slow, ms(3500));
+        let request = Request::Replace { old: id(old), new: cluster.nodes[new].config.me.clone() };
+        assert_eq!(cluster.request(leader, request), Ok(()));
+        // It catches up while the slow voter is behind, so before any trial.
+        cluster.run_for(ms(1000));
+        cluster.start(new);
+        cluster.run_for(ms(2000));
+        cluster.network.lags.insert(new, ms(4200 + seed * 1500));
+        cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
+        cluster.network.heal();
+        cluster.finish();
+    }
+}
+
+/// Then it is one of two voters. Commits wait for it, and none is lost.
+#[test]
+fn a_disk_that_hangs_after_its_trial_stops_commits_until_it_works() {
+    for seed in 0..4 {
+        let (mut cluster, [leader, follower, away]) = loaded(seed);
+        cluster.kill(away);
+        cluster.wait_for("a demotion", |it| !votes(it, away));
+        let hung = [leader, follower][seed as usize % 2];
+        cluster.nodes[hung].process.pause();
+        cluster.start(away);
+        cluster.run_for(ms(1000));
+        let seq = |it: &Cluster| it.nodes[leader].store().unwrap().head().seq;
+        let before = seq(&cluster);
+        cluster.run_for(ms(20_000));
+        assert_eq!(seq(&cluster), before, "seed {seed}");
+        cluster.nodes[hung].process.resume();
+        await_commit(&mut cluster);
+        cluster.finish();
+    }
+}
+
 #[test]
 fn the_slow_voter_or_the_old_node_can_be_lost_as_the_new_one_catches_up() {
     for (seed, is_later) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {

@@ -129,7 +129,14 @@ async fn check_has_left(
         Ok(node) => node.seat.is_some_and(|seat| seat.partition == placement.partition),
         Err(_) => {
             let leader = fleet::leader(reports).map(|(_, node)| node.release.as_str());
-            may_have_left(old, placement, leader)
+            let may = may_have_left(old, placement, leader);
+            if may && !may_have_left(old, placement, None) {
+                tracing::warn!(
+                    "nothing was changed, and the leader's release is too old to say whether {old} \
+                     was ever a member. {new} is one: keep its directory"
+                );
+            }
+            may
         }
     };
     ensure!(

@@ -4,6 +4,7 @@ use std::fs;
 
 use shardroot_wire::pb::{ClusterMap, Host, Placement};
 
+use super::growth::add_replicas;
 use super::rig::{Rig, copy_dir};
 use super::slips::{map_of, share};
 use crate::support::{Call, Signal, eventually, shardroot};
@@ -52,6 +53,41 @@ fn a_lone_node_is_not_moved_from_a_copy_that_was_made_while_it_ran() {
     rig.start(2);
     recreate(&rig, &[2]).run().success();
     assert_eq!(rig.get(0, 1), "since the copy");
+}
+
+#[test]
+fn a_node_whose_growth_was_abandoned_moves_as_a_lone_one_does() {
+    let mut rig = two_of(2);
+    rig.flags.push("--fsync-delay=1h".into());
+    rig.start_all([3, 5]);
+    rig.flags.pop();
+    let mut growth = add_replicas(&rig, 1, [3, 5]).spawn();
+    rig.status_when("it has begun to grow", |it| it["partitions"][1]["nodes"][2].is_object());
+    growth.stop(Signal::KILL);
+    rig.call_at(1, &["cluster", "add-replicas", "--abandon"]).run().success();
+    [3, 5].into_iter().for_each(|machine| rig.kill(machine));
+    let copy = |rig: &Rig, to: usize| {
+        copy_dir(&rig.path(1), &rig.path(to));
+        fs::remove_file(rig.path(to).join("member")).unwrap();
+    };
+    rig.signal(1, Signal::STOP);
+    copy(&rig, 2);
+    rig.signal(1, Signal::CONT);
+    rig.put(0, 1, "since the first copy").run().success();
+    // Its log then ends in an election's entry.
+    rig.take(1).stop(Signal::TERM);
+    rig.start(1);
+    rig.get(1, 1);
+    rig.take(1).stop(Signal::TERM);
+    copy(&rig, 4);
+    rig.start_all([2, 4]);
+    recreate(&rig, &[2]).run().fails_with("is one copy of a partition");
+    recreate(&rig, &[4]).run().success();
+    assert_eq!(rig.get(0, 1), "since the first copy");
+    rig.put(0, 1, "moved").run().success();
+    rig.kill(4);
+    rig.start(4);
+    assert_eq!(rig.get(0, 1), "moved");
 }
 
 #[test]
@@ -160,6 +196,32 @@ fn a_node_whose_map_is_missing_takes_the_spare() {
     rig.start(0);
     rig.put(0, 0, "it serves").run().success();
     assert_eq!(map_of(&rig, 0).placements.len(), 2);
+}
+
+#[test]
+fn a_node_with_no_whole_map_serves_only_once_it_is_given_one() {
+    let mut rig = two_of(3);
+    seed(&rig, 2, &rig.path(1));
+    rig.kill(1);
+    recreate(&rig, &[2]).run().success();
+    rig.put(0, 1, "new").run().success();
+    rig.kill(2);
+    // The old node is in no map, so only the new one is ever called.
+    for machine in [1, 2] {
+        for name in ["map", "map.spare"] {
+            fs::write(rig.path(machine).join(name), "damaged").unwrap();
+        }
+        rig.start(machine);
+    }
+    eventually("the old node says why it waits", || {
+        let get = ["get", "--timeout=300ms", "--partition=1", "--shard=1", "k"];
+        let get = rig.call_at(1, &get).run();
+        assert!(!get.status.success(), "it serves old data");
+        get.stderr.contains("both copies of its map are damaged").then_some(())
+    });
+    rig.status_when("the new node has been given a map", |status| status["healthy"] == true);
+    assert_eq!(rig.get(2, 1), "new");
+    rig.take(1).stop(Signal::TERM);
 }
 
 #[test]

@@ -4,11 +4,13 @@ use std::time::{Duration, SystemTime};
 
 use prost::Message;
 use shardroot_backup::{Lease, Place};
+use shardroot_server::cluster::seat_of;
+use shardroot_wire::pb::CreateRequest;
 
 use super::backups::{covers, put_and_back_up, restore, two_backed_up};
 use super::recreation::{recreate, seed, two_of};
 use super::rig::Rig;
-use super::slips::map_of;
+use super::slips::{ask, map_of};
 use crate::support::{Call, Signal, eventually, shardroot};
 
 /// Blank nodes, of which the second refuses to create a store of 8 shards.
@@ -37,6 +39,32 @@ fn init_does_not_start_a_partition_empty_that_was_planned_with_a_store() {
     seed(&new, 1, &old.path(1));
     new.init(2, 1).run().success();
     assert_eq!(new.get(0, 1), "one");
+}
+
+#[test]
+fn a_lone_partition_saves_nothing_that_a_later_init_could_not_know_of() {
+    let mut rig = with_the_second_failing();
+    shardroot(["apply", "--create", "--shards=8"]).dir(rig.path(1)).input("").run().success();
+    let first = rig.init(2, 1);
+    fail_half_way(&mut rig, first);
+    let create = CreateRequest { map: Some(map_of(&rig, 0)), partition: 1, ..Default::default() };
+    rig.kill(0);
+    // As a command does that dies at that moment.
+    ask(&rig, 1, async |mut node| {
+        while seat_of(&rig.path(1)).is_none() {
+            tokio::time::timeout(Duration::from_secs(1), node.create(create.clone())).await.ok();
+        }
+    });
+    eventually("it says why it waits", || {
+        let put = rig.put(1, 1, "unknown to all").args(["--timeout=300ms"]).run();
+        assert!(!put.status.success(), "it has saved a commit");
+        (put.stderr + &put.stdout).contains("a node of partition 0").then_some(())
+    });
+    rig.start(0);
+    rig.put(1, 1, "one").run().success();
+    rig.destroy(1);
+    rig.start(1);
+    rig.init(2, 1).run().fails_with("was created before");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use tonic::transport::Channel;
 use super::rig::Rig;
 use crate::support::{Node, eventually, shardroot};
 
-fn ask<T>(rig: &Rig, machine: usize, call: impl AsyncFnOnce(ClusterClient<Channel>) -> T) -> T {
+pub fn ask<T>(rig: &Rig, machine: usize, call: impl AsyncFnOnce(ClusterClient<Channel>) -> T) -> T {
     shardroot_server::runtime().unwrap().block_on(async {
         call(ClusterClient::new(shardroot_wire::dial(&rig.addr(machine), None).unwrap())).await
     })
