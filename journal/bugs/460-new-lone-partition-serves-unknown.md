@@ -10,7 +10,7 @@ volume, a rerun of `init` would have found only the plan, as in 324.
 
 **Fix.** A new lone partition opens its store only once a node of partition 0 has given its placement back to it.
 
-**Test.** `fleet::reruns::a_lone_partition_saves_nothing_that_a_later_init_could_not_know_of`.
+**Test.** `fleet::reruns::a_lone_partition_saves_nothing_that_a_later_init_could_not_know_of`: without the fix it saved one.
 
 **What failed.** Nothing was tried. A partition of three does not wait: to leave no trace it must lose three disks, which is beyond what is assumed. Nor can
 partition 0, which is created while every other node is blank. The manual says both.

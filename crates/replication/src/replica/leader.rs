@@ -33,7 +33,7 @@ pub(super) struct Leader {
     pub marks: [u64; 30],
     /// The follower that is about to be repaired, and where the log ended when its feed stopped.
     pub stopped_feed: Option<(NodeId, u64)>,
-    /// What was committed when the demotion of a voter that is being replaced first fell due.
+    /// What was committed when a step to two voters first fell due, unless it is for one that is away.
     pub trial: Option<u64>,
     pub handover: Option<Handover>,
     pub gearbox: Gearbox,
@@ -260,18 +260,22 @@ impl Replica {
         }
     }
 
-    /// If `next` gives up a voter: an index that each of the others, this node too, must first have
-    /// written past. One that has had nothing to write looks caught up even if its disk has hung.
+    /// If `next` is a step to two voters, from three or from one: an index that each, this node too,
+    /// must first have written past. One that has had nothing to write looks caught up even if its
+    /// disk has hung.
     fn mark_to_pass(&mut self, next: &Membership) -> Option<u64> {
-        let demoted = next.seats.iter().find(|seat| seat.was_voter && !seat.voter)?;
-        let is_away = self.health(demoted.id()) == Health::Away;
+        let demoted = next.seats.iter().find(|seat| seat.was_voter && !seat.voter);
+        if demoted.is_none() && !(self.votes_alone() && next.is_joint()) {
+            return None;
+        }
+        let is_away = demoted.is_some_and(|seat| self.health(seat.id()) == Health::Away);
         let (leader, committed) = (self.leader.as_mut()?, self.raft.raft_log.committed);
         // Commits do not wait for a slow voter while the demoted one answers, so a mark that moved
         // might never be passed.
         Some(if is_away { leader.marks[1] } else { *leader.trial.get_or_insert(committed) })
     }
 
-    /// A trial that ended while something else held the demotion up says nothing of later. It has
+    /// A trial that ended while something else held its step up says nothing of later. It has
     /// not ended while a learner is still writing its entry, since the next would go the same way.
     fn drop_trial_if_passed(&mut self) {
         let is_at_work = |id| self.is_following(id) && !self.is_stuck(id);

@@ -46,7 +46,7 @@ impl Replica {
                 Request::WindDown => done_if(self.leader.is_none() || self.log().wind_down()),
                 Request::Drain(id) => self.drain(*id, pending.asked, pending.round, begun),
                 &Request::Reserve { node, token } => {
-                    self.reserve(node, token, pending.asked, pending.round)
+                    self.reserve(node, token, pending.asked, pending.round, begun)
                 }
                 Request::CancelReservation(node) => self.cancel_reservation(*node),
                 Request::Replace { old, new } => self.replace(*old, new),

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use super::Replica;
 use super::requests::{Progress, done_if};
-use crate::NodeId;
 use crate::membership::{Health, Membership, Reservation};
 use crate::process::name_in;
+use crate::{NodeId, Refusal};
 
 /// How long a leader honours a reservation whose node has not restarted.
 const LIFETIME: Duration = Duration::from_secs(600);
@@ -22,18 +22,31 @@ impl Replica {
         token: u64,
         asked: Duration,
         round: u64,
+        is_on_trial: &mut bool,
     ) -> Progress {
         self.must_lead()?;
         self.must_be_member(node)?;
         let held = self.membership.reservation;
+        let mut others = self.membership.seats.iter().filter(|it| it.votes() && it.id() != node);
+        let unproven = others.find(|it| self.matched(it.id()) < self.membership_index);
+        let is_writing = unproven.is_some() || !self.can_change_members();
         if held.is_some_and(|held| (held.node, held.token) == (node, token)) {
             return done_if(self.are_members_settled());
+        } else if *is_on_trial && is_writing && self.now < asked + self.config.timing.demotion {
+            return done_if(false);
         } else if let Some(why) = self.objection_to_stopping(node, round) {
             return self.refuse_soon(asked, why);
         } else if let Some(seat) = held.and_then(|held| self.membership.seat(held.node)) {
             let way_out = "restart it, or end that with `cluster drain --cancel`";
             let why = format!("{} has been drained, and has not restarted: {way_out}", seat.member);
             return self.refuse_soon(asked, why);
+        } else if !*is_on_trial {
+            // A voter that has had nothing to write looks healthy even if its disk has failed.
+            *is_on_trial = true;
+            self.propose_members(&self.membership.clone());
+        } else if let Some(seat) = unproven {
+            let why = format!("commits would stop without node {node}: {} is slow", seat.member);
+            return Err(Refusal::Unsafe(why));
         } else if self.are_members_settled() {
             let incarnation = self.incarnation_of(node);
             self.propose_reservation(Some(Reservation { node, token, incarnation }));

@@ -59,6 +59,37 @@ fn an_idle_store_grows_whether_it_is_empty_or_a_crash_hid_its_last_root() {
     }
 }
 
+/// It has had nothing to write, so it looks caught up.
+#[test]
+fn a_new_node_whose_disk_has_hung_while_idle_is_not_promoted() {
+    for seed in 0..4 {
+        let mut cluster = alone(seed);
+        let (hung, late) = [(1, 2), (2, 1)][seed as usize % 2];
+        cluster.start(hung);
+        assert!(cluster.enrol());
+        cluster.run_for(ms(3000));
+        cluster.stop_clients();
+        cluster.run_for(ms(3000));
+        cluster.nodes[hung].process.pause();
+        cluster.start(late);
+        cluster.run_for(ms(20_000));
+        cluster.add_client(ms(10));
+        await_commit(&mut cluster);
+        cluster.nodes[hung].process.resume();
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_quiet_node_grows_however_slow_the_new_ones_are() {
+    let mut cluster = alone(0);
+    cluster.stop_clients();
+    cluster.network.lags.extend([(1, ms(3500)), (2, ms(6000))]);
+    (1..3).for_each(|node| cluster.start(node));
+    assert!(cluster.enrol());
+    cluster.wait_for("three voters", |it| voters(it) == 3);
+}
+
 #[test]
 fn one_new_node_does_not_vote_without_the_other_and_restarts_need_neither() {
     let mut cluster = alone(1);

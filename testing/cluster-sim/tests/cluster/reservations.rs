@@ -57,3 +57,23 @@ fn a_repair_does_not_pass_for_the_restart() {
     cluster.run_for(ms(3000));
     assert_held_by(&mut cluster, drained);
 }
+
+/// It has had nothing to write, so it looks healthy.
+#[test]
+fn no_node_is_drained_beside_one_whose_disk_has_hung_while_idle() {
+    for seed in 0..4 {
+        let (mut cluster, [leader, hung, other]) = crate::loaded(seed);
+        cluster.stop_clients();
+        cluster.run_for(ms(3000));
+        cluster.nodes[hung].process.pause();
+        let node = id([leader, other][seed as usize % 2]);
+        let refusal = cluster.request(leader, Request::Reserve { node, token: 1 }).unwrap_err();
+        assert!(matches!(refusal, Refusal::Unsafe(_)), "seed {seed}: {refusal}");
+        // The refusal has left no reservation, and a disk that is only slow gets its time.
+        cluster.nodes[hung].process.resume();
+        cluster.await_health();
+        cluster.network.lags.insert(hung, ms(3000));
+        assert_eq!(cluster.request(leader, Request::Reserve { node, token: 2 }), Ok(()));
+        assert_eq!(cluster.request(leader, Request::Drain(node)), Ok(()), "seed {seed}");
+    }
+}
