@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use shardroot_backup::{Keep, Place, Scope, Target, Work, backup, prune, restore};
+use shardroot_backup::{Error, Keep, Place, Scope, Target, Work, backup, prune, restore};
 use shardroot_store::env::{Clock, Env};
 use shardroot_store::observer::Observer;
-use shardroot_store::{Commit, Options, Store};
+use shardroot_store::{Commit, Identity, Options, Store};
 
 use crate::lines::{self, copy, end_history, roll_back};
 use crate::support::{Subject, assert_invalid, keep};
@@ -152,15 +152,19 @@ fn an_empty_first_backup_that_is_dated_ahead_hides_no_later_time() {
 
 /// A directory is rolled back by a few seconds, and goes on for so long that its dates lose them.
 /// An early try has its `seq`, and what its refusal must say.
-fn expect_refusal_long_after_a_rollback(early_try: Option<(u64, &str)>) {
+fn expect_refusal_long_after_a_rollback(early_try: Option<(u64, &str)>, has_identities: bool) {
     let ((subject, place), passed) = (lines::scene(), Arc::<AtomicU64>::default());
     let [real, old] = ["store", "old"].map(|name| subject.path(name));
     let go_on = |commits| {
         let store = Store::open_in(shifted(Env::os(&real), 0, &passed), Options::default());
         let store = store.unwrap();
-        for _ in 0..commits {
+        let (name, since) = (format!("{passed:?}"), Some(store.head().seq));
+        for number in 0..commits {
             let now = passed.fetch_add(2_000_000, Ordering::SeqCst);
-            store.commit(Commit::new().put(0, "k", now.to_string())).unwrap();
+            let id =
+                Identity { since, settled_below: number, ..Identity::new(name.clone(), number) };
+            let commit = Commit { id: has_identities.then_some(id), ..Commit::new() };
+            store.commit(commit.put(0, "k", now.to_string())).unwrap();
         }
         store.close().unwrap();
     };
@@ -179,20 +183,31 @@ fn expect_refusal_long_after_a_rollback(early_try: Option<(u64, &str)>) {
     lines::back_up(&real, &place, true).unwrap();
     go_on(1);
     lines::back_up(&real, &place, false).unwrap();
+    go_on(2);
+    end_history(&real);
+    assert!(matches!(lines::back_up(&real, &place, false), Err(Error::Gap { .. })));
 }
 
 #[test]
 fn a_rollback_that_was_refused_once_stays_refused_when_its_dates_are_thinned() {
-    expect_refusal_long_after_a_rollback(Some((8, "other commits up to seq 6")));
+    expect_refusal_long_after_a_rollback(Some((8, "other commits up to seq 6")), false);
 }
 
 #[test]
 fn a_rollback_that_was_refused_as_behind_stays_refused_too() {
-    expect_refusal_long_after_a_rollback(Some((5, "at seq 6, and this directory is only at 5")));
+    expect_refusal_long_after_a_rollback(
+        Some((5, "at seq 6, and this directory is only at 5")),
+        false,
+    );
 }
 
 #[test]
 #[should_panic(expected = "Err(Gap")]
 fn a_rollback_is_refused_by_a_first_try_that_comes_after_its_dates_are_thinned() {
-    expect_refusal_long_after_a_rollback(None);
+    expect_refusal_long_after_a_rollback(None, false);
+}
+
+#[test]
+fn a_rollback_of_a_client_s_commit_is_refused_whenever_the_first_try_comes() {
+    expect_refusal_long_after_a_rollback(None, true);
 }

@@ -39,7 +39,10 @@ impl Image {
         // While a clock is behind, the last commit's date is still open.
         let settled = at.head.seq + u64::from(own.overview.timeline.behind_since.is_none());
         let has_other_dates = dates.any(|&(date, seq)| seq < settled && date > last_date);
-        has_other_shard || has_other_dates
+        // Receipts are not thinned as dates are, but only a commit with an identity has one.
+        has_other_shard
+            || has_other_dates
+            || later.clients.lacks_a_commit_of(&own.clients, &later.overview.forgotten)
     }
 }
 
