@@ -14,5 +14,4 @@ to fail does it.
 
 **What failed.** To remove only one's own packs would not do, since full backups use each other's.
 
-**Cost.** A network file system may keep a folder's locks to one machine. Two full backups from two machines are then not kept
-apart.
+**Cost.** A network file system keeps a folder's locks to one machine, so the lock has since moved to a file: see 478.

@@ -1,7 +1,5 @@
 //! Makes a backup, over as many pins as that takes.
 
-use std::fs::File;
-
 use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{self as store, Head};
 
@@ -96,7 +94,7 @@ pub fn backup_latest(
     work: &Work,
 ) -> Result<Made> {
     let mut progress = Progress::avoiding(damaged);
-    let running = scope.full.then(|| place.lock(File::lock_shared)).flatten();
+    let running = scope.full.then(|| place.share_full_packs()).flatten();
     let (mut least_lacking, mut in_vain, mut overtaken, mut outrun) = (u64::MAX, 0, 0, 0);
     loop {
         let attempt = Attempt { latest: &latest, place, scope, work };
@@ -147,7 +145,7 @@ pub fn backup_latest(
 /// Removes the packs of a full backup that does not fit, since no prune would for a long while.
 /// Full backups use each other's packs, so that is left to the last one that runs.
 fn give_room_back(place: &Place) -> Result<()> {
-    let Some(_alone) = place.lock(File::try_lock) else { return Ok(()) };
+    let Some(_alone) = place.take_full_packs() else { return Ok(()) };
     let (stock, last_full) = (Stock::list(place)?, Numbers::list(place)?.last_full(place));
     place.remove(stock.of_unfinished_full(last_full).map(|(pack, _)| pack.to_string()).collect())
 }
@@ -179,6 +177,9 @@ pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
+
+    use shardroot_store::disk::{Disk, Lock, Mode, OsDisk};
     use shardroot_store::{Commit, Options, Store};
 
     use super::*;
@@ -207,13 +208,28 @@ mod tests {
         assert!(Stock::list(&place).unwrap().0.contains_key(&shared));
     }
 
+    /// A network file system passes on only the locks of plain files.
+    #[test]
+    fn room_is_not_given_back_while_a_full_backup_runs_on_another_machine() {
+        let folder = tempfile::tempdir().unwrap();
+        let place = Place::open(folder.path().to_str().unwrap()).unwrap();
+        let pack = PackId { backup: pack::FULL + 1, random: 1 };
+        place.put(&pack.to_string(), "of either".into()).unwrap();
+        let remote = OsDisk::new(folder.path()).open("full.lock".as_ref(), Mode::Create).unwrap();
+        for (lock, stays) in [(Lock::Shared, true), (Lock::None, false)] {
+            assert!(remote.try_lock(lock, 0..1).unwrap());
+            give_room_back(&place).unwrap();
+            assert_eq!(Stock::list(&place).unwrap().0.contains_key(&pack), stays);
+        }
+    }
+
     #[test]
     fn a_full_backup_does_not_wait_for_its_users_lock_on_the_place() {
         let folder = tempfile::tempdir().unwrap();
         let of_user = File::open(folder.path()).unwrap();
         of_user.lock().unwrap();
         let place = Place::open(folder.path().to_str().unwrap()).unwrap();
-        assert!(place.lock(File::try_lock_shared).is_some());
+        assert!(place.take_full_packs().is_some() && place.share_full_packs().is_some());
     }
 
     #[test]

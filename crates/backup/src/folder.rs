@@ -9,8 +9,10 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use shardroot_store::disk::{Disk, Mode, OsDisk};
+use shardroot_store::disk::{Disk, File, Lock, Mode, OsDisk};
 use shardroot_store::observer::{Snapshot, TURN_BYTES};
+
+const LOCK: &str = "full.lock";
 
 /// With the device and inode that its path led to at first.
 pub struct Folder(OsDisk, Option<(u64, u64)>);
@@ -67,9 +69,14 @@ impl Folder {
         }
     }
 
-    /// Opens the directory `dir`, which is made if it is missing.
-    pub fn open_dir(&self, dir: &str) -> io::Result<fs::File> {
-        fs::File::open(self.0.location().join(self.make_dir_for(&format!("{dir}/"))?))
+    /// Holds `lock` until the file is dropped. `None` if another holder is in the way.
+    ///
+    /// It is on a plain file, since a network file system keeps a directory's locks to one machine.
+    pub fn try_lock(&self, lock: Lock) -> io::Result<Option<Box<dyn File>>> {
+        let open = |mode| self.0.open(LOCK.as_ref(), mode);
+        // Another user's file will do for a shared lock.
+        let file = open(Mode::Create).or_else(|_| open(Mode::Read))?;
+        Ok(file.try_lock(lock, 0..1)?.then_some(file))
     }
 
     /// Writes an object whose name no one else uses, taking turns with the reads of `snapshot`.

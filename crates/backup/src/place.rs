@@ -17,7 +17,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
 };
-use shardroot_store::disk::{Disk, OsDisk};
+use shardroot_store::disk::{Disk, File, Lock, OsDisk};
 use shardroot_store::observer::Snapshot;
 use tokio::runtime::Runtime;
 
@@ -26,6 +26,8 @@ use crate::{Error, Result, lease, mounts, pack, record};
 
 /// What the name of a partition's place begins with.
 const PARTITION: &str = "partition-";
+
+const LOCK_POLL: Duration = Duration::from_millis(50);
 
 /// How far past the last partition with a lease another is looked for.
 const PROBED_GAP: u32 = 32;
@@ -292,11 +294,20 @@ impl Place {
         put.map_err(self.write_failure(object))
     }
 
-    /// Holds a lock on the packs until the file is dropped. `None` if `how` fails, and in a bucket.
-    /// The place's own folder is left to its user, who may run this under `flock` on it.
-    pub(crate) fn lock<E>(&self, how: fn(&fs::File) -> Result<(), E>) -> Option<fs::File> {
-        let folder = self.folder.as_ref().and_then(|it| it.open_dir(pack::DIR).ok());
-        folder.filter(|folder| how(folder).is_ok())
+    /// Shares the full backups' packs until the file is dropped, and waits for one that has them alone.
+    /// `None` in a bucket, and where no lock can be had.
+    pub(crate) fn share_full_packs(&self) -> Option<Box<dyn File>> {
+        loop {
+            match self.folder.as_ref()?.try_lock(Lock::Shared).ok()? {
+                None => std::thread::sleep(LOCK_POLL),
+                held => return held,
+            }
+        }
+    }
+
+    /// Has them alone until the file is dropped, if no full backup runs.
+    pub(crate) fn take_full_packs(&self) -> Option<Box<dyn File>> {
+        self.folder.as_ref()?.try_lock(Lock::Exclusive).ok()?
     }
 
     /// Whether a pack has met a full volume since the last call.
