@@ -8,15 +8,11 @@ test, and nearly all were never run, so they are leads and not confirmed bugs. B
 | Bug | Kind | What may be left |
 |---|---|---|
 | 187 | Loss | Clones of one running machine's snapshot share a boot id, so without a time service they are not covered [and a peer's uptime can expire new keys]. |
-| 287 | Loss (a backup) | A network file system may not keep two machines' `--full` backups apart [so one that runs out of room removes the packs of the other, which exits 0]. |
-| 334, 409, 115 | Loss, wrong answer | A lone store's backup made with a damaged or unreadable `label` names no partition, so nothing stops its restore from seeding the wrong one; nor can another cluster's unlabelled store be told once the lost partition's nodes are gone. |
-| 339 | Loss (backups) | A clone that seeds a partition passes for the place's owner if its 12-bit mark collides (1 in 4,095 for each), or the origin is of 0.2.0 and has none. |
 | 437 | Wrong answer | A failed rule or `append` can still run behind a later commit after a crash, on old nodes or beyond the bounds of 137's listings. |
 | 34 | Wrong answer | On a disk with no room for `runs`, a run may go unlisted [so a paused observer can miss a swap, and say fresh]. |
 | 103 | Loss (unclear) | A log that the open reported as damaged is exempt from the check for shortening [so commits into it may be called saved, and be unreadable]. |
 | 93 | Stall | A child made by a bare `clone` runs no fork handler [so it keeps a dead writer's lock]. |
 | 78 | Security (erasure) | After a crash, the segment with the unreturned commit stays until a commit returns [so its values outlast `--history`]. |
-| 21 | Loss (backups) | The schedule never reads back packs that hold only history, so only `backup check` finds their damage. |
 | 233 | Wrong answer | `verify` does not name a lost segment of history after one that a pinned manifest needs, until the pin ends. |
 | 332 | Wrong answer | After a clock was up to two minutes ahead, `SeqAt` and `restore --at` can stay early beyond the moment that the clock passes those dates. |
 | 162 | Wrong answer | A power loss just after damage is found can lose the note of it, and `status` is clean while a restart checks again. |

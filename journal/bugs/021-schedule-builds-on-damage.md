@@ -17,3 +17,6 @@ its contents again. At first each round did this reading itself: see 211.
 
 **Cost.** The newest backup is read once in each `--backup-keep`: by arithmetic 3.3 MB/s for 2 TB at the default, which a bucket
 may charge for. Damage can stay unseen for that long. Packs that hold only history are read by `backup check` alone.
+
+That was run. With a flipped bit in a pack of history, the newest backup restored, a restore that needed the pack was refused by its name, and `check` failed. No later backup builds on such a
+pack, and none could copy it again, since the node has dropped those commits. So it is not this bug, and the manual says what the schedule does not read.

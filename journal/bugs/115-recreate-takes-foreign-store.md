@@ -14,4 +14,4 @@ in a plain `add-partition` too. `--renumber` overrides both.
 `lose/recreate-takes-a-foreign-store` exits 0.
 
 **Cost.** `add-partition` surveys the cluster once. A store with no label, of another cluster, cannot be told once all of the lost
-partition's nodes are gone.
+partition's nodes are gone. Nothing is then left to compare it with, and the manual says so.

@@ -14,4 +14,5 @@ The node does not remove it by itself, so the directory is still refused as a pa
 
 **What failed.** The first fix changed only the advice, and backups still failed. Its first wording was only to remove the file. A running node then stopped taking commits, as it does when any of its files is removed.
 
-**Cost.** A store that is restored from such a backup has no label, so nothing stops it from seeding the wrong partition.
+**Cost.** A store that is restored from such a backup has no label, and is judged as any store that no cluster has served: see 115. That was run. As the seed of another partition of its own cluster it was refused,
+by its store id, and a cluster whose nodes had never held it took it. To refuse that would refuse every lone store. The manual says so.

@@ -13,5 +13,5 @@ origin of 0.2.0 has none, and matches as before.
 
 **Test.** It needs real mounts, and the tester's script fails without the fix. Script in CI: lose/grown-clone-takes-over-backups
 
-**Cost.** Each mark has 12 bits, so two that differ pass for the same once in 4,095 times. A node of 0.2.0 does not recognize such
+**Cost.** Each mark has 12 bits, so two that differ pass for the same once in 4,095 times: that is 479. A node of 0.2.0 does not recognize such
 an origin, and can back up only once a newer one has.

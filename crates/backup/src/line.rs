@@ -22,7 +22,7 @@ use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 
 use crate::record::{self, Record, Start};
-use crate::{Error, Place, Result, history, lease};
+use crate::{Error, Place, Result, history, lease, mounts};
 
 const ANOTHER_COPY: &str = "holds the backups of another copy of this store";
 /// The epoch of a store that was never restored or recovered.
@@ -69,9 +69,7 @@ struct Directory(u64, Option<SystemTime>);
 /// It is the directory's hash, with the volume's marks added to its low bits. Releases up to 0.2.0
 /// add none.
 pub fn origin_of(dir: &Path, epoch: u64) -> shardroot_store::Result<u64> {
-    let Volume { device, path, disk } = Volume::of(dir)?.marks();
-    let marks = device | path << MARK_BITS | disk.unwrap_or(0) << (2 * MARK_BITS);
-    Ok(Directory::of(dir)?.origin(epoch) ^ marks)
+    Ok(Directory::of(dir)?.origin_on(Volume::of(dir)?, epoch))
 }
 
 /// Whether [`origin_of`] gave `origin` for this very directory, which may have been renamed since.
@@ -90,6 +88,12 @@ impl Directory {
         short_hash(&record::serialized(&(self, epoch)))
     }
 
+    fn origin_on(self, volume: Volume, epoch: u64) -> u64 {
+        let Volume { device, path, disk } = volume.marks();
+        let marks = device | path << MARK_BITS | disk.unwrap_or(0) << (2 * MARK_BITS);
+        self.origin(epoch) ^ marks
+    }
+
     fn is_origin(self, origin: u64, epoch: u64, volume: Option<Volume>) -> bool {
         let marks = origin ^ self.origin(epoch);
         let [device, path, disk] = [0, 1, 2].map(|nth| (marks >> (nth * MARK_BITS)) & MARK_MASK);
@@ -103,7 +107,9 @@ impl Volume {
     fn of(dir: &Path) -> shardroot_store::Result<Self> {
         let device = dir.metadata().map_err(failed(dir))?.dev();
         let path = dir.canonicalize().map_err(failed(dir))?;
-        Ok(Self { device, path: short_hash(path.as_os_str().as_bytes()), disk: disk_name(device) })
+        let own = format!("/sys/dev/block/{}:{}", libc::major(device), libc::minor(device));
+        let disk = disk_name(own.as_ref()).or_else(|| disk_name(&mounts::btrfs_device(&path)?));
+        Ok(Self { device, path: short_hash(path.as_os_str().as_bytes()), disk })
     }
 
     /// The same, on `disk`.
@@ -123,10 +129,9 @@ impl Volume {
     }
 }
 
-/// What the disk that has `device` is called by its maker, which no copy of its bytes takes along.
-fn disk_name(device: u64) -> Option<u64> {
-    let own = format!("/sys/dev/block/{}:{}", libc::major(device), libc::minor(device));
-    let own = Path::new(&own);
+/// What a disk is called by its maker, which no copy of its bytes takes along. `own` is its folder in
+/// `/sys`, or that of a partition on it.
+fn disk_name(own: &Path) -> Option<u64> {
     let disk = own.join(if own.join("partition").exists() { ".." } else { "." });
     // Virtio, NVMe, SCSI, and a file that stands for a disk.
     let names = ["serial", "device/serial", "device/wwid", "loop/backing_file"].into_iter();
@@ -343,4 +348,21 @@ fn refusal(place: &Place, why: &str) -> Error {
          this directory is the one that restores should give from now on, run `backup` with \
          --take-over once"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "passes for the original")]
+    fn no_clone_on_another_disk_founds_a_partition_that_inherits_the_place() {
+        let (directory, original) =
+            (Directory(2, None), Volume { device: 1, path: 1, disk: Some(0) });
+        for disk in 1..100_000 {
+            let origin = directory.origin_on(original.on(Some(disk)), FIRST_EPOCH);
+            let inherits = directory.is_origin(origin, FIRST_EPOCH, Some(original));
+            assert!(!inherits, "disk {disk} passes for the original");
+        }
+    }
 }

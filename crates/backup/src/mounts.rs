@@ -92,6 +92,21 @@ fn volumes() -> io::Result<Vec<PathBuf>> {
     Ok(mounts.values().filter(|it| is_on_itself(it) != Some(true)).map(|it| path(it[4])).collect())
 }
 
+/// The folder in `/sys` of the device under `real`, if that path is on a btrfs with no other. Files
+/// there do not give their device's number, and a mount may name any one of several.
+pub fn btrfs_device(real: &Path) -> Option<PathBuf> {
+    let text = text_of(MOUNTED).ok()?;
+    let mounts = text.lines().filter_map(|line| Some((path(line.split(' ').nth(4)?), line)));
+    let above = mounts.filter(|(point, _)| real.starts_with(point));
+    let (_, line) = above.max_by_key(|(point, _)| point.as_os_str().len())?;
+    let source = path(line.split_once(" - btrfs ")?.1.split(' ').next()?);
+    fs::read_dir("/sys/fs/btrfs").ok()?.flatten().find_map(|system| {
+        let devices = Vec::from_iter(fs::read_dir(system.path().join("devices")).ok()?.flatten());
+        let [only] = &devices[..] else { return None };
+        (only.file_name() == source.file_name()?).then(|| only.path())
+    })
+}
+
 /// Where volumes should be, with no links. A volume that is `mounted` off the way to `folder` may
 /// hang, so it is never entered. The second list has the entries that lead into one, as they are.
 fn expected(mounted: &[PathBuf], folder: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) {

@@ -8,21 +8,25 @@ isolate()
 
 from rig import TMP, call, lines, mount, put, run, system, verdict
 
-place, original, clone = TMP / "place", TMP / "original.img", TMP / "clone.img"
-system("truncate", "-s", "300M", original)
-system("mkfs.ext4", "-q", original)
-store = mount("data", "-o", "loop", original) / "store"
-run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "first", "v")]}]))
-run("backup", "--dir", store, "--to", place)
-system("umount", store.parent)
-system("cp", "--sparse=always", original, clone)
 
-exits = []
-for disk, key in ((clone, "test"), (original, "real")):
-    mount("data", "-o", "loop", disk)
-    run("put", "--dir", store, "--shard", 1, key, "v")
-    exits.append(call("backup", "--dir", store, "--to", place).returncode)
+def keys_restored(kind: str) -> list[str]:
+    place, original, clone = (TMP / f"{kind}-{it}" for it in ("place", "original", "clone"))
+    system("truncate", "-s", "300M", original)
+    system(f"mkfs.{kind}", "-q", original)
+    store = mount("data", "-o", "loop", original) / "store"
+    run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "first", "v")]}]))
+    run("backup", "--dir", store, "--to", place)
     system("umount", store.parent)
-run("restore", "--from", place, "--dir", TMP / "restored")
-keys = [entry["key"] for entry in run("dump", "--dir", TMP / "restored")[1:]]
-verdict(keys == ["first", "real"], f"the two backups exit {exits}, and a restore has {keys}")
+    system("cp", "--sparse=always", original, clone)
+
+    for disk, key in ((clone, "test"), (original, "real")):
+        mount("data", "-o", "loop", disk)
+        run("put", "--dir", store, "--shard", 1, key, "v")
+        call("backup", "--dir", store, "--to", place)
+        system("umount", store.parent)
+    run("restore", "--from", place, "--dir", TMP / kind)
+    return [entry["key"] for entry in run("dump", "--dir", TMP / kind)[1:]]
+
+
+keys = {kind: keys_restored(kind) for kind in ("ext4", "btrfs")}
+verdict(all(it == ["first", "real"] for it in keys.values()), f"a restore has {keys}")
