@@ -8,6 +8,8 @@ from functools import partial
 from itertools import count
 from math import inf
 
+import pytest
+
 from shardroot import Commit, Conflict, Identity, Receipt, Refused, Unknown
 from shardroot._operations import Partition
 from world import ADDR, World
@@ -34,9 +36,9 @@ class Callers:
         self.world, self.rng, self.made, self.steps = world, world.rng, [], count()
         self.client, self.other = Partition(ADDR, 0, 2), Partition(ADDR, 0, 2)
 
-    def commit(self):
+    def commit(self, named=0.2, cancelled=0.2):
         rng, name = self.rng, f"own{len(self.made)}"
-        identity = Identity(name, 1) if rng.random() < 0.2 else None
+        identity = Identity(name, 1) if rng.random() < named else None
         group, members = self.client.group(identity), []
         for _ in range(1 if identity else rng.choice([1, 1, 2, 3])):
             key = b"%d" % len(self.made)
@@ -56,7 +58,7 @@ class Callers:
                 operation.close() if identity else None
 
         self.world.drive(operation := group.run(), finish)
-        if rng.random() < 0.2:
+        if rng.random() < cancelled:
             self.world.after(rng.uniform(0, 1.5), partial(cancel, rng.randrange(len(members))))
 
     def hear(self, made, outcome):
@@ -71,19 +73,33 @@ class Callers:
         self.world.drive(group.run(), lambda outcomes: self.hear(made, *outcomes))
 
 
-def play(seed, monkeypatch):
-    world = World(rng := random.Random(seed))
-    monkeypatch.setattr("shardroot._commits.random", rng)
-    monkeypatch.setattr("shardroot._patience.random", rng)
-    for module in "cluster", "commits", "patience", "routing":
-        monkeypatch.setattr(f"shardroot._{module}.time", world)
-    callers = Callers(world)
+def spread_out(world, callers, rng):
     for _ in range(12):
         world.after(rng.uniform(0, 30), callers.commit)
     for _ in range(5):
         world.after(rng.uniform(0, 40), partial(world.store.restart, rng.random() < 0.5))
     for at in range(0, 40, 4):
         world.after(at, partial(setattr, world, "loss", rng.choice([0, 0, 0.3, 0.8])))
+
+
+def around_restarts(world, callers, rng):
+    """Several calls look for the leader at once, and hear of it from before and after a restart."""
+    world.locate_seconds, world.loss = 0.4, 0.4
+    for at in 1, 21:
+        world.after(at, partial(world.store.restart, rng.random() < 0.5))
+        for _ in range(5):
+            world.after(at + rng.uniform(-0.6, 0.6), partial(callers.commit, 0.9, 0.9))
+        for _ in range(3):
+            world.after(at + rng.uniform(0.5, 4), callers.commit)
+
+
+def play(plan, seed, monkeypatch):
+    world = World(rng := random.Random(seed))
+    monkeypatch.setattr("shardroot._commits.random", rng)
+    monkeypatch.setattr("shardroot._patience.random", rng)
+    for module in "cluster", "commits", "patience", "routing":
+        monkeypatch.setattr(f"shardroot._{module}.time", world)
+    plan(world, callers := Callers(world), rng)
     world.after(40, partial(setattr, world, "loss", 0))
     world.run()
     return callers
@@ -99,10 +115,13 @@ def may_pass(earlier, later, changed, callers):
     return not changed and (earlier.asked_by is callers.other or type(later.outcome) is not Receipt)
 
 
-def test_a_commit_applies_once_as_its_caller_is_told_and_never_behind_a_later_one(monkeypatch):
+@pytest.mark.parametrize("plan", [spread_out, around_restarts])
+def test_a_commit_applies_once_as_its_caller_is_told_and_never_behind_a_later_one(
+    plan, monkeypatch
+):
     seen = Counter()
     for seed in range(SEEDS):
-        callers = play(seed, monkeypatch)
+        callers = play(plan, seed, monkeypatch)
         by_key, ran = {made.key: made for made in callers.made}, callers.world.store.ran
         applied = [key for key, changed in ran if changed]
         assert len(set(applied)) == len(applied), seed

@@ -99,6 +99,8 @@ class World:
 
     def __init__(self, rng):
         self.rng, self.store, self.now, self.loss = rng, Store(rng), 0.0, 0.0
+        # How much longer `Locate` may take each way, so that its answers pass each other.
+        self.locate_seconds = 0.0
         self._events, self._order = [], count()
 
     def monotonic(self):
@@ -140,10 +142,11 @@ class World:
         request = type(step.request).FromString(step.request.SerializeToString())
         step, call = Call(step.addr, step.method, request, step.reply, step.timeout), Pending()
         loss = self.loss / 4 if step.method == "Locate" else self.loss
+        slowest = 0.05 + self.locate_seconds * (step.method == "Locate")
 
         def carry(event):
             if self.rng.random() >= loss:
-                self.after(self.rng.uniform(0.001, 0.05), event)
+                self.after(self.rng.uniform(0.001, slowest), event)
             elif self.rng.random() < 0.5:
                 self.after(self.rng.uniform(0, 20), event)
 

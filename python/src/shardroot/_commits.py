@@ -236,6 +236,15 @@ class Saving:
         """After an election or a restart no earlier try can run, and nobody wants a new one."""
         return all(map(route.fences_off, self._sent_under.values()))
 
+    def _would_revive(self, route: Route) -> bool:
+        """Whether a copy could run under a fence that no try has had.
+
+        Other calls forget the group once its own fences are gone, and would not wait for that
+        copy. A leader that is asked afresh either fences the group off, or has had a try.
+        """
+        is_deposed = any(route.info.term < sent.info.term for sent in self._sent_under.values())
+        return not is_deposed and route.info.fence not in self._sent_under
+
     def _may_be_asked_after(self) -> bool:
         """Whether it ended as unknown, and gave its callers identities that we made.
 
@@ -308,6 +317,8 @@ class Saving:
 
     def _tend_upload(self, route: Route) -> Operation[None]:
         if self._upload is None and self._outcomes == [None]:
+            if self._would_revive(route):
+                raise Failure("the leader may have changed", StatusCode.UNAVAILABLE, {})
             request = commit_pb2.CommitRequest(
                 header=self._router.header(), commit=self._batch.commits[0], fence=route.info.fence
             )
