@@ -16,4 +16,4 @@ saved root in memory, and are cut back for a manifest. Retention counts the unre
 `promise/history-outlives-its-age-after-a-crash` and `promise/last-commit-never-expires` hold.
 
 **Cost.** The list of copies is filtered once more after a crash. Not measured. The segment with the unreturned commit still stays
-until a commit returns.
+until a commit returns, which is bug 472.

@@ -20,4 +20,4 @@ minutes. `ready` follows `/readyz` within a second. The manual states the gauge'
 
 **What failed.** A process's own locks would not do: they end when it closes any descriptor of the file, which an observer in that process does.
 
-**Cost.** An open and one call for each log, after a crash. Not measured. A child that is made by a bare `clone` call runs no fork handler.
+**Cost.** An open and one call for each log, after a crash. Not measured. A child that is made by a bare `clone` call runs no fork handler, and Linux has no flag that closes a descriptor at a fork. The manual says so.

@@ -9,7 +9,7 @@ Found by: a tester who followed other testers' leads
 
 **Fix.** Before it appends a record or a part, the store compares the file's length with what it knows the file to have. A shorter file is
 a disturbance, as a removed one is. A copy into a mapped window needs no check: past the end it fails, and the plain write that follows checks.
-A log that the open already reported as damaged is exempt, so that it does not stop the other shards.
+A log that the open already reported as damaged takes no appends (bug 466).
 
 **Test.** `shortened::nothing_is_saved_into_a_log_that_was_emptied`: both kinds of log, after a commit, a checkpoint and a restart. Without the
 check the commits get receipts. `lose/truncated-log-says-saved` holds.

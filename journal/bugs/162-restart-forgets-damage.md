@@ -12,4 +12,4 @@ damaged, and removes the list once nothing is.
 
 **Test.** `damage::a_restart_forgets_damage_only_once_the_file_is_whole_again` fails without the fix. `promise/restart-forgets-damage` holds.
 
-**Cost.** The status is clean for as long as the check takes. The note is not synced, so a power loss just after the find can lose it.
+**Cost.** Not measured. Bug 469 closed two gaps that this left.

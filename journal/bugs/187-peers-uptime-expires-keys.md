@@ -10,7 +10,7 @@ Found by: the tester of the core
 and an image carries its source's.
 
 **Fix.** A reading's monotonic time is offset by a hash of the boot's id and the time namespace, so the clocks agree only within one boot. The stored
-fields are the same. Not covered: clones of one *running* machine's snapshot share a boot id, so they need a time service.
+fields are the same. Clones of one *running* machine's snapshot share a boot id, which is bug 471.
 
 **Test.** `a_pause_counts_only_within_one_boot_of_one_machine` in `catalog/stopwatch.rs`. Without the offset it counted 1,000 hours.
 `lose/peers-uptime-expires-new-keys` holds.

@@ -11,7 +11,7 @@ A schedule made its folder again under a volume that was not mounted. `status` d
 **Fix.** Only "not found" means that. Any other error fails the step, which is tried again, and an unreadable `suspects` is read again each minute.
 
 The other places were left as they are. They are hints, or fall to the safe side: a segment whose start cannot be read is kept, a pin is taken to need everything, and
-observers say stale while `runs` is unreadable. Two give up a little. A lone store's backup names no partition while `label` is unreadable, and warns, as in 334. An open that cannot read its last record takes the feed's last date from the manifest.
+observers say stale while `runs` is unreadable. Two give up a little. A lone store's backup names no partition while `label` is unreadable, and warns, as in 334. An open that could not read its last record took the feed's last date from the manifest (bug 470).
 
 **Test.** These fail without the fix: `unreadable::no_store_is_made_beside_a_restore_that_cannot_be_listed`, `damage_is_found_again_once_the_list_of_suspects_can_be_read` and
 `wrong_bytes_are_named_before_a_read_error_and_while_the_disk_fails` in the simulator's `store` suite, and in `crates/server`

@@ -62,6 +62,7 @@ impl Core {
         self.maintenance.tick();
         self.expirer.tick();
         self.reread_if_due();
+        self.sync_suspects_if_due();
         self.spawn_after(TICK, Pool::Commit, |core| core.tick());
     }
 }

@@ -6,12 +6,18 @@
 //! listed as it opens. The open of a closed store may write nothing, so that run is listed before its
 //! first manifest that has a new root, or no longer says that the store is closed. If it crashes first,
 //! the next open lists it by its first record.
+//!
+//! A checkpoint that makes room must not wait for the list. So a run that cannot be listed says so in
+//! the watermark's length, and until the list is complete observers go by history alone.
+
+use std::io;
 
 use crate::disk::{Files, Mode};
+use crate::format::manifest::Manifest;
 use crate::format::record::Position;
 use crate::format::{self, Dir, Name};
 use crate::layout::Layout;
-use crate::log::Reader;
+use crate::log::{Reader, Unfinished};
 use crate::{Error, Result, Seq};
 
 /// How many runs are listed.
@@ -46,23 +52,70 @@ pub(crate) fn read(files: &Files) -> Result<Vec<Run>> {
     Ok(bytes.and_then(|bytes| format::unseal(&bytes)).unwrap_or_default())
 }
 
-/// Lists `run` if it follows a crash, with the run that crashed if that is still to be listed.
-/// Gives `run` back if it is left to a checkpoint.
-pub(crate) fn add_at_open(files: &Files, layout: &mut Layout, run: Run) -> Option<Run> {
-    if layout.manifest.overview.replicated || layout.closed_cleanly() {
-        return Some(run);
+/// Fails if some run is known to be missing from the list. Ask before [`read`].
+pub(crate) fn check_complete(files: &Files) -> Result<()> {
+    match files.is_unfinished(Unfinished::Listing)? {
+        true => Err(Name::Runs.failed(io::Error::other("the node could not list its run there"))),
+        false => Ok(()),
     }
-    let closed_at = layout.manifest.closed.then_some(&layout.manifest.overview.position);
-    let crashed = closed_at.map_or(Ok(None), |at| Run::after_close(at, &mut layout.reader));
-    // A full disk must not stop the open.
-    let listed = crashed.and_then(|crashed| add(files, crashed.into_iter().chain([run])));
-    listed.is_err().then_some(run)
+}
+
+/// The runs that this one has yet to list, with itself last.
+#[derive(Default)]
+pub(crate) struct Unlisted(Vec<Run>);
+
+impl Unlisted {
+    /// Lists `run` if it follows a crash, with the run that crashed if that is still to be listed.
+    pub fn at_open(files: &Files, layout: &mut Layout, mut run: Run) -> Result<Self> {
+        if layout.manifest.overview.replicated {
+            return Ok(Self::default());
+        }
+        if files.is_unfinished(Unfinished::Listing)? {
+            // It stands for the run that is missing, which may have started anywhere.
+            run.start = 0;
+        }
+        if layout.closed_cleanly() {
+            return Ok(Self(vec![run]));
+        }
+        let mut runs = Vec::new();
+        if layout.manifest.closed {
+            let at = &layout.manifest.overview.position;
+            match Run::after_close(at, &mut layout.reader) {
+                Ok(crashed) => runs.extend(crashed),
+                Err(_) => run.start = run.start.min(at.head.seq),
+            }
+        }
+        runs.push(run);
+        let mut unlisted = Self(runs);
+        // A full disk must not stop the open.
+        drop(unlisted.list(files));
+        Ok(unlisted)
+    }
+
+    /// Must succeed before `manifest` is written.
+    pub fn before(&mut self, files: &Files, manifest: &Manifest) -> Result<()> {
+        let seq = manifest.overview.position.head.seq;
+        let is_due = self.0.last().is_some_and(|run| seq > run.start || !manifest.closed);
+        if is_due && !manifest.overview.replicated { self.list(files) } else { Ok(()) }
+    }
+
+    /// Lists them, or else notes that the list is not complete, which needs no room.
+    fn list(&mut self, files: &Files) -> Result<()> {
+        let is_listed = add(files, self.0.iter().copied()).is_ok();
+        if !is_listed || files.is_unfinished(Unfinished::Listing)? {
+            files.note_durably(Unfinished::Listing, !is_listed)?;
+        }
+        if is_listed {
+            self.0.clear();
+        }
+        Ok(())
+    }
 }
 
 /// Lists `new` runs, durably.
 ///
 /// Only an open or a checkpoint may call it, since it uses their draft. Other threads use the one at the top.
-pub(crate) fn add(files: &Files, new: impl IntoIterator<Item = Run>) -> Result<()> {
+fn add(files: &Files, new: impl IntoIterator<Item = Run>) -> Result<()> {
     let mut runs = read(files)?;
     for run in new {
         if runs.iter().all(|listed| listed.id != run.id) {

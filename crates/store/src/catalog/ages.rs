@@ -117,6 +117,12 @@ impl Ages {
         true
     }
 
+    /// Says that these are another machine's, so that the pause since their last reading does not
+    /// count. Clones of one running machine have one boot, and yet clocks of their own.
+    pub(crate) fn detach(&mut self) {
+        self.stopwatch = self.stopwatch.detached();
+    }
+
     /// Forgets the commits after `seq`.
     pub(crate) fn cut(&mut self, seq: Seq) {
         let kept = self.points.all().partition_point(|point| point.1 < seq);

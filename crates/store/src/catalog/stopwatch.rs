@@ -49,6 +49,11 @@ impl Stopwatch {
         Duration::from_micros(self.elapsed.saturating_sub(earlier.elapsed))
     }
 
+    /// The same reading, from which no pause counts.
+    pub(super) fn detached(self) -> Self {
+        Self { monotonic: u64::MAX, is_running: false, ..self }
+    }
+
     /// The same reading, counted from another start.
     pub(super) fn set_to(self, elapsed: u64) -> Self {
         Self { elapsed, ..self }

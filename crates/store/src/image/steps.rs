@@ -136,7 +136,10 @@ impl Steps {
         if !self.space.make_way(Room::NONE).spare().covers(Room::file(1)) {
             self.dismantle()?;
         }
-        Arc::into_inner(self.staging).expect("every write has ended").install()
+        let mut staging = Arc::into_inner(self.staging).expect("every write has ended");
+        // The leader's ages make up for the time that this loses.
+        staging.plan.catalog.overview.ages.detach();
+        staging.install()
     }
 
     /// The room that the files which `shard` still lacks will take.

@@ -25,19 +25,43 @@ pub(crate) fn mark_gap(files: &Files, number: u64) -> Result<()> {
 
 /// Fails if history starts where it does because a segment was lost.
 pub(crate) fn check_gap(files: &Files) -> Result<()> {
+    // Asked first, since the open that makes those files marks an earlier release's gap.
+    let has_marks = has_marks(files)?;
+    match unmarked_gap(files)? {
+        Some(lost) if has_marks || !is_behind_a_pin(files, lost)? => Err(missing(lost)),
+        _ => Ok(()),
+    }
+}
+
+/// Logs an unmarked gap that an open finds. One that an earlier release may have left for a pin
+/// stays as long as the pin does, so it is marked.
+pub(super) fn adopt_gap(files: &Files) -> Result<()> {
+    let Some(gap) = unmarked_gap(files)? else { return Ok(()) };
+    if is_behind_a_pin(files, gap)? {
+        tracing::warn!(segment = gap, "this segment was lost, or an earlier release dropped it");
+        return mark_gap(files, gap);
+    }
+    tracing::error!(error = %missing(gap), "history before this segment is lost");
+    Ok(())
+}
+
+/// Whether a release that marks its gaps has written here. No earlier one makes these files.
+fn has_marks(files: &Files) -> Result<bool> {
+    Ok(files.list(Dir::Top)?.iter().any(|name| matches!(name, Name::Runs | Name::Ballast)))
+}
+
+/// The first segment of the last gap, unless a mark covers it.
+fn unmarked_gap(files: &Files) -> Result<Option<u64>> {
     let listed = list_segments(files)?;
     let before = &listed[..listed.len() - unbroken_end(&listed).len()];
-    let Some(lost) = before.last().map(|name| name.segment_number() + 1) else { return Ok(()) };
-    if last_mark(files)? >= Some(lost) {
-        return Ok(());
-    }
-    // Earlier releases made no marks. Their gaps last as long as a pinned manifest needs what is before.
-    for generation in Manifest::generations(files)?.into_iter().rev().skip(1) {
-        if Manifest::read(files, generation).is_ok_and(|it| it.synced().end.segment < lost) {
-            return Ok(());
-        }
-    }
-    Err(missing(lost))
+    let Some(gap) = before.last().map(|name| name.segment_number() + 1) else { return Ok(None) };
+    Ok((last_mark(files)? < Some(gap)).then_some(gap))
+}
+
+/// Whether an older manifest needs a segment before `gap`.
+fn is_behind_a_pin(files: &Files, gap: u64) -> Result<bool> {
+    let mut older = Manifest::generations(files)?.into_iter().rev().skip(1);
+    Ok(older.any(|it| Manifest::read(files, it).is_ok_and(|it| it.synced().end.segment < gap)))
 }
 
 fn last_mark(files: &Files) -> Result<Option<u64>> {

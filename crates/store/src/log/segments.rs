@@ -11,12 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
-use super::gaps::{check_gap, mark_gap};
+use super::gaps::{adopt_gap, mark_gap};
 use super::reader::{list_segments, unbroken_end};
+use crate::Result;
 use crate::disk::{Files, Mode, PAGE, STEP_BYTES};
 use crate::format::record::ALIGN;
 use crate::format::{Dir, Name};
-use crate::{Error, Result};
 
 /// The size of a quiet store's segments.
 const SMALL: u64 = 1 << 20;
@@ -80,10 +80,9 @@ impl Segments {
         let expired = listed.partition_point(|name| name.segment_number() == 0);
         listed.drain(..expired).try_for_each(|name| files.remove(name))?;
         let live = listed.split_off(listed.len() - unbroken_end(&listed).len());
-        if !listed.is_empty()
-            && let Err(error @ Error::Damaged { .. }) = check_gap(&files)
-        {
-            tracing::error!(%error, "history before this segment is lost");
+        if !listed.is_empty() {
+            // Only `verify` depends on it.
+            drop(adopt_gap(&files));
         }
         let (making, named, is_awaited) = Default::default();
         Ok((

@@ -96,31 +96,22 @@ impl Tail {
         checkpointed: &Catalog,
         damaged: &[Error],
     ) {
-        let unreadable: BTreeSet<_> = damaged
-            .iter()
-            .filter_map(|error| match error {
-                Error::Damaged { file, .. } if error.is_unreadable() => Some(file),
-                _ => None,
-            })
-            .collect();
         let damaged: BTreeSet<_> = damaged
             .iter()
             .filter_map(|error| match error {
-                Error::Damaged { shard, .. } => *shard,
+                Error::Damaged { file, .. } => Some(file),
                 _ => None,
             })
             .collect();
         for (shard, state) in self.durable.written() {
-            // A log that the open could not cut takes no more.
+            // A log that is short, or that the open could not cut, takes no more. It may yet be
+            // put back from a copy, which must not cost the commits that came since.
             let is_usable = |log: &&LogFile| {
-                unreadable.is_empty() || !unreadable.contains(&log.extent(shard).file.path())
+                damaged.is_empty() || !damaged.contains(&log.extent(shard).file.path())
             };
             let tail = state.logs.last().filter(is_usable).map(|log| {
                 let synced = manifest.synced_len(checkpointed, (shard, log.first_seq));
-                // Damage that the open has reported must not stop the other shards later.
-                let (named, synced) =
-                    (synced > 0, if damaged.contains(&shard) { 0 } else { synced });
-                ShardTail { first_seq: log.first_seq, len: log.len, named, synced }
+                ShardTail { first_seq: log.first_seq, len: log.len, named: synced > 0, synced }
             });
             let last_closed = state.logs.iter().rev().nth(usize::from(tail.is_some()));
             let closed_through = last_closed.map_or(0, |log| log.last_seq);

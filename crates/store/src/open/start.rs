@@ -22,7 +22,7 @@ use crate::release::Releaser;
 use crate::replica::Recent;
 use crate::retention::{Expirer, Notices};
 use crate::roots::HashTree;
-use crate::runs::{self, Run};
+use crate::runs::{Run, Unlisted};
 use crate::shared::{Published, Shared};
 use crate::stats::Counters;
 use crate::tree::Forest;
@@ -41,7 +41,7 @@ impl Opening {
         let Self { env, options, events, descriptors, files, writer_lock, space, started } = self;
         let random = (env.random)();
         let run = Run { id: Watermark::run_of(random), start: last.head.seq };
-        let unlisted = runs::add_at_open(&files, &mut layout, run);
+        let unlisted = Unlisted::at_open(&files, &mut layout, run)?;
         let Layout { manifest, checkpointed, catalog, unreturned, .. } = layout;
         let info = tail.saved.overview.info;
         let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes, started);
@@ -99,7 +99,9 @@ impl Opening {
             retention: notices.clone(),
         };
         let releaser = Releaser::new(shared.clone(), watermark);
-        let pipeline = Pipeline::new(shared.clone(), releaser, background, state, last, hash_tree);
+        let overview = &tail.durable.overview;
+        let pipeline =
+            Pipeline::new(shared.clone(), releaser, background, state, last, overview, hash_tree);
         let core = Arc::new(Core {
             shared,
             recovery,

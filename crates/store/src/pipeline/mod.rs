@@ -49,6 +49,7 @@ pub(crate) use state::{Role, State};
 use self::order::Sequencer;
 use self::show::Shown;
 use self::state::Task;
+use crate::catalog::Overview;
 use crate::checkpoint::Checkpointer;
 use crate::env::Pool;
 use crate::format::batch::Batch;
@@ -108,17 +109,18 @@ impl Flight {
 }
 
 impl Pipeline {
-    /// A pipeline whose last durable record is `last`.
+    /// A pipeline whose last durable record is `last`, which left `overview`.
     pub fn new(
         shared: Arc<Shared>,
         releaser: Releaser,
         background: Background,
         state: State,
         last: Position,
+        overview: &Overview,
         hash_tree: HashTree,
     ) -> Arc<Self> {
         let memory = shared.governor.memory.clone();
-        let date = order::LastDate::read(&shared, last.head.seq);
+        let date = order::LastDate::read(&shared, overview);
         Arc::new(Self {
             shared,
             releaser,

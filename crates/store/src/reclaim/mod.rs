@@ -25,7 +25,7 @@ use crate::format::Name;
 use crate::format::manifest::Manifest;
 use crate::format::record::Place;
 use crate::governor::{Backlog, Retry};
-use crate::runs::{self, Run};
+use crate::runs::Unlisted;
 use crate::shared::{Part, Published, Shared};
 
 /// Giving a log's booked space back may wait for the disk, and a checkpoint for the run that does
@@ -41,8 +41,7 @@ pub(crate) struct Reclaimer {
     relocations: Mutex<Relocations>,
     stretches: Mutex<Stretches>,
     schedule: Mutex<Schedule>,
-    /// This run, until it is listed.
-    unlisted: Mutex<Option<Run>>,
+    unlisted: Mutex<Unlisted>,
     /// For the warning that history is shorter than its stated age.
     cut_short: Once,
 }
@@ -66,7 +65,7 @@ impl Reclaimer {
         shared: Arc<Shared>,
         retained: Retained,
         relocations: Relocations,
-        unlisted: Option<Run>,
+        unlisted: Unlisted,
     ) -> Arc<Self> {
         let (retained, relocations) = (Mutex::new(retained), Mutex::new(relocations));
         let schedule = Mutex::new(Schedule { last_roll: shared.now(), ..Schedule::default() });
@@ -84,15 +83,9 @@ impl Reclaimer {
     }
 
     /// Hears of a manifest before it is written, since a publish that fails may still take effect.
-    pub fn add_manifest(&self, manifest: &Manifest) {
+    pub fn add_manifest(&self, manifest: &Manifest) -> Result<()> {
         self.retained.lock().add_manifest(manifest);
-        let overview = &manifest.overview;
-        // A checkpoint that makes room must not wait for this, so a failure leaves it to the next.
-        self.unlisted.lock().take_if(|run| {
-            !overview.replicated
-                && (overview.position.head.seq > run.start || !manifest.closed)
-                && runs::add(&self.shared.files, [*run]).is_ok()
-        });
+        self.unlisted.lock().before(&self.shared.files, manifest)
     }
 
     /// Puts a durable manifest in force, which names none of `retired`.

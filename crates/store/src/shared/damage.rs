@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,7 +22,7 @@ use crate::observer::{Observer, ObserverOptions};
 use crate::replica::Event;
 use crate::{Error, Result, ShardId, Store};
 
-/// How often a list of suspects that cannot be read is tried again.
+/// How often a list of suspects that cannot be read, or checked, is tried again.
 const RETRY: Duration = Duration::from_secs(60);
 
 /// A file, by its shard. The files that all share have none.
@@ -39,6 +40,10 @@ pub(crate) struct KnownDamage {
     rereads: Mutex<Rereads>,
     /// The paths in [`Name::Suspects`]. Held while that file changes, and locked before `found`.
     suspects: Mutex<BTreeSet<PathBuf>>,
+    /// That file has grown since its last sync.
+    is_unsynced: AtomicBool,
+    /// The suspects of earlier runs that this one has yet to check.
+    unchecked: Mutex<BTreeSet<Name>>,
 }
 
 impl Shared {
@@ -67,21 +72,23 @@ impl Shared {
         }
     }
 
-    /// It makes no sync, since any thread may find damage.
+    /// The sync is left to the next tick, since any thread may find damage.
     fn note_suspect(&self, file: &Path) -> Result<()> {
         let mut suspects = self.damage.suspects.lock();
         if suspects.insert(file.into()) {
             let list = self.files.open(Name::Suspects, Mode::Create)?;
             list.write(format!("{}\n", file.display()).as_bytes(), list.size()?)?;
+            self.damage.is_unsynced.store(true, Ordering::SeqCst);
         }
         Ok(())
     }
 
-    /// Removes the list of suspects, unless some such file is known to be damaged.
+    /// Removes the list of suspects, unless some such file is damaged or still to be checked.
     fn clear_suspects(&self) -> Result<()> {
         let mut suspects = self.damage.suspects.lock();
         let is_listed = |(_, file): &Key| suspects.contains(file);
-        if !suspects.is_empty() && !self.damage.found.lock().keys().any(is_listed) {
+        let is_checked = self.damage.unchecked.lock().is_empty();
+        if is_checked && !suspects.is_empty() && !self.damage.found.lock().keys().any(is_listed) {
             self.files.remove(Name::Suspects)?;
             suspects.clear();
         }
@@ -119,14 +126,30 @@ impl Core {
         if paths.contains(Dir::Commits.path()) {
             files.extend(self.segments.all());
         }
-        self.spawn(Pool::Background, move |core| {
-            if let Err(error) = core.recheck(files) {
-                tracing::warn!(%error, "could not check the files that were found damaged before");
-            }
-        });
+        *self.damage.unchecked.lock() = files;
+        self.spawn(Pool::Background, |core| core.recheck_until_done());
     }
 
-    fn recheck(&self, files: BTreeSet<Name>) -> Result<()> {
+    /// Has new suspects made durable.
+    pub fn sync_suspects_if_due(self: &Arc<Self>) {
+        if self.damage.is_unsynced.swap(false, Ordering::SeqCst) {
+            self.spawn(Pool::Wait, |core| {
+                if let Ok(Some(list)) = core.files.try_open(Name::Suspects, Mode::Write) {
+                    drop(list.sync().and_then(|()| core.files.sync_dir(Dir::Top)));
+                }
+            });
+        }
+    }
+
+    fn recheck_until_done(self: &Arc<Self>) {
+        if let Err(error) = self.recheck() {
+            tracing::warn!(%error, "could not check the files that were found damaged before");
+            self.spawn_after(RETRY, Pool::Background, |it| it.recheck_until_done());
+        }
+    }
+
+    fn recheck(&self) -> Result<()> {
+        let files = self.damage.unchecked.lock().clone();
         let observer = Observer::open_in(self.env.clone(), ObserverOptions { memory: 1 << 20 })?;
         let snapshot = observer.snapshot()?;
         for file in files {
@@ -138,15 +161,18 @@ impl Core {
                 _ => Vec::from_iter(verify_file(&snapshot, file)?),
             };
             found.into_iter().for_each(|damage| self.report(&damage.into()));
+            self.damage.unchecked.lock().remove(&file);
         }
         self.clear_suspects()
     }
 }
 
 impl Store {
-    /// What has been found damaged, by this run or again after an earlier one: one [`Error::Damaged`] for each such
+    /// What has been found damaged, and not found whole since: one [`Error::Damaged`] for each such
     /// shard, and at most one for the files that the shards share.
     pub fn damage(&self) -> Vec<Error> {
+        // Taken first, since a check lists what it finds before it takes the file off these.
+        let unchecked = self.core.damage.unchecked.lock().clone();
         let found = self.core.damage.found.lock();
         let mut errors =
             Vec::from_iter(found.iter().map(|(key, it)| (key.clone(), it.error.clone())));
@@ -155,8 +181,11 @@ impl Store {
         errors.retain(|((shard, file), _)| shard.is_some() || !self.is_gone(file));
         // The last of each shard's is kept, and wrong bytes say more than an error that may pass.
         errors.sort_by_key(|(_, error)| !error.is_unreadable());
-        let by_shard = errors.into_iter().map(|((shard, _), error)| (shard, error));
-        BTreeMap::from_iter(by_shard).into_values().collect()
+        let found = errors.into_iter().map(|((shard, _), error)| (shard, error));
+        let unchecked = unchecked.into_iter().filter(|file| !self.is_gone(&file.path()));
+        let why = "an earlier run found damage there, and it is being checked again";
+        let earlier = unchecked.map(|file| (file.shard(), file.damaged(why)));
+        BTreeMap::from_iter(earlier.chain(found)).into_values().collect()
     }
 
     fn is_gone(&self, file: &Path) -> bool {

@@ -1,9 +1,11 @@
 //! What a destination fetches, and what it will not take.
 
+use std::time::Duration;
+
 use shardroot_sim::{CallKind, Fault, Survival, World};
 use shardroot_store::disk::Files;
 use shardroot_store::format::{Dir, Name};
-use shardroot_store::image::{self, BlobKind, Image, Piece, Request, Source, Staging};
+use shardroot_store::image::{self, BlobKind, Image, Piece, Request, Source, Staging, Steps};
 use shardroot_store::{Commit, Error, Options, Store};
 
 use crate::support::{History, Replica, SHARDS, assert_holds, observe};
@@ -284,4 +286,29 @@ fn a_list_of_progress_that_cannot_be_read_costs_only_bytes() {
     image::copy(&peer.source(), &ours.process.env(), &[]).unwrap();
     ours.open();
     ours.assert_holds(history.at(12));
+}
+
+/// Simulated machines all have one boot, as clones of one running machine do.
+#[test]
+fn the_uptime_of_a_clone_does_not_age_the_commits_that_it_fetches() {
+    let (world, head_start) = (World::new(1), Duration::from_hours(10));
+    let mut ours = Replica::on(world.machine(), 4096);
+    world.run_for(head_start);
+    let history = growing(&world, 3);
+    let mut peer = Replica::on(world.machine(), 4096);
+    peer.machine.jump_wall_clock(-(head_start.as_micros() as i64));
+    peer.seed(&history);
+    peer.follow(&world, &history, 3);
+    peer.store().checkpoint().unwrap();
+
+    let source = peer.source();
+    let staging = Staging::begin(&ours.process.env(), source.image().clone(), &[]).unwrap();
+    let mut steps = Steps::new(staging, 1 << 20, false).unwrap();
+    while let Some(requests) = steps.next_step().unwrap() {
+        for request in requests {
+            steps.staging().put(&request, &source.read(&request).unwrap()).unwrap();
+        }
+    }
+    steps.install().unwrap();
+    assert_eq!(ours.open().seq_older_than(Duration::from_secs(60)), 0);
 }

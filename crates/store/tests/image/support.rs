@@ -79,9 +79,14 @@ impl Replica {
     /// An open replica with no commits.
     pub fn new(world: &World, history: &History, carry_limit: u64) -> Self {
         let mut replica = Self::on(world.machine(), carry_limit);
-        image::copy(&history.origin, &replica.process.env(), &[]).unwrap();
-        replica.open();
+        replica.seed(history);
         replica
+    }
+
+    /// Gives it the store as it was before any commit, and opens it.
+    pub fn seed(&mut self, history: &History) {
+        image::copy(&history.origin, &self.process.env(), &[]).unwrap();
+        self.open();
     }
 
     /// A closed replica, with whatever the machine's disk has.

@@ -263,6 +263,23 @@ fn a_restart_forgets_damage_only_once_the_file_is_whole_again() {
 }
 
 #[test]
+fn damage_outlasts_a_power_loss_and_is_listed_from_the_start_of_the_next_run() {
+    let mut rig = lived_in(150);
+    let table = rig.disk().names().into_iter().find(|it| it.dir() == Dir::Tables).unwrap();
+    rig.close().unwrap();
+    rig.disk().flip_bit(table.path(), 20, 0);
+    rig.open().unwrap();
+    rig.store().scan(Scan::all(table.shard().unwrap())).unwrap_err();
+    rig.world.run_for(std::time::Duration::from_millis(200));
+    rig.power_loss(shardroot_sim::Survival::Nothing);
+    assert!(rig.disk().size(Name::Suspects.path()) > Some(0), "the note is lost");
+    rig.open().unwrap();
+    assert_eq!(rig.store().damage().len(), 1, "the status is clean during the check");
+    rig.settle();
+    assert_names(&rig.store().damage()[0], table, Harm::Flip(20, 0));
+}
+
+#[test]
 fn a_restart_forgets_damage_to_history_only_once_it_is_whole_again() {
     // In the second record's header, and in its body.
     for offset in [4096 + 20, 4096 + 60] {

@@ -1,10 +1,12 @@
 //! The feed's dates, and the search by them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use shardroot_sim::Fault;
+use shardroot_sim::{CallKind, Fault};
+use shardroot_store::format::Name;
 use shardroot_store::observer::{Cursor, Observer};
-use shardroot_store::{Commit, Error, Options, Seq};
+use shardroot_store::{Commit, Error, Options, Seq, Store};
 
 use super::node::{MINUTE, Node, YEAR};
 use super::roomy_options;
@@ -79,6 +81,35 @@ fn a_kept_date_outlasts_the_history_that_had_it() {
     let purged = observer.seq_at(kept - 1);
     assert!(matches!(purged, Err(Error::TooOld { oldest: 8 })), "{purged:?}");
     assert_eq!(observer.seq_at(kept).unwrap(), 9);
+}
+
+#[test]
+fn a_kept_date_outlasts_an_open_that_can_read_its_record_only_once() {
+    let options = Options { history: Some(1 << 30), ..roomy_options(1, 0) };
+    let mut node = Node::new(options.clone());
+    node.commit_after_jump(0, 2);
+    for jump in [100, -100] {
+        node.machine.jump_wall_clock(jump * SECOND);
+        node.store.commit(Commit::new().put(0, "key", "value")).unwrap();
+    }
+    node.process.kill();
+    node.process = node.machine.process();
+    // Recovery has read the log by the time that the watermark is locked.
+    let has_recovered = AtomicBool::new(false);
+    node.process.set_hook(move |call| match (call.kind, call.name()) {
+        (CallKind::Lock, Some(Name::Watermark)) => {
+            has_recovered.store(true, Ordering::Relaxed);
+            Fault::None
+        }
+        (CallKind::Read, Some(Name::Segment { .. })) if has_recovered.load(Ordering::Relaxed) => {
+            Fault::Fail
+        }
+        _ => Fault::None,
+    });
+    node.store = Store::open_in(node.process.env(), options).unwrap();
+    node.process.clear_hook();
+    node.commit_after_jump(0, 1);
+    node.check_searches();
 }
 
 #[test]

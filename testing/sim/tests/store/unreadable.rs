@@ -221,6 +221,7 @@ fn a_log_whose_end_cannot_be_read_after_a_crash_stops_no_other_shard() {
         for shard in [0, 1] {
             assert_eq!(node.store.scan(Scan::all(shard)).unwrap().entries[0].version, 2);
         }
+        node.world.run_for(MINUTE / 60);
         assert!(node.store.damage().is_empty());
     }
 }

@@ -114,6 +114,18 @@ fn history_expires_after_a_crash_with_no_commit_after_it() {
 }
 
 #[test]
+#[should_panic(expected = "history outlasts its age")]
+fn history_expires_in_the_segment_of_a_root_that_is_not_returned() {
+    let options = Options { history_age: Some(MINUTE), ..roomy_options(3, 0) };
+    let options = Options { history: Some(1 << 30), ..options };
+    let node = Node::new(options.clone());
+    (0..3).for_each(|_| _ = node.store.commit(Commit::new().put(0, "key", "")).unwrap());
+    let node = Node::on(node.machine.disk().copy(), options, Some(Survival::Nothing));
+    node.world.run_for(3 * MINUTE);
+    assert!(node.observer().history_start().unwrap() > 0, "history outlasts its age");
+}
+
+#[test]
 fn a_nodes_own_snapshot_has_the_ages_that_no_checkpoint_has() {
     let mut node = Node::new(roomy_options(2, 1 << 20));
     let seq = node.store.commit(Commit::new().put(1, "key", "")).unwrap().seq;

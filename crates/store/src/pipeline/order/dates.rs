@@ -3,8 +3,7 @@
 //! A batch also has what the clock said. Restores and ages by date go by that, since they must see
 //! that a clock went back.
 
-use crate::Seq;
-use crate::catalog::PATIENCE_MICROS;
+use crate::catalog::{Overview, PATIENCE_MICROS};
 use crate::format::batch::Summary;
 use crate::log::Reader;
 use crate::shared::Shared;
@@ -14,11 +13,11 @@ use crate::shared::Shared;
 pub(crate) struct LastDate(u64);
 
 impl LastDate {
-    /// As the record of commit `seq` has it. Without that record, the manifest's timeline does.
-    pub fn read(shared: &Shared, seq: Seq) -> Self {
-        let overview = &shared.published().manifest.overview;
-        let latest = overview.timeline.latest(&overview.position);
-        let mut reader = Reader::new(shared.files.clone(), overview);
+    /// As the record of the last commit in `overview` has it. Without that record, the timeline does.
+    pub fn read(shared: &Shared, overview: &Overview) -> Self {
+        let (seq, latest) =
+            (overview.position.head.seq, overview.timeline.latest(&overview.position));
+        let mut reader = Reader::new(shared.files.clone(), &shared.published().manifest.overview);
         let found = if seq == 0 { Ok(None) } else { reader.find(|it| it.seq >= seq) };
         Self(found.ok().flatten().map_or(latest, |(record, _)| record.summary.date()))
     }
