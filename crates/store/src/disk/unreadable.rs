@@ -36,6 +36,11 @@ impl dyn Disk + '_ {
         insist(call, || name.shard().is_some() && works())
     }
 
+    /// Whether `error` is that of a file system which has shut down.
+    pub(crate) fn has_died_with(&self, error: &io::Error) -> bool {
+        is_of_the_medium(error) && self.check_alive(Path::new("")).is_err()
+    }
+
     /// Whether the file at `path` can all be read at the first try, or has gone.
     pub fn is_readable(&self, path: &Path) -> bool {
         let file = match self.open(path, Mode::Read) {

@@ -53,8 +53,7 @@ pub enum Event {
     },
     /// Answers wait for proof that this replica still leads. Pass it to [`ReplicaLog::confirm`].
     Confirm(u64),
-    /// The disk failed, or a leader's entry was wrong. The store takes nothing more until it is
-    /// closed and opened again.
+    /// The disk failed, or a leader's entry was wrong. The store must be closed and opened again.
     Failed(String),
     /// The disk is too full for commits that add data.
     Full,

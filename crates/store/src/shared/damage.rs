@@ -47,8 +47,12 @@ pub(crate) struct KnownDamage {
 }
 
 impl Shared {
-    /// Notes `error` if it is damage. Replication hears of it, since a peer can repair it.
+    /// Notes `error` if it is damage. Replication hears of it, since a peer can repair it. It also
+    /// hears of a dead file system, which a store that has nothing to write would not notice.
     pub fn report(&self, error: &Error) {
+        if matches!(error, Error::Io { source, .. } if self.env.disk.has_died_with(source)) {
+            self.emit(Event::Failed(error.to_string()));
+        }
         let &Error::Damaged { shard, ref file, .. } = error else { return };
         let (now, mut found) = (self.now(), self.damage.found.lock());
         let key = (shard, file.clone());

@@ -1,7 +1,7 @@
 //! A disk that answers some reads with errors.
 
 use shardroot_cluster_sim::{Cluster, ms};
-use shardroot_sim::{CallKind, Fault};
+use shardroot_sim::{CallKind, Fault, Survival};
 use shardroot_store::Scan;
 use shardroot_store::disk::{Files, Mode};
 use shardroot_store::format::{Dir, Name};
@@ -229,4 +229,28 @@ fn a_log_with_a_bad_inode_is_repaired_once_the_peers_have_flushed_theirs() {
 fn a_manifest_with_a_bad_inode_is_repaired() {
     let (mut cluster, _) = with_bad_inode(false, |it| matches!(it, Name::Manifest(_)));
     cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
+}
+
+/// Nothing is written, so no write can fail. An error on a file system that lives may pass.
+#[test]
+fn a_leader_whose_read_meets_a_dead_file_system_gives_way() {
+    for is_dead in [false, true] {
+        let (mut cluster, _) = at_rest();
+        let leader = cluster.await_health();
+        let node = &cluster.nodes[leader];
+        let files = Files::new(node.process.env().disk, 1);
+        if is_dead {
+            node.process.set_hook(|_| Fault::Lie);
+            files.open(Name::Replica, Mode::Write).unwrap().sync().unwrap_err();
+        }
+        node.process.set_hook(|_| Fault::Fail);
+        let error = files.open(Name::Replica, Mode::Read).map(drop).unwrap_err();
+        node.process.clear_hook();
+        node.store().unwrap().report_damage(&error);
+        let is_replaced = |it: &Cluster| it.leader().is_some_and(|other| other != leader);
+        assert_eq!(cluster.run_until(ms(400), is_replaced), is_dead);
+        cluster.power_loss(leader, Survival::Random);
+        cluster.start(leader);
+        cluster.finish();
+    }
 }
