@@ -1,7 +1,9 @@
 //! What replicas say to one another. No byte from the network reaches the Raft library's parser.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use shardroot_store::{Bytes, Headroom, Info, Seq};
+use shardroot_store::{Bytes, Headroom, Info, Seq, ShardId};
 
 use crate::log::Position;
 use crate::{Member, NodeId};
@@ -100,6 +102,8 @@ pub(crate) struct Trailer {
     pub is_disproved: bool,
     /// With a beat or an echo: how old the sender's commits are.
     pub ages: Option<Bytes>,
+    /// With an echo: the shards whose damaged logs have used up their memory. It may be left out.
+    pub overfull: BTreeSet<ShardId>,
 }
 
 /// Introduces a node. It alone is accepted from an incarnation that is not yet known.
@@ -251,8 +255,10 @@ impl Message {
 
     /// The error says what the sender is.
     pub(crate) fn decode(&self) -> Result<(Envelope, Body, Option<Trailer>), String> {
-        let with_trailer =
-            |((envelope, body), rest)| (envelope, body, postcard::from_bytes(rest).ok().flatten());
+        // The zero stands for a trailer that is left out, or for its last field.
+        let with_trailer = |((envelope, body), rest): (_, &[u8])| {
+            (envelope, body, postcard::from_bytes(&[rest, &[0]].concat()).ok().flatten())
+        };
         match &self.head[..] {
             [VERSION, _, rest @ ..] => postcard::take_from_bytes(rest)
                 .map(with_trailer)
@@ -280,6 +286,10 @@ mod tests {
         let (body, trailer) = (Body::Accepted { index: 6 }, Some(Trailer::default()));
         let message = Message::encode(envelope, &body, trailer, Vec::new());
         assert!(matches!(message.decode(), Ok((_, Body::Accepted { index: 6 }, Some(_)))));
+
+        let shorter =
+            Message { head: message.head.slice(..message.head.len() - 1), batches: Vec::new() };
+        assert!(matches!(shorter.decode(), Ok((_, Body::Accepted { index: 6 }, Some(_)))));
 
         let unread = postcard::from_bytes::<(Envelope, Body)>(&message.head[2..]).unwrap();
         let head = postcard::to_extend(&unread, message.head[..2].to_vec()).unwrap().into();

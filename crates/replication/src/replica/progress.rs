@@ -72,6 +72,7 @@ impl Replica {
         Trailer {
             received: self.vitals.received,
             room: self.room_to_report(),
+            overfull: self.log().overfull(),
             is_hung: self.has_a_hung_read() || self.damage.fails_reads(),
             wants_ages: self.ages.are_wanted,
             ages: std::mem::take(&mut self.ages.are_asked_for).then(|| self.log().ages()),

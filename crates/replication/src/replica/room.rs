@@ -3,9 +3,10 @@
 //! An entry that no quorum can write stops the partition, and cannot be dropped, since it may have
 //! been saved. A follower that says nothing of its room is taken to have some.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardroot_store::Headroom;
+use shardroot_store::{Headroom, ShardId};
 
 use super::Replica;
 use crate::NodeId;
@@ -47,6 +48,19 @@ impl Replica {
         // With at most three voters, a quorum is this node and one other.
         let needed = usize::from(!reports.is_empty() && reports.len() == rooms.len());
         self.log().heed_room(reports, needed);
+        self.log().heed_overfull(self.overfull_shards());
+    }
+
+    /// The shards that a follower has no more memory for, while it cannot be spared for its repair.
+    fn overfull_shards(&self) -> BTreeSet<ShardId> {
+        let followers = self.leader.iter().flat_map(|leader| &leader.followers);
+        let needed = followers.filter(|&(&id, tracked)| {
+            tracked.verdict == Verdict::Follow
+                && self.reachable(id).is_some()
+                && !self.can_spare(id)
+        });
+        let trailers = needed.flat_map(|(_, tracked)| &tracked.flow.trailer);
+        trailers.flat_map(|trailer| &trailer.overfull).copied().collect()
     }
 
     /// Whether the other voters could take commits without this node that it refuses. If not, an

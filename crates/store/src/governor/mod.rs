@@ -66,6 +66,7 @@ pub(crate) struct Governor {
     /// By [`Backlog`].
     behind: Mutex<[Behind; 4]>,
     checkpoints_fail: AtomicBool,
+    flushes_fail: AtomicBool,
     is_flushing: AtomicBool,
     throttle: Mutex<Throttle>,
     background: Mutex<Background>,
@@ -81,6 +82,7 @@ impl Governor {
             congestion: Congestion::default(),
             behind: Mutex::default(),
             checkpoints_fail: AtomicBool::new(false),
+            flushes_fail: AtomicBool::new(false),
             is_flushing: AtomicBool::new(false),
             throttle: Mutex::default(),
             background: Mutex::new(Background::new(cores)),
@@ -125,6 +127,15 @@ impl Governor {
         self.is_flushing.store(is_flushing, Ordering::Relaxed);
     }
 
+    pub fn note_flushes_fail(&self, fail: bool) {
+        self.flushes_fail.store(fail, Ordering::Relaxed);
+    }
+
+    /// Whether the disk fails flushes that commits will come to wait for, and not for lack of room.
+    pub fn flushes_fail(&self) -> bool {
+        self.flushes_fail.load(Ordering::Relaxed)
+    }
+
     /// The highest pressure of any backlog.
     pub fn pressure(&self) -> f64 {
         self.behind.lock().iter().map(|behind| behind.pressure).fold(0.0, f64::max)
@@ -145,10 +156,19 @@ impl Governor {
         self.behind(Backlog::Replay).pressure >= 1.0
     }
 
+    /// Whether all changes are refused: the logs have all their memory, and no delete can help.
+    pub fn refuses_changes(&self) -> bool {
+        self.flushes_fail() && self.is_at_log_limit()
+    }
+
+    fn is_at_log_limit(&self) -> bool {
+        self.behind(Backlog::Logs).pressure >= 1.0
+    }
+
     /// Whether the logs have all their memory, and a flush is about to free some. With none under
     /// way, as on a full disk, it may take a delete to make one possible.
     fn awaits_flush(&self) -> bool {
-        self.is_flushing.load(Ordering::Relaxed) && self.behind(Backlog::Logs).pressure >= 1.0
+        self.is_flushing.load(Ordering::Relaxed) && self.is_at_log_limit()
     }
 
     /// How long commits must wait before this is asked again, now that they have added `grown`
@@ -156,7 +176,8 @@ impl Governor {
     pub fn hold(&self, grown: u64, may_refuse: impl Fn() -> bool, now: Duration) -> Duration {
         // A crawl would still pass any bound in the end.
         let awaits_checkpoint = self.is_at_replay_limit() && !(self.refuses() && may_refuse());
-        let stops = awaits_checkpoint || self.awaits_flush();
+        let stops =
+            awaits_checkpoint || self.awaits_flush() || (self.refuses_changes() && !may_refuse());
         self.throttle.lock().wait(self.pressure(), stops, grown, now)
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::policy::Budget;
 use crate::governor::Backoff;
-use crate::{Map, ShardId};
+use crate::{Error, Map, ShardId};
 
 /// A byte that a commit adds lowers the limit of all logs by up to this many.
 const TIGHTENING: u64 = 4;
@@ -36,6 +36,8 @@ pub(super) struct Flushes {
     pub damaged: u64,
     /// The shards whose last flush met damage, also while it is tried again.
     unflushable: BTreeSet<ShardId>,
+    /// The weight of the logs whose last flush the disk failed, though it had room.
+    pub failing: u64,
     /// How many logs are chosen.
     pub chosen: usize,
 }
@@ -46,6 +48,8 @@ struct Log {
     since: u64,
     stage: Stage,
     backoff: Backoff,
+    /// It counts as `failing`, also while it is tried again.
+    is_failing: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -142,9 +146,10 @@ impl Flushes {
     }
 
     /// A chosen log could not be flushed.
-    pub fn fail(&mut self, shard: ShardId, is_damaged: bool, now: Duration) {
-        let mut due = now;
+    pub fn fail(&mut self, shard: ShardId, error: &Error, now: Duration) {
+        let (mut due, is_damaged) = (now, matches!(error, Error::Damaged { .. }));
         self.change(shard, |log| {
+            log.is_failing = matches!(error, Error::Io { .. }) && !error.is_disk_full();
             due += log.backoff.next(is_damaged);
             log.stage = Stage::Failed { due, is_damaged };
         });
@@ -180,9 +185,9 @@ impl Flushes {
             Some((class, (log.since, shard)))
         };
         let old = place(&log);
-        self.sums(log.stage).for_each(|sum| *sum -= log.weight);
+        self.sums(&log).for_each(|sum| *sum -= log.weight);
         change(&mut log);
-        self.sums(log.stage).for_each(|sum| *sum += log.weight);
+        self.sums(&log).for_each(|sum| *sum += log.weight);
         if place(&log) != old {
             if let Some((class, entry)) = old {
                 self.resting.entry(class).or_default().remove(&entry);
@@ -196,13 +201,13 @@ impl Flushes {
         }
     }
 
-    /// The sums that count a log at `stage`.
-    fn sums(&mut self, stage: Stage) -> impl Iterator<Item = &mut u64> {
-        let part = match stage {
+    /// The sums that count `log`.
+    fn sums(&mut self, log: &Log) -> impl Iterator<Item = &mut u64> {
+        let part = match log.stage {
             Stage::Chosen => Some(&mut self.leaving),
             Stage::Failed { is_damaged: true, .. } => Some(&mut self.damaged),
             Stage::Resting | Stage::Failed { is_damaged: false, .. } => None,
         };
-        part.into_iter().chain([&mut self.total])
+        part.into_iter().chain(log.is_failing.then_some(&mut self.failing)).chain([&mut self.total])
     }
 }

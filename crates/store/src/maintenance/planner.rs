@@ -377,7 +377,7 @@ impl Planner {
     }
 
     pub fn flush_failed(&mut self, shard: ShardId, error: Error, now: Duration) {
-        self.flushes.fail(shard, matches!(error, Error::Damaged { .. }), now);
+        self.flushes.fail(shard, &error, now);
         self.advance_compactions(shard, Progress::Failed(error), now);
     }
 

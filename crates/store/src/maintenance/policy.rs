@@ -67,6 +67,12 @@ impl Budget {
         self.0 / 8
     }
 
+    /// Flushes count as failing once the disk has failed those of logs that weigh more than this. With
+    /// less, the flushes of the others are enough to end a wait.
+    pub fn failing_logs(self) -> u64 {
+        self.0 / 8
+    }
+
     /// No further merge step starts while the running ones hold this much for their largest entries.
     pub fn merge_entries(self) -> u64 {
         (self.0 / 16).max(16 << 20)

@@ -1,10 +1,12 @@
 //! Tells the background work what was saved, and holds commits back while that work is behind.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::admit::Pending;
 use super::{Pipeline, Role};
+use crate::ShardId;
 use crate::env::Pool;
 
 /// A put that waits for room is judged again this often.
@@ -20,6 +22,11 @@ impl Pipeline {
         if !delay.is_zero() && !std::mem::replace(&mut self.state.lock().held, true) {
             self.clone().end_hold_after(delay);
         }
+    }
+
+    /// The shards that must take no commit, because a damaged log keeps theirs in memory.
+    pub(crate) fn overfull(&self) -> BTreeSet<ShardId> {
+        self.background.maintenance.overfull()
     }
 
     /// Gives the queue its `unjudged` commits back, and holds all commits for a moment.

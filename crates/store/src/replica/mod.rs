@@ -7,7 +7,7 @@ mod conversion;
 mod entries;
 mod recent;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -55,7 +55,7 @@ pub enum Event {
     Confirm(u64),
     /// The disk failed, or a leader's entry was wrong. The store must be closed and opened again.
     Failed(String),
-    /// The disk is too full for commits that add data.
+    /// The disk is too full for commits that add data, or fails the work that they leave.
     Full,
     /// Saved bytes are wrong: a shard's, or else the manifest's or the commit log's.
     Damaged(Option<ShardId>),
@@ -196,7 +196,19 @@ impl ReplicaLog {
     /// While leading: refuses each commit that fewer than `needed` of the followers' `reports`
     /// have room for, after all that was ordered since they were made.
     pub fn heed_room(&self, reports: Vec<Headroom>, needed: usize) {
-        self.0.state.lock().peers = Peers { reports, needed };
+        let peers = &mut self.0.state.lock().peers;
+        (peers.reports, peers.needed) = (reports, needed);
+    }
+
+    /// While leading: refuses commits to `shards`, which are [`overfull`](Self::overfull) on a follower.
+    pub fn heed_overfull(&self, shards: BTreeSet<ShardId>) {
+        self.0.state.lock().peers.overfull = shards;
+    }
+
+    /// The shards whose damaged logs have used up their memory. A follower cannot refuse entries, so
+    /// its leader must know.
+    pub fn overfull(&self) -> BTreeSet<ShardId> {
+        self.0.overfull()
     }
 
     /// How old the saved commits are, for [`adopt_ages`](Self::adopt_ages). It is a few kilobytes.

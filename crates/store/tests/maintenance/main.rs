@@ -342,6 +342,33 @@ fn a_failed_flush_loses_nothing_leaves_no_file_and_does_not_spin() {
 }
 
 #[test]
+fn changes_are_refused_before_logs_that_cannot_be_flushed_outgrow_the_budget() {
+    // In one log, and in many of which each is under an eighth of the budget.
+    for shards in [1, SHARDS] {
+        let memory = 256 << 10;
+        let mut node = Node::new(5, memory);
+        node.fail_table_writes(Fault::Fail);
+        let refusal = (0..1000).find_map(|number| {
+            let put = Commit::new().put(number % shards, key(number.into()), vec![7; 1000]);
+            node.store.commit(put.clone()).map(|_| node.model.apply(&put)).err()
+        });
+        let refusal = refusal.expect("a megabyte is four times the budget");
+        assert!(
+            matches!(&refusal, CommitError::Refused(Cause::Overloaded, why) if why.contains("flush"))
+        );
+        assert!((memory / 4 * 3..memory).contains(&node.store.storage_stats().log_memory));
+
+        node.world.run_for(Duration::from_secs(120));
+        assert_eq!(node.store.commit(Commit::new().delete(0, key(0))), Err(refusal));
+        node.commit(Commit::new());
+        node.process.clear_hook();
+        node.world.run_for(Duration::from_secs(31));
+        node.fill(0, 0..3000);
+        node.check();
+    }
+}
+
+#[test]
 fn a_damaged_table_stops_neither_its_shards_newer_runs_nor_other_shards() {
     let mut node = Node::new(6, 32 << 10);
     node.fill(1, (0..300).map(|at| at * 100));

@@ -9,7 +9,7 @@ use shardroot_store::format::Name;
 use shardroot_store::{Cause, Commit, CommitError, Outcome};
 
 /// Sends `commit` to the leader until that decides it.
-fn decide(cluster: &mut Cluster, commit: &Commit) -> Outcome {
+pub fn decide(cluster: &mut Cluster, commit: &Commit) -> Outcome {
     for _ in 0..20 {
         cluster.wait_for("a leader", |it| it.leader().is_some());
         let (answer, answered) = channel();

@@ -7,7 +7,7 @@
 //! A price is the most that a commit can take, and counts until a disk has been looked at again. So a
 //! put that lacks only what earlier commits hold, or what reclaiming is about to free, waits for it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::pipeline::encoded::Encoded;
@@ -15,7 +15,7 @@ use crate::pipeline::resolve::Stop;
 use crate::replica::Event;
 use crate::shared::Shared;
 use crate::space::{Headroom, Purpose, Room};
-use crate::{Cause, CommitError, Seq};
+use crate::{Cause, CommitError, Seq, ShardId};
 
 /// The first loan comes once a root has waited this long. The gaps between loans double from it.
 const LOAN_WAIT: Duration = Duration::from_secs(1);
@@ -39,6 +39,8 @@ const BATCHES_KEPT: usize = 4096;
 pub(crate) struct Peers {
     pub reports: Vec<Headroom>,
     pub needed: usize,
+    /// The shards whose damaged logs have used up their memory on a copy that is needed.
+    pub overfull: BTreeSet<ShardId>,
 }
 
 /// What the gate keeps from one draft to the next.

@@ -35,6 +35,7 @@ pub(super) struct Round<'a> {
     /// Made for the first commit that changes anything.
     limits: Option<Limits>,
     overfull: BTreeSet<ShardId>,
+    overfull_on_peers: BTreeSet<ShardId>,
     /// A put waits for room, which ends the draft.
     is_crowded: bool,
     verdicts: Vec<(Reply, Verdict)>,
@@ -45,11 +46,21 @@ impl<'a> Round<'a> {
         pipeline: &'a Arc<Pipeline>,
         sequencer: &'a mut Sequencer,
         fence: u64,
-        disks: (u64, Peers),
+        mut disks: (u64, Peers),
     ) -> Self {
-        let overfull = pipeline.background.maintenance.overfull();
-        let (limits, verdicts) = (None, Vec::new());
-        Self { pipeline, sequencer, fence, disks, limits, overfull, is_crowded: false, verdicts }
+        let overfull = pipeline.overfull();
+        let overfull_on_peers = std::mem::take(&mut disks.1.overfull);
+        Self {
+            pipeline,
+            sequencer,
+            fence,
+            disks,
+            limits: None,
+            overfull,
+            overfull_on_peers,
+            is_crowded: false,
+            verdicts: Vec::new(),
+        }
     }
 
     /// Judges the parked commits that are ready, and then `queued`.
@@ -255,13 +266,24 @@ impl<'a> Round<'a> {
                            the node's log says why, and commits resume once one succeeds";
             return refuse(Cause::Overloaded, message);
         }
-        if let Some(shard) =
-            self.overfull.iter().find(|&&shard| encoded.shards().any(|it| it == shard))
-        {
-            let way_out = "repair it from a peer, or restore a backup";
-            let message =
-                format!("shard {shard}'s log is damaged and cannot be flushed; {way_out}");
-            return refuse(Cause::Damaged, &message);
+        if pipeline.shared.governor.flushes_fail() {
+            pipeline.shared.emit(Event::Full);
+            if pipeline.shared.governor.refuses_changes() {
+                let message = "flushes keep failing, and the logs have all their memory; \
+                               the node's log says why, and commits resume once they succeed";
+                return refuse(Cause::Overloaded, message);
+            }
+        }
+        for (overfull, way_out) in [
+            (&self.overfull, "repair it from a peer, or restore a backup"),
+            (&self.overfull_on_peers, "that is on a follower, whose repair needs the third node"),
+        ] {
+            if let Some(shard) = overfull.iter().find(|&&it| encoded.shards().any(|own| own == it))
+            {
+                let message =
+                    format!("shard {shard}'s log is damaged and cannot be flushed; {way_out}");
+                return refuse(Cause::Damaged, &message);
+            }
         }
         if reply.follows_refusal() {
             return Err(Stop::Early);

@@ -1,0 +1,102 @@
+//! A copy that cannot flush its logs keeps to its memory, and holds the partition up no more than it must.
+
+use shardroot_cluster_sim::{Cluster, SHARDS, ms};
+use shardroot_replication::Input;
+use shardroot_sim::{CallKind, Fault};
+use shardroot_store::format::Name;
+use shardroot_store::{Cause, Commit, CommitError, Outcome, ShardId};
+
+use crate::room::decide;
+use crate::{await_commit, loaded, votes};
+
+fn fail_flushes(cluster: &Cluster, node: usize) {
+    cluster.nodes[node].process.set_hook(|call| match (call.kind, call.name()) {
+        (CallKind::Write, Some(Name::Table { .. })) => Fault::Fail,
+        _ => Fault::None,
+    });
+}
+
+fn put(cluster: &mut Cluster, shard: ShardId, number: u32) -> Outcome {
+    cluster.run_for(ms(5));
+    decide(cluster, &Commit::new().put(shard, number.to_string(), vec![7; 1000]))
+}
+
+fn assert_within_budget(cluster: &Cluster, node: usize) {
+    let logs = cluster.nodes[node].store().unwrap().storage_stats().log_memory;
+    assert!(logs < cluster.options.memory, "{logs} bytes of log");
+}
+
+/// A healthy partition with no load, with its leader first.
+fn quiet(seed: u64) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::created(seed);
+    let leader = cluster.await_health();
+    (cluster, [leader, (leader + 1) % 3, (leader + 2) % 3])
+}
+
+#[test]
+fn a_leader_whose_flushes_fail_gives_way_before_it_refuses_anything() {
+    for seed in 0..4 {
+        let (mut cluster, [failing, ..]) = quiet(seed);
+        fail_flushes(&cluster, failing);
+        (0..1000).for_each(|number| _ = put(&mut cluster, number % SHARDS, number).unwrap());
+        assert_ne!(cluster.leader(), Some(failing));
+    }
+}
+
+#[test]
+fn a_follower_whose_flushes_fail_falls_behind_and_catches_up_once_they_work() {
+    let (mut cluster, [_, failing, _]) = loaded(1);
+    fail_flushes(&cluster, failing);
+    cluster.run_for(ms(20_000));
+    assert_within_budget(&cluster, failing);
+    assert!(!votes(&cluster, failing));
+    await_commit(&mut cluster);
+    cluster.nodes[failing].process.clear_hook();
+    cluster.finish();
+}
+
+#[test]
+fn beside_a_dead_node_it_stops_commits_and_no_reads_until_that_is_back() {
+    for seed in 0..4 {
+        let (mut cluster, [sound, failing, down]) = loaded(seed);
+        cluster.kill(down);
+        fail_flushes(&cluster, failing);
+        cluster.run_for(ms(20_000));
+        for _ in 0..20 {
+            cluster.run_for(ms(1000));
+            assert!([sound, failing].iter().any(|&it| cluster.ask(it, Input::Read).is_ok()));
+        }
+        assert_within_budget(&cluster, failing);
+        cluster.start(down);
+        await_commit(&mut cluster);
+        cluster.nodes[failing].process.clear_hook();
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_shard_is_refused_before_its_damaged_log_outgrows_a_follower_that_cannot_be_spared() {
+    let (mut cluster, [_, damaged, down]) = quiet(1);
+    put(&mut cluster, 1, 0).unwrap();
+    cluster.run_for(ms(2000));
+    cluster.stop(damaged);
+    let disk = cluster.nodes[damaged].machine.disk();
+    let log = disk.names().into_iter().find(|it| matches!(it, Name::Log { shard: 1, .. }));
+    disk.flip_bit(log.unwrap().path(), 500, 0);
+    cluster.expect_damage(damaged, 1);
+    cluster.start(damaged);
+    cluster.await_health();
+    cluster.kill(down);
+    cluster.run_for(ms(7000));
+
+    let refusal = (1..1000).find_map(|number| put(&mut cluster, 1, number).err());
+    let refusal = refusal.expect("a megabyte is four times the budget");
+    assert!(matches!(refusal, CommitError::Refused(Cause::Damaged, _)), "{refusal}");
+    assert_within_budget(&cluster, damaged);
+    (0..1000).for_each(|number| _ = put(&mut cluster, 2, number).unwrap());
+
+    cluster.start(down);
+    cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
+    cluster.await_health();
+    put(&mut cluster, 1, 0).unwrap();
+}
