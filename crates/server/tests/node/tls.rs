@@ -296,7 +296,10 @@ async fn assert_lasts(serving: &TlsFiles, calling: &TlsFiles) {
 async fn a_spare_certificate_that_has_expired_ends_no_later_connection() {
     let site = Site::new();
     let (serving, calling) = (site.files(Access::Peer), site.files(Access::Write));
-    append(&serving.cert, &expired_spare(&serving));
+    let mut unrelated = rcgen::CertificateParams::default();
+    unrelated.not_after = time::OffsetDateTime::now_utc() - Duration::from_secs(1);
+    let unrelated = unrelated.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap();
+    append(&serving.cert, &(expired_spare(&serving) + &unrelated.pem()));
     assert_lasts(&serving, &calling).await;
 }
 
