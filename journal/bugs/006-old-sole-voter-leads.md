@@ -31,7 +31,8 @@ the line. The one complete cure is that no sole voter ever restarts without an o
 
 The skipped terms repeat the true history's once in 1,024 times. With that forced, and after the old disk had saved commits, the node either said that
 it had diverged, or refused its leader's next entry at every opening. From reading, if both had also made the same number of entries in that term, it
-could serve its own until the next commit.
+could serve its own until the next commit. A wider skip was weighed, and not built. The skips stop once they have used half of an era's 2^28 terms, so each
+halving of that chance also halves the restarts that are covered at all. And the loss comes before any term matters.
 
 **Cost.** A sole voter's restart takes 3 s longer while any of its learners is down, blank or fetching.
 

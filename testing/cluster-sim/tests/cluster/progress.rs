@@ -381,3 +381,42 @@ fn a_leader_whose_disk_hangs_on_an_entry_that_reached_nobody_lets_the_others_ele
         cluster.finish();
     }
 }
+
+/// Replaces a follower while the leader's links are never idle, for a minute. Gives the old node.
+fn replace_on_full_links() -> (Cluster, usize) {
+    let mut cluster = Cluster::created(15);
+    let leader = cluster.await_health();
+    let (store, old) = (cluster.nodes[leader].store().unwrap().clone(), (leader + 1) % 3);
+    cluster.network.rate = Some(100 << 10);
+    let mut sent = 0;
+    let mut load = |cluster: &mut Cluster, seconds| {
+        for _ in 0..seconds * 20 {
+            while sent < store.head().seq + 4 {
+                store.submit(Commit::new().put(0, "k", vec![7; 10 << 10]), drop);
+                sent += 1;
+            }
+            cluster.run_for(ms(50));
+        }
+    };
+    load(&mut cluster, 10);
+    let new = cluster.add_node();
+    let request = Request::Replace { old: id(old), new: cluster.nodes[new].config.me.clone() };
+    assert_eq!(cluster.request(leader, request), Ok(()));
+    cluster.start(new);
+    load(&mut cluster, 60);
+    (cluster, old)
+}
+
+/// A known issue. Commits leave no room on a link for a node to gain on them.
+#[test]
+#[should_panic(expected = "the swap has not come")]
+fn a_node_is_replaced_while_commits_fill_the_links() {
+    let (cluster, old) = replace_on_full_links();
+    assert!(!cluster.member_nodes().contains(&old), "the swap has not come");
+}
+
+#[test]
+fn it_is_once_they_pause() {
+    let (mut cluster, old) = replace_on_full_links();
+    cluster.wait_for("the swap", |it| !it.member_nodes().contains(&old));
+}
