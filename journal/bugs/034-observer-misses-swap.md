@@ -24,4 +24,4 @@ Writing `runs` with no sync failed 2 of 3,000 storms, where a list that had been
 checkpoint, and so missed one that crashed sooner.
 
 **Cost.** One small file, written and synced once in each run that commits or follows a crash. Earlier releases ignore it. A disk with no room for
-it stops neither an open nor a checkpoint, and observers then go by history alone (bug 467).
+it stops neither an open nor a checkpoint, which is bug 467.

@@ -17,10 +17,10 @@ and cannot be removed. Such a log takes no more appends. It cannot be replaced e
 
 **Cost.** The dead file stays, with a warning at each try to remove it, and a purge of that copy fails. Both end with a check of the file system.
 
-**What is left.** In the simulator, a log's inode went bad under a running lone store. Only the first commit to its shard was refused. But checkpoints failed from then on, and in the end puts to another
-shard were refused too. A restart ended both, where a checkpoint had synced all of that log; for other logs see 435. This was not run on a real file system or in a cluster, and no fix was tried.
+**Under a running store.** In the simulator, a log's inode went bad under a running lone store. Checkpoints failed from then on, and in the end puts to another shard were refused too. They could not cut a refused commit off that log,
+nor sync its carried parts. Such a cut now stays owed and holds up no manifest, and a checkpoint that meets an unreadable log has its shard flushed from memory.
+`unreadable::a_log_whose_inode_goes_bad_under_a_running_store_stops_no_other_shard` was the expected failure. It was not run on a real file system. A log that is not yet in memory cannot be flushed, which is bug 435.
 
-Known issue: a node in which a file other than a shard's, such as a manifest, has a bad inode, so that it cannot be opened, stays closed and names the file. A shard's log with a bad inode may be repaired only after its peers have flushed that shard. If a log's inode goes bad under a running lone node, its checkpoints may fail, and in the end puts to all shards are refused, at least until a restart. Check the file system, or replace the disk.
+Known issue: a node in which a file other than a shard's, such as a manifest, has a bad inode, so that it cannot be opened, stays closed and names the file. A shard's log with a bad inode may be repaired only after its peers have flushed that shard. Check the file system, or replace the disk.
 
 Expected to fail: testing/cluster-sim/tests/cluster/unreadable.rs::a_manifest_with_a_bad_inode_is_repaired
-Expected to fail: testing/sim/tests/store/unreadable.rs::a_log_whose_inode_goes_bad_under_a_running_store_stops_no_other_shard

@@ -13,9 +13,10 @@ It works only if the rest of the log can be read, or has copies too.
 **Test.** `unreadable::a_log_with_a_bad_inode_is_flushed_from_its_copies_and_stops_no_checkpoint` in the simulator's `store` suite fails without the fix. The tester's script holds.
 
 **What failed.** A checkpoint that gives the file up was not built. If the error passed, the saved commits whose copies it had dropped would be lost.
+Writing those parts to a new file would need a manifest that names a log in two pieces, which is a new format.
 
 **Cost.** None.
 
-Known issue: if a lone node crashes, and a shard's log that it was writing then has a bad inode or sector under bytes that a checkpoint had synced, its checkpoints may fail. In the end puts to all shards are refused. Reads of the other shards go on. Check the file system, or restore a backup.
+Known issue: if a shard's log that a lone node is writing gets a bad inode or sector under bytes that are not in memory, as after a crash or a restart, its checkpoints may fail. In the end puts to all shards are refused. Reads of the other shards go on. Check the file system, or restore a backup.
 
 Expected to fail: testing/sim/tests/store/unreadable.rs::a_log_with_a_bad_inode_and_only_some_copies_stops_no_checkpoint

@@ -1,14 +1,21 @@
 # 436. A bad inode on a file that holds no saved data keeps a lone node from starting
 
-Status: open
+Status: partly fixed
 Found by: the tester of the store's fixes
 
 **How it showed.** With one bit flipped in the inode of `reserve`, `watermark`, `lock` or a log that a torn commit had started, `serve` exited and named the file. With `runs` or a log of shard 0, dumps failed. With the mark of a purge, the next purge did.
 
 **Cause.** Such a file can be neither opened nor removed, and the store needs its name.
 
-**What failed.** No fix was tried: each of those files would need a second name. Nothing is lost, and the error names the file.
+**Fix.** A bad inode is now recognised on `reserve`, `ballast` and `runs` too. The store warns and does without the first two for that run. Without `runs`, a run is kept apart as in bug 467, and observers and dumps go on as they do when it has a bad sector.
 
-Known issue: a bad inode on a file that holds no saved data, such as `reserve` or `lock`, can keep a node closed. One on `runs`, or an unreadable log of shard 0, stops a lone store's dumps; `scan` still works. Check the file system.
+**Test.** `unreadable::a_store_opens_and_is_read_though_its_reserve_or_its_list_of_runs_has_a_bad_inode` in the simulator's `store` suite fails without the fix. It was not run on a real file system, nor for `ballast`.
 
-Expected to fail: testing/sim/tests/store/unreadable.rs::a_store_opens_though_its_reserve_has_a_bad_inode
+**What failed.** The others were weighed and not built. `lock` and `watermark` are where other processes, those of 0.2.0 too, look for the writer, so under a second name two writers could open one store. A torn commit's log
+has the name that the next batch needs for that shard. A dump that went on without shard 0's log would give wrong ages for an error that may pass. Nothing is lost, and the error names the file.
+
+**Cost.** With no reserve, a disk that another program fills can stop deletes.
+
+Known issue: a bad inode on `lock`, `watermark` or a log that a torn commit had started keeps a node closed. One on the mark of a purge fails the next purge, and an unreadable log of shard 0 stops a lone store's dumps; `scan` still works. Check the file system.
+
+Expected to fail: testing/sim/tests/store/unreadable.rs::a_store_opens_though_its_watermark_has_a_bad_inode

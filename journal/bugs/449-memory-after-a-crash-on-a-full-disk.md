@@ -1,6 +1,6 @@
 # 449. After a crash on a full disk, reads take a node past its memory bound
 
-Status: open
+Status: partly fixed
 Found by: the tester of the store's latest fixes
 
 **How it showed.** A lone node with 256 MiB was killed under load, and another program filled its disk. After the restart one scan of each shard took it to 413 to 433 MiB, against 384. With room it took at most 216.
@@ -8,8 +8,17 @@ The script can miss it: in five more runs it showed the fault 2 times.
 
 **Cause.** It is bug 77, where that fix cannot work: the open has no room for its flushes, and reads then load all the logs.
 
-**What failed.** No fix was tried. Left to try: have the open checkpoint and reclaim between its rounds, or have a read wait while the loaded logs exceed the budget.
+**Fix.** Once a flush of the open finds no room, it goes on a shard at a time, and may dig into the reserve as later flushes do. Whenever one still has none, it runs a checkpoint, which frees the commit log,
+the logs that it has flushed and the tables that the crash left unnamed. The planner waits meanwhile. The survey of history now starts first, since a reclaim before it would take the logs' parts for unneeded.
 
-Known issue: after a crash, reads can take a node past `--memory` plus 128 MiB if its disk is full. Free some space before the restart.
+**Test.** `reads_after_a_crash_on_a_full_disk_load_no_more_than_the_budget` in `crates/store/tests/crash_memory.rs` fails without the fix. The script peaked at 208 to 210 MiB, and the unfixed code at 426.
+Simulated replicas open inside jobs, which may not wait, so they skip the checkpoint, and that path has no test for a replica.
 
-Expected to fail: promise/memory-after-a-crash-on-a-full-disk (race)
+**What failed.** The test's first form passed without the fix: it shrank the disk, and the floor with it. Unloading logs was read and not built, since a flush, a relocation and a rollback all take a loaded log to stay so.
+A read that waits for a flush would stop reads on a full disk.
+
+**Cost.** Such an open takes as long as those checkpoints and flushes. That was not measured.
+
+Known issue: after a crash, reads can take a node past `--memory` plus 128 MiB if its disk has no room for a flush even after a checkpoint, as when another program takes all that is freed. Free some space before the restart.
+
+Expected to fail: crates/store/tests/crash_memory.rs::reads_after_a_crash_on_a_disk_that_is_kept_full_load_no_more_than_the_budget

@@ -1,17 +1,22 @@
 # 467. A run that could not be listed hid a swap from a paused observer
 
-Status: fixed
+Status: partly fixed
 Found by: a reading of the fixed entries
 
 **How it showed.** In the simulator. A directory was swapped for an older copy, whose node had no room to write `runs`. Once history had passed the shown root, the observer said fresh in the other history.
 
 **Cause.** The fix of bug 34 let an open and a checkpoint go on without the list, and left no trace of that.
 
-**Fix.** Such a run sets a third bit in the length of `watermark`, which needs no room, and syncs it. While it is set, an observer that does not know the run goes by history alone, or says `unreadable`. The run clears it once it is listed.
-If it ends first, the next is listed as if it had started at 0. An open that cannot list a crashed run also keeps it for the next checkpoint now.
+**Fix.** Such a run is kept in the name of an empty file, `ID-SEQ.run`, which needs no block. Observers read those with the list, and the next run that can write the list takes them in.
+A checkpoint that can do neither fails, as its own files would. An open fails too, unless the disk is full, and then leaves it to its first checkpoint.
 
-**Test.** `swaps::a_copy_is_noticed_though_its_first_run_had_no_room_to_be_listed` fails without the fix. `a_restart_is_not_taken_for_a_swap_once_there_is_room_to_list_it` guards the other side.
+**Test.** `swaps::a_copy_is_told_from_a_restart_though_its_first_run_had_no_room_to_be_listed`. Its first form failed without a fix.
 
-**What failed.** Failing the checkpoint was weighed. It would stop the work that frees the disk, and miss a run that crashes before its first checkpoint.
+**What failed.** The first fix set a bit in the length of `watermark`, which needs no inode either. A bit cannot say where the run started, so the next was listed as starting at 0. In one storm
+of 1,000 an observer then took a restart for a swap. That was undone. Failing the open for want of an inode would break promise 5.
 
-**Cost.** Two syncs at each checkpoint while the list cannot be written. After a run that ended unlisted, an observer that sleeps until history has passed its root says `replaced`, even if nothing was swapped.
+**Cost.** One more listing when a run is listed, and when an observer meets a new run.
+
+Known issue: if a lone node starts on an older copy of a crashed directory, on a disk where it cannot even make an empty file, and commits and crashes before its first checkpoint, an observer that sleeps until history has passed its root can miss the swap. Open observers anew after you put a directory back.
+
+Expected to fail: testing/sim/tests/observer/swaps.rs::a_copy_is_noticed_though_its_first_run_could_make_no_file_and_crashed

@@ -59,6 +59,9 @@ impl Core {
         }
         self.pipeline.tick();
         self.checkpointer.tick();
+        if let Some(error) = self.checkpointer.take_obstacle() {
+            self.spawn(Pool::Background, |core| core.maintenance.flush_unreadable(&[error]));
+        }
         self.maintenance.tick();
         self.expirer.tick();
         self.reread_if_due();

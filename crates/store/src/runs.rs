@@ -7,17 +7,15 @@
 //! first manifest that has a new root, or no longer says that the store is closed. If it crashes first,
 //! the next open lists it by its first record.
 //!
-//! A checkpoint that makes room must not wait for the list. So a run that cannot be listed says so in
-//! the watermark's length, and until the list is complete observers go by history alone.
-
-use std::io;
+//! A checkpoint that makes room must not wait for the list. So a run that cannot be added to it is kept
+//! apart, in the name of an empty file, until a later run can add it.
 
 use crate::disk::{Files, Mode};
 use crate::format::manifest::Manifest;
 use crate::format::record::Position;
 use crate::format::{self, Dir, Name};
 use crate::layout::Layout;
-use crate::log::{Reader, Unfinished};
+use crate::log::Reader;
 use crate::{Error, Result, Seq};
 
 /// How many runs are listed.
@@ -46,18 +44,21 @@ impl Run {
     }
 }
 
-/// The runs, oldest first. A list with wrong bytes has none.
+/// The runs. A list with wrong bytes has none.
 pub(crate) fn read(files: &Files) -> Result<Vec<Run>> {
+    // These first, since each goes only once the list has it.
+    let apart = kept_apart(files)?;
+    Ok(read_list(files)?.into_iter().chain(apart).collect())
+}
+
+fn read_list(files: &Files) -> Result<Vec<Run>> {
     let bytes = files.try_open(Name::Runs, Mode::Read)?.map(|file| file.read_all()).transpose()?;
     Ok(bytes.and_then(|bytes| format::unseal(&bytes)).unwrap_or_default())
 }
 
-/// Fails if some run is known to be missing from the list. Ask before [`read`].
-pub(crate) fn check_complete(files: &Files) -> Result<()> {
-    match files.is_unfinished(Unfinished::Listing)? {
-        true => Err(Name::Runs.failed(io::Error::other("the node could not list its run there"))),
-        false => Ok(()),
-    }
+fn kept_apart(files: &Files) -> Result<Vec<Run>> {
+    let run = |name| if let Name::Run(id, start) = name { Some(Run { id, start }) } else { None };
+    Ok(files.list(Dir::Top)?.into_iter().filter_map(run).collect())
 }
 
 /// The runs that this one has yet to list, with itself last.
@@ -70,10 +71,6 @@ impl Unlisted {
         if layout.manifest.overview.replicated {
             return Ok(Self::default());
         }
-        if files.is_unfinished(Unfinished::Listing)? {
-            // It stands for the run that is missing, which may have started anywhere.
-            run.start = 0;
-        }
         if layout.closed_cleanly() {
             return Ok(Self(vec![run]));
         }
@@ -82,14 +79,16 @@ impl Unlisted {
             let at = &layout.manifest.overview.position;
             match Run::after_close(at, &mut layout.reader) {
                 Ok(crashed) => runs.extend(crashed),
-                Err(_) => run.start = run.start.min(at.head.seq),
+                Err(error) if error.is_unreadable() => run.start = at.head.seq,
+                Err(error) => return Err(error),
             }
         }
         runs.push(run);
         let mut unlisted = Self(runs);
-        // A full disk must not stop the open.
-        drop(unlisted.list(files));
-        Ok(unlisted)
+        match unlisted.list(files) {
+            Err(error) if !error.is_disk_full() => Err(error),
+            _ => Ok(unlisted),
+        }
     }
 
     /// Must succeed before `manifest` is written.
@@ -99,25 +98,24 @@ impl Unlisted {
         if is_due && !manifest.overview.replicated { self.list(files) } else { Ok(()) }
     }
 
-    /// Lists them, or else notes that the list is not complete, which needs no room.
     fn list(&mut self, files: &Files) -> Result<()> {
-        let is_listed = add(files, self.0.iter().copied()).is_ok();
-        if !is_listed || files.is_unfinished(Unfinished::Listing)? {
-            files.note_durably(Unfinished::Listing, !is_listed)?;
+        if add(files, &self.0).is_err() {
+            for run in &self.0 {
+                files.open(Name::Run(run.id, run.start), Mode::Create)?;
+            }
+            files.sync_dir(Dir::Top)?;
         }
-        if is_listed {
-            self.0.clear();
-        }
+        self.0.clear();
         Ok(())
     }
 }
 
-/// Lists `new` runs, durably.
+/// Adds `new` runs to the list, durably, with those that were kept apart.
 ///
 /// Only an open or a checkpoint may call it, since it uses their draft. Other threads use the one at the top.
-fn add(files: &Files, new: impl IntoIterator<Item = Run>) -> Result<()> {
-    let mut runs = read(files)?;
-    for run in new {
+fn add(files: &Files, new: &[Run]) -> Result<()> {
+    let (mut runs, apart) = (read_list(files)?, kept_apart(files)?);
+    for &run in apart.iter().chain(new) {
         if runs.iter().all(|listed| listed.id != run.id) {
             runs.push(run);
         }
@@ -126,5 +124,6 @@ fn add(files: &Files, new: impl IntoIterator<Item = Run>) -> Result<()> {
         (format::seal(&&runs[runs.len().saturating_sub(KEPT)..]), Name::Draft(Dir::Manifests));
     files.write_whole(draft, &bytes)?;
     files.rename(draft, Name::Runs)?;
-    files.sync_dir(Dir::Top)
+    files.sync_dir(Dir::Top)?;
+    apart.iter().try_for_each(|run| files.remove(Name::Run(run.id, run.start)))
 }

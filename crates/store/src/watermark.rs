@@ -92,10 +92,6 @@ impl Watermark {
                 && lock(run..RUNS.end)?
             {
                 if name == draft {
-                    // Its length says what is unfinished.
-                    if let Some(notes @ 1..) = files.size(Name::Watermark)? {
-                        file.set_size(notes).and_then(|()| file.sync())?;
-                    }
                     files.copy_permissions(Name::Watermark, draft)?;
                     files.rename(draft, Name::Watermark)?;
                 }

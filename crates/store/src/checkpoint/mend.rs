@@ -11,7 +11,7 @@ use crate::format::record::Position;
 use crate::layout::Copies;
 use crate::log::Reader;
 use crate::shared::Shared;
-use crate::{Result, Seq, ShardId};
+use crate::{Error, Result, Seq, ShardId};
 
 /// Adjacent copies are written together, up to this size.
 const WRITE_BYTES: usize = 1 << 20;
@@ -63,7 +63,7 @@ impl Mender {
     pub fn step(&self, progress: Progress) -> Result<Option<Progress>> {
         let (shard, ref saved, ref range) = self.files[progress.file];
         let log = saved.first_seq;
-        self.shared.logs.take_turn(shard, log, |file, trusted_from| {
+        let stepped = self.shared.logs.take_turn(shard, log, |file, trusted_from| {
             let size = file.size()?;
             // Up to the present end, since the sync will also write what was appended since.
             if range.start < trusted_from {
@@ -80,6 +80,11 @@ impl Mender {
             self.shared.logs.trim(shard, saved, self.last.head.seq, file, size)?;
             self.shared.logs.note_sent(shard, log, size);
             file.sync().map(|()| None)
+        });
+        // An open that may make the file does not tell a bad inode from other errors.
+        stepped.map_err(|error| {
+            let size = self.shared.files.size(saved.extent(shard).file);
+            size.err().filter(Error::is_unreadable).unwrap_or(error)
         })
     }
 

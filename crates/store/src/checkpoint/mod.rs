@@ -61,6 +61,8 @@ struct Schedule {
     defers: bool,
     checkpoints: Retry,
     last_reclaim: Duration,
+    /// The last checkpoint could not read a file.
+    obstacle: Option<Error>,
 }
 
 impl Part for Checkpointer {
@@ -85,6 +87,11 @@ impl Checkpointer {
 
     pub fn is_running(&self) -> bool {
         self.schedule.lock().running
+    }
+
+    /// The read error that ended the last checkpoint. It is given once.
+    pub fn take_obstacle(&self) -> Option<Error> {
+        self.schedule.lock().obstacle.take()
     }
 
     /// Whether anything has changed since the manifest in force.

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use super::mend::{Mender, Progress};
 use super::{Checkpointer, Done};
-use crate::Result;
 use crate::catalog::Catalog;
 use crate::env::Pool;
 use crate::format::manifest::{Manifest, Unsynced};
@@ -15,6 +14,7 @@ use crate::governor::{Backlog, Slice, lag_to_finish, requests_at_once};
 use crate::reclaim::Garbage;
 use crate::shared::Published;
 use crate::space::Room;
+use crate::{Error, Result};
 
 pub(super) struct Run {
     checkpointer: Arc<Checkpointer>,
@@ -186,6 +186,7 @@ impl Run {
         reclaimer.run(hurry);
         let mut schedule = checkpointer.schedule.lock();
         schedule.running = false;
+        schedule.obstacle = failure.clone().filter(Error::is_unreadable);
         schedule.checkpoints.ended(failure.is_none(), shared.now());
         let more = !schedule.requests.is_empty();
         drop(schedule);

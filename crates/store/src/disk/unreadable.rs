@@ -23,9 +23,9 @@ impl dyn File + '_ {
 }
 
 impl dyn Disk + '_ {
-    /// Makes a `call` that needs the inode of file `name`. If that keeps failing for a shard's file
-    /// while its directory works, the error is [`InvalidData`](io::ErrorKind::InvalidData). A
-    /// store can do without no other file that it cannot even remove.
+    /// Makes a `call` that needs the inode of file `name`. If that keeps failing while its directory
+    /// works, and a store can do without that file though it cannot even remove it, the error is
+    /// [`InvalidData`](io::ErrorKind::InvalidData).
     pub(super) fn inode_checked<T>(
         &self,
         name: Name,
@@ -33,7 +33,9 @@ impl dyn Disk + '_ {
     ) -> io::Result<T> {
         let dir = name.dir().path();
         let works = || self.size(dir).and_then(|_| self.check_alive(dir)).is_ok();
-        insist(call, || name.shard().is_some() && works())
+        let can_be_spared =
+            name.shard().is_some() || matches!(name, Name::Reserve | Name::Ballast | Name::Runs);
+        insist(call, || can_be_spared && works())
     }
 
     /// Whether `error` is that of a file system which has shut down.

@@ -15,8 +15,6 @@ pub(crate) enum Unfinished {
     Voiding = 1,
     /// The cutting back or removal of shards' logs.
     Cuts = 2,
-    /// The listing of a run. A power loss does not end this one, so it is noted durably.
-    Listing = 4,
 }
 
 impl Files {
@@ -33,13 +31,6 @@ impl Files {
         let old = self.size(Name::Watermark)?.unwrap_or(0);
         let new = if is_unfinished { old | work as u64 } else { old & !(work as u64) };
         if new == old { Ok(()) } else { self.open(Name::Watermark, Mode::Create)?.set_size(new) }
-    }
-
-    /// As [`note`](Self::note), through a power loss too.
-    pub(crate) fn note_durably(&self, work: Unfinished, is_unfinished: bool) -> Result<()> {
-        self.note(work, is_unfinished)?;
-        self.open(Name::Watermark, Mode::Write)?.sync()?;
-        self.sync_dir(Name::Watermark.dir())
     }
 
     pub(crate) fn is_unfinished(&self, work: Unfinished) -> Result<bool> {

@@ -204,9 +204,9 @@ impl Follower {
         manifest.overview.info.epoch = manifest.overview.info.epoch.max(epoch);
         let source = Source::new(self.context.clone(), manifest.overview);
         // After the manifest, since a run is listed before its first.
-        let (complete, listed) = match source.overview.replicated {
-            true => (Ok(()), Ok(Vec::new())),
-            false => (runs::check_complete(files), runs::read(files)),
+        let listed = match source.overview.replicated {
+            true => Ok(Vec::new()),
+            false => runs::read(files),
         };
         let ids = match &listed {
             Ok(listed) => listed.iter().map(|run| run.id).collect(),
@@ -224,7 +224,7 @@ impl Follower {
                 && if is_short {
                     trail.walk_to(shown)?
                 } else {
-                    self.leads_on(&mut trail, shown, complete.and(listed))?
+                    self.leads_on(&mut trail, shown, listed)?
                 };
             trail.tie = match holds {
                 true => Tie::Holds,

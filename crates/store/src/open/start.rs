@@ -113,12 +113,13 @@ impl Opening {
             writer_lock: Mutex::new(Some(writer_lock)),
             closer: Mutex::default(),
         });
+        // Before any reclaim, which would take the logs' parts for unneeded.
+        core.reclaimer.survey_history(&tail.durable);
         if !core.recovery.clean {
             core.maintenance.redo_flushes(&tail.durable);
             core.maintenance.flush_unreadable(&core.recovery.damaged);
         }
         core.recheck_suspects();
-        core.reclaimer.survey_history(&tail.durable);
         core.recovery.damaged.iter().for_each(|error| core.report(error));
         core.tick();
         Ok(core)

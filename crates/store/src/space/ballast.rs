@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use super::reserve::size_of;
 use crate::Result;
 use crate::disk::{Files, Mode};
 use crate::format::Name;
@@ -20,9 +21,8 @@ pub(super) struct Ballast {
 }
 
 impl Ballast {
-    pub fn open(files: Arc<Files>) -> Result<Self> {
-        let size = files.size(Name::Ballast)?.unwrap_or(0).into();
-        Ok(Self { files, size })
+    pub fn open(files: Arc<Files>) -> Result<Option<Self>> {
+        Ok(size_of(&files, Name::Ballast)?.map(|size| Self { files, size: size.into() }))
     }
 
     /// Makes it whole, for a disk of `total` bytes.

@@ -108,7 +108,7 @@ impl SpaceGuard {
     /// Makes a write to a log use the reserve rather than fail. The disk may fill between a delete's
     /// admission and its write.
     pub fn back_commits(self, replicated: bool) -> Result<Arc<Self>> {
-        let ballast = replicated.then(|| Ballast::open(self.files.clone())).transpose()?;
+        let ballast = if replicated { Ballast::open(self.files.clone())? } else { None };
         let this = Arc::new(Self { ballast, ..self });
         let weak = Arc::downgrade(&this);
         this.files.when_full(move || weak.upgrade().is_some_and(|it| it.relieve()));

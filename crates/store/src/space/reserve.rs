@@ -12,14 +12,28 @@ use crate::format::Name;
 pub(super) struct Reserve {
     files: Arc<Files>,
     size: AtomicU64,
+    /// See [`size_of`].
+    is_usable: bool,
     /// Held while the file is made or given up.
     changing: Mutex<()>,
 }
 
+/// What a file of spare room holds. `None` if it has a bad inode: this run then does without it.
+pub(super) fn size_of(files: &Files, name: Name) -> Result<Option<u64>> {
+    match files.size(name) {
+        Err(error) if error.is_unreadable() => {
+            tracing::warn!(%error, "a disk that something else fills may stop this store");
+            Ok(None)
+        }
+        size => Ok(Some(size?.unwrap_or(0))),
+    }
+}
+
 impl Reserve {
     pub fn open(files: Arc<Files>) -> Result<Self> {
-        let size = files.size(Name::Reserve)?.unwrap_or(0).into();
-        Ok(Self { files, size, changing: Mutex::default() })
+        let found = size_of(&files, Name::Reserve)?;
+        let (size, is_usable) = (found.unwrap_or(0).into(), found.is_some());
+        Ok(Self { files, size, is_usable, changing: Mutex::default() })
     }
 
     /// The bytes that it holds.
@@ -29,6 +43,9 @@ impl Reserve {
 
     /// Makes it hold `size` bytes, but only if the disk can give it `margin` more.
     pub fn make(&self, size: u64, margin: u64) -> Result<()> {
+        if !self.is_usable {
+            return Ok(());
+        }
         let _changing = self.changing.lock();
         let file = self.files.open(Name::Reserve, Mode::Create)?;
         let mut made = file.allocate(size + margin);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shardroot_sim::{CallKind, Fault, Process, SimDisk, Survival};
+use shardroot_sim::{Call, CallKind, Fault, Process, SimDisk, Survival};
 use shardroot_store::format::Name;
 use shardroot_store::observer::{Cursor, Stale};
 use shardroot_store::{Commit, Error, Head, Options, Store};
@@ -12,23 +12,20 @@ use crate::stage::{SECOND, Seat, Stage, everything, fresh, keeping_history, stal
 
 /// Puts `disk` in the directory's place, and runs a node there that takes a course of its own.
 fn take_over(stage: &mut Stage, disk: SimDisk, commits: u64) -> (Store, Process) {
-    take_over_with(stage, disk, commits, Fault::None)
+    take_over_with(stage, disk, commits, |_| false)
 }
 
-/// Each try of that node to list its run meets `fault`.
+/// That node's calls find no room where `is_full` says so.
 fn take_over_with(
     stage: &mut Stage,
     disk: SimDisk,
     commits: u64,
-    fault: Fault,
+    is_full: impl Fn(&Call) -> bool + Send + Sync + 'static,
 ) -> (Store, Process) {
     stage.kill();
     stage.machine.swap_disk(disk);
     let process = stage.machine.process();
-    process.set_hook(move |call| match (call.kind, call.name()) {
-        (CallKind::Rename, Some(Name::Runs)) => fault,
-        _ => Fault::None,
-    });
+    process.set_hook(move |call| if is_full(call) { Fault::Full } else { Fault::None });
     let store = Store::open_in(process.env(), stage.options.clone()).unwrap();
     for _ in 0..commits {
         store.commit(Commit::new().put(0, "other", "course")).unwrap();
@@ -293,47 +290,46 @@ fn a_crash_before_the_first_checkpoint_is_not_taken_for_a_swap() {
     }
 }
 
-#[test]
-fn a_copy_is_noticed_though_its_first_run_had_no_room_to_be_listed() {
-    for end in ["runs on", "closes", "loses power before a checkpoint"] {
-        let mut stage = Stage::new(2, Options { checkpoint_bytes: 64 << 20, ..tiny(150) });
-        stage.save(2);
-        let older = stage.disk().copy();
-        let (head, mut seat) = (stage.save(3), stage.seat());
-        let (mut store, mut node) = take_over_with(&mut stage, older, 5, Fault::Full);
-        if end != "runs on" {
-            if end == "closes" {
-                store.close().unwrap();
-            }
-            node.kill();
-            let disk = stage.disk();
-            disk.power_loss(Survival::Nothing);
-            (store, node) = take_over(&mut stage, disk, 5);
+/// Swaps in an older copy, or else restarts. That node cannot write `runs`, and comes to an `end`.
+fn poll_after_an_unlisted_run(swaps: bool, end: &str) {
+    let mut stage = Stage::new(2, Options { checkpoint_bytes: 64 << 20, ..tiny(150) });
+    stage.save(2);
+    let older = stage.disk().copy();
+    let (head, seat) = (stage.save(3), stage.seat());
+    let disk = if swaps { older } else { stage.disk() };
+    let has_inodes = end != "has no inode, and loses power";
+    let is_full = move |call: &Call| match (call.kind, call.name()) {
+        (CallKind::Rename, Some(Name::Runs)) => true,
+        (CallKind::Create, Some(Name::Run(..))) => !has_inodes,
+        _ => false,
+    };
+    let (mut store, node) = take_over_with(&mut stage, disk, 5, is_full);
+    if end != "runs on" {
+        if end == "closes" {
+            store.close().unwrap();
         }
-        store.purge(None).unwrap();
-        stage.world.run_for(SECOND);
-        let status = seat.observer.poll().unwrap();
-        assert!(status.head == head && status.stale.is_some(), "it {end}: {status:?}");
+        node.kill();
+        let disk = stage.disk();
+        disk.power_loss(Survival::Nothing);
+        store = take_over(&mut stage, disk, 5).0;
+    }
+    store.purge(None).unwrap();
+    stage.world.run_for(SECOND);
+    let expected = if swaps { stale(head, Stale::Replaced) } else { fresh(store.head()) };
+    assert_eq!(seat.observer.poll().unwrap(), expected, "it {end}");
+    let is_apart = stage.disk().names().iter().any(|name| matches!(name, Name::Run(..)));
+    assert_eq!(is_apart, end == "runs on");
+}
 
-        node.clear_hook();
-        store.purge(None).unwrap();
-        assert_eq!(stage.poll(&mut seat), stale(head, Stale::Replaced), "it {end}");
+#[test]
+fn a_copy_is_told_from_a_restart_though_its_first_run_had_no_room_to_be_listed() {
+    for end in ["runs on", "closes", "loses power before a checkpoint"] {
+        [true, false].into_iter().for_each(|swaps| poll_after_an_unlisted_run(swaps, end));
     }
 }
 
 #[test]
-fn a_restart_is_not_taken_for_a_swap_once_there_is_room_to_list_it() {
-    let mut stage = Stage::new(2, tiny(150));
-    stage.save(2);
-    let (mut seat, disk) = (stage.seat(), stage.disk());
-    let (store, node) = take_over_with(&mut stage, disk, 5, Fault::Full);
-    store.purge(None).unwrap();
-    let mut newcomer = stage.seat();
-    stage.world.run_for(SECOND);
-    assert_eq!(newcomer.observer.poll().unwrap(), fresh(store.head()));
-    node.clear_hook();
-    store.purge(None).unwrap();
-    for seat in [&mut seat, &mut newcomer] {
-        assert_eq!(seat.observer.poll().unwrap(), fresh(store.head()));
-    }
+#[should_panic(expected = "it has no inode")]
+fn a_copy_is_noticed_though_its_first_run_could_make_no_file_and_crashed() {
+    poll_after_an_unlisted_run(true, "has no inode, and loses power");
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shardroot_sim::{CallKind, Fault, Process, World};
+use shardroot_sim::{CallKind, Fault, Process, Survival, World};
 use shardroot_store::disk::{Files, Mode};
 use shardroot_store::format::{Dir, Name, purge_mark};
 use shardroot_store::image::WORKSHOP;
@@ -10,7 +10,7 @@ use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Error, Options, Scan};
 
 use super::node::{MINUTE, Node};
-use super::{put_in, roomy_options};
+use super::{Context, put_in, roomy_options};
 
 fn fail_reads_of(process: &Process, file: Name) {
     process.set_hook(move |call| match call.kind {
@@ -288,29 +288,56 @@ fn a_log_with_a_bad_inode_and_only_some_copies_stops_no_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "the store does not open")]
-fn a_store_opens_though_its_reserve_has_a_bad_inode() {
-    let mut node = Node::new(roomy_options(1, 0));
-    crash_with_a_bad_inode(&mut node, Name::Reserve, roomy_options(1, 0));
+fn a_store_opens_and_is_read_though_its_reserve_or_its_list_of_runs_has_a_bad_inode() {
+    for file in [Name::Reserve, Name::Runs] {
+        let mut node = Node::new(roomy_options(1, 0));
+        node.store.commit(put_in([0])).unwrap();
+        node.store.checkpoint().unwrap();
+        crash_with_a_bad_inode(&mut node, file, roomy_options(1, 0));
+        node.store.commit(put_in([0])).unwrap();
+        node.store.compact(None).unwrap();
+        let own = Observer::of_saved(&node.store, Default::default()).unwrap();
+        assert_eq!(own.snapshot().unwrap().scan(Scan::all(0)).unwrap().entries[0].version, 2);
+        let (_, calls) = node.process.trace(|| node.store.commit(put_in([0])).unwrap());
+        assert!(calls.iter().all(|call| call.name() != Some(file)), "each commit tries {file:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "checkpoints keep failing")]
+#[should_panic(expected = "the store does not open")]
+fn a_store_opens_though_its_watermark_has_a_bad_inode() {
+    let mut node = Node::new(roomy_options(1, 0));
+    crash_with_a_bad_inode(&mut node, Name::Watermark, roomy_options(1, 0));
+}
+
+#[test]
 fn a_log_whose_inode_goes_bad_under_a_running_store_stops_no_other_shard() {
-    let options =
-        Options { descriptors: Some(16), checkpoint_bytes: 1 << 20, ..roomy_options(64, 1 << 20) };
-    let node = Node::new(options);
-    node.store.commit(put_in([0])).unwrap();
-    let log = first_in(&node, Dir::Logs);
-    // The other shards take its descriptor, so the log must be opened again.
-    (1..64).for_each(|shard| _ = node.store.commit(put_in([shard])).unwrap());
-    node.store.checkpoint().unwrap();
-    fail_inode_of(&node.process, log);
-    // The commit that meets the fault may be refused.
-    _ = node.store.commit(put_in([0]));
-    node.world.run_for(10 * MINUTE);
-    for round in 0..=u8::MAX {
-        node.store.commit(Commit::new().put(1, "key", vec![round; 64 << 10])).unwrap();
-        node.world.run_for(MINUTE / 600);
+    for (was_synced, passes) in [(true, false), (true, true), (false, false), (false, true)] {
+        let _context = Context(format!("synced: {was_synced}, the error passes: {passes}"));
+        let options = Options { descriptors: Some(16), ..roomy_options(64, 1 << 20) };
+        let mut node = Node::new(Options { checkpoint_bytes: 1 << 20, ..options });
+        node.store.commit(put_in([0])).unwrap();
+        let log = first_in(&node, Dir::Logs);
+        // The other shards take its descriptor, so the log must be opened again.
+        (1..64).for_each(|shard| _ = node.store.commit(put_in([shard])).unwrap());
+        if was_synced {
+            node.store.checkpoint().unwrap();
+        }
+        fail_inode_of(&node.process, log);
+        node.store.commit(Commit::new().put(0, "refused", "")).unwrap_err();
+        node.world.run_for(10 * MINUTE);
+        for round in 0..=u8::MAX {
+            node.store.commit(Commit::new().put(1, "key", vec![round; 64 << 10])).unwrap();
+            node.world.run_for(MINUTE / 600);
+        }
+        node.store.commit(Commit::new().put(0, "later", "")).unwrap();
+        if passes {
+            node.process.clear_hook();
+        }
+        node.store.checkpoint().unwrap();
+        node.machine.power_loss(Survival::Nothing);
+        node.reopen();
+        let entries = node.store.scan(Scan::all(0)).unwrap().entries;
+        assert_eq!(Vec::from_iter(entries.into_iter().map(|it| it.key)), ["key", "later"]);
     }
 }

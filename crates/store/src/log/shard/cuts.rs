@@ -4,6 +4,9 @@
 //! does no harm while they lie past a log's end, where recovery looks for them. So a cut is made
 //! durable before anything is written in its place, in this run or the next, and before a manifest
 //! can stop naming the log.
+//!
+//! Only a file with a bad inode holds up no manifest. Its cut stays owed: this run appends no more
+//! to it, the next cuts it first, and a log that no manifest names is removed whole.
 
 use std::collections::BTreeMap;
 
@@ -104,21 +107,29 @@ impl ShardLogs {
             return Ok(());
         }
         let _turn = self.cuts.turn.lock();
-        let due = due();
-        for &(log @ (shard, first_seq), Cut { len, is_made }) in &due {
-            if !is_made {
-                self.make_cut(log, len)?;
-            }
-            if len > 0 && self.files.size(Name::Log { shard, first_seq })?.is_some() {
-                self.take_turn(shard, first_seq, |file, _| file.sync())?;
+        let mut done = Vec::new();
+        for (log, cut) in due() {
+            match self.sync_cut(log, cut) {
+                Err(error) if error.is_unreadable() && cut.len > 0 => {}
+                synced => done.push(synced.map(|()| log)?),
             }
         }
         self.files.sync_dir(Dir::Logs)?;
-        if self.cuts.pending.lock().len() == due.len() {
+        if self.cuts.pending.lock().len() == done.len() {
             self.files.note(Unfinished::Cuts, false)?;
         }
         let mut pending = self.cuts.pending.lock();
-        due.iter().for_each(|(log, _)| _ = pending.remove(log));
+        done.iter().for_each(|log| _ = pending.remove(log));
+        Ok(())
+    }
+
+    fn sync_cut(&self, log @ (shard, first_seq): LogId, Cut { len, is_made }: Cut) -> Result<()> {
+        if !is_made {
+            self.make_cut(log, len)?;
+        }
+        if len > 0 && self.files.size(Name::Log { shard, first_seq })?.is_some() {
+            self.take_turn(shard, first_seq, |file, _| file.sync())?;
+        }
         Ok(())
     }
 }
