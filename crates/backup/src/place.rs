@@ -49,6 +49,20 @@ const PATIENT: RetryConfig = RetryConfig {
 
 /// How long the server has for its first answer.
 const FIRST_ANSWER: Duration = Duration::from_secs(15);
+/// For the first request. Its random pauses must end within that time, or it would hide their cause.
+const BRIEF: RetryConfig = RetryConfig {
+    backoff: BackoffConfig {
+        init_backoff: Duration::from_millis(100),
+        max_backoff: Duration::from_millis(700),
+        base: 2.0,
+    },
+    max_retries: 10,
+    ..PATIENT
+};
+const _: () = assert!(
+    2 * BRIEF.max_retries as u128 * BRIEF.backoff.max_backoff.as_millis()
+        < FIRST_ANSWER.as_millis()
+);
 /// How long a request is sent again whose connection broke. object_store does that only for those
 /// that it knows to be idempotent, and only until their answer begins.
 const BROKEN_RETRIES: Duration = Duration::from_secs(90);
@@ -168,7 +182,7 @@ impl Place {
             Ok(Arc::new(PrefixStore::new(objects, prefix)))
         };
         // A wrong endpoint fails in seconds. One that has answered is worth waiting for.
-        let place = Self::with(url, with_retries(RetryConfig::default())?)?;
+        let place = Self::with(url, with_retries(BRIEF)?)?;
         let mut records = place.objects.list(Some(&record::DIR.into()));
         let first = async { tokio::time::timeout(FIRST_ANSWER, records.try_next()).await };
         let silent = |_| Error::Place(format!("{url}: no answer in {FIRST_ANSWER:?}"));
