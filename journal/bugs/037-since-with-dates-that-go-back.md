@@ -30,8 +30,12 @@ They cannot be kept from that for good. One commit under a clock that is a year 
 `too_old` for all that time. So dates over two minutes ahead are given up once the timeline has found them wrong. The search then ends at
 a commit dated up to T whose successor is not, and there may be two of those.
 
+The timeline knows where such a stretch ended. So if it says that a later commit was reached by T, and that commit's record agrees, the search goes on from there.
+`a_search_starts_after_the_last_commit_dated_by_then_also_where_dates_were_given_up` was an expected failure, and now passes. But an observer has the timeline of the manifest at which it met the node's
+run, and that is thinned with age. Reading the newest manifest for each search was not tried: it would mend only the first, and an early start gives more commits and skips none.
+
 Known issue: after a leader's clock was over two minutes ahead and was set right, `watch --since` may start before that stretch, and so give more commits than asked, or after it, and skip its wrongly dated ones. It may also skip commits that a leader of an earlier release dated back. Resume by cursor.
 
-Expected to fail: testing/sim/tests/store/dates.rs::a_search_starts_after_the_last_commit_dated_by_then_also_where_dates_were_given_up
+Expected to fail: testing/sim/tests/store/dates.rs::also_for_an_observer_that_is_older_than_those_dates
 
 Expected to fail: testing/sim/tests/store/dates.rs::a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour

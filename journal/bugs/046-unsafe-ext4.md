@@ -31,7 +31,8 @@ from a later write, before any sync of it, and no order of syncs helps. `syncfs`
 A refusal was not made the default there. Whole machines have such a root, the one that runs this project's checks among them.
 
 **Cost.** A node on ext4 with `fast_commit` does not start until the feature is off or the flag is given. The counters move only at a mount's first sync,
-so a cleanly closed store on a fresh mount still opens.
+so a cleanly closed store on a fresh mount still opens. Moving them takes a write, which such an open must not make. Looking again after the first commit was not built:
+that commit is saved by then, and it would stop a running node where the next open refuses it anyway.
 
 Known issue: on ext4 with no journal a power loss can take saved commits, and the node only warns. `fast_commit` is refused, but goes unseen until a mount's first sync, so a node may start there and be refused at its next open. Use `tune2fs -O has_journal,^fast_commit`.
 

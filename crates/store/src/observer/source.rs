@@ -97,20 +97,31 @@ impl Source {
 
     /// The last commit up to `head` that is dated at or before `wall_micros`.
     pub fn seq_at(&self, wall_micros: u64, head: Seq) -> Result<Seq> {
+        let Overview { timeline, position, .. } = &self.overview;
+        let reached = timeline.seq_at(wall_micros, position);
         let mut oldest = self.history_start(head)?;
         let (mut low, mut high) = (oldest, head);
-        while low < high {
-            match self.record_of(low + (high - low).div_ceil(2), head) {
-                Ok((record, _)) if record.summary.date() <= wall_micros => low = record.header.seq,
-                Ok((record, _)) => high = record.summary.base_seq(),
+        // Dates that were given up can end the search early. The timeline knows where they end.
+        let mut hints = [reached + 1, reached].into_iter();
+        loop {
+            let is_hint = low >= high;
+            let seq = match is_hint {
+                true => hints.find(|&seq| reached > low && seq <= head),
+                false => Some(low + (high - low).div_ceil(2)),
+            };
+            match seq.map(|seq| self.record_of(seq, head)) {
+                None => break,
+                Some(Ok((record, _))) if record.summary.date() <= wall_micros => {
+                    (low, high) = (record.header.seq, if is_hint { head } else { high });
+                }
+                Some(Ok((record, _))) => high = high.min(record.summary.base_seq()),
                 // History has moved on under the search.
-                Err(Error::TooOld { oldest: now }) => (oldest, low) = (now, now),
-                Err(error) => return Err(error),
+                Some(Err(Error::TooOld { oldest: now })) => (oldest, low) = (now, now),
+                Some(Err(error)) => return Err(error),
             }
         }
         // History has no date for the commit before its first, so the timeline must vouch for that one.
-        let Overview { timeline, position, .. } = &self.overview;
-        let is_dated = low > oldest || timeline.seq_at(wall_micros, position) >= low;
+        let is_dated = low > oldest || reached >= low;
         if is_dated { Ok(low) } else { Err(Error::TooOld { oldest }) }
     }
 }

@@ -153,13 +153,23 @@ fn dates_that_were_far_ahead_are_given_up_and_no_later_commit_is_skipped() {
 }
 
 #[test]
-#[should_panic(expected = "it starts early")]
 fn a_search_starts_after_the_last_commit_dated_by_then_also_where_dates_were_given_up() {
     let node = with_history();
     for (jump, commits) in [(0, 12), (YEAR, 3), (-YEAR, 12)] {
         node.commit_after_jump(jump, commits);
     }
     assert_eq!(node.observer().seq_at(node.machine.wall_micros()).unwrap(), 27, "it starts early");
+}
+
+#[test]
+#[should_panic(expected = "it starts early")]
+fn also_for_an_observer_that_is_older_than_those_dates() {
+    let node = with_history();
+    let observer = node.observer();
+    for (jump, commits) in [(0, 12), (YEAR, 3), (-YEAR, 12)] {
+        node.commit_after_jump(jump, commits);
+    }
+    assert_eq!(observer.seq_at(node.machine.wall_micros()).unwrap(), 27, "it starts early");
 }
 
 #[test]
