@@ -7,7 +7,6 @@ test, and nearly all were never run, so they are leads and not confirmed bugs. B
 
 | Bug | Kind | What may be left |
 |---|---|---|
-| 437 | Wrong answer | A failed rule or `append` can still run behind a later commit after a crash, on old nodes or beyond the bounds of 137's listings. |
 
 ## With nodes, tools or data of an earlier release
 

@@ -1,6 +1,6 @@
 # 388. A feed or a dump waited for ever on a node whose read hung
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the clients and connectors
 
 **How it showed.** A node knew that it had stalled, and both peers were well. `watch --follower-reads` printed 1 of 11 commits and `dump` 393 of 801 lines, and neither ended in 100 s.
@@ -13,9 +13,9 @@ Found by: the tester of the clients and connectors
 
 **Cost.** A dump can be cut by one slow read on a node that has stalled for another reason.
 
-**What is left.** A lone node reports no stall, and a partition with `replicas = 1` runs as one. There the feed printed 1 of 11 commits and the dump 393 of 801 lines, and both still waited after 30 s,
-while `cluster status --check` passed. The feed did the same on a node in no cluster. With no read hung, all three came whole. The tester of the clients found the case of `replicas = 1`. No fix was tried.
+**On a lone node.** That fix left out a lone node and a partition with `replicas = 1`, as the tester of the clients found: only a replica watched its reads. There a feed and a dump still
+waited after 30 s, while `cluster status --check` passed. Such a node now looks at its reads twice a second, and has stalled while one has hung for 5 s.
+`a_node_with_no_replica_has_stalled_while_a_read_hangs` failed without that. `stuck/hung-read-on-a-lone-node-passes-for-health` holds in its four forms.
 
-Known issue: on a lone node, or in a partition with `replicas = 1`, a disk read that hangs leaves feeds and dumps waiting past their `--timeout`, while `cluster status` says healthy. Run three copies, or give such callers a time limit of your own.
-
-Expected to fail: stuck/hung-read-on-a-lone-node-passes-for-health (race)
+That has a cost too. A lone node fails `/readyz` while a read hangs. A feed that is opened again meets the same read, so after eight tries it has taken every reader's turn, and the node's other
+feeds, dumps and proofs fail until the disk answers.

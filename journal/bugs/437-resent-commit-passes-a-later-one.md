@@ -14,4 +14,4 @@ and got `seq` 3 behind the second's 2.
 
 **What failed.** The first fix had the client wait for these too. That made plain use 70 times slower, and was undone: see 446.
 
-**Cost.** It needs nodes of this release, and has the bounds of 137's listings.
+**Cost.** It needs nodes of this release. For the bounds of 137's listings, see 489.

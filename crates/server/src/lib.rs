@@ -22,6 +22,7 @@
 mod backups;
 pub mod certs;
 pub mod cluster;
+mod hang;
 mod monitor;
 mod net;
 mod node;

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use shardroot_store::Store;
 use shardroot_wire::pb;
 use tonic::service::RoutesBuilder;
+
+use crate::hang::Hang;
 
 /// A node's copy of the store, and its place in a partition.
 #[tonic::async_trait]
@@ -76,12 +79,12 @@ impl Standing {
 }
 
 /// The only copy of a store: it always leads.
-pub struct Lone(Store);
+pub struct Lone(Store, Mutex<Hang>);
 
 impl Lone {
     /// Serves `store` as partition 0.
     pub fn new(store: Store) -> Self {
-        Self(store)
+        Self(store, Mutex::default())
     }
 }
 
@@ -92,7 +95,8 @@ impl Replica for Lone {
     }
 
     fn standing(&self) -> Standing {
-        Standing { role: pb::Role::Leader, ..Standing::default() }
+        let stall = self.1.lock().of_reads(&self.0);
+        Standing { role: pb::Role::Leader, stall, ..Standing::default() }
     }
 
     async fn read_barrier(&self) -> Result<(), String> {

@@ -251,6 +251,17 @@ impl Store {
         self.core.stats()
     }
 
+    /// Whether every read of its files has returned that began before this last said so. A read
+    /// hangs if this stays false.
+    pub fn have_reads_returned(&self) -> bool {
+        self.core.shared.files.reads.have_returned()
+    }
+
+    /// The same for the calls that change or sync its files.
+    pub fn have_writes_returned(&self) -> bool {
+        self.core.shared.files.writes.have_returned()
+    }
+
     /// The account of the memory that peers, readers and watchers make this process hold.
     pub fn memory(&self) -> &crate::Memory {
         &self.core.governor.memory

@@ -3,6 +3,7 @@
 //! A lone node serves its store directly. When it grows, that store stays open, and a replica
 //! adopts it. From then on it is a replica at every start, also if the growth is given up.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use shardroot_replication::{Replica, Request};
@@ -15,6 +16,7 @@ use super::control::refusal_status;
 use super::driver::member;
 use super::{Shared, View, blocking, founding, gossip, map, seat};
 use crate::Standing;
+use crate::hang::{self, Hang};
 
 pub const STOPPING: &str = "it is stopping";
 
@@ -53,6 +55,19 @@ pub async fn note_stop(shared: &Shared, head: Head) {
     let env = shared.env.clone();
     if let Err(error) = blocking(move || founding::note_stop(&env, head)).await {
         tracing::warn!("a copy of this directory may pass for a crashed node's: {error}");
+    }
+}
+
+/// Reports a read that hangs, for as long as no replica does.
+pub async fn watch_reads(shared: &Shared) -> Infallible {
+    let mut hang = Hang::default();
+    loop {
+        tokio::time::sleep(hang::POLL).await;
+        shared.view.send_if_modified(|view| {
+            let Some(store) = view.store.as_ref().filter(|_| view.is_alone()) else { return false };
+            let stall = hang.of_reads(store);
+            std::mem::replace(&mut view.standing.stall, stall) != view.standing.stall
+        });
     }
 }
 

@@ -184,6 +184,7 @@ impl Member {
         let ended = tokio::select! {
             ended = &mut life => ended,
             never = seat::keep_label(&self.0) => match never {},
+            never = lone::watch_reads(&self.0) => match never {},
             () = stop => {
                 let _ = self.0.stopping.set(());
                 life.await

@@ -12,11 +12,14 @@ use tonic::metadata::MetadataValue;
 
 use super::Service;
 use crate::Standing;
+use crate::hang::{self, Hang};
 
 /// How long one read barrier vouches for the node.
 const KEPT_UP_FOR: Duration = Duration::from_secs(1);
 /// A stalled node still serves the reads that return within this.
 const LONG_READ: Duration = Duration::from_secs(2);
+/// A compaction loads the disk itself, so its caller sits out a stall of this long.
+const HUNG_COMPACTION: Duration = Duration::from_secs(30);
 
 impl Service {
     /// The replica's standing, which is down once the node is stopping or has lost its directory.
@@ -64,6 +67,27 @@ impl Service {
             match timeout(LONG_READ, &mut read).await {
                 Ok(done) => return done,
                 Err(_) => self.check_stall()?,
+            }
+        }
+    }
+
+    /// Waits for a `compaction` of `store`, which may take hours, unless the disk hangs meanwhile.
+    pub(super) async fn unless_disk_hangs<T>(
+        &self,
+        store: &Store,
+        compaction: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let (mut compaction, mut hang) = (pin!(compaction), Hang::default());
+        loop {
+            if let Ok(done) = timeout(hang::POLL, &mut compaction).await {
+                return done;
+            }
+            let checked = self.check_stall().and_then(|()| match store.have_writes_returned() {
+                true => Ok(()),
+                false => Err(Status::unavailable("a write to this node's disk does not return")),
+            });
+            if hang.has_lasted(checked.is_err(), HUNG_COMPACTION) {
+                checked?;
             }
         }
     }

@@ -131,8 +131,10 @@ impl store_server::Store for Rpc {
             ));
         }
         let compact = if purge { Store::purge } else { Store::compact };
+        let own = store.clone();
+        let compaction = blocking_in_turn(&self.0.compactions, move || compact(&own, shard));
         let Compacted { shards, bytes_before, bytes_after, held_by, .. } =
-            blocking_in_turn(&self.0.compactions, move || compact(&store, shard)).await?;
+            self.0.unless_disk_hangs(&store, compaction).await?;
         Ok(Response::new(pb::CompactResponse { shards, bytes_before, bytes_after, held_by }))
     }
 }

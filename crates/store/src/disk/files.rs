@@ -10,7 +10,7 @@ use std::time::Duration;
 use quick_cache::UnitWeighter;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 
-use super::reads::ReadWatch;
+use super::calls::CallWatch;
 use super::relief::Relief;
 use super::{Disk, File, Lock, Mode, Space, Watch};
 use crate::error::UNREADABLE;
@@ -27,7 +27,9 @@ pub struct Files {
     disk: Arc<dyn Disk>,
     readers: Readers,
     pub(super) relief: Arc<Relief>,
-    pub(crate) reads: Arc<ReadWatch>,
+    pub(crate) reads: Arc<CallWatch>,
+    /// The calls that change or sync the disk.
+    pub(crate) writes: Arc<CallWatch>,
     /// The writer's lock owns it, so that it ends when the store is closed.
     watch: OnceLock<Weak<dyn Watch>>,
     disturbance: OnceLock<Error>,
@@ -42,7 +44,8 @@ pub struct Handle {
     watch: Option<Arc<dyn Watch>>,
     file: Box<dyn File>,
     relief: Arc<Relief>,
-    reads: Arc<ReadWatch>,
+    reads: Arc<CallWatch>,
+    writes: Arc<CallWatch>,
 }
 
 fn dir_error(dir: Dir) -> impl FnOnce(io::Error) -> Error {
@@ -64,8 +67,8 @@ impl Files {
             hasher,
             DefaultLifecycle::default(),
         );
-        let (relief, reads, watch, disturbance, noting) = Default::default();
-        Self { disk, readers, relief, reads, watch, disturbance, noting }
+        let (relief, reads, writes, watch, disturbance, noting) = Default::default();
+        Self { disk, readers, relief, reads, writes, watch, disturbance, noting }
     }
 
     /// The disk underneath.
@@ -83,7 +86,7 @@ impl Files {
         let open = || self.disk.open(&name.path(), mode);
         let file = self.relief.retry(name, || match mode {
             Mode::Read | Mode::Write => self.look_up(name, open),
-            Mode::Create | Mode::CreatePrivate => name.if_present(open()),
+            Mode::Create | Mode::CreatePrivate => name.if_present(self.writes.during(open)),
         })?;
         Ok(file.map(|file| self.handle(name, file)))
     }
@@ -99,7 +102,9 @@ impl Files {
     }
 
     fn handle(&self, name: Name, file: Box<dyn File>) -> Handle {
-        Handle { name, watch: None, file, relief: self.relief.clone(), reads: self.reads.clone() }
+        let (relief, reads, writes) =
+            (self.relief.clone(), self.reads.clone(), self.writes.clone());
+        Handle { name, watch: None, file, relief, reads, writes }
     }
 
     /// See [`Disk::claim`].
@@ -232,12 +237,14 @@ impl Files {
 
     /// See [`Disk::unbook`].
     pub fn unbook(&self, name: Name) {
-        self.disk.unbook(&name.path());
+        self.writes.during(|| self.disk.unbook(&name.path()));
     }
 
     /// See [`Disk::rename`].
     pub fn rename(&self, from: Name, to: Name) -> Result<()> {
-        self.disk.rename(&from.path(), &to.path()).map_err(|error| from.failed(error))?;
+        self.writes
+            .during(|| self.disk.rename(&from.path(), &to.path()))
+            .map_err(|error| from.failed(error))?;
         self.forget(from);
         self.forget(to);
         Ok(())
@@ -250,19 +257,19 @@ impl Files {
 
     /// Removes a file if it is there.
     pub fn remove(&self, name: Name) -> Result<()> {
-        name.if_present(self.disk.remove(&name.path()))?;
+        name.if_present(self.writes.during(|| self.disk.remove(&name.path())))?;
         self.forget(name);
         Ok(())
     }
 
     /// See [`Disk::create_dir`].
     pub fn create_dir(&self, dir: Dir) -> Result<()> {
-        self.disk.create_dir(dir.path()).map_err(dir_error(dir))
+        self.writes.during(|| self.disk.create_dir(dir.path())).map_err(dir_error(dir))
     }
 
     /// See [`Disk::sync_dir`].
     pub fn sync_dir(&self, dir: Dir) -> Result<()> {
-        self.disk.sync_dir_checked(dir.path()).map_err(dir_error(dir))
+        self.writes.during(|| self.disk.sync_dir_checked(dir.path())).map_err(dir_error(dir))
     }
 
     /// See [`Disk::space`].
@@ -327,7 +334,7 @@ impl Handle {
         let mut written = 0;
         while written < bytes.len() {
             let write =
-                || self.named(self.file.write_at(&bytes[written..], offset + written as u64));
+                || self.change(|| self.file.write_at(&bytes[written..], offset + written as u64));
             match self.relief.retry(self.name, write)? {
                 0 => return Err(self.name.failed(io::ErrorKind::WriteZero.into())),
                 count => written += count,
@@ -350,12 +357,12 @@ impl Handle {
 
     /// See [`File::sync`].
     pub fn sync(&self) -> Result<()> {
-        self.named(self.file.sync_checked())
+        self.change(|| self.file.sync_checked())
     }
 
     /// See [`File::write_back`].
     pub fn write_back(&self, range: Range<u64>) -> Result<()> {
-        self.named(self.file.write_back(range))
+        self.change(|| self.file.write_back(range))
     }
 
     /// See [`File::size`].
@@ -370,7 +377,7 @@ impl Handle {
 
     /// See [`File::set_size`].
     pub fn set_size(&self, size: u64) -> Result<()> {
-        self.named(self.file.set_size(size))
+        self.change(|| self.file.set_size(size))
     }
 
     /// Makes `range` read as zeros, from the cache and from the disk. It syncs the file.
@@ -378,7 +385,7 @@ impl Handle {
     /// A hole needs no space, so that comes first. But btrfs skips the punch where the disk has a
     /// hole already, and goes on serving the pages that it failed to write there.
     pub fn blank(&self, range: Range<u64>) -> Result<()> {
-        self.named(self.file.punch(range.clone()))?;
+        self.change(|| self.file.punch(range.clone()))?;
         self.sync()?;
         self.uncache();
         let (mut buffer, mut has_written) = (Vec::new(), false);
@@ -399,17 +406,17 @@ impl Handle {
 
     /// Gives the space of `range` back, where nothing will read it again.
     pub(crate) fn discard(&self, range: Range<u64>) -> Result<()> {
-        self.named(self.file.punch(range))
+        self.change(|| self.file.punch(range))
     }
 
     /// See [`File::allocate`].
     pub fn allocate(&self, size: u64) -> Result<()> {
-        self.named(self.file.allocate(size))
+        self.change(|| self.file.allocate(size))
     }
 
     /// See [`File::book`].
     pub fn book(&self, size: u64) {
-        self.file.book(size);
+        self.writes.during(|| self.file.book(size));
     }
 
     /// See [`File::uncache`].
@@ -440,6 +447,10 @@ impl Handle {
     /// See [`File::exclusive_lock_start`].
     pub fn exclusive_lock_start(&self, range: Range<u64>) -> Result<Option<u64>> {
         self.named(self.file.exclusive_lock_start(range))
+    }
+
+    fn change<T>(&self, call: impl FnOnce() -> io::Result<T>) -> Result<T> {
+        self.named(self.writes.during(call))
     }
 
     fn named<T>(&self, result: io::Result<T>) -> Result<T> {

@@ -1,6 +1,7 @@
 //! The one door to the disk. Everything that a store or an observer does to files passes here, so
 //! the same code runs on a real file system and on a simulated one.
 
+mod calls;
 mod census;
 mod claim;
 mod file_system;
@@ -9,7 +10,6 @@ mod forks;
 mod liveness;
 mod os;
 mod page_cache;
-mod reads;
 mod relief;
 mod unreadable;
 mod watch;

@@ -1,13 +1,13 @@
-//! A replica can tell that a read of its disk has not returned.
+//! A node can tell that a call to its disk has not returned.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use shardroot_sim::{CallKind, Fault, Rig};
 use shardroot_store::Store;
 use shardroot_store::observer::{Cursor, Observer};
 
-use crate::node::MINUTE;
+use crate::node::{MINUTE, Node};
 use crate::{put_in, roomy_options};
 
 #[test]
@@ -33,4 +33,23 @@ fn the_reads_of_a_nodes_own_observer_are_watched() {
     rig.process.clear_hook();
     assert!(was_noticed.load(Relaxed));
     assert!((0..2).all(|_| log.have_reads_returned()));
+}
+
+#[test]
+fn every_call_of_a_purge_that_changes_the_disk_is_watched() {
+    use CallKind::{List, Lock, Open, QueryLock, Read, Size, Space};
+    let node = Node::new(roomy_options(4, 1 << 20));
+    node.store.commit(put_in([1, 2])).unwrap();
+    let (store, changes) = (node.store.clone(), Arc::new(AtomicUsize::new(0)));
+    let counted = changes.clone();
+    node.process.set_hook(move |call| {
+        if !matches!(call.kind, Open | List | Size | Space | Read | Lock | QueryLock) {
+            assert!((0..2).any(|_| !store.have_writes_returned()), "{:?}", call.kind);
+            counted.fetch_add(1, Relaxed);
+        }
+        Fault::None
+    });
+    node.store.purge(None).unwrap();
+    node.process.clear_hook();
+    assert!(changes.load(Relaxed) > 0 && (0..2).all(|_| node.store.have_writes_returned()));
 }

@@ -1,8 +1,10 @@
 //! Python's client shuts out an unknown commit with an empty *stand-in* under a higher number.
 //! It takes any later `seq` as proof that this is saved, and so it takes a refusal as `superseded`.
 
+use std::sync::mpsc;
+
 use shardroot_sim::{SimDisk, Survival};
-use shardroot_store::{Cause, Commit, CommitError, Expect, Outcome};
+use shardroot_store::{Cause, Commit, CommitError, Expect, Outcome, limits};
 
 use crate::node::{MINUTE, Node};
 use crate::roomy_options;
@@ -109,4 +111,33 @@ fn a_refused_stand_in_is_taken_later_though_no_other_client_changes_data() {
     node.world.run_for(10 * MINUTE);
     node.store.checkpoint().unwrap();
     node.store.commit(of_python(Commit::new(), next, 3)).unwrap();
+}
+
+/// No client waits for the answer to these, and they cannot count on a listing as a stand-in can.
+#[test]
+fn a_failed_rule_or_append_does_not_run_behind_a_later_commit_however_many_conflicts_wait() {
+    let rule = |commit: Commit, number| commit.set_retention(format!("{number}/"), 1000 * MINUTE);
+    let last = "m/99999999999999999999";
+    for first in [rule(Commit::new(), limits::RULES), Commit::new().append(1, "m/", "")] {
+        let mut node = roomy();
+        node.store.commit((0..limits::RULES).fold(Commit::new(), rule).put(1, last, "")).unwrap();
+        (0..MANY).for_each(|client| conflict(&node, client, 1));
+        let second = Commit::new().remove_retention("0/").delete(1, last);
+        let send_both = |node: &Node| {
+            let (stream, (done, outcomes)) = (node.store.stream(), mpsc::channel());
+            for mut commit in [first.clone().id("ann", 1), second.clone().id("bob", 1)] {
+                commit.id.as_mut().unwrap().fence = Some(node.store.fence());
+                let done = done.clone();
+                stream.submit(commit, move |outcome| drop(done.send(outcome)));
+            }
+            node.world.run_for(MINUTE);
+            Vec::from_iter(outcomes.try_iter())
+        };
+        send_both(&node);
+        crash(&mut node);
+        let outcomes = send_both(&node);
+        assert!(outcomes.len() == 2 && node.store.head().seq < 3, "it ran: {outcomes:?}");
+        // Its caller has heard of the failure by the time that it opens a new stream.
+        assert_eq!(node.store.commit(second.id("bob", 1)).unwrap().seq, 2);
+    }
 }

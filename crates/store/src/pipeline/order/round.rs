@@ -164,7 +164,10 @@ impl<'a> Round<'a> {
                 verdict
             }
         };
-        if id.is_some_and(|id| self.may_be_refused(id, &verdict)) {
+        // A client that sends on behind one that reads no key has not foreseen its failure, and the
+        // listing of its number may be left out. So it holds back other names as a refusal does.
+        let is_unforeseen = verdict.is_rejection() && !pending.reads_keys();
+        if is_unforeseen || id.is_some_and(|id| self.may_be_refused(id, &verdict)) {
             pending.reply.note_refusal();
         }
         self.verdicts.push((pending.reply, verdict));
@@ -204,7 +207,7 @@ impl<'a> Round<'a> {
     }
 
     fn decide(&mut self, id: &Identity, pending: &Pending, verdict: &Verdict) {
-        let Pending { request, reply, .. } = pending;
+        let reply = &pending.reply;
         let Sequencer { clients, draft, round, index, .. } = &mut *self.sequencer;
         let client = match clients.get_mut(&id.client) {
             Some(client) => client,
@@ -221,14 +224,9 @@ impl<'a> Round<'a> {
             client.slot = Some((*round, draft.identify(id, reply.digest, &client.name, slot)));
             (client.saved_by, client.last_batch) = (Some(*index + 1), *index + 1);
         }
-        let is_void = matches!(
-            verdict,
-            Verdict::Unchanged
-                | Verdict::Failed(CommitError::Conflict(_) | CommitError::Invalid(_))
-        );
+        let is_void = matches!(verdict, Verdict::Unchanged) || verdict.is_rejection();
         if is_void && (reply.has_ops || is_stand_in) {
-            let reads = request.iter().flat_map(Request::keys_read).next().is_some();
-            self.sequencer.note_used(id, is_stand_in, reads);
+            self.sequencer.note_used(id, is_stand_in, pending.reads_keys());
         }
     }
 
@@ -354,5 +352,18 @@ impl<'a> Round<'a> {
             pipeline.wake(state);
         });
         is_warm
+    }
+}
+
+impl Verdict {
+    /// Whether the commit failed by what it asks, which a change of the store may make possible.
+    fn is_rejection(&self) -> bool {
+        matches!(self, Self::Failed(CommitError::Conflict(_) | CommitError::Invalid(_)))
+    }
+}
+
+impl Pending {
+    fn reads_keys(&self) -> bool {
+        self.request.iter().flat_map(Request::keys_read).next().is_some()
     }
 }

@@ -1,24 +1,24 @@
-//! Notices a read that does not return, with no clock and no lock on the reader's path.
+//! Notices a call to the disk that does not return, with no clock and no lock on its path.
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-/// Counts the reads under way, in two generations.
+/// Counts the calls under way, in two generations.
 #[derive(Default)]
-pub(crate) struct ReadWatch {
+pub(crate) struct CallWatch {
     generation: AtomicUsize,
     under_way: [AtomicUsize; 2],
 }
 
-impl ReadWatch {
-    pub(super) fn during<T>(&self, read: impl FnOnce() -> T) -> T {
+impl CallWatch {
+    pub(super) fn during<T>(&self, call: impl FnOnce() -> T) -> T {
         let count = &self.under_way[self.generation.load(SeqCst) % 2];
         count.fetch_add(1, SeqCst);
-        let result = read();
+        let result = call();
         count.fetch_sub(1, SeqCst);
         result
     }
 
-    /// Whether every read has returned that began before this last said so. It is for one caller.
+    /// Whether every call has returned that began before this last said so, to anyone who asked.
     pub fn have_returned(&self) -> bool {
         let next = self.generation.load(SeqCst) + 1;
         let have_returned = self.under_way[next % 2].load(SeqCst) == 0;
@@ -35,7 +35,7 @@ mod tests {
 
     #[test]
     fn one_read_that_hangs_shows_among_others_that_return() {
-        let watch = ReadWatch::default();
+        let watch = CallWatch::default();
         watch.during(|| {
             assert!(watch.have_returned());
             for _ in 0..3 {

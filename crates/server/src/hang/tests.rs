@@ -1,0 +1,162 @@
+use std::future::pending;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use shardroot_store::disk::{Disk, File, Lock, Mode, OsDisk, Space};
+use shardroot_store::env::Env;
+use shardroot_store::{Commit, Options};
+use shardroot_wire::pb::{self, store_client::StoreClient};
+use tempfile::TempDir;
+
+use super::*;
+use crate::cluster::{Member, Settings};
+use crate::service::Service;
+use crate::{Lone, Replica};
+
+/// While it is shut, the reads and writes of tables do not return.
+#[derive(Default)]
+struct Gate {
+    is_shut: AtomicBool,
+    has_held: AtomicBool,
+}
+
+impl Gate {
+    fn pass(&self) {
+        while self.is_shut.load(SeqCst) {
+            self.has_held.store(true, SeqCst);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+struct Gated<T>(T, Arc<Gate>);
+
+macro_rules! pass_on {
+    ($($name:ident($($arg:ident: $kind:ty),*) -> $gives:ty;)*) => {
+        $(fn $name(&self, $($arg: $kind),*) -> $gives { self.0.$name($($arg),*) })*
+    };
+}
+
+impl Disk for Gated<OsDisk> {
+    fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>> {
+        let file = self.0.open(path, mode)?;
+        Ok(if path.starts_with("tables") { Box::new(Gated(file, self.1.clone())) } else { file })
+    }
+
+    pass_on! {
+        location() -> &Path;
+        create_dir(path: &Path) -> io::Result<()>;
+        list(path: &Path) -> io::Result<Vec<String>>;
+        size(path: &Path) -> io::Result<u64>;
+        rename(from: &Path, to: &Path) -> io::Result<()>;
+        remove(path: &Path) -> io::Result<()>;
+        sync_dir(path: &Path) -> io::Result<()>;
+        space() -> io::Result<Space>;
+    }
+}
+
+impl File for Gated<Box<dyn File>> {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.1.pass();
+        self.0.read_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+        self.1.pass();
+        self.0.write_at(bytes, offset)
+    }
+
+    pass_on! {
+        sync() -> io::Result<()>;
+        size() -> io::Result<u64>;
+        set_size(size: u64) -> io::Result<()>;
+        punch(range: Range<u64>) -> io::Result<()>;
+        allocate(size: u64) -> io::Result<()>;
+        uncache() -> ();
+        try_lock(lock: Lock, range: Range<u64>) -> io::Result<bool>;
+        exclusive_lock_start(range: Range<u64>) -> io::Result<Option<u64>>;
+    }
+}
+
+/// A store with one key, in a table if `is_cold`, behind a gate that is shut.
+struct Hanging {
+    store: Store,
+    gate: Arc<Gate>,
+    _dir: TempDir,
+}
+
+impl Hanging {
+    fn new(is_cold: bool) -> Self {
+        let (dir, gate) = (tempfile::tempdir().unwrap(), Arc::<Gate>::default());
+        let open = || {
+            let env = Env::os_with(Arc::new(Gated(OsDisk::new(dir.path()), gate.clone())));
+            Store::open_in(env, Options { shards: Some(1), ..Options::creating() }).unwrap()
+        };
+        let mut store = open();
+        store.commit(Commit::new().put(0, "k", "v")).unwrap();
+        if is_cold {
+            store.compact(None).and(store.close()).unwrap();
+            store = open();
+        }
+        gate.is_shut.store(true, SeqCst);
+        Self { store, gate, _dir: dir }
+    }
+
+    /// Once a call has hung, moves the paused clock on until `holds`, and says how far that was.
+    async fn time_until(&self, mut holds: impl FnMut() -> bool) -> Duration {
+        let began = std::time::Instant::now();
+        while !self.gate.has_held.load(SeqCst) {
+            assert!(began.elapsed().as_secs() < 60, "nothing reached the disk");
+            tokio::task::yield_now().await;
+        }
+        let hung = Instant::now();
+        while !holds() {
+            assert!(hung.elapsed().as_secs() < 600, "it still waits");
+            tokio::time::advance(POLL / 4).await;
+        }
+        hung.elapsed()
+    }
+}
+
+impl Drop for Hanging {
+    fn drop(&mut self) {
+        self.gate.is_shut.store(false, SeqCst);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_no_replica_has_stalled_while_a_read_hangs() {
+    for is_member in [false, true] {
+        let hanging = Hanging::new(true);
+        let store = hanging.store.clone();
+        let replica: Arc<dyn Replica> = if is_member {
+            let settings =
+                Settings { cluster: None, advertise: String::new(), tls: None, fetch_rate: 0 };
+            let member =
+                Arc::new(Member::alone(store.clone(), Options::default(), settings).unwrap());
+            let running = member.clone();
+            tokio::spawn(async move { running.run(pending()).await });
+            member
+        } else {
+            Arc::new(Lone::new(store.clone()))
+        };
+        let read = std::thread::spawn(move || store.get(0, "k"));
+        assert!(hanging.time_until(|| replica.standing().stall.is_some()).await >= HUNG_READ);
+        hanging.gate.is_shut.store(false, SeqCst);
+        read.join().unwrap().unwrap();
+        hanging.time_until(|| replica.standing().stall.is_none()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_ends_once_a_write_has_hung_though_nothing_else_is_written() {
+    let hanging = Hanging::new(false);
+    let replica = Arc::new(Lone::new(hanging.store.clone()));
+    let mut rpc = StoreClient::new(Service::new(replica, None, Options::default().memory).routes());
+    let request = pb::CompactRequest { purge: true, ..Default::default() };
+    let purge = tokio::spawn(async move { rpc.compact(request).await });
+    assert!(hanging.time_until(|| purge.is_finished()).await > 4 * HUNG_READ);
+    assert_eq!(purge.await.unwrap().unwrap_err().code(), tonic::Code::Unavailable);
+}
