@@ -227,18 +227,20 @@ fn a_demoted_node_does_not_block_the_election_of_one_that_missed_its_demotion() 
     cluster.start(new);
     let old = cluster.nodes[leader].machine.disk().copy();
     cluster.run_for(ms(100));
-    let before = cluster.status().unwrap().last_index;
     let new_member = cluster.nodes[new].config.me.clone();
     let request = Request::Replace { old: id(leaving), new: new_member };
     cluster.deliver(leader, Input::Request(request, Box::new(drop)));
-    // The three steps are: add the learner, begin the demotion, end it. One voter misses the last.
-    let holds = |cluster: &Cluster, node: usize, step: u64| {
-        cluster.nodes[node].status().unwrap().membership_index == before + step
-    };
-    cluster.wait_for("the joint step", |cluster| holds(cluster, follower, 2));
+    // One voter has the joint step that begins the demotion, and misses the one that ends it.
+    let step = |it: &Cluster, node: usize| it.nodes[node].status().unwrap().membership_index;
+    cluster.wait_for("the joint step", |it| {
+        let members = it.nodes[follower].status().unwrap().members;
+        members.iter().any(|it| it.member.id == id(leaving) && !it.voter)
+    });
     cluster.network.starved.insert(follower);
-    cluster.wait_for("the last step", |cluster| holds(cluster, leaving, 3));
+    let joint = step(&cluster, follower);
+    cluster.wait_for("the last step", |it| step(it, leaving) > joint);
     cluster.run_for(ms(20));
+    assert_eq!([follower, leaving].map(|node| step(&cluster, node)), [joint, joint + 1]);
     cluster.swap_disk(leader, old);
     cluster.network.heal();
     cluster.start(leader);
