@@ -16,6 +16,9 @@ else had shown it.
 `answer-an-earlier-start` was missed later, at 93c47ae. Its story asked a new leader at once, and a leader drops the asks of a node whose log it has yet to
 compare. So the story missed the bug in some seeds, and any change of timing drew again. It now waits for that first.
 
+Two more were missed at 14cd608, since a demotion now begins with a trial entry (382 and 423). `learner-asks-too-much`'s story counted entries, and now looks at the members.
+In `repair-beside-a-demotion`'s, the proposal on its way was only that trial. It now also has a case with commits, which need none.
+
 No test was removed.
 
 ## Older tests that a fix had changed

@@ -138,7 +138,7 @@ fn two_damaged_followers_never_both_go_unfed() {
 /// The leader proposes the absent node's demotion, and hears from it before that is an entry.
 #[test]
 fn no_repair_relies_on_a_voter_whose_demotion_is_on_its_way() {
-    for seed in 0..8 {
+    for (seed, has_written) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut cluster, [leader, damaged, absent]) = loaded(seed);
         cluster.stop_clients();
         cluster.run_for(ms(300));
@@ -146,13 +146,20 @@ fn no_repair_relies_on_a_voter_whose_demotion_is_on_its_way() {
         cluster.run_for(ms(1000));
         assert_eq!(cluster.request(damaged, Request::Repair(0)), Ok(()));
         cluster.run_for(cluster.timing.demotion - ms(1150));
+        if has_written {
+            // With no commit just before, the leader first proposes a trial of the disks.
+            cluster.add_client(ms(20));
+            cluster.run_for(ms(50 + 10 * seed));
+        }
         // This stops the jobs of its store, and not its replica.
         cluster.nodes[leader].process.pause();
         cluster.run_for(ms(300));
         cluster.resume(absent);
-        cluster.run_for(ms(5));
+        let is_in_repair = |cluster: &Cluster| cluster.nodes[damaged].store().is_none();
+        let span = ms(if has_written { 100 } else { 5 });
+        assert!(!cluster.run_until(span, is_in_repair), "seed {seed}: the repair did not wait");
         cluster.nodes[leader].process.resume();
-        cluster.wait_for("a repair", |cluster| cluster.nodes[damaged].store().is_none());
+        cluster.wait_for("a repair", is_in_repair);
         let status = cluster.nodes[leader].status().unwrap();
         assert!(status.members[absent].voter && !status.changing, "seed {seed}: {status:?}");
         cluster.finish();
