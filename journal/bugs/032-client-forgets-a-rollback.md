@@ -12,5 +12,5 @@ Found by: the review of 5e87bd0
 **Test.** `later_commits_do_not_hide_a_rollback`, and `test_a_rollback_is_noticed_by_all_that_saw_the_commit_and_for_good`. Without the fix a read was
 answered. `a_rolled_back_or_replaced_store_is_noticed` now uses a client for each of its two faults. `wrong/client-forgets-a-rollback` exits 0.
 
-**Cost.** A new value of a trailer. A client must be made anew even if the newer disk comes back. Nodes of 0.2.0 do not send the cause. A rollback
+**Cost.** A new value of a trailer. A client must be made anew even if the newer disk comes back. For nodes of 0.2.0, which do not send the cause, see 490. A rollback
 that other commits have hidden before the client's next request still goes unnoticed.

@@ -19,5 +19,5 @@ With 1.80.1 they did so in two of three and two of five. The other runs could no
 verdict. In five later runs of each with 1.86.1, the first held every time, and the second four times: once the process itself
 crashed in a fork. That is left: see 156.
 
-**Cost.** `ChangeBatch.after_seq`, and the trailer on streams too. Nodes of 0.2.0 send neither, so their feeds are not checked. A blocking feed starts
+**Cost.** `ChangeBatch.after_seq`, and the trailer on streams too. Nodes of 0.2.0 send neither, so their feeds are not checked, as the steps of the upgrade say. A blocking feed starts
 a timer's thread for each batch. Speed was not measured.

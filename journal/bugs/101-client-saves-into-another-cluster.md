@@ -15,4 +15,4 @@ as down, and is an error only if it has a member's address and no member answers
 `test_a_stranger_at_a_retired_address_is_passed_over`. Both failed without the fix. `lose/client-saves-into-another-cluster` exits 0.
 
 **Cost.** One field. Among nodes of 0.2.0 the check costs a call to `Map`, and a stranger that has taken two addresses of one stale placement would
-pass it.
+pass it. Nothing else tells those apart, so the steps of the upgrade say to give no retired address to another cluster until then.

@@ -15,4 +15,4 @@ delivered.
 
 **What failed.** Nothing was tried before this.
 
-**Cost.** A longer key. A send that is repeated across the change of layout is saved twice.
+**Cost.** A longer key. A send that is repeated across the change of layout is saved twice, as the steps of the upgrade say. To honour the old key too would bring the bug back for its id.

@@ -17,6 +17,7 @@ the fix. `stuck/restore-rerun-sticks-after-the-copies` exits 0.
 
 A run of random interruptions then showed a second way, once in 26 rounds. A rerun within a second of the founder's loss was told
 that the partition exists, since the peer had just heard from that founder, and waited for it in vain. The next rerun ended. The
-command now asks again until some node names the members. No test forces that order, and a script that aimed at it missed it.
+command now asks again until some node names the members. A script that aimed at that order missed it. In `python/tests/test_commands.py` a proxy gives the same answer to `cluster init`, which shares
+that code. The test failed with this part taken out.
 
 **Cost.** None.

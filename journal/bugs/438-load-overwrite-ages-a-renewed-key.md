@@ -17,7 +17,7 @@ renewal no longer fails a rerun.
 fix both get their old ages. The tester's script exits 0.
 
 **What failed.** The first fix let one commit's conditions read more than the limit of 1 GiB, where small values replace large
-ones. Those now count toward a commit's size. That was checked by hand, and has no test.
+ones. Those now count toward a commit's size. `a_load_of_small_values_over_large_ones_takes_several_commits` checks the split, with 72 MiB, and failed with that count taken out.
 
 **Cost.** `--overwrite` sends conditions too, and a conflict costs a read of its commit's keys. Not measured. A key that was
 written meanwhile expires by that write, and so later than its age in the dump says.

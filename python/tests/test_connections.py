@@ -152,6 +152,20 @@ def test_a_rollback_is_noticed_by_all_that_saw_the_commit_and_for_good(node, con
         connect(node.addr).commit(COUNT)
 
 
+def test_a_rollback_that_a_node_of_0_2_0_reports_is_kept(proxy, connect):
+    def as_it_did(_, context):
+        context.abort(
+            grpc.StatusCode.FAILED_PRECONDITION,
+            "this store is at seq 1, but the caller has seen 2: it was rolled back and has lost "
+            "saved commits; bring back the newer disk, or restore a backup",
+        )
+
+    client, proxy.once["Read"] = connect(proxy.addr), [as_it_did]
+    for _ in range(2):
+        with pytest.raises(Invalid, match="rolled back"):
+            client.get(0, "n")
+
+
 def test_a_stranger_at_a_retired_address_is_passed_over(processes, connect, tmp_path):
     cluster = Cluster(processes, tmp_path / "ours", partitions=2)
     seed = next(addr for addr, node in cluster.nodes.items() if node["partition"] == 0)

@@ -105,8 +105,7 @@ impl Route {
 
     /// The error for the `status` of a call that had this route's header.
     pub fn failure(&self, status: Status) -> Error {
-        let cause = status.metadata().get(trailers::CAUSE);
-        let is_rollback = cause.is_some_and(|cause| cause == trailers::ROLLED_BACK);
+        let is_rollback = is_rollback(&status);
         let error = Error::from(status);
         if is_rollback {
             self.seen.note_rollback(error.clone());
@@ -323,6 +322,17 @@ impl Route {
     }
 }
 
+fn is_rollback(status: &Status) -> bool {
+    match status.metadata().get(trailers::CAUSE) {
+        Some(cause) => cause == trailers::ROLLED_BACK,
+        // Release 0.2.0 says so only in words.
+        None => {
+            status.code() == Code::FailedPrecondition
+                && status.message().contains("it was rolled back and has lost")
+        }
+    }
+}
+
 /// How one attempt failed. A node's status has more to say to its route than an [`Error`] keeps.
 pub(crate) enum Failure {
     Status(Status),
@@ -386,5 +396,24 @@ impl Backoff {
         if let Some(doublings) = self.failures.checked_sub(2) {
             sleep(Duration::from_millis(1 << doublings)).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+
+    #[tokio::test]
+    async fn a_rollback_that_a_node_of_0_2_0_reports_is_kept() {
+        let fleet = Fleet::new(Vec::new(), Config::default(), tokio::runtime::Handle::current());
+        let route = Route::new(fleet, 0);
+        route.failure(Status::failed_precondition("this node serves partition 1, not 0"));
+        route.seen.check().unwrap();
+        route.failure(Status::failed_precondition(
+            "this store is at seq 1, but the caller has seen 2: it was rolled back and has lost \
+             saved commits; bring back the newer disk, or restore a backup",
+        ));
+        route.seen.check().unwrap_err();
     }
 }

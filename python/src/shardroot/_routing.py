@@ -134,7 +134,10 @@ class Router:
             self._note_rollback(failure)
 
     def _note_rollback(self, failure: Failure) -> None:
-        if failure.trailers.get("shardroot-cause") == "rolled_back":
+        # Release 0.2.0 says so only in words.
+        is_said = "it was rolled back and has lost" in str(failure)
+        is_mismatch = failure.code == StatusCode.FAILED_PRECONDITION
+        if failure.trailers.get("shardroot-cause") == "rolled_back" or (is_mismatch and is_said):
             self._rollback = str(failure)
 
     def _find_leader(self, patience: Patience) -> Operation[Route | None]:

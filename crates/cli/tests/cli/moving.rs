@@ -1,9 +1,13 @@
 //! Moving keys between stores: `dump` of a part, `load`, and `apply --stop-on-error`.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use serde_json::{Value, json};
+use shardroot_store::{Commit, Options, Store, limits};
 use tempfile::tempdir;
 
 use crate::support::{Call, Node, Signal, eventually, shardroot, signal};
@@ -377,4 +381,69 @@ fn a_load_that_overwrites_passes_a_key_that_comes_and_goes() {
         .for_each(|_| drop(node.call(["load", "--overwrite"]).input(keys.clone()).run().success()));
     client.stop(Signal::KILL);
     churn.join().unwrap();
+}
+
+/// Passes connections on to `to`, and shows `see` what a caller has sent before the node gets it.
+fn tap(to: String, see: impl Fn(&[u8]) + Send + Sync + 'static) -> String {
+    let (listener, see) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(see));
+    let addr = listener.local_addr().unwrap().to_string();
+    let relay = move |mut caller: TcpStream| {
+        let (mut node, see) = (TcpStream::connect(&to)?, see.clone());
+        let (mut from, mut back) = (node.try_clone()?, caller.try_clone()?);
+        std::thread::spawn(move || std::io::copy(&mut from, &mut back));
+        std::thread::spawn(move || {
+            let mut buffer = [0; 1 << 16];
+            while let Ok(count @ 1..) = caller.read(&mut buffer) {
+                see(&buffer[..count]);
+                node.write_all(&buffer[..count])?;
+            }
+            node.shutdown(Shutdown::Both)
+        });
+        Ok(())
+    };
+    std::thread::spawn(move || listener.incoming().for_each(|it| drop(it.and_then(&relay))));
+    addr
+}
+
+#[test]
+fn a_load_that_overwrites_passes_a_key_that_is_absent_at_each_look_and_present_at_each_commit() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(&dir, &["--shards=8"]);
+    let (direct, commits) = (node.addr.clone(), Arc::new(AtomicUsize::new(0)));
+    let counted = commits.clone();
+    let addr = tap(node.addr.clone(), move |sent| {
+        let has = |word: &str| sent.windows(word.len()).any(|it| it == word.as_bytes());
+        let op = if has("the dump's") {
+            counted.fetch_add(1, Relaxed);
+            json!({"op": "put", "shard": 1, "key": "fickle", "value": "held"})
+        } else if has("fickle") {
+            json!({"op": "delete", "shard": 1, "key": "fickle"})
+        } else {
+            return;
+        };
+        shardroot(["apply", "--addr", &direct]).input(json!({"ops": [op]}).to_string()).run();
+    });
+    let fickle = json!({"shard": 1, "key": "fickle", "value": "the dump's", "age_s": DAY});
+    let input = format!("{fickle}\n") + &entry(2, "steady", 1);
+    shardroot(["load", "--overwrite", "--addr", &addr]).input(input).run().success();
+    assert!(commits.load(Relaxed) >= 3, "it conflicts with the other key, and then alone");
+    assert_eq!(column(node.call(["dump"]), "value"), ["the dump's", "steady"]);
+}
+
+/// A condition reads the value that it replaces, and a commit may read only so much.
+#[test]
+fn a_load_of_small_values_over_large_ones_takes_several_commits() {
+    let dir = tempdir().unwrap();
+    let keys = || (0..9).map(|n| format!("k{n}"));
+    let store =
+        Store::open(dir.path(), Options { shards: Some(8), ..Options::creating() }).unwrap();
+    for key in keys() {
+        store.commit(Commit::new().put(1, key, vec![0; limits::VALUE_BYTES])).unwrap();
+    }
+    store.close().unwrap();
+    let input = String::from_iter(keys().map(|key| entry(1, &key, 0)));
+    shardroot(["load", "--overwrite"]).dir(&dir).input(input).run().success();
+    let store = Store::open(dir.path(), Options::default()).unwrap();
+    let versions = Vec::from_iter(keys().map(|key| store.get(1, key).unwrap().unwrap().version));
+    assert_eq!(versions, [vec![10; 8], vec![11]].concat());
 }
