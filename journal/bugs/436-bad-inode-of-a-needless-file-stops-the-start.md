@@ -9,7 +9,7 @@ Found by: the tester of the store's fixes
 
 **Fix.** A bad inode is now recognised on `reserve`, `ballast` and `runs` too. The store warns and does without the first two for that run. Without `runs`, a run is kept apart as in bug 467, and observers and dumps go on as they do when it has a bad sector.
 
-**Test.** `unreadable::a_store_opens_and_is_read_though_its_reserve_or_its_list_of_runs_has_a_bad_inode` in the simulator's `store` suite fails without the fix. It was not run on a real file system, nor for `ballast`.
+**Test.** `unreadable::a_store_opens_and_is_read_though_its_reserve_or_its_list_of_runs_has_a_bad_inode` in the simulator's `store` suite fails without the fix. On ext4 with a wrong byte in the inode, `apply --dir` had failed for `reserve` and `dump --dir` for `runs`, and both now work. `ballast` was not tried.
 
 **What failed.** The others were weighed and not built. `lock` and `watermark` are where other processes, those of 0.2.0 too, look for the writer, so under a second name two writers could open one store. A torn commit's log
 has the name that the next batch needs for that shard. A dump that went on without shard 0's log would give wrong ages for an error that may pass. Nothing is lost, and the error names the file.

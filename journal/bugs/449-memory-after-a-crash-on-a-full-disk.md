@@ -11,8 +11,8 @@ The script can miss it: in five more runs it showed the fault 2 times.
 **Fix.** Once a flush of the open finds no room, it goes on a shard at a time, and may dig into the reserve as later flushes do. Whenever one still has none, it runs a checkpoint, which frees the commit log,
 the logs that it has flushed and the tables that the crash left unnamed. The planner waits meanwhile. The survey of history now starts first, since a reclaim before it would take the logs' parts for unneeded.
 
-**Test.** `reads_after_a_crash_on_a_full_disk_load_no_more_than_the_budget` in `crates/store/tests/crash_memory.rs` fails without the fix. The script peaked at 208 to 210 MiB, and the unfixed code at 426.
-Simulated replicas open inside jobs, which may not wait, so they skip the checkpoint, and that path has no test for a replica.
+**Test.** `reads_after_a_crash_on_a_full_disk_load_no_more_than_the_budget` in `crates/store/tests/crash_memory.rs` fails without the fix. The script peaked at 208 to 213 MiB in five runs, and the unfixed code at 426.
+Simulated replicas open inside jobs, which may not wait, so they skip the checkpoint, so CI does not test that for a replica. Three real copies on 128 MiB were killed and restarted on full disks once: they answered every read within 4 s, took at most 134 MiB, and verified.
 
 **What failed.** The test's first form passed without the fix: it shrank the disk, and the floor with it. Unloading logs was read and not built, since a flush, a relocation and a rollback all take a loaded log to stay so.
 A read that waits for a flush would stop reads on a full disk.
