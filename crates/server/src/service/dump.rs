@@ -115,7 +115,7 @@ impl Service {
         }))
     }
 
-    /// It fails on a copy that is known to be damaged, if there are others.
+    /// It fails on a copy that is known to be damaged in a shard that is asked for, if there are others.
     async fn open_dump(
         &self,
         request: &pb::DumpRequest,
@@ -124,8 +124,9 @@ impl Service {
         let pb::DumpRequest { header, shards, prefixes, ages } = request.clone();
         let header = header.unwrap_or_default();
         let store = self.serving(&header)?;
-        let in_a_shard = |error: &Error| matches!(error, Error::Damaged { shard: Some(_), .. });
-        let damage = blocking(move || Ok(store.damage())).await?.into_iter().find(in_a_shard);
+        let is_asked = |shard| shards.is_empty() || shards.contains(&shard);
+        let is_in_the_way = |error: &Error| matches!(error, &Error::Damaged { shard: Some(it), .. } if is_asked(it));
+        let damage = blocking(move || Ok(store.damage())).await?.into_iter().find(is_in_the_way);
         if let Some(damage) = damage.filter(|_| is_replicated) {
             return Err(status_of(damage));
         }

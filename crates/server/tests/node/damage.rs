@@ -8,6 +8,7 @@ use std::sync::Arc;
 use shardroot_client::{Client, Commit, Cursor, Error, Scan};
 use shardroot_server::{Config, Listener, Node, Replica, Standing};
 use shardroot_store::format::Dir;
+use shardroot_store::observer::Selection;
 use shardroot_store::{Options, Store};
 use shardroot_wire::pb::{self, Role, store_client::StoreClient};
 use tempfile::TempDir;
@@ -222,4 +223,15 @@ async fn a_feed_waits_for_a_while_for_the_only_copy_that_has_its_history() {
     drop(feed);
     node.shutdown().await;
     assert_eq!(first_error().await.code(), tonic::Code::Unavailable);
+}
+
+#[tokio::test]
+async fn a_sound_shard_is_dumped_though_every_copy_has_damage_in_another() {
+    let copies = Copies::start().await;
+    (0..3).for_each(|node| copies.damage(node, Dir::Logs, "00002-"));
+    copies.stores.iter().for_each(|store| _ = store.get(2, "key").unwrap_err());
+    let selection = Selection { shards: vec![3], ..Selection::default() };
+    let mut dump = copies.client().dump_with_ages(&selection).await.unwrap();
+    assert!(dump.next().await.unwrap().is_some_and(|(_, item)| item.value == value(3)));
+    assert!(dump.next().await.unwrap().is_none());
 }

@@ -187,7 +187,9 @@ impl Reclaimer {
             let manifest_bytes = retained.remove_manifests(&self.shared.files, force)?;
             let mut held = self.expire_history(&mut retained, history_cap)?;
             let first_index = self.shared.first_index.load(Ordering::SeqCst);
-            let dead = retained.take_dead(&self.shared.files, first_index)?;
+            let mut dead = retained.take_dead(&self.shared.files, first_index)?;
+            let strays = self.shared.forest.take_strays();
+            dead.extend(strays.into_iter().map(|table| Garbage::new(table, 0, 0)));
             dead.iter().for_each(|file| self.stretches.lock().forget(file.name));
             self.remove(dead, hurry)?;
             held.pins = retained.manifests.range(..retained.current).count();

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use super::recall::Recall;
 use crate::ShardId;
 use crate::disk::Files;
+use crate::format::Name;
 use crate::table::{Access, Cache, Reader};
 
 /// What all of a store's shards share.
@@ -29,6 +30,8 @@ pub struct Forest {
     read_until: AtomicU64,
     /// Shards that have changed in a way that maintenance should hear of.
     notices: Mutex<BTreeSet<ShardId>>,
+    /// Tables that no manifest will name, and that could not be removed.
+    strays: Mutex<Vec<Name>>,
 }
 
 /// One memtable's part of the budget, given back when it is dropped.
@@ -53,6 +56,7 @@ impl Forest {
             growth: 0.into(),
             read_until: 0.into(),
             notices: Mutex::default(),
+            strays: Mutex::default(),
         })
     }
 
@@ -130,6 +134,15 @@ impl Forest {
     /// The shards whose logs have changed size, or that have changed since their last review.
     pub(crate) fn take_notices(&self) -> BTreeSet<ShardId> {
         std::mem::take(&mut self.notices.lock())
+    }
+
+    pub(super) fn add_stray(&self, table: Name) {
+        self.strays.lock().push(table);
+    }
+
+    /// The tables that failed work has left behind. The caller must see to their removal.
+    pub(crate) fn take_strays(&self) -> Vec<Name> {
+        std::mem::take(&mut self.strays.lock())
     }
 
     pub(super) fn recall(&self) -> &Recall {

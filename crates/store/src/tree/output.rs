@@ -135,9 +135,10 @@ impl Output<'_> {
     }
 }
 
-/// Removes a table that no manifest names. If that fails, the next open finds it.
+/// Removes a table that no manifest names. If that fails it is left to reclaiming, and so to a purge.
 pub(super) fn discard(forest: &Forest, table: Name) {
     if let Err(error) = forest.files().remove(table) {
         tracing::warn!(%error, "could not remove an unfinished table");
+        forest.add_stray(table);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shardroot_sim::{CallKind, Fault};
 use shardroot_store::format::Name;
 use shardroot_store::{Commit, Op, Scan};
 
@@ -45,4 +46,23 @@ fn the_list_of_loads_does_not_keep_the_end_of_a_range_and_the_rest_keep_their_ag
         node.world.run_for(MINUTE);
         assert_eq!(node.store.scan(Scan::all(2)).unwrap().entries, []);
     }
+}
+
+#[test]
+fn a_table_that_a_failed_flush_could_not_remove_fails_a_purge_until_it_is_gone() {
+    let node = Node::new(roomy_options(4, 1 << 20));
+    node.store.commit(Commit::new().put(1, KEY, "")).unwrap();
+    let fail = |kinds: &'static [CallKind]| {
+        node.process.set_hook(move |call| match call.name() {
+            Some(Name::Table { .. }) if kinds.contains(&call.kind) => Fault::Fail,
+            _ => Fault::None,
+        });
+    };
+    fail(&[CallKind::Sync, CallKind::Remove]);
+    node.store.compact(None).unwrap_err();
+    node.store.commit(Commit::new().delete(1, KEY)).unwrap();
+    fail(&[CallKind::Remove]);
+    node.store.purge(Some(1)).unwrap_err();
+    node.process.clear_hook();
+    assert_eq!(purge_key(&node, 1), []);
 }
