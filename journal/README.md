@@ -137,6 +137,5 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [limits](limits.md) | What no fix can prevent, and why |
 | [weaker-promises](weaker-promises.md) | Each place where the manual promised less than the brief or the design |
 | [blunted-tests](blunted-tests.md) | Tests that the fixes kept from failing, as the planted bugs showed |
-| [edges-of-fixes](edges-of-fixes.md) | Cases that the fixes may not reach, from a reading of their entries |
 | [promises](promises.md) | Each promise against a record of requests under faults |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost in speed, taken together |

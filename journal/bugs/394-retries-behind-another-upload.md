@@ -11,4 +11,4 @@ Found by: the tester of the clients and connectors
 
 **Test.** `a_large_retry_waits_also_for_an_attempt_that_is_behind_another` sent the retry without the fix. `stuck/retries-behind-another-upload` holds, with 5.2 MB.
 
-**Cost.** Not measured. A retry is still a whole upload, so finding out needs a timeout that covers one.
+**Cost.** Not measured. For a retry whose upload outlasts the timeout, see 485.

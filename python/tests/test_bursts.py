@@ -1,6 +1,7 @@
 """Requests that an `AsyncClient` is given faster than it can send them."""
 
 import asyncio
+import random
 import threading
 
 import pytest
@@ -8,6 +9,10 @@ import pytest
 from conftest import serve_proxy
 from meddler import COUNT, Meddler, hang
 from shardroot import AsyncClient, Unavailable
+from shardroot._cluster import Cluster
+from shardroot._routing import Router
+from shardroot._transport import Sleep
+from world import ADDR, World
 
 TURNS = 2
 
@@ -52,3 +57,19 @@ def test_the_wait_for_a_turn_counts_toward_the_timeout(proxy):
             assert {type(error) for error in await asyncio.wait_for(gets, 60)} == {Unavailable}
 
     asyncio.run(check())
+
+
+def test_no_turn_goes_to_a_request_with_less_time_left_than_answers_take(monkeypatch):
+    monkeypatch.setattr("shardroot._routing.time", world := World(random.Random(0)))
+    monkeypatch.setattr("shardroot._patience.time", world)
+    router = Router(Cluster([ADDR], 30), 0)
+
+    def wait_after(seconds):
+        def attempt(*_):
+            yield Sleep(seconds)
+
+        world.drive(router.ask(attempt, True), lambda _: None)
+        world.run()
+        return next(router.ask(attempt, True)).seconds
+
+    assert [wait_after(it) for it in (0, 3, 20, 0)] == pytest.approx([29, 24, 15, 29])

@@ -172,7 +172,7 @@ impl Traffic for Commits {
             route.seen.saw(root_seq);
             for (position, seq) in positions.into_iter().zip(seqs) {
                 if let Some(slot) = window.take(position) {
-                    (slot.request.done)(Ok(Receipt { seq, root, root_seq }));
+                    answer_with_retries(slot, Receipt { seq, root, root_seq }, window);
                 }
             }
         }
@@ -236,6 +236,16 @@ impl Traffic for Commits {
     }
 }
 
+/// Also answers the retries that have waited for this attempt, whose uploads might run out of time too.
+fn answer_with_retries(saved: Slot<Request>, receipt: Receipt, window: &mut Window<Request>) {
+    let Slot { request: Request { commit, foreign, done, .. }, is_named, .. } = saved;
+    done(Ok(receipt));
+    let is_retry = |it: &Slot<Request>| it.is_named == is_named && it.request.commit == commit;
+    while foreign && let Some(retry) = window.take_next_if(is_retry) {
+        (retry.request.done)(Ok(receipt));
+    }
+}
+
 /// The client can say "refused" only of a commit that no one has sent.
 fn unsaved(may_have_been_sent: bool, cause: Cause, why: String) -> CommitError {
     if may_have_been_sent {
@@ -251,6 +261,7 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
+    use crate::fleet::Fleet;
 
     fn slot(commit: Commit) -> Slot<Request> {
         let request = Request {
@@ -293,6 +304,26 @@ mod tests {
         assert!(commits.may_send(&named(2).request, &window));
         window.take(0);
         assert!(commits.may_send(&named(1).request, &window));
+    }
+
+    #[tokio::test]
+    async fn a_retry_that_has_waited_gets_the_receipt_of_its_attempt() {
+        let runtime = tokio::runtime::Handle::current();
+        let route = Route::new(Fleet::new(Vec::new(), Default::default(), runtime), 0);
+        let (mut window, (sender, outcomes)) = (Window::new(), std::sync::mpsc::channel());
+        for value in ["v", "v", "another"] {
+            let (mut slot, sender) =
+                (slot(Commit::new().put(0, "k", value).id("me", 1)), sender.clone());
+            slot.request.done = Box::new(move |it| sender.send((value, it.unwrap().seq)).unwrap());
+            window.push(slot);
+        }
+        window.advance();
+        let saved =
+            pb::Saved { root: vec![0; 32].into(), root_seq: 7, positions: vec![0], seqs: vec![7] };
+        let answers = pb::OutcomeBatch { saved: vec![saved], ..Default::default() };
+        Commits::new().settle(answers, &mut window, &route).unwrap();
+        assert_eq!(Vec::from_iter(outcomes.try_iter()), [("v", 7), ("v", 7)]);
+        assert_eq!(window.len(), 1, "a different commit is for the node to judge");
     }
 
     #[tokio::test]

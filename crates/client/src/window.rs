@@ -112,6 +112,14 @@ impl<T> Window<T> {
         self.slots.range(self.offset(self.next_index)?..).flatten().next()
     }
 
+    /// Removes the next request to send, if `test` holds of it.
+    pub fn take_next_if(&mut self, test: impl Fn(&Slot<T>) -> bool) -> Option<Slot<T>> {
+        let from = self.offset(self.next_index)?;
+        let offset = from + self.slots.range(from..).position(Option::is_some)?;
+        self.slots[offset].as_ref().filter(|slot| test(slot))?;
+        self.remove(offset)
+    }
+
     /// Marks the next request as sent, and gives its index and position.
     pub fn advance(&mut self) -> Option<(u64, u64, &mut T)> {
         while !self.is_waiting(self.next_index) {

@@ -23,7 +23,7 @@ use crate::pb;
 const ID: u32 = 1;
 
 /// A [`pb::Commit`], with all but its identity encoded.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct EncodedCommit {
     /// Its identity.
     pub id: Option<pb::Identity>,

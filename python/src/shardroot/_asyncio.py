@@ -180,7 +180,7 @@ async def _wait(line: asyncio.Semaphore, seconds: float) -> bool:
             return await line.acquire()
     except TimeoutError:
         raise Unavailable(
-            f"no answer within {seconds:g} s (it waited behind this client's other requests): "
+            f"no turn within {seconds:.3g} s (it waited behind this client's other requests): "
             "start fewer at once, and check `shardroot status`"
         ) from None
 

@@ -72,6 +72,10 @@ class Patience:
         self._try_seconds[self._last] = max(self._try_seconds.get(self._last, 0), self._first_try())
         return min(left, self._try_seconds[self._last])
 
+    def longest_wait(self, answer_seconds: float) -> float:
+        """For a turn. It leaves time for an answer, or a long line would get none at all."""
+        return self._seconds - min(self._seconds / 2, max(self._first_try(), 2 * answer_seconds))
+
     def note_round_trip(self, seconds: float) -> None:
         self._round_trips[:] = [*self._round_trips[-1:], seconds]
 

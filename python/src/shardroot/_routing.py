@@ -65,6 +65,8 @@ class Router:
         self._route: Route | None = None
         self._seen = 0
         self._round_trips: list[float] = []
+        # How long the last try took that was answered, by its kind.
+        self._answer_seconds: dict[str, float] = {}
         # Set once the store was found without `_seen`. Later commits only hide that.
         self._rollback: str | None = None
         self._lock = threading.Lock()
@@ -97,7 +99,7 @@ class Router:
         of request waits in a line of its own.
         """
         patience = Patience(self.cluster.timeout, self._round_trips)
-        yield Turn((self.partition, kind), self.cluster.timeout)
+        yield Turn((self.partition, kind), patience.longest_wait(self._answer_seconds.get(kind, 0)))
         if not is_named:
             yield from self.cluster.confirm_default(patience)
         while True:
@@ -106,8 +108,11 @@ class Router:
             if route is None or route.is_old:
                 route = self._route = yield from self._find_leader(patience)
             if route is not None:
+                began, timeout = time.monotonic(), patience.timeout(route.addr, REQUEST_GROWTH)
                 try:
-                    return (yield from attempt(route, patience.timeout(route.addr, REQUEST_GROWTH)))
+                    answer = yield from attempt(route, timeout)
+                    self._answer_seconds[kind] = time.monotonic() - began
+                    return answer
                 except Failure as failure:
                     self._note_rollback(failure)
                     self._route = None
