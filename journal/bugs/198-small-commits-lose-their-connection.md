@@ -16,7 +16,7 @@ passes that.
 **What failed.** Two ways were weighed by reading h2 and hyper, and a third was built. h2 can be given a budget, but hyper 1.13.1 does not pass that
 setting on, and there is no later release of either. Reading ahead does not help, since hyper opens the window for whatever is read. A window large enough for the smallest frames is about 70
 times a stream's, which undoes the bound on a crowded node's memory. With a connection's window 64 times as large, the script held three times of three. But 40 connections with 32 commits of 1 MiB each, on a slow disk,
-then took a node with `--memory 256MiB` to 425 MiB, past its bound of 384, against 232 MiB before. It was undone.
+then took a node with `--memory 256MiB` to 425 MiB, past its bound of 384, against 232 MiB before. It was undone. A last look found hyper 1.13.1 and h2 0.4.21 still the newest.
 
 **Cost.** None.
 

@@ -16,8 +16,18 @@ exits 0.
 `python/tests/test_order.py` drives this logic against a model of the store, through lost and late messages, refusals, restarts and elections. In 40,000 seeds it found only the known issue below.
 With the fixes of 311, 335 and 374 taken out it failed within 100 seeds, and without that of 346 at seed 4,730. CI runs 1,000. The model leaves out the bounds on listings.
 
-**What failed.** No fix is possible for another client, by the proof of 137. The later commit changes no shard, so it may write nothing. The node then
+**What failed.** No fix is possible in the node, by the proof of 137. The later commit changes no shard, so it may write nothing. The node then
 starts from the same bytes as if there had been none, and there it must run the retry.
+
+That leaves a client that never lets the retry run: it knows a Python identity by its name, and sends a stand-in before it finds out. That was built in two forms, of seven lines, and neither was kept:
+
+| Who shuts it out first | Result |
+|---|---|
+| Any client but the one that gave it up | The script held, and so did the model with no exception for another client. But another client was told `Refused`, the node was killed, and the first client's retry then applied it. That is a new wrong answer |
+| Every client | No retry of an unsaved commit can apply any more, also where nothing came after it. So a program that repeats an `Unknown` commit until it is saved, as worked with 0.2.0, would get `Refused` after every such outage. Of 165 tests, one that finds out a conflict failed |
+
+The second form would close this case for Python, at the price of the promise that a retried commit applies. The same identity from Rust or the command line would still run. A client cannot tell the two
+histories apart either: an identity is given out before the later commit is made.
 
 **Cost.** One more empty commit in that case.
 
