@@ -25,7 +25,7 @@ async def load():
             end = bool(await client.commit(Commit().put(1, "k", "v")))
         except Error:
             end = False
-        if BACK + 2 < time.monotonic() - began:
+        if time.monotonic() - began > BACK + 2:
             ends[end] += 1
 
     client, loop = AsyncClient(addr, timeout=TIMEOUT), asyncio.get_running_loop()
