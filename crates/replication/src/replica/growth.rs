@@ -34,6 +34,11 @@ impl Replica {
         store.mark_replicated(membership.encode())
     }
 
+    /// Takes the place of an enrolment that failed, which a later checkpoint could still record.
+    pub fn enrol_alone(store: &Store, me: Member) -> Result<()> {
+        store.mark_replicated(Membership::sole(me).encode())
+    }
+
     /// As [`open`](Self::open), with an enrolled store that is still open. After an error that
     /// store is closed.
     pub fn adopt(

@@ -95,8 +95,7 @@ impl Cluster for Service {
         let (cluster, lone) = (map.cluster.clone(), hosts.len() == 1);
         let seat = Seat { cluster, partition, generation, id, addr, zone, lone, ..Seat::default() };
         // A caller that hangs up must not leave a store with no seat.
-        let found = tokio::spawn(Self::found(self.0.clone(), seat, request)).await;
-        found.map_err(|error| Status::internal(error.to_string()))??;
+        to_its_end(Self::found(self.0.clone(), seat, request)).await?;
         if lone {
             return Ok(Response::new(Done {}));
         }
@@ -127,18 +126,22 @@ impl Cluster for Service {
     }
 
     async fn grow(&self, request: Request<pb::GrowRequest>) -> Answer {
-        let grown = tokio::spawn(lone::grow(self.0.clone(), request.into_inner())).await;
-        grown.map_err(|error| Status::internal(error.to_string()))??;
-        Ok(Response::new(Done {}))
+        to_its_end(lone::grow(self.0.clone(), request.into_inner())).await
     }
 
     async fn abandon_growth(&self, _: Request<pb::AbandonGrowthRequest>) -> Answer {
-        self.request(replication::Request::AbandonGrowth).await
+        to_its_end(lone::abandon_growth(self.0.clone())).await
     }
 
     async fn force_recover(&self, _: Request<pb::ForceRecoverRequest>) -> Answer {
         self.request(replication::Request::ForceRecover).await
     }
+}
+
+/// Runs `work` whether or not its caller goes on waiting.
+async fn to_its_end(work: impl Future<Output = Result<(), Status>> + Send + 'static) -> Answer {
+    tokio::spawn(work).await.map_err(|error| Status::internal(error.to_string()))??;
+    Ok(Response::new(Done {}))
 }
 
 pub(super) fn refusal_status(refusal: Refusal) -> Status {

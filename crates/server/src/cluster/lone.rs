@@ -96,7 +96,7 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
     let pb::Host { id, addr, zone } = lone.ok_or(Malformed("a growth names the lone node"))?;
     let new: Vec<_> = new.into_iter().map(member).collect();
     let seating = shared.seating.lock().await;
-    let store = shared.lone_store().filter(|_| !shared.enrolled.initialized());
+    let store = unenrolled_store(&shared);
     if let Some(store) = store.as_ref().filter(|_| !shared.seat.initialized()) {
         let (cluster, listen) = (cluster.clone(), shared.settings.advertise.clone());
         let mut seat = Seat { cluster, id, addr, zone, listen, lone: true, ..Seat::default() };
@@ -113,6 +113,26 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
     blocking(move || Replica::enrol(&store, me, &new)).await.map_err(status_of)?;
     let _ = shared.enrolled.set(());
     Ok(())
+}
+
+/// Gives a growth up, also one that is still enrolling or has failed to. It must run to its end.
+pub async fn abandon_growth(shared: Arc<Shared>) -> Result<(), Status> {
+    let seating = shared.seating.lock().await;
+    let Some(store) = unenrolled_store(&shared) else {
+        drop(seating);
+        return shared.inbox()?.request(Request::AbandonGrowth).await.map_err(refusal_status);
+    };
+    if store.may_be_marked() {
+        let me = member(host_of(shared.seat()?));
+        blocking(move || Replica::enrol_alone(&store, me)).await.map_err(status_of)?;
+        let _ = shared.enrolled.set(());
+    }
+    Ok(())
+}
+
+/// The caller holds `seating`, so no enrolment is under way.
+fn unenrolled_store(shared: &Shared) -> Option<Store> {
+    shared.lone_store().filter(|_| !shared.enrolled.initialized())
 }
 
 /// Makes a node that is in no cluster partition 0 of a new one. That is what its clients call it.

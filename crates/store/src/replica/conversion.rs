@@ -35,6 +35,11 @@ impl Store {
         self.checkpoint()
     }
 
+    /// Whether it is [marked](Self::mark_replicated), or a later checkpoint may record that it is.
+    pub fn may_be_marked(&self) -> bool {
+        self.core.ledger.lock().catalog.overview.replicated
+    }
+
     /// Leaves a [marked](Self::mark_replicated) store as [`open_replica`](Self::open_replica)
     /// would. The commits that were ordered are saved first, and the rest are turned away.
     /// After an error the store must be closed.

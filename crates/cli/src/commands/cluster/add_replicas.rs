@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use shardroot_client::{Client, Commit, Config};
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::{AbandonGrowthRequest, ClusterId, ClusterMap, GrowRequest, Placement};
+use shardroot_wire::pb::{
+    AbandonGrowthRequest, ClusterId, ClusterMap, GrowRequest, Host, Placement,
+};
 
 use crate::admin::create;
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
@@ -95,20 +97,18 @@ async fn grow(
     args: &Args,
 ) -> Result<Placement> {
     let hosts = Vec::from_iter(fleet.survey(placement, ASKING).await.into_iter().map(|it| it.host));
-    let is_member = |node: &Machine| hosts.iter().any(|host| host.addr == node.addr);
+    let has_all =
+        |hosts: &[Host]| args.nodes.iter().all(|node| hosts.iter().any(|it| it.addr == node.addr));
     if let [lone] = &hosts[..] {
-        let machines = [&[Machine::from(lone)], &args.nodes[..]].concat();
-        check_partition(&machines, 3).map_err(|why| anyhow!(why))?;
-        let new = create::recruit(fleet, map, &args.nodes).await?;
-        let request = &GrowRequest { cluster: map.cluster.clone(), lone: Some(lone.clone()), new };
-        let ask = async |_: &[Report]| {
-            let grow = fleet.call(&lone.addr, ACTING, |mut node| async move {
-                node.grow(request.clone()).await
-            });
-            fleet::retry_if_unavailable(grow.await.map(drop))
-        };
-        fleet.until(placement, args.patience, ask).await?;
-    } else if !args.nodes.iter().all(is_member) {
+        if let Err(refusal) = begin(fleet, map, placement, lone, args).await {
+            // An earlier run's growth may have been enrolling. The node names it before it leads.
+            let members =
+                fleet.describe(&lone.addr, ASKING).await.into_iter().flat_map(|it| it.members);
+            if !has_all(&Vec::from_iter(members.flat_map(|it| it.host))) {
+                return Err(refusal);
+            }
+        }
+    } else if !has_all(&hosts) {
         bail!(
             "{} is not alone. Swap a node with `cluster replace`, or give up a growth with \
              --abandon. It is in {}",
@@ -137,10 +137,30 @@ async fn grow(
     )
 }
 
+async fn begin(
+    fleet: &Fleet,
+    map: &ClusterMap,
+    placement: &Placement,
+    lone: &Host,
+    args: &Args,
+) -> Result<()> {
+    let machines = [&[Machine::from(lone)], &args.nodes[..]].concat();
+    check_partition(&machines, 3).map_err(|why| anyhow!(why))?;
+    let new = create::recruit(fleet, map, &args.nodes).await?;
+    let request = &GrowRequest { cluster: map.cluster.clone(), lone: Some(lone.clone()), new };
+    let ask = async |_: &[Report]| {
+        let grow = fleet
+            .call(&lone.addr, ACTING, |mut node| async move { node.grow(request.clone()).await });
+        fleet::retry_if_unavailable(grow.await.map(drop))
+    };
+    let begun = fleet.until(placement, args.patience, ask).await;
+    begun.context("the growth may still begin: run this again, or give it up with --abandon")
+}
+
 async fn abandon(fleet: &Fleet, placement: &Placement, patience: Patience) -> Result<Placement> {
     let ask = async |reports: &[Report]| match fleet::leader(reports) {
         None => Ok(Err("it has no leader".to_owned())),
-        Some(_) if reports.len() == 1 => Ok(Ok(())),
+        // A node that is still enrolling names no other member, so only its answer tells.
         Some((leader, _)) => {
             let call = fleet.call(&leader.addr, ACTING, |mut node| async move {
                 node.abandon_growth(AbandonGrowthRequest {}).await
