@@ -59,16 +59,14 @@ async fn a_seq_from_a_feed_counts_as_seen() {
 
 #[tokio::test]
 async fn forks_and_siblings_refuse_what_their_client_would() {
-    let (mut rig, old) = with_copy().await;
-    let config = shardroot_client::Config { timeout: Duration::from_secs(10), ..<_>::default() };
-    let clients = [(); 2].map(|()| rig.client_with(config.clone()));
-    for client in &clients {
+    // An idle client notices by itself, so each case has a node of its own.
+    for (is_old, words) in [(true, "rolled back"), (false, "restored or replaced")] {
+        let (mut rig, old) = with_copy().await;
+        let timeout = Duration::from_secs(10);
+        let client = rig.client_with(shardroot_client::Config { timeout, ..<_>::default() });
         client.commit(numbered(1)).await.unwrap();
-    }
-    let dirs = [(old, "rolled back"), (tempfile::tempdir().unwrap(), "restored or replaced")];
-    for (client, (dir, words)) in clients.iter().zip(dirs) {
-        put_back(&mut rig, dir).await;
-        for kin in [Client::fork(client), client.partition(0)] {
+        put_back(&mut rig, if is_old { old } else { tempfile::tempdir().unwrap() }).await;
+        for kin in [Client::fork(&client), client.partition(0)] {
             assert_says(kin.get(1, "count").await, words);
         }
     }
