@@ -18,4 +18,4 @@ refused as `overloaded`. Deletes are too, since they cannot help. A follower can
 **What failed.** Nothing was tried before this.
 
 **Cost.** Commits that used to crawl are refused, and for up to 30 s after the disk is mended, until the next try. If the third node is down, such a follower stops its
-partition's commits, where they used to crawl until it ran out of memory. Reads go on. Speed was not measured.
+partition's commits, where they used to crawl until it ran out of memory. Reads then go on. If that follower has already lost its vote, the loss of either other node stops reads too, until that node is back (493). Speed was not measured.

@@ -91,7 +91,8 @@ pub(crate) struct Trailer {
     pub received: u64,
     /// With an echo: what the follower's disk can still take.
     pub room: Option<Headroom>,
-    /// With an echo: a read of the follower's disk has hung or fails. With a vote: the write of its term has hung.
+    /// With an echo: the follower's disk hangs a read, or fails reads or background work.
+    /// With a vote: the write of its term has hung.
     pub is_hung: bool,
     /// With an echo: the follower has saved commits late, and would take them for newer than they are.
     /// With a beat: the same may be true of the leader.

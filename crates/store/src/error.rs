@@ -80,6 +80,11 @@ impl Error {
         matches!(self, Error::Damaged { detail, .. } if detail.starts_with(UNREADABLE))
     }
 
+    /// Whether the disk failed, and not for lack of room.
+    pub(crate) fn is_disk_failure(&self) -> bool {
+        matches!(self, Error::Io { .. }) && !self.is_disk_full()
+    }
+
     /// Whether the disk or the user's quota is full.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Error::Io { source, .. }

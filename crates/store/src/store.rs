@@ -262,6 +262,12 @@ impl Store {
         self.core.shared.files.writes.have_returned()
     }
 
+    /// `flushes` or `checkpoints`, while the disk fails those, and not for lack of room. They are tried
+    /// again, and unless they succeed commits stop sooner or later.
+    pub fn failing_work(&self) -> Option<&'static str> {
+        self.core.governor.failing_work()
+    }
+
     /// The account of the memory that peers, readers and watchers make this process hold.
     pub fn memory(&self) -> &crate::Memory {
         &self.core.governor.memory

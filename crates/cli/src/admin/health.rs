@@ -92,7 +92,11 @@ fn disk_problems(node: &Description) -> Vec<(Severity, String)> {
     let slow = (sync_ms > SLOW_SYNC_MS).then(|| {
         (Severity::Warning, format!("{addr} has a slow disk: its latest syncs took {sync_ms} ms"))
     });
-    damage.chain(low).chain(slow).collect()
+    let failing = (!node.failing_work.is_empty()).then(|| {
+        let work = &node.failing_work;
+        (Severity::Degraded, format!("the disk of {addr} fails its {work}: its log says why"))
+    });
+    damage.chain(failing).chain(low).chain(slow).collect()
 }
 
 #[cfg(test)]

@@ -109,8 +109,8 @@ impl Replica {
         self.membership.voters().filter(|&id| self.can_inherit(id)).max_by_key(fitness)
     }
 
-    /// Whether `id` could not serve all reads either.
-    fn is_damaged(&self, id: NodeId) -> bool {
+    /// Whether a follower could not serve all reads, or could not go on taking commits.
+    pub(super) fn is_damaged(&self, id: NodeId) -> bool {
         let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));
         tracked.is_some_and(|it| {
             it.damaged_since.is_some() || it.flow.trailer.as_ref().is_some_and(|it| it.is_hung)

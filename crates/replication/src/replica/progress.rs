@@ -73,11 +73,16 @@ impl Replica {
             received: self.vitals.received,
             room: self.room_to_report(),
             overfull: self.log().overfull(),
-            is_hung: self.has_a_hung_read() || self.damage.fails_reads(),
+            is_hung: self.has_a_bad_disk(),
             wants_ages: self.ages.are_wanted,
             ages: std::mem::take(&mut self.ages.are_asked_for).then(|| self.log().ages()),
             ..Trailer::default()
         }
+    }
+
+    /// Whether its disk hangs a read, or fails reads or background work.
+    pub(super) fn has_a_bad_disk(&self) -> bool {
+        self.has_a_hung_read() || self.damage.fails_reads() || self.store.failing_work().is_some()
     }
 
     pub(super) fn watch_for_hangs(&mut self) {

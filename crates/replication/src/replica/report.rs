@@ -208,6 +208,8 @@ impl Replica {
             )
         } else if self.objection(false).is_some() {
             LISTENING.into()
+        } else if let Some(work) = self.end_before_a_hang().and(self.store.failing_work()) {
+            format!("its disk fails its {work}, so it takes no entries. Start the other nodes")
         } else if self.has_a_hung_promise() || self.end_before_a_hang().is_some() {
             "a write to its disk has not returned for seconds. If no leader comes, restart its machine"
                 .into()

@@ -173,8 +173,14 @@ impl Replica {
         // A node that was stopped a moment ago still looks healthy.
         let heard = |voter| self.has_confirmed(voter, round);
         let mut others = self.membership.voters().filter(|&it| it != id);
-        let is_safe = self.can_change_members() && self.can_spare(id) && others.all(heard);
-        (!is_safe).then(|| format!("commits would stop without node {id}: {}", self.unhealthy(id)))
+        if !(self.can_change_members() && self.can_spare(id) && others.all(heard)) {
+            return Some(format!("commits would stop without node {id}: {}", self.unhealthy(id)));
+        }
+        // Such a voter keeps up only until its logs are full.
+        let is_bad = |it| if it == self.me() { self.has_a_bad_disk() } else { self.is_damaged(it) };
+        let mut others = self.membership.seats.iter().filter(|it| it.votes() && it.id() != id);
+        let bad = &others.find(|it| self.membership.votes(id) && is_bad(it.id()))?.member;
+        Some(format!("commits could stop without node {id}: {bad} is damaged, or its disk fails"))
     }
 
     /// Refuses, once the members have had the time to show that they are healthy.

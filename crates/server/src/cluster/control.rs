@@ -220,6 +220,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         stall: standing.stall.as_deref().unwrap_or_default().into(),
         last_term,
         restoring,
+        failing_work: store.as_ref().and_then(Store::failing_work).unwrap_or_default().into(),
         last_head: head.and(last_head.or(head)).map(Into::into),
     }
 }

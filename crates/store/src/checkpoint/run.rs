@@ -183,6 +183,9 @@ impl Run {
             }
         };
         shared.governor.note_checkpoint(failure.is_none());
+        shared
+            .governor
+            .note_disk_fails(Backlog::Replay, failure.as_ref().is_some_and(Error::is_disk_failure));
         reclaimer.run(hurry);
         let mut schedule = checkpointer.schedule.lock();
         schedule.running = false;

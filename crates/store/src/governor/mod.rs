@@ -67,6 +67,8 @@ pub(crate) struct Governor {
     behind: Mutex<[Behind; 4]>,
     checkpoints_fail: AtomicBool,
     flushes_fail: AtomicBool,
+    /// By [`Backlog`]: whether the disk has failed a last try at its work, and not for lack of room.
+    disk_fails: [AtomicBool; 4],
     is_flushing: AtomicBool,
     throttle: Mutex<Throttle>,
     background: Mutex<Background>,
@@ -83,6 +85,7 @@ impl Governor {
             behind: Mutex::default(),
             checkpoints_fail: AtomicBool::new(false),
             flushes_fail: AtomicBool::new(false),
+            disk_fails: Default::default(),
             is_flushing: AtomicBool::new(false),
             throttle: Mutex::default(),
             background: Mutex::new(Background::new(cores)),
@@ -134,6 +137,17 @@ impl Governor {
     /// Whether the disk fails flushes that commits will come to wait for, and not for lack of room.
     pub fn flushes_fail(&self) -> bool {
         self.flushes_fail.load(Ordering::Relaxed)
+    }
+
+    pub fn note_disk_fails(&self, backlog: Backlog, fails: bool) {
+        self.disk_fails[backlog as usize].store(fails, Ordering::Relaxed);
+    }
+
+    /// The work that the disk fails, for want of which commits stop sooner or later.
+    pub fn failing_work(&self) -> Option<&'static str> {
+        let works = [(Backlog::Logs, "flushes"), (Backlog::Replay, "checkpoints")];
+        let fails = |backlog: Backlog| self.disk_fails[backlog as usize].load(Ordering::Relaxed);
+        works.into_iter().find_map(|(backlog, work)| fails(backlog).then_some(work))
     }
 
     /// The highest pressure of any backlog.

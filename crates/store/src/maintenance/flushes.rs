@@ -149,7 +149,7 @@ impl Flushes {
     pub fn fail(&mut self, shard: ShardId, error: &Error, now: Duration) {
         let (mut due, is_damaged) = (now, matches!(error, Error::Damaged { .. }));
         self.change(shard, |log| {
-            log.is_failing = matches!(error, Error::Io { .. }) && !error.is_disk_full();
+            log.is_failing = error.is_disk_failure();
             due += log.backoff.next(is_damaged);
             log.stage = Stage::Failed { due, is_damaged };
         });

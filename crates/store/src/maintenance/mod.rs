@@ -199,6 +199,7 @@ impl Maintenance {
         governor.report(Backlog::Space, Behind { lag, pressure: space_pressure });
         governor.report(Backlog::Merges, planner.merges_behind(now));
         governor.note_flushing(planner.is_flushing());
+        governor.note_disk_fails(Backlog::Logs, planner.flushes.failing > 0);
         governor.note_flushes_fail(planner.flushes.failing > spendable.failing_logs());
         let mut planned = self.planned.lock();
         let room = self.shared.forest.memory().min(planner.level.spare().bytes);

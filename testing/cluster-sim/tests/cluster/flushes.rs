@@ -1,13 +1,13 @@
 //! A copy that cannot flush its logs keeps to its memory, and holds the partition up no more than it must.
 
 use shardroot_cluster_sim::{Cluster, SHARDS, ms};
-use shardroot_replication::Input;
+use shardroot_replication::{Input, Request};
 use shardroot_sim::{CallKind, Fault};
 use shardroot_store::format::Name;
 use shardroot_store::{Cause, Commit, CommitError, Outcome, ShardId};
 
 use crate::room::decide;
-use crate::{await_commit, loaded, votes};
+use crate::{await_commit, id, loaded, votes};
 
 fn fail_flushes(cluster: &Cluster, node: usize) {
     cluster.nodes[node].process.set_hook(|call| match (call.kind, call.name()) {
@@ -72,6 +72,57 @@ fn beside_a_dead_node_it_stops_commits_and_no_reads_until_that_is_back() {
         cluster.nodes[failing].process.clear_hook();
         cluster.finish();
     }
+}
+
+#[test]
+fn only_the_node_whose_flushes_or_checkpoints_fail_can_be_drained() {
+    for (seed, work) in (0..4).zip(["flushes", "checkpoints"].repeat(2)) {
+        let (mut cluster, [leader, follower, other]) = quiet(seed);
+        let failing = if seed < 2 { follower } else { leader };
+        cluster.nodes[failing].process.set_hook(move |call| {
+            let dir = if work == "flushes" { "tables" } else { "manifests" };
+            let fails = call.kind == CallKind::Write && call.path.starts_with(dir);
+            if fails { Fault::Fail } else { Fault::None }
+        });
+        let failing_work = |it: &Cluster| it.nodes[failing].store().unwrap().failing_work();
+        // Far less than would fill its logs.
+        (0..40).for_each(|number| _ = put(&mut cluster, 1, number).unwrap());
+        cluster.run_for(ms(2000));
+        assert_eq!(failing_work(&cluster), Some(work));
+        let reserve = |it: &mut Cluster, node| {
+            let leader = it.await_health();
+            it.request(leader, Request::Reserve { node: id(node), token: 1 })?;
+            it.request(leader, Request::CancelReservation(id(node)))
+        };
+        let why = reserve(&mut cluster, other).unwrap_err().to_string();
+        assert!(why.contains(&format!("({failing}) is damaged, or its disk fails")), "{why}");
+        assert_eq!(reserve(&mut cluster, failing), Ok(()));
+        cluster.nodes[failing].process.clear_hook();
+        cluster.wait_for("the next try", |it| failing_work(it).is_none());
+        assert_eq!(reserve(&mut cluster, other), Ok(()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the drain has passed")]
+fn no_other_node_is_drained_beside_one_that_has_yet_to_try_a_flush() {
+    let (mut cluster, [leader, failing, other]) = quiet(1);
+    fail_flushes(&cluster, failing);
+    let drain = cluster.request(leader, Request::Reserve { node: id(other), token: 1 });
+    assert!(drain.is_err(), "the drain has passed");
+}
+
+#[test]
+fn once_it_has_lost_its_vote_it_says_why_it_cannot_stand_in_for_another() {
+    let (mut cluster, [leader, failing, _]) = loaded(1);
+    fail_flushes(&cluster, failing);
+    cluster.run_for(ms(20_000));
+    cluster.kill(leader);
+    cluster.run_for(ms(10_000));
+    let why = cluster.nodes[failing].waiting();
+    assert!(why.contains("its disk fails its flushes"), "{why}");
+    cluster.start(leader);
+    await_commit(&mut cluster);
 }
 
 #[test]
