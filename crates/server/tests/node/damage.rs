@@ -157,7 +157,10 @@ async fn a_damaged_manifest_fails_no_proof_or_dump() {
     copies.damage(0, Dir::Manifests, ".manifest");
     assert_eq!(copies.client().prove(2).await.unwrap().head, copies.stores[0].head());
     assert_eq!(copies.dump().await, Ok(vec![1, 2, 3]));
-    assert_says(copies.stores[0].damage(), ".manifest");
+    // Damage is listed only until then. An idle store has no other reason for a checkpoint.
+    eventually("it has replaced the manifest", async || copies.stores[0].stats().checkpoints > 0)
+        .await;
+    assert_eq!(copies.stores[1].stats().checkpoints, 0);
 }
 
 #[tokio::test]
