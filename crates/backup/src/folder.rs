@@ -6,7 +6,7 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use shardroot_store::disk::{Disk, File, Lock, Mode, OsDisk};
@@ -73,10 +73,21 @@ impl Folder {
     ///
     /// It is on a plain file, since a network file system keeps a directory's locks to one machine.
     pub fn try_lock(&self, lock: Lock) -> io::Result<Option<Box<dyn File>>> {
+        // It fails if the file is there, or cannot be given away.
+        self.make_lock_file().ok();
         let open = |mode| self.0.open(LOCK.as_ref(), mode);
         // Another user's file will do for a shared lock.
         let file = open(Mode::Create).or_else(|_| open(Mode::Read))?;
         Ok(file.try_lock(lock, 0..1)?.then_some(file))
+    }
+
+    /// An exclusive lock needs write access, so the file takes the folder's, whoever makes it.
+    fn make_lock_file(&self) -> io::Result<()> {
+        let root = self.0.location();
+        let (file, folder) = (fs::File::create_new(root.join(LOCK))?, root.metadata()?);
+        file.set_permissions(fs::Permissions::from_mode(0o644 | folder.mode() & 0o022))?;
+        fchown(&file, None, Some(folder.gid()))?;
+        fchown(&file, Some(folder.uid()), None)
     }
 
     /// Writes an object whose name no one else uses, taking turns with the reads of `snapshot`.

@@ -203,6 +203,11 @@ impl Traffic for Commits {
         result
     }
 
+    fn has_rejection(answers: &pb::OutcomeBatch) -> bool {
+        let mut verdicts = answers.unsaved.iter().map(pb::Unsaved::verdict);
+        verdicts.any(|it| matches!(it, pb::Verdict::Conflict | pb::Verdict::Invalid))
+    }
+
     fn abandon(Slot { request, sends, .. }: Slot<Request>, error: &Error) {
         (request.done)(Err(match error {
             Error::Invalid(why) | Error::Denied(why) if sends == 0 && !request.foreign => {

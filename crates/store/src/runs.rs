@@ -10,6 +10,8 @@
 //! A checkpoint that makes room must not wait for the list. So a run that cannot be added to it is kept
 //! apart, in the name of an empty file, until a later run can add it.
 
+use std::io::ErrorKind;
+
 use crate::disk::{Files, Mode};
 use crate::format::manifest::Manifest;
 use crate::format::record::Position;
@@ -58,7 +60,13 @@ fn read_list(files: &Files) -> Result<Vec<Run>> {
 
 fn kept_apart(files: &Files) -> Result<Vec<Run>> {
     let run = |name| if let Name::Run(id, start) = name { Some(Run { id, start }) } else { None };
-    Ok(files.list(Dir::Top)?.into_iter().filter_map(run).collect())
+    match files.list(Dir::Top) {
+        // Another user may read every file, and yet not list their folder.
+        Err(Error::Io { source, .. }) if source.kind() == ErrorKind::PermissionDenied => {
+            Ok(Vec::new())
+        }
+        names => Ok(names?.into_iter().filter_map(run).collect()),
+    }
 }
 
 /// The runs that this one has yet to list, with itself last.

@@ -97,6 +97,12 @@ pub(crate) trait Traffic: Send + 'static {
         route: &Route,
     ) -> Result<()>;
 
+    /// Whether some request has failed by what it asks. The node may end the stream for that, and
+    /// is in no trouble, so the next stream need not wait.
+    fn has_rejection(_answers: &Self::Answers) -> bool {
+        false
+    }
+
     /// Tells a caller that no answer will come.
     fn abandon(slot: Slot<Self::Request>, error: &Error);
 
@@ -292,6 +298,9 @@ impl<T: Traffic> Pump<T> {
                         return Left::Failed(sender.err().unwrap_or_else(|| self.ended(error)));
                     };
                     watch.note_answer();
+                    if T::has_rejection(&answer) {
+                        *pause = Backoff::default();
+                    }
                     match self.settle(answer, route) {
                         Ok(()) if sender.is_ok() => *pause = Backoff::default(),
                         settled => sender = sender.and_then(|sender| settled.map(|()| sender)),

@@ -93,11 +93,13 @@ pub(super) fn label(shared: &Shared, seat: &Seat) {
     if Label::read(&files).ok().flatten() != Some(label)
         && let Err(error) = lock().and_then(|_lock| label.write(&files))
     {
-        tracing::warn!("backups will not name their partition until the next start: {error}");
+        tracing::warn!(
+            "backups will not name their partition until the label can be written: {error}"
+        );
     }
 }
 
-/// Writes the label again whenever it is damaged, since backups of the directory fail meanwhile.
+/// Writes the label again whenever it is not the seat's, since backups fail or name no partition meanwhile.
 pub(super) async fn keep_label(shared: &Shared) -> Infallible {
     let label = label_of(shared.seat.wait().await);
     loop {
@@ -109,7 +111,9 @@ pub(super) async fn keep_label(shared: &Shared) -> Infallible {
         let files = Files::new(shared.env.disk.clone(), 1);
         match blocking(move || label.mend(&files)).await {
             Ok(false) => {}
-            Ok(true) => tracing::warn!("the label was damaged, and has been written again"),
+            Ok(true) => tracing::warn!(
+                "the label was damaged, missing or out of date, and is written again"
+            ),
             Err(error) => tracing::warn!(%error, "could not mend the label"),
         }
     }

@@ -34,17 +34,48 @@ impl Label {
         })
     }
 
-    /// Puts this label in place of one that is damaged, and says whether it was. It needs no draft,
-    /// since a crash can leave no worse than it found.
+    /// Puts this label in place of one that is damaged, missing or another, and says whether it did.
+    /// It uses no draft, which an open store may be using. A crash can leave it damaged, to be mended again.
     pub fn mend(&self, files: &Files) -> Result<bool> {
-        let Err(Error::Damaged { .. }) = Self::read(files) else { return Ok(false) };
-        // A write into a block that cannot be read would fail.
-        files.open(Name::Label, Mode::Write)?.set_size(0)?;
-        files.write_whole(Name::Label, &seal(self)).map(|()| true)
+        let write = || files.write_whole(Name::Label, &seal(self));
+        match Self::read(files) {
+            Ok(Some(label)) if label == *self => return Ok(false),
+            Ok(Some(_)) => write()?,
+            Ok(None) => {
+                // On a full disk, an empty label would fail the backups that go on without one.
+                write().inspect_err(|_| drop(files.remove(Name::Label)))?;
+                files.sync_dir(Name::Label.dir())?;
+            }
+            Err(Error::Damaged { .. }) => {
+                // A write into a block that cannot be read would fail.
+                files.open(Name::Label, Mode::Write)?.set_size(0)?;
+                write()?;
+            }
+            Err(_) => return Ok(false),
+        }
+        Ok(true)
     }
 
     /// Gives the directory this label, durably. The caller holds the writer's lock.
     pub fn write(&self, files: &Files) -> Result<()> {
         files.publish(Name::Label, &seal(self))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::env::Env;
+
+    #[test]
+    fn one_that_is_missing_or_out_of_date_is_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = Files::new(Env::os(dir.path()).disk, 1);
+        for generation in [1000, 1] {
+            let label = Label { cluster: 7, partition: 2, generation, origin: 0 };
+            assert!(label.mend(&files).unwrap());
+            assert_eq!(Label::read(&files).unwrap(), Some(label));
+            assert!(!label.mend(&files).unwrap());
+        }
     }
 }

@@ -26,7 +26,7 @@ pub(crate) fn mark_gap(files: &Files, number: u64) -> Result<()> {
 /// Fails if history starts where it does because a segment was lost.
 pub(crate) fn check_gap(files: &Files) -> Result<()> {
     // Asked first, since the open that makes those files marks an earlier release's gap.
-    let has_marks = has_marks(files)?;
+    let has_marks = has_marks(files);
     match unmarked_gap(files)? {
         Some(lost) if has_marks || !is_behind_a_pin(files, lost)? => Err(missing(lost)),
         _ => Ok(()),
@@ -46,8 +46,9 @@ pub(super) fn adopt_gap(files: &Files) -> Result<()> {
 }
 
 /// Whether a release that marks its gaps has written here. No earlier one makes these files.
-fn has_marks(files: &Files) -> Result<bool> {
-    Ok(files.list(Dir::Top)?.iter().any(|name| matches!(name, Name::Runs | Name::Ballast)))
+fn has_marks(files: &Files) -> bool {
+    // One with a bad inode is there too.
+    [Name::Runs, Name::Ballast].into_iter().any(|name| !matches!(files.size(name), Ok(None)))
 }
 
 /// The first segment of the last gap, unless a mark covers it.
