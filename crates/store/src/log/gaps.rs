@@ -34,10 +34,10 @@ pub(crate) fn check_gap(files: &Files) -> Result<()> {
 }
 
 /// Logs an unmarked gap that an open finds. One that an earlier release may have left for a pin
-/// stays as long as the pin does, so it is marked.
-pub(super) fn adopt_gap(files: &Files) -> Result<()> {
+/// stays as long as the pin does, so it is marked. The open has already made the ballast, but not `runs`.
+pub(super) fn adopt_gap(files: &Files, had_ballast: bool) -> Result<()> {
     let Some(gap) = unmarked_gap(files)? else { return Ok(()) };
-    if is_behind_a_pin(files, gap)? {
+    if !had_ballast && !is_there(files, Name::Runs) && is_behind_a_pin(files, gap)? {
         tracing::warn!(segment = gap, "this segment was lost, or an earlier release dropped it");
         return mark_gap(files, gap);
     }
@@ -47,8 +47,12 @@ pub(super) fn adopt_gap(files: &Files) -> Result<()> {
 
 /// Whether a release that marks its gaps has written here. No earlier one makes these files.
 fn has_marks(files: &Files) -> bool {
-    // One with a bad inode is there too.
-    [Name::Runs, Name::Ballast].into_iter().any(|name| !matches!(files.size(name), Ok(None)))
+    is_there(files, Name::Runs) || is_there(files, Name::Ballast)
+}
+
+/// One with a bad inode is there too.
+fn is_there(files: &Files, name: Name) -> bool {
+    !matches!(files.size(name), Ok(None))
 }
 
 /// The first segment of the last gap, unless a mark covers it.

@@ -73,7 +73,7 @@ fn create(files: &Files, name: Name, prewrite: impl Fn() -> bool) -> Result<()> 
 
 impl Segments {
     /// Also gives the segments before a gap, which only a reader may need.
-    pub fn open(files: Arc<Files>, largest: u64) -> Result<(Self, Vec<Name>)> {
+    pub fn open(files: Arc<Files>, largest: u64, had_ballast: bool) -> Result<(Self, Vec<Name>)> {
         let mut listed = files.list(Dir::Commits)?;
         listed.retain(|name| matches!(name, Name::Segment { .. }));
         // These waited to be reused, and their names will be.
@@ -82,7 +82,7 @@ impl Segments {
         let live = listed.split_off(listed.len() - unbroken_end(&listed).len());
         if !listed.is_empty() {
             // Only `verify` depends on it.
-            drop(adopt_gap(&files));
+            drop(adopt_gap(&files, had_ballast));
         }
         let (making, named, is_awaited) = Default::default();
         Ok((

@@ -126,7 +126,11 @@ impl Opening {
     }
 
     fn segments(&self, orphans: &mut Vec<Garbage>) -> Result<Arc<Segments>> {
-        let (segments, stale) = Segments::open(self.files.clone(), self.options.segment_bytes)?;
+        let (segments, stale) = Segments::open(
+            self.files.clone(),
+            self.options.segment_bytes,
+            self.space.had_ballast(),
+        )?;
         // A reader that pinned a root before an image was installed may need copies in them.
         orphans.extend(stale.into_iter().map(|name| Garbage::new(name, name.segment_size(), 0)));
         Ok(Arc::new(segments))

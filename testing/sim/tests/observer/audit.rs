@@ -337,7 +337,11 @@ fn an_earlier_pin_does_not_excuse_a_lost_segment() {
     (0..4).for_each(|_| _ = stage.churn());
     let second = stage.disk().names().into_iter().find(|name| name.segment_number() == 2).unwrap();
     stage.disk().remove(second.path());
-    assert_eq!(damaged_files_on(&stage.machine), [PathBuf::from("commits/0000000002-*.commits")]);
+    let lost = [PathBuf::from("commits/0000000002-*.commits")];
+    assert_eq!(damaged_files_on(&stage.machine), lost);
+    stage.close().unwrap();
+    stage.open().unwrap();
+    assert_eq!(damaged_files_on(&stage.machine), lost, "after a restart");
 }
 
 #[test]
