@@ -14,8 +14,10 @@ Three copies on one machine with 32 AMD EPYC cores, with 1 ms added to every fsy
 | `1086afe` | 5.6, 5.9, 5.9 | 8.2, 9.2, 9.2 | 4.6, 5.1, 4.9 | 221,000, 231,000, 170,000 | 387, 393, 343 |
 | 0.2.0 again, beside the next | 4.9, 5.3, 5.2 | 7.2, 7.8, 8.0 | 3.9, 4.3, 4.6 | 225,000, 224,000, 251,000 | 380, 379, 375 |
 | `39b09ee` | 5.2, 7.0, 5.4 | 7.7, 13.8, 8.1 | 4.2, 6.3, 4.5 | 257,000, 162,000, 251,000 | 399, 350, 387 |
+| 0.2.0 again, beside the next | 5.1, 5.1, 5.4 | 8.1, 7.5, 8.0 | 4.3, 4.2, 4.5 | 196,000, 255,000, 241,000 | 365, 389, 379 |
+| `f67d695`, the last code | 6.0, 5.8, 5.9 | 9.0, 8.8, 9.5 | 5.0, 4.9, 5.0 | 260,000, 233,000, 252,000 | 417, 387, 407 |
 
 No run had an error or a wrong answer. At `7c71a55` the latencies' medians lay within the old build's range. At `1086afe` they are 8 to 10% above the old
 build's, and the ranges overlap, so three runs suggest a cost and do not prove one. At `39b09ee` they are 4% above it. Its worst run waited 91 s for the host's CPUs, where the
-others waited 2 to 6 s. The peaks vary too much to compare, and the CPU includes their commits.
+others waited 2 to 6 s. At `f67d695` they are 13 to 15% above it, and the ranges do not overlap: that is about 1 ms, and it was not traced to any one fix. The peaks vary too much to compare, and the CPU includes their commits.
 Small machines were not measured, and only one fix by itself: that of 365, whose entry has the figures. Each bug's entry has its cost in availability and protocol.

@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the review of 5e87bd0
+Last fix tried by: the tester of the store's fixes, who reran its script
 
 **How it showed.** After a failover between clocks 7 s apart, `watch --since` started after commits that were dated later.
 

@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the review of 5e87bd0
+Last fix tried by: the tester of the clients' and backups' fixes, who ran it
 
 **How it showed.** A copy of the volume, mounted beside the original, added a backup. The original was then refused, and a restore
 gave the copy.

@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the tester of the core
+Last fix tried by: the tester of the store's fixes, who only read it
 
 **How it showed.** One bit flipped in a table's inode, on ext4. Reads of that shard failed while its node led, no repair began, and the status said healthy. With a log, the node did not start.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the clients and connectors
+Last fix tried by: the tester of the store's fixes, who reran its script
 
 **How it showed.** A node knew that it had stalled, and both peers were well. `watch --follower-reads` printed 1 of 11 commits and `dump` 393 of 801 lines, and neither ended in 100 s.
 

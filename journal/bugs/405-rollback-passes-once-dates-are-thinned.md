@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the fixer of the backups, from reading
+Last fix tried by: the tester of the clients' and backups' fixes, who ran it
 
 **How it showed.** In a test, a directory was rolled back by two seconds, and its backup was refused. After 4,100 more commits
 over two hours, with its history gone, the backup was made, with a gap.

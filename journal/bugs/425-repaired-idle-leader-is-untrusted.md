@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the tester of replication's newest fixes
+Last fix tried by: the tester of the last fixes, who ran it, in a case that the unfixed code passes too
 
 **How it showed.** A damaged leader handed over, and was repaired while no commits flowed. If the third node died during the fetch, there was no leader
 until it came back, in 9 runs of 9.

@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the tester of the store's fixes
+Last fix tried by: the tester of the store's fixes, who ran it
 
 **How it showed.** With one bit flipped in the inode of `reserve`, `watermark`, `lock` or a log that a torn commit had started, `serve` exited and named the file. With `runs` or a log of shard 0, dumps failed. With the mark of a purge, the next purge did.
 

@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the tester of the operator's tools
+Last fix tried by: the tester of replication's fixes, who ran it
 
 **How it showed.** The copy of its directory was refused as a seed, after the node had been stopped for the move. The error named
 `backup` and `restore`. Release 0.2.0 does so too.

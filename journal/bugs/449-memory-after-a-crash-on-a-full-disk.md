@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the tester of the store's latest fixes
+Last fix tried by: the tester of the store's fixes, who ran it
 
 **How it showed.** A lone node with 256 MiB was killed under load, and another program filled its disk. After the restart one scan of each shard took it to 413 to 433 MiB, against 384. With room it took at most 216.
 The script can miss it: in five more runs it showed the fault 2 times.

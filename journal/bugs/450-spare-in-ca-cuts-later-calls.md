@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the last fixes
+Last fix tried by: the tester of the clients' and backups' fixes, who read it and reran its script
 
 **How it showed.** The clients' certificates came from an authority that only the nodes listed. Once an unused intermediate in the clients' `ca.pem` had expired, each new
 connection ended after a quarter of the time since, and a dump failed with "this side's certificate has expired". The fix for 447 caused it.

@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the tester of the latest fixes
+Last fix tried by: the tester of the clients' and backups' fixes, who ran it
 
 **How it showed.** In 5 of the tester's 14 layouts of links, a first backup went to the disk beneath a volume that was not
 mounted, and exited 0. The fix for 439 caused it. Release 0.2.0 has no such guard, and fails the script too.

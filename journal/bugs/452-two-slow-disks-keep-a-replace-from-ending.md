@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the last fixes
+Last fix tried by: the tester of replication's fixes, who reran its script
 
 **How it showed.** On a quiet partition the staying follower's syncs took 3.5 s, and the new node's 4.2 s. `replace` timed out, and the leader wrote one trial entry after another.
 The fix for 448 caused it. On a loaded machine the script showed it in two runs of four.

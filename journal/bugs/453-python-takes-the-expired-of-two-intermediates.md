@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the last fixes
+Last fix tried by: the tester of the clients' and backups' fixes, who read it and reran its script
 
 **How it showed.** An intermediate was renewed with the same name and key, and the new one was appended to `ca.pem`. At the old one's expiry every Python client failed with
 "certificate has expired". Nodes and the Rust client went on. With 0.2.0 only new connections failed; since the fix for 447 open ones end too.

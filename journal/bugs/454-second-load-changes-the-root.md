@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the tester who checked the record against every promise
+Last fix tried by: the tester of the clients' and backups' fixes, who ran it
 
 **How it showed.** `dump-load` failed in the full check from outside, whose rule is that a second load changes nothing. The rerun printed `loaded: 0`, and yet every key had a
 new version. Keys and values were the same. Release 0.2.0 leaves equal keys alone.

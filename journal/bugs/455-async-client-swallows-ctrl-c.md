@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the clients and connectors
+Last fix tried by: the tester of the clients' and backups' fixes, who ran it
 
 **How it showed.** A consumer of a feed got Ctrl-C while it worked on a batch. It took 30 more batches, and still ran 8 s later. Release 0.2.0 does not have it.
 

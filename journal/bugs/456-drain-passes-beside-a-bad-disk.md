@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the core
+Last fix tried by: the tester of replication's fixes, who ran it
 
 **How it showed.** One follower's disk went bad while no commits flowed. `drain` of another node exited 0, and its restart left the partition with no leader.
 Release 0.2.0 does so too.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the core
+Last fix tried by: the tester of the store's fixes, who reran its script
 
 **How it showed.** A follower's file system was frozen on a quiet partition. `compact --purge` printed nothing in 100 s. Release 0.2.0 does the same.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the core
+Last fix tried by: the tester of replication's fixes, who ran it
 
 **How it showed.** One new node caught up, and its disk failed while the other still fetched. The leader then began to promote it, and that step needs it. Two
 sound nodes ran with no leader, and `--abandon` failed. Release 0.2.0 does so too.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of replication's fixes, who ran it
 
 **How it showed.** The old node of a recreated lone partition started with wrong bytes in `map` and `map.spare`, and served old data. No node ever calls it.
 

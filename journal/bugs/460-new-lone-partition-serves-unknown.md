@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of replication's fixes, who ran it
 
 **How it showed.** Partition 0 was down and the command had gone when a lone node founded partition 1. That node saved a commit. Had it then lost its
 volume, a rerun of `init` would have found only the plan, as in 324.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of replication's fixes, who only read this entry
 
 **How it showed.** Under `promtool`, with the partition still gone after 50 hours, nothing paged.
 

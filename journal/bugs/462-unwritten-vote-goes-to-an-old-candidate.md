@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of replication's fixes, who only read it
 
 **How it showed.** In the simulation, with the trailers cut from two nodes' messages, the third gave them a vote that its disk did not have. No loss was
 seen. The fix for 319 caused it.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the core
+Last fix tried by: the tester of replication's fixes, who ran it
 
 **How it showed.** With the leader's `tables` made immutable, 500 puts took 8 s in place of 0.15 s, beside two sound followers. `cluster status` listed no problem.
 5e87bd0 does the same.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the core
+Last fix tried by: the tester of replication's fixes, who reran its script
 
 **How it showed.** The leader's ext4 was shut down while no commit got as far as a write. Gets of keys in tables, and commits with conditions on them, failed for
 all of 30 s beside two sound followers. Release 0.2.0 does so too.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the store's fixes, who ran it
 
 **How it showed.** In the simulator. A shard's log was missing or short at an open, and later commits to that shard were saved into it, behind a hole. Putting the file back from a copy, which would
 have mended the shard, then lost them. And where only a table was missing, the shard's sound log could be emptied under the store with no notice.

@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the store's fixes, who ran it in part
 
 **How it showed.** In the simulator. A directory was swapped for an older copy, whose node had no room to write `runs`. Once history had passed the shown root, the observer said fresh in the other history.
 

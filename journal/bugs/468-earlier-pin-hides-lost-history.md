@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the store's fixes, who ran it
 
 **How it showed.** In the simulator. While a reader held a snapshot from before a segment that was then lost, `verify` named nothing.
 

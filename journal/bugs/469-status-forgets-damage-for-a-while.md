@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the store's fixes, who ran it in part
 
 **How it showed.** In the simulator. A power loss after a find took the file `suspects`. After any restart, `Store::damage` was empty until the check had ended.
 

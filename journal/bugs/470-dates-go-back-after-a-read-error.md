@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the store's fixes, who only read it
 
 **How it showed.** In the simulator. A clock was 100 s ahead for one commit, and the node crashed. The open replayed that record and could not read it a second time, and the next commit was dated 100 s before it.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the store's fixes, who ran it in part
 
 **How it showed.** In the simulator, whose machines share a boot id as clones of one running machine do. One had run for 10 hours longer, with no time service. It fetched an image, and took new commits for that old.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the clients and connectors
+Last fix tried by: the tester of the clients' and backups' fixes, who ran it
 
 **How it showed.** A commit with its caller's identity was cancelled around a restart. The next commit sent it again in the background, that copy was delayed, and
 it overwrote the next commit's value. Release 0.2.0 sends no such copies, and makes no such promise.

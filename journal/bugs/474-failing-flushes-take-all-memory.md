@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the core
+Last fix tried by: the tester of replication's fixes, who ran it
 
 **How it showed.** With `tables` made immutable, a lone node with `--memory 32MiB` took one commit of 4 MB a second, refused none, and reached 380 MiB in 90 s.
 5e87bd0 does the same.

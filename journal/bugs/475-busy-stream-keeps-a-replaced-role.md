@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the clients' and backups' fixes, who ran it
 
 **How it showed.** A client that never paused was given the files of `read` in place of `write`. A minute later its commits were still saved.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the clients' and backups' fixes, who read it and reran its script
 
 **How it showed.** The node trusted its issuer as a root, and the client needed a cross-certificate for it. With the node's clock a minute ahead, the client
 saved a commit 3 s after that had expired by its own clock. So it did if only its own `ca.pem` listed it.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fix for 416
+Last fix tried by: the tester of the clients' and backups' fixes, who read it and reran its script
 
 **How it showed.** A node's clock was two hours ahead for a moment, past the date of an intermediate in `ca.pem`. With the clock right again, that one's
 clients were still turned away 30 s later. The fix for 416 caused it: 0.2.0 passes the script.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the clients' and backups' fixes, who ran it
 
 **How it showed.** Two `bindfs` mounts of one small volume stood for two machines. Like NFS, they pass on the locks of plain files and not those of directories. One backup was held as it
 linked its record, and the other filled the volume. The first exited 0, and its restore failed for a missing pack. Through one mount it restored.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the core
+Last fix tried by: the tester of replication's fixes, who ran it
 
 **How it showed.** One bit was flipped in a follower's log while the third node was down, so the repair waited. With `--memory 32MiB` the follower took 437 MiB for
 400 MB of puts. 5e87bd0 does the same.

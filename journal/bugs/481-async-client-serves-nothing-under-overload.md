@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the tester of the clients and connectors
+Last fix tried by: the tester of the clients' and backups' fixes, who read it and reran its script
 
 **How it showed.** Answers took 2 s, and 360 requests came each second, where 512 turns carry 256. After 15 to 30 s none was answered any more. After an outage of 35 s at 1,000
 commits a second, most failed for another 30 s.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the operator's tools
+Last fix tried by: the tester of the last fixes, who ran it
 
 **How it showed.** A disk gave errors for a moment, so that a table's sync failed and so did its removal. Every later purge of that run exited 0, and the table kept values that were deleted since. 0.2.0 has it too.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the operator's tools
+Last fix tried by: the tester of the last fixes, who ran it
 
 **How it showed.** `--abandon` came while the node was still enrolling, or at any time after an enrolment that had failed on a passing disk error. It exited 0, and the node
 then grew: at once, or at its next start. The manual's next step emptied two of three voters, and the partition had no leader. Release 0.2.0 has the first way too.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the operator's tools
+Last fix tried by: the tester of the last fixes, who ran it
 
 **How it showed.** A rerun that began while the node was still enrolling failed with "the partition already has other members". The growth went on. Release 0.2.0 has it too.
 

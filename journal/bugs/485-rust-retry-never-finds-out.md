@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the clients and connectors
+Last fix tried by: the tester of the clients' and backups' fixes, who read it and reran its script
 
 **How it showed.** A commit of 1 MB with its caller's identity needed 5 s, and had 4. It was saved, and nine tries in 46 s all ended as unknown. Release 0.2.0 does the same.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the operator's tools
+Last fix tried by: the tester of the last fixes, who ran it
 
 **How it showed.** One node was down, and the other two had a bad table in shards 1 and 2. `dump --shard 3` failed after its timeout. 0.2.0 has it too.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the clients' and backups' fixes, who ran it, with no crash
 
 **How it showed.** In the simulator, 32,768 clients had had a conflict. A stream then sent one rule too many, and a removal under another name. After a crash both
 were sent again, and the first got `seq` 3 behind the second's 2. It was not run on real programs.

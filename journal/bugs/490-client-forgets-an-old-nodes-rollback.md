@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: a reading of the fixed entries
+Last fix tried by: the tester of the last fixes, who ran it in Python
 
 **How it showed.** As 32, with this release's Python client and a node of 0.2.0: after one commit by anybody, it read the old value with no error.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of replication's fixes
+Last fix tried by: the tester of the last fixes, who ran it
 
 **How it showed.** With a lone partition's `tables` immutable, every put was refused, and `--check` exited 0 with no problem listed.
 

@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the tester of replication's fixes
+Last fix tried by: the tester of the last fixes, who ran it
 
 **How it showed.** One follower's `tables` was immutable, and `drain` of the other exited 0. Commits stopped 8 MB after that node did. Before the fix of 474 they crawled on,
 while the follower's memory grew.

@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Found by: the tester of replication's fixes
+Last fix tried by: the tester of the last fixes, who only read it
 
 **How it showed.** A follower's flushes failed until its logs were full, and later another node was killed. There was no leader and no read. That follower said that a write
 had not returned, and to restart its machine. The entry of 474 said that reads go on.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the clients' and backups' fixes
+Last fix tried by: the tester of the closing fixes, who ran it
 
 **How it showed.** 10,000 appends under 50 names, of which 1% failed, took 14 s where they had taken 0.1 s. Nothing was lost. The fix of 489 caused it.
 
@@ -13,4 +14,4 @@ Found by: the tester of the clients' and backups' fixes
 
 **What failed.** To reset the pause at any progress was weighed and not built: a refusal is progress too, and an overloaded node would lose its rest.
 
-**Cost.** One look at the unsaved commits of each answer. Not timed.
+**Cost.** One look at the unsaved commits of each answer. The new stream that 489 costs stays: the tester of the last fixes measured about 9 ms for each failed `append`, on a loaded machine.

@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the operator's tools
+Last fix tried by: the tester of the closing fixes, who ran it
 
 **How it showed.** One disk error as a node took its seat left it with no label until its next start. Its scheduled backups named no partition and counted no failure,
 and `cluster restore` refused them. Release 0.2.0 has it too.

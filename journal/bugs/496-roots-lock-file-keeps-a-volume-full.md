@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the clients' and backups' fixes
+Last fix tried by: the tester of the closing fixes, who ran it
 
 **How it showed.** A `--full` that filled the volume kept its packs, and the next backup failed, if root had made the place's first `--full`. The fix of 478 caused it.
 

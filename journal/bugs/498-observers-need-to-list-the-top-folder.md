@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the store's fixes
+Last fix tried by: the tester of the closing fixes, who reran its script
 
 **How it showed.** With that folder at mode 711, another user's `observe`, `dump`, `verify` and `watch` failed on a healthy store. The fixes of 467 and 468 caused it.
 

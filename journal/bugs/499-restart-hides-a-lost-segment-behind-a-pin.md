@@ -2,6 +2,7 @@
 
 Status: fixed
 Found by: the tester of the store's fixes
+Last fix tried by: the tester of the closing fixes, who ran it
 
 **How it showed.** `verify` named a lost segment of history behind a reader's pin, and exited 0 after a restart. The fix of 468 had left it.
 
@@ -15,4 +16,4 @@ Script in CI: wrong/restart-hides-a-lost-segment-behind-a-pin
 
 **What failed.** The first guess was that the open writes `runs` before it looks for gaps. It is the ballast that comes first, so its size at the open is kept.
 
-**Cost.** One call at an open that finds a gap. If a replica's first open after an upgrade crashes before it has marked a gap of 0.2.0, `verify` calls that gap lost while its pin lasts.
+**Cost.** One call at an open that finds a gap. It made 503 last longer.
