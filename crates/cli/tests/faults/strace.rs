@@ -87,8 +87,11 @@ fn a_commit_to_busy_shards_writes_to_their_logs_and_maps_nothing() {
     let commit = r#"{"ops":[{"op":"put","shard":3,"key":"a","value":"v"},
         {"op":"put","shard":9,"key":"b","value":"v"}]}"#;
     let Some(calls) = traced(&[commit; 8], "4KiB") else { return };
-    let commits: Vec<_> = calls.split(|call| call == "reply").collect();
+    // A commit can begin before the result of the last is printed, so their syncs tell them apart.
+    let mut disk_calls = calls[..calls.iter().rposition(|call| call == "reply").unwrap()].to_vec();
+    disk_calls.retain(|call| call != "reply");
+    let commits: Vec<_> = disk_calls.split_inclusive(|call| call == "fdatasync commits").collect();
     let writes = ["pwrite64 logs/00003", "pwrite64 logs/00009", "pwrite64 commits"];
-    assert_eq!(commits[7], [&writes[..], &["fdatasync commits"]].concat());
+    assert_eq!(commits[commits.len() - 1], [&writes[..], &["fdatasync commits"]].concat());
     assert!(!calls.iter().any(|call| call.starts_with("mmap")), "{calls:?}");
 }
