@@ -91,6 +91,7 @@ fn a_commit_to_busy_shards_writes_to_their_logs_and_maps_nothing() {
     let mut disk_calls = calls[..calls.iter().rposition(|call| call == "reply").unwrap()].to_vec();
     disk_calls.retain(|call| call != "reply");
     let commits: Vec<_> = disk_calls.split_inclusive(|call| call == "fdatasync commits").collect();
+    assert!(commits.len() >= 8, "each has a sync of its own before the last reply: {calls:?}");
     let writes = ["pwrite64 logs/00003", "pwrite64 logs/00009", "pwrite64 commits"];
     assert_eq!(commits[commits.len() - 1], [&writes[..], &["fdatasync commits"]].concat());
     assert!(!calls.iter().any(|call| call.starts_with("mmap")), "{calls:?}");
