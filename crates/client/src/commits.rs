@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use shardroot_store::limits;
+use shardroot_types::limits;
 use shardroot_wire::{EncodedBatch, EncodedCommit, parse_root, pb};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Response, Streaming};

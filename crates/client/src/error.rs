@@ -70,8 +70,8 @@ impl From<Malformed> for Error {
     }
 }
 
-impl From<shardroot_store::Error> for Error {
-    fn from(error: shardroot_store::Error) -> Self {
+impl From<shardroot_types::Error> for Error {
+    fn from(error: shardroot_types::Error) -> Self {
         shardroot_wire::status_of(error).into()
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_util::TryFutureExt;
 use futures_util::future::join_all;
-use shardroot_store::observer::Selection;
+use shardroot_types::Selection;
 use shardroot_wire::{Malformed, parse_head, pb};
 use tonic::Streaming;
 

@@ -32,12 +32,12 @@ mod window;
 
 use std::time::Duration;
 
-pub use shardroot_store::audit::Proof;
-pub use shardroot_store::observer::{Change, Cursor};
-pub use shardroot_store::{
+pub use shardroot_types::Proof;
+pub use shardroot_types::{
     Answer, Bytes, Cause, Commit, CommitError, Condition, Expect, Head, Identity, Item, Op,
     Outcome, Page, Read, Reads, Receipt, Retention, Root, Scan, Seq, ShardId, Versioned,
 };
+pub use shardroot_types::{Change, Cursor};
 pub use shardroot_wire::{Tls, TlsFiles, pb};
 
 pub use client::Client;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_store::limits;
+use shardroot_types::limits;
 use shardroot_wire::{pb, repeated};
 use tokio::time::Instant;
 use tokio_stream::wrappers::ReceiverStream;

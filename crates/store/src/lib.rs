@@ -25,16 +25,10 @@
 //! modules are for tools that copy, check or simulate a store, and may change between releases.
 
 pub mod audit;
-pub mod catalog;
 mod checkpoint;
 mod close;
-mod commit;
 mod core;
 mod delivery;
-pub mod disk;
-pub mod env;
-mod error;
-pub mod format;
 mod governor;
 pub mod image;
 pub mod layout;
@@ -45,24 +39,23 @@ pub mod observer;
 mod open;
 mod options;
 mod pipeline;
-mod prefetch;
-mod read;
 mod reclaim;
 mod release;
 mod replica;
 mod retention;
-pub mod roots;
 mod runs;
 mod shared;
 mod space;
 mod stats;
 mod store;
 mod stream;
-mod table;
-pub mod tree;
-pub mod watermark;
 
 pub use bytes::Bytes;
+pub use shardroot_disk::{disk, env, watermark};
+use shardroot_tree::{Map, read, table};
+pub use shardroot_tree::{catalog, format, tree};
+pub use shardroot_types::{Answer, Item, Page, Read, Reads, Scan, Seq, ShardId, Versioned, roots};
+use shardroot_types::{commit, error, prefetch};
 
 pub use catalog::Info;
 pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appended_key, limits};
@@ -73,7 +66,6 @@ pub use maintenance::{Compacted, ShardStats, StorageStats};
 pub use open::{Recovery, connection_limit};
 pub use options::Options;
 pub use pipeline::Recipient;
-pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned};
 pub use replica::{Bounds, Event, LogEntry, ReplicaLog};
 pub use retention::{KeyAges, Retention};
 pub use roots::{Head, Root};
@@ -86,13 +78,3 @@ pub use stream::Stream;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/library.md")]
 struct Manual;
-
-/// A commit's place in the store's one order. A new store is at 0.
-pub type Seq = u64;
-
-/// A shard's number, from 0.
-pub type ShardId = u32;
-
-/// Hash maps with a fixed seed, so that a simulated run iterates them the same way each time.
-/// Keys that callers choose do not belong in one.
-pub(crate) type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use prost::Message;
 use prost::bytes::Buf;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
-use shardroot_store::limits::COMMIT_OPS;
+use shardroot_types::limits::COMMIT_OPS;
 use tonic::Status;
 use tonic::codec::{self, BufferSettings, DecodeBuf};
 use tonic_prost::ProstEncoder;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardroot_store::{
+use shardroot_types::{
     Cause, Commit, CommitError, Condition, Expect, Identity, Op, Receipt, Retention,
 };
 

@@ -5,7 +5,7 @@
 
 use prost::Message;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
-use shardroot_store::{Bytes, Commit};
+use shardroot_types::{Bytes, Commit};
 use tonic::Status;
 
 use crate::codec::{malformed, parts_within_limit};
@@ -60,7 +60,7 @@ impl ReceivedBatch {
 
 #[cfg(test)]
 mod tests {
-    use shardroot_store::{Expect, Identity};
+    use shardroot_types::{Expect, Identity};
 
     use super::*;
 

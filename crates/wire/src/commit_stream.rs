@@ -7,7 +7,7 @@
 use prost::Message;
 use prost::bytes::BufMut;
 use prost::encoding::{WireType, encode_key, encode_varint, message};
-use shardroot_store::{Bytes, Commit};
+use shardroot_types::{Bytes, Commit};
 use tonic::client::Grpc;
 use tonic::codec::{Codec, EncodeBuf, Encoder};
 use tonic::codegen::http::uri::PathAndQuery;
@@ -98,7 +98,7 @@ impl Encoder for BatchCodec {
 
 #[cfg(test)]
 mod tests {
-    use shardroot_store::Identity;
+    use shardroot_types::Identity;
 
     use super::*;
 

@@ -1,8 +1,8 @@
 //! Changes and proofs, to and from the wire.
 
-use shardroot_store::Op;
-use shardroot_store::audit::Proof;
-use shardroot_store::observer::{Change, Cursor};
+use shardroot_types::Op;
+use shardroot_types::Proof;
+use shardroot_types::{Change, Cursor};
 
 use crate::{Malformed, parse_all, parse_head, parse_root, pb, root_bytes};
 
@@ -63,7 +63,7 @@ impl TryFrom<pb::Proof> for Proof {
 
 #[cfg(test)]
 mod tests {
-    use shardroot_store::Commit;
+    use shardroot_types::Commit;
 
     use super::*;
     use crate::repeated;

@@ -13,7 +13,7 @@ pub mod read_stream;
 mod status;
 mod tls;
 
-use shardroot_store::{Bytes, Head, Root, limits};
+use shardroot_types::{Bytes, Head, Root, limits};
 use tonic::Status;
 
 pub use codec::decode;

@@ -1,6 +1,6 @@
 //! Reads and their answers, to and from the wire.
 
-use shardroot_store::{Answer, Item, Page, Read, Reads, Scan, Versioned};
+use shardroot_types::{Answer, Item, Page, Read, Reads, Scan, Versioned};
 
 use crate::pb::{self, answer, read};
 use crate::{Malformed, parse_all, parse_head, repeated};

@@ -7,8 +7,7 @@ use prost::Message;
 use prost::encoding::{
     DecodeContext, WireType, decode_key, encoded_len_varint, message, skip_field,
 };
-use shardroot_store::format::entry::put_varint;
-use shardroot_store::{Answer, Bytes, Head, Item, Page, Reads, Versioned};
+use shardroot_types::{Answer, Bytes, Head, Item, Page, Reads, Versioned};
 use tonic::Status;
 
 use crate::codec::{check_parts, malformed};
@@ -156,6 +155,10 @@ fn nested_len(len: usize) -> usize {
     number_len(len as u64) + len
 }
 
+fn put_varint(out: &mut Vec<u8>, number: u64) {
+    prost::encoding::encode_varint(number, out);
+}
+
 fn put_key(out: &mut Vec<u8>, field: u8, kind: WireType) {
     out.push(field << 3 | kind as u8);
 }
@@ -177,7 +180,7 @@ fn put_bytes(out: &mut Vec<u8>, field: u8, bytes: &[u8]) {
 
 #[cfg(test)]
 mod tests {
-    use shardroot_store::{Read, Root, Scan};
+    use shardroot_types::{Read, Root, Scan};
 
     use super::*;
 

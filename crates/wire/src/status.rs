@@ -1,6 +1,6 @@
 //! The store's errors as gRPC statuses.
 
-use shardroot_store::{Cause, CommitError, Error};
+use shardroot_types::{Cause, CommitError, Error};
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
 

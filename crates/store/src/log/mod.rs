@@ -9,7 +9,6 @@ mod gaps;
 mod reader;
 mod segments;
 mod shard;
-mod unfinished;
 mod writer;
 
 pub(crate) use gaps::{check_gap, mark_gap};
@@ -18,5 +17,5 @@ pub(crate) use reader::{history_segments, list_segments};
 pub(crate) use segments::Segments;
 pub use segments::create_segments;
 pub(crate) use shard::{Appended, ShardLogs, ShardTail, Unsent};
-pub(crate) use unfinished::Unfinished;
+pub(crate) use shardroot_disk::unfinished::Unfinished;
 pub(crate) use writer::{OpenSegment, SYNC_LANES, Writer};

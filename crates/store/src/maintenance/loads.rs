@@ -26,7 +26,8 @@ impl Store {
         if !is_chosen(RULES_SHARD) {
             self.compact(Some(RULES_SHARD))?;
         }
-        let narrowings = tree.tables().0.expiry.loads().narrowings(self, is_chosen)?;
+        let narrowings =
+            tree.tables().0.expiry.loads().narrowings(|scan| self.scan(scan), is_chosen)?;
         let is_done = core.poll(FLUSH_WAIT, FLUSH_POLL, || {
             let (_open, mut planner) = (open()?, maintenance.planner.lock());
             // A flush would put back the list that it began with.

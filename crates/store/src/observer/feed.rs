@@ -14,23 +14,12 @@ use crate::format::entry::{self, LoggedOp};
 use crate::format::record::{Place, Position, Record};
 use crate::log::{Reader, batch_of};
 use crate::{Info, Op, Result, Seq, ShardId};
+pub use shardroot_types::Change;
 
 /// What a decoded operation takes beyond its keys and value.
 pub(super) const OP_OVERHEAD: usize = 128;
 /// [`Feed::advance`] reads about this much at most, if it finds less to give than it was asked for.
 const STEP_BYTES: u64 = 4 << 20;
-
-/// One commit, as it was applied.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Change {
-    /// Its `seq`.
-    pub seq: Seq,
-    /// The leader's wall time when its batch was made, in microseconds since 1970. While that clock is
-    /// behind the date of an earlier commit, this stays at that date.
-    pub wall_micros: u64,
-    /// Its operations, in its own order. `add` and `append` have become puts.
-    pub ops: Vec<Op>,
-}
 
 /// Reads the commits after a [`Cursor`]. It pins nothing: one that falls out of the node's history
 /// fails with [`TooOld`](crate::Error::TooOld). One that starts beyond the store's root fails with

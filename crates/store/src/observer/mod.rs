@@ -16,7 +16,6 @@
 //! ```
 
 mod batches;
-mod cursor;
 mod feed;
 mod follower;
 mod pace;
@@ -36,10 +35,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-pub use cursor::{Cursor, Origin};
 pub use feed::{Change, Feed, changes_of};
 pub(crate) use pin::{look_again, pinned_through};
 pub use selection::{Selected, Selection};
+pub use shardroot_types::{Cursor, Origin};
 pub use snapshot::Snapshot;
 pub use status::{Observed, Stale, Status};
 pub use turns::{TURN_BYTES, give_way};

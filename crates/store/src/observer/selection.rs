@@ -1,17 +1,9 @@
 //! The part of a store that a dump takes.
 
 use crate::{Bytes, Item, Result, Scan, ShardId};
+pub use shardroot_types::Selection;
 
 use super::Snapshot;
-
-/// The keys that are in any of `shards` and begin with any of `prefixes`. An empty list allows all.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Selection {
-    /// The shards.
-    pub shards: Vec<ShardId>,
-    /// The prefixes. They may overlap.
-    pub prefixes: Vec<Bytes>,
-}
 
 /// Scans that give each of a selection's keys once, by shard and key. It ends after an error.
 ///

@@ -1,0 +1,222 @@
+//! The one door to the disk. Everything that a store or an observer does to files passes here, so
+//! the same code runs on a real file system and on a simulated one.
+
+mod calls;
+mod census;
+mod claim;
+mod file_system;
+mod files;
+mod forks;
+mod liveness;
+mod os;
+mod page_cache;
+mod relief;
+mod unreadable;
+mod watch;
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+pub use files::{Files, Handle};
+pub use liveness::sync_all;
+pub use os::OsDisk;
+pub use page_cache::PageCache;
+
+/// Background writes go to the disk this many bytes at a time, since a record's sync can queue
+/// behind them.
+pub const STEP_BYTES: u64 = 256 << 10;
+
+/// The unit in which the kernel caches files.
+pub const PAGE: u64 = 4096;
+
+/// One store's directory. Paths are relative to it, and the empty path is the directory itself.
+pub trait Disk: Send + Sync {
+    /// Where the directory is, for messages.
+    fn location(&self) -> &Path;
+    /// Opens a file.
+    fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>>;
+    /// Opens a file for reading, if that can be done without waiting for the device.
+    fn open_resident(&self, _path: &Path) -> Option<Box<dyn File>> {
+        None
+    }
+    /// Makes a directory if it is missing. The store's own directory is durable when this returns;
+    /// any other needs a [`sync_dir`](Self::sync_dir) of its parent.
+    fn create_dir(&self, path: &Path) -> io::Result<()>;
+    /// The names in a directory, in no set order.
+    fn list(&self, path: &Path) -> io::Result<Vec<String>>;
+    /// A file's length.
+    fn size(&self, path: &Path) -> io::Result<u64>;
+    /// Gives back any space that a file has [booked](File::book) past its end. Nothing may change
+    /// the file's length meanwhile.
+    fn unbook(&self, _path: &Path) {}
+    /// Gives a file a new name in one step, in place of any file with that name.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Lets whoever may open `from` open `to`.
+    fn copy_permissions(&self, _from: &Path, _to: &Path) -> io::Result<()> {
+        Ok(())
+    }
+    /// Removes a file's name. Open handles keep working.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    /// Makes a directory's entries durable, unless its file system fails meanwhile. Callers use
+    /// `sync_dir_checked`.
+    fn sync_dir(&self, path: &Path) -> io::Result<()>;
+    /// As [`File::check_alive`], for a directory.
+    fn check_alive(&self, _path: &Path) -> io::Result<()> {
+        Ok(())
+    }
+    /// The file system's size and free space.
+    fn space(&self) -> io::Result<Space>;
+    /// How the kernel's cache of files stands. `None` if it does not say.
+    fn page_cache(&self) -> Option<PageCache> {
+        None
+    }
+    /// Whether a sync that takes new blocks may also have to commit a journal.
+    fn may_have_journal(&self) -> bool {
+        true
+    }
+    /// Ties this disk, for good, to the directory that is now at its location. Once the location
+    /// leads elsewhere, this and every change fail. A directory that is unfit for a store, or lost
+    /// in that way, gives [`InvalidInput`](io::ErrorKind::InvalidInput).
+    fn claim(&self) -> io::Result<()> {
+        Ok(())
+    }
+    /// Starts to watch the claimed directory for changes that do not come through this disk, until
+    /// the watch is dropped. `None` if nothing else can change it.
+    fn watch(&self) -> io::Result<Option<Arc<dyn Watch>>> {
+        Ok(None)
+    }
+    /// Whether the file system is known to be ext4 with `fast_commit`.
+    fn commits_fast(&self) -> bool {
+        false
+    }
+    /// What the promises assume of the file system, and is known not to hold here.
+    fn unmet_assumptions(&self) -> Vec<String> {
+        Vec::new()
+    }
+}
+
+/// A watch on a store's directory. Once it has found a disturbance, the disk refuses every change
+/// that could reach another writer's files.
+pub trait Watch: Send + Sync {
+    /// Says what was removed, moved or replaced before this call, if anything was.
+    fn look(&self) -> Option<&str>;
+}
+
+/// An open file. Dropping it releases its locks.
+pub trait File: Send + Sync {
+    /// Reads some bytes at `offset`; 0 at the end of the file.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Fills `buffer` from `offset` and says true, if that needs no wait for the device.
+    fn read_resident(&self, _buffer: &mut [u8], _offset: u64) -> bool {
+        false
+    }
+    /// Hints that `range` is about to be read, so that the device gets one request for all of it.
+    fn prefetch(&self, _range: Range<u64>) {}
+    /// Writes some of `bytes` at `offset`, and says how many.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize>;
+    /// Makes the contents and length durable. After an error, the bytes written since the last
+    /// good sync may never reach the disk, whatever later syncs say. A file system that fails
+    /// meanwhile may give no error, so callers use `sync_checked`.
+    fn sync(&self) -> io::Result<()>;
+    /// Fails if the file system has shut down or turned read-only. It changes nothing.
+    fn check_alive(&self) -> io::Result<()> {
+        Ok(())
+    }
+    /// Sends a range to the disk, so that the next sync has less to do. It makes nothing durable,
+    /// and an error here means what one from a sync does.
+    fn write_back(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+    /// The length.
+    fn size(&self) -> io::Result<u64>;
+    /// The space that it takes, which holes do not.
+    fn allocated(&self) -> io::Result<u64> {
+        self.size()
+    }
+    /// Cuts the file, or extends it with a hole.
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    /// Turns a range into a hole, which reads as zeros. It keeps the length and needs no space.
+    /// Pages that a failed write-back left in the cache may stay: see [`Handle::blank`].
+    fn punch(&self, range: Range<u64>) -> io::Result<()>;
+    /// Extends the file to `size` and takes the space for it.
+    fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Hints that the file will grow to `size`, so that it can lie in one piece. The length stays.
+    fn book(&self, _size: u64) {}
+    /// Hints that the file's clean pages need not stay cached.
+    fn uncache(&self);
+    /// The same for `range` alone, which takes time in proportion.
+    fn uncache_range(&self, _range: Range<u64>) {}
+    /// Hints that writes should go straight to the device. From then on, their offsets, lengths and
+    /// addresses must be multiples of [`PAGE`].
+    fn bypass_cache(&self) {}
+    /// Hints that the pages of `range` are in use, so that memory is taken from others first.
+    fn keep_cached(&self, _range: Range<u64>) {}
+    /// Locks or unlocks a byte range for this handle, without waiting. False if another handle's
+    /// lock is in the way. An exclusive lock needs a writable handle.
+    fn try_lock(&self, lock: Lock, range: Range<u64>) -> io::Result<bool>;
+    /// Where another handle's exclusive lock that overlaps `range` starts, if there is one.
+    fn exclusive_lock_start(&self, range: Range<u64>) -> io::Result<Option<u64>>;
+}
+
+impl dyn Disk + '_ {
+    /// Whether there is a directory at `path`. A disk that cannot say gives an error.
+    pub fn has_dir(&self, path: &Path) -> crate::Result<bool> {
+        use io::ErrorKind::{NotADirectory, NotFound};
+        match self.list(path) {
+            Ok(_) => Ok(true),
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
+            Err(error) => Err(crate::Error::Io { file: path.into(), source: error.into() }),
+        }
+    }
+
+    /// [`sync_dir`](Disk::sync_dir), which counts only if the file system is alive after it.
+    pub fn sync_dir_checked(&self, path: &Path) -> io::Result<()> {
+        self.sync_dir(path).and_then(|()| self.check_alive(path))
+    }
+}
+
+impl dyn File + '_ {
+    /// [`sync`](File::sync), which counts only if the file system is alive after it.
+    pub fn sync_checked(&self) -> io::Result<()> {
+        self.sync().and_then(|()| self.check_alive())
+    }
+}
+
+/// How to open a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Mode {
+    /// Strictly for reading.
+    Read,
+    /// For reading and writing; it must exist.
+    Write,
+    /// As `Write`, but a missing file is made. An existing one keeps its contents.
+    Create,
+    /// As `Create`, but only its owner may open a new file.
+    CreatePrivate,
+}
+
+/// What [`File::try_lock`] should leave on a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lock {
+    /// No lock.
+    None,
+    /// A lock that other shared locks may overlap.
+    Shared,
+    /// A lock that nothing may overlap.
+    Exclusive,
+}
+
+/// A file system's size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    /// Bytes in all.
+    pub total: u64,
+    /// Bytes that an unprivileged process may still use.
+    pub free: u64,
+    /// Inodes in all, or 0 if the file system sets no limit.
+    pub inodes: u64,
+    /// Inodes that an unprivileged process may still use.
+    pub free_inodes: u64,
+}

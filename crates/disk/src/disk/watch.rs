@@ -1,0 +1,217 @@
+//! Notices when anything but the store removes, moves or replaces one of its files.
+//!
+//! A store has too many files to look at, so the kernel reports changes to their directories. It
+//! queues a report before the call that made the change returns. An empty queue after a record's
+//! sync therefore proves that no change was complete before that sync ended.
+
+use std::ffi::CStr;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::fs::{Mode, OFlags, openat};
+use rustix::io::Errno;
+
+use super::Watch;
+use super::census::Census;
+use super::claim::{Claim, refusal};
+use crate::names::{Dir, Name};
+
+#[derive(Default)]
+pub(super) struct Disturbance {
+    /// What was first noticed. From then on no commit is saved.
+    first: OnceLock<String>,
+    /// From this on nothing is written at all, since another writer may have the files.
+    ///
+    /// The loss of `lock` alone is not such a change: the watermark still keeps other writers out.
+    /// The store may then make its last checkpoint, which shows observers the last returned root.
+    grave: OnceLock<String>,
+}
+
+pub(super) struct OsWatch {
+    claim: Arc<Claim>,
+    /// A subdirectory can be swapped too, so each is reached through its own descriptor.
+    subdirs: Vec<(Dir, OwnedFd)>,
+    means: Means,
+    /// The paths that the store itself is removing or renaming. Held while the queue is read.
+    own_changes: Mutex<Vec<PathBuf>>,
+    pub disturbance: Arc<Disturbance>,
+}
+
+enum Means {
+    Queue(Queue),
+    /// A user may have only so many queues, and a lack of them must not keep a node from starting.
+    Census {
+        census: Mutex<Census>,
+        why: io::Error,
+    },
+}
+
+struct Queue {
+    inotify: OwnedFd,
+    dirs: Vec<(i32, Dir)>,
+}
+
+impl Disturbance {
+    pub fn check(&self) -> io::Result<()> {
+        self.grave.get().map_or(Ok(()), |what| Err(refusal(what.clone())))
+    }
+
+    fn note(&self, what: String) {
+        self.first.get_or_init(|| what.clone());
+        self.grave.get_or_init(|| what);
+    }
+
+    fn note_lost_lock(&self, what: String) {
+        self.first.get_or_init(|| what);
+    }
+}
+
+impl OsWatch {
+    pub fn start(claim: Arc<Claim>, location: &Path, shuns_inotify: bool) -> io::Result<Self> {
+        let mut subdirs = Vec::new();
+        for &dir in &Dir::ALL[1..] {
+            match openat(claim.dir(), dir.path(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+                // Recovery says whether anything in it is missed.
+                Err(Errno::NOENT) => {}
+                opened => subdirs.push((dir, opened?)),
+            }
+        }
+        let dirs = || subdirs.iter().map(|(dir, _)| *dir).chain([Dir::Top]);
+        let queue =
+            if shuns_inotify { Err(Errno::MFILE.into()) } else { Queue::open(location, dirs()) };
+        let means = match queue {
+            Ok(queue) => Means::Queue(queue),
+            Err(why) => {
+                Means::Census { census: Census::take(claim.dir(), dirs(), is_needed)?.into(), why }
+            }
+        };
+        let (own_changes, disturbance) = Default::default();
+        Ok(Self { claim, subdirs, means, own_changes, disturbance })
+    }
+
+    /// The subdirectory that holds `path`, and the rest of the path.
+    pub fn locate<'a>(&self, path: &'a Path) -> Option<(BorrowedFd<'_>, &'a Path)> {
+        let mut subdirs = self.subdirs.iter();
+        subdirs.find_map(|(dir, fd)| Some((fd.as_fd(), path.strip_prefix(dir.path()).ok()?)))
+    }
+
+    /// Runs the store's own removal or renaming of `paths`, and discards the reports of it.
+    pub fn own_change<T>(&self, paths: &[&Path], change: impl FnOnce() -> T) -> T {
+        self.own_changes.lock().extend(paths.iter().map(PathBuf::from));
+        let result = change();
+        let mut own_changes = self.own_changes.lock();
+        if let Means::Queue(queue) = &self.means {
+            self.read_queue(queue, &own_changes);
+        }
+        for path in paths {
+            self.note_own(path, true);
+            let at = own_changes.iter().position(|own| own == path).expect("it was added above");
+            own_changes.swap_remove(at);
+        }
+        result
+    }
+
+    /// Hears that the store may have made the file at `path`.
+    pub fn note_made(&self, path: &Path) {
+        self.note_own(path, false);
+    }
+
+    fn note_own(&self, path: &Path, replaces: bool) {
+        let entry = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+        if let Means::Census { census, .. } = &self.means
+            && Dir::ALL
+                .iter()
+                .any(|&dir| Some(dir.path()) == path.parent() && is_needed(dir, entry))
+        {
+            census.lock().note(self.claim.dir(), path, replaces);
+        }
+    }
+
+    pub fn unmet_assumption(&self) -> Option<String> {
+        let Means::Census { why, .. } = &self.means else { return None };
+        Some(format!(
+            "inotify is not available ({why}), so the store must look for removed files itself, \
+             which slows commits: raise fs.inotify.max_user_instances"
+        ))
+    }
+
+    fn note_lost(&self, path: &Path, is_removed: bool) {
+        let what = format!("{} was removed, moved or replaced while in use", path.display());
+        if path == Name::Lock.path() && is_removed {
+            self.disturbance.note_lost_lock(what);
+        } else {
+            self.disturbance.note(what);
+        }
+    }
+
+    fn read_queue(&self, queue: &Queue, own_changes: &[PathBuf]) {
+        let mut buffer = [MaybeUninit::uninit(); 1024];
+        let mut reports = inotify::Reader::new(&queue.inotify, &mut buffer);
+        // The one error that this read can give says that the queue is empty.
+        while let Ok(report) = reports.next() {
+            if report.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                self.disturbance.note("more files were removed or moved than can be told".into());
+            } else if let Some(path) = queue.path_of(report.wd(), report.file_name())
+                && !own_changes.contains(&path)
+            {
+                self.note_lost(&path, report.events().contains(ReadFlags::DELETE));
+            }
+        }
+    }
+}
+
+impl Watch for OsWatch {
+    fn look(&self) -> Option<&str> {
+        if let Err(lost) = self.claim.check() {
+            // With no queue, the loss of the other files may show only later.
+            if matches!(self.means, Means::Queue(_)) && self.claim.is_in_place() {
+                self.disturbance.note_lost_lock(lost.to_string());
+            } else {
+                self.disturbance.note(lost.to_string());
+            }
+        }
+        let own_changes = self.own_changes.lock();
+        match &self.means {
+            Means::Queue(queue) => self.read_queue(queue, &own_changes),
+            Means::Census { census, .. } => {
+                let lost = census.lock().lost(self.claim.dir(), &own_changes);
+                lost.iter().for_each(|path| self.note_lost(path, false));
+            }
+        }
+        self.disturbance.first.get().map(String::as_str)
+    }
+}
+
+impl Queue {
+    fn open(location: &Path, dirs: impl Iterator<Item = Dir>) -> io::Result<Self> {
+        let inotify = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
+        let watch = |path: &Path, what| inotify::add_watch(&inotify, location.join(path), what);
+        // `cp` overwrites files in place. No store writes to its lock, so that gives a copy away.
+        watch(&Name::Lock.path(), WatchFlags::MODIFY)?;
+        let changes = WatchFlags::DELETE | WatchFlags::MOVE;
+        let dirs = dirs.map(|dir| Ok((watch(dir.path(), changes)?, dir)));
+        Ok(Self { dirs: dirs.collect::<io::Result<_>>()?, inotify })
+    }
+
+    /// What a report is about, unless the store can do without that.
+    fn path_of(&self, watched: i32, entry: Option<&CStr>) -> Option<PathBuf> {
+        let Some(&(_, dir)) = self.dirs.iter().find(|(number, _)| *number == watched) else {
+            return Some(Name::Lock.path());
+        };
+        let Some(entry) = entry else { return Some(dir.path().into()) };
+        let entry = entry.to_str().ok()?;
+        is_needed(dir, entry).then(|| dir.path().join(entry))
+    }
+}
+
+/// Whether the store cannot do without `entry` of `dir`.
+fn is_needed(dir: Dir, entry: &str) -> bool {
+    Name::parse(dir, entry).is_some_and(|name| {
+        !matches!(name, Name::Reserve | Name::Suspects | Name::Runs | Name::Run(..) | Name::Gap(_))
+    }) || Dir::ALL.iter().any(|subdir| subdir.path() == dir.path().join(entry))
+}

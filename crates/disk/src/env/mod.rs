@@ -1,0 +1,127 @@
+//! Everything that a store takes from the world: a disk, time, threads and randomness.
+//!
+//! The store's work is cut into jobs that run to completion and never wait for one another. On a
+//! real system they run on thread pools. A simulation runs the same jobs one at a time, in an order
+//! drawn from a seed.
+
+mod fan_out;
+mod os;
+mod threads;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_channel::oneshot;
+
+pub use os::trim_heap;
+pub use os::{raise_descriptor_limit, resident_bytes};
+
+use crate::disk::{Disk, OsDisk};
+
+/// The world that a store or an observer runs in.
+#[derive(Clone)]
+pub struct Env {
+    /// The store's directory.
+    pub disk: Arc<dyn Disk>,
+    /// Time.
+    pub clock: Arc<dyn Clock>,
+    /// Runs jobs.
+    pub scheduler: Arc<dyn Scheduler>,
+    /// Draws a random number, for identities that must not repeat.
+    pub random: Arc<dyn Fn() -> u64 + Send + Sync>,
+}
+
+/// Tells the time.
+pub trait Clock: Send + Sync {
+    /// Time since the machine started, the same for all its processes. It never goes back.
+    fn monotonic(&self) -> Duration;
+    /// Names this start of this machine. Two monotonic times compare only if it is the same.
+    fn boot(&self) -> u64 {
+        0
+    }
+    /// Microseconds since 1970. It may jump either way.
+    fn wall_micros(&self) -> u64;
+    /// The processor time that the calling thread has used. Where work takes no time, it is zero.
+    fn thread_cpu(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+/// A piece of work.
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Kinds of work that must not queue behind one another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// The commit pipeline, and timers.
+    Commit,
+    /// Waiting for the disk on a commit's behalf: shard syncs and cold reads.
+    Wait,
+    /// Checkpoints, and the removal of files.
+    Checkpoint,
+    /// Flushes and compaction.
+    Background,
+}
+
+/// Runs jobs, in any order and on any thread.
+pub trait Scheduler: Send + Sync {
+    /// Runs `job` soon, and never before this call returns on the calling thread.
+    fn spawn(&self, pool: Pool, job: Job);
+    /// Runs `job` once `delay` has passed.
+    fn spawn_after(&self, delay: Duration, pool: Pool, job: Job);
+    /// How many jobs can compute at once.
+    fn cores(&self) -> usize;
+    /// Whether jobs run one at a time, in an order that a simulation chooses. Work that would
+    /// otherwise stay on one thread is then cut into more jobs, to give it more orders to try.
+    fn is_simulated(&self) -> bool {
+        false
+    }
+    /// Lets a long job leave the machine to others for a while. Where jobs take no time, it need not.
+    fn rest(&self, _length: Duration) {}
+    /// A scheduler with no threads of its own runs one job here, letting time pass if it must, and
+    /// says true. That is how blocking calls make progress in a simulation.
+    fn run_one(&self) -> bool {
+        false
+    }
+}
+
+impl Env {
+    /// The real world, with the store in `dir`.
+    pub fn os(dir: impl Into<PathBuf>) -> Self {
+        Self::os_with(Arc::new(OsDisk::new(dir)))
+    }
+
+    /// Real time and threads, with the store on `disk`.
+    pub fn os_with(disk: Arc<dyn Disk>) -> Self {
+        Self {
+            disk,
+            clock: Arc::new(os::OsClock),
+            scheduler: Arc::new(threads::Threads::new()),
+            random: Arc::new(os::random),
+        }
+    }
+
+    /// Runs `job` soon.
+    pub fn spawn(&self, pool: Pool, job: impl FnOnce() + Send + 'static) {
+        self.scheduler.spawn(pool, Box::new(job));
+    }
+
+    /// Runs `job` once `delay` has passed.
+    pub fn spawn_after(&self, delay: Duration, pool: Pool, job: impl FnOnce() + Send + 'static) {
+        self.scheduler.spawn_after(delay, pool, Box::new(job));
+    }
+
+    /// Blocks until `receiver` has its value, or gives `None` if its sender is dropped. Never call
+    /// this from a job.
+    pub fn wait<T>(&self, mut receiver: oneshot::Receiver<T>) -> Option<T> {
+        loop {
+            if let Some(value) = receiver.try_recv().ok()? {
+                return Some(value);
+            }
+            if !self.scheduler.run_one() {
+                return pollster::block_on(receiver).ok();
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! A running system's clocks, randomness and limits.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::Clock;
+
+/// Enough for the logs and tables of a store with the default shard count.
+const EXPECTED_DESCRIPTORS: usize = 32_768;
+
+pub(super) struct OsClock;
+
+fn read(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().unwrap_or_default()
+}
+
+impl Clock for OsClock {
+    fn monotonic(&self) -> Duration {
+        // Unlike CLOCK_MONOTONIC this runs during a suspend, so a replica wakes up stale.
+        read(ClockId::Boottime)
+    }
+
+    fn boot(&self) -> u64 {
+        static BOOT: LazyLock<u64> = LazyLock::new(|| {
+            // Where the kernel does not say, no other process is taken for one of this boot.
+            let Ok(mut name) = std::fs::read("/proc/sys/kernel/random/boot_id") else {
+                return random();
+            };
+            // A time namespace counts from a start of its own.
+            name.extend(std::fs::read("/proc/self/timens_offsets").unwrap_or_default());
+            u64::from_le_bytes(*blake3::hash(&name).as_bytes().first_chunk().expect("32 bytes"))
+        });
+        *BOOT
+    }
+
+    fn wall_micros(&self) -> u64 {
+        read(ClockId::Realtime).as_micros() as u64
+    }
+
+    fn thread_cpu(&self) -> Duration {
+        read(ClockId::ThreadCPUTime)
+    }
+}
+
+pub(super) fn random() -> u64 {
+    getrandom::u64().expect("Linux always has random numbers")
+}
+
+/// This process's resident memory, or 0 if `/proc` does not say.
+pub fn resident_bytes() -> u64 {
+    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0u64);
+    pages * rustix::param::page_size() as u64
+}
+
+/// Has the C library give its free pages back to the system.
+#[cfg_attr(target_env = "gnu", expect(unsafe_code, reason = "only libc has it"))]
+pub fn trim_heap() {
+    // SAFETY: it takes no pointer, and locks each arena itself.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0)
+    };
+}
+
+/// Raises the process's soft limit on open files to its hard limit, and gives the limit in force.
+pub fn raise_descriptor_limit() -> usize {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let limit = raised.map_or(current, |()| maximum).map_or(usize::MAX, |limit| limit as usize);
+    // Each time the kernel doubles a threaded process's table of descriptors, every `open` stalls
+    // for tens of milliseconds. Asking for a high number grows it once, before any commit waits.
+    let highest = limit.min(EXPECTED_DESCRIPTORS) as i32 - 1;
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest);
+    limit
+}

@@ -1,0 +1,249 @@
+//! Every file that a store's directory can hold.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::{Error, Result, Seq, ShardId};
+
+/// A directory of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Dir {
+    /// The store's own directory.
+    Top,
+    /// The commit log.
+    Commits,
+    /// Manifests, and the pages that they share.
+    Manifests,
+    /// Shard logs.
+    Logs,
+    /// Shard tables.
+    Tables,
+    /// An image on its way in. Most stores do not have it.
+    Staging,
+}
+
+/// A file of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Name {
+    /// Locked by the one writer. Only the owner can open it, so no reader can hold the lock.
+    Lock,
+    /// Empty. The writer's locks on it tell observers what was returned.
+    Watermark,
+    /// Space that is given up when the disk fills, so that deletes still work.
+    Reserve,
+    /// A replica's last space, for the entries that keep its partition led.
+    Ballast,
+    /// A replica's own state, which the store does not read.
+    Replica,
+    /// The partition that the data belongs to.
+    Label,
+    /// Empty. Its name marks the latest purge.
+    Purged(u64),
+    /// A file being written, before it is renamed into place.
+    Draft(Dir),
+    /// A file of the commit log.
+    Segment {
+        /// Counts up from 1, with no gaps. It is 0 in an expired one that waits to be reused.
+        number: u64,
+        /// The length that it was made with. A shorter file is damaged.
+        size: u64,
+    },
+    /// Empty. Says that the segment with this number was removed on purpose, though earlier ones stayed.
+    Gap(u64),
+    /// The shard files in which damage was found, one path a line. The next open checks them again.
+    Suspects,
+    /// Where a lone store's recent runs took over, for observers.
+    Runs,
+    /// Empty. A run that could not be added to [`Runs`](Name::Runs): its id, and the `seq` that it found.
+    Run(u64, Seq),
+    /// The manifest of a generation.
+    Manifest(u64),
+    /// The pages that a generation wrote.
+    Pages(u64),
+    /// A file of a shard's log.
+    Log {
+        /// The shard.
+        shard: ShardId,
+        /// The first `seq` of the batch that began it.
+        first_seq: Seq,
+    },
+    /// A table of a shard.
+    Table {
+        /// The shard.
+        shard: ShardId,
+        /// Unique in the store, and higher for a later table.
+        id: u64,
+    },
+    /// A table or log of an image, while it arrives. The number comes from its contents' hash.
+    Partial(ShardId, u64),
+    /// The same once it is whole, checked and synced.
+    Staged(ShardId, u64),
+    /// Says that the staged image is the store now, and must be put in place before any use.
+    Install,
+    /// Which shards an unfinished fetch has staged, and at which roots.
+    Progress,
+    /// Empty. Says that the store has given up files to make room for an image, and cannot be used.
+    Dismantled,
+}
+
+/// A run of bytes in a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    /// The file.
+    pub file: Name,
+    /// The first byte.
+    pub offset: u64,
+    /// How many bytes.
+    pub len: u64,
+}
+
+impl Dir {
+    /// The directories that every store has, parents first.
+    pub const ALL: [Dir; 5] = [Dir::Top, Dir::Commits, Dir::Manifests, Dir::Logs, Dir::Tables];
+
+    /// The path, relative to the store.
+    pub fn path(self) -> &'static Path {
+        Path::new(match self {
+            Dir::Top => "",
+            Dir::Commits => "commits",
+            Dir::Manifests => "manifests",
+            Dir::Logs => "logs",
+            Dir::Tables => "tables",
+            Dir::Staging => "staging",
+        })
+    }
+}
+
+impl Name {
+    /// The directory that holds it.
+    pub fn dir(self) -> Dir {
+        match self {
+            Name::Lock
+            | Name::Watermark
+            | Name::Reserve
+            | Name::Ballast
+            | Name::Replica
+            | Name::Label
+            | Name::Purged(_) => Dir::Top,
+            Name::Draft(dir) => dir,
+            Name::Suspects | Name::Runs | Name::Run(..) => Dir::Top,
+            Name::Segment { .. } | Name::Gap(_) => Dir::Commits,
+            Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
+            Name::Log { .. } => Dir::Logs,
+            Name::Table { .. } => Dir::Tables,
+            Name::Partial(..) | Name::Staged(..) => Dir::Staging,
+            Name::Install | Name::Progress | Name::Dismantled => Dir::Staging,
+        }
+    }
+
+    /// The shard that it belongs to, if it belongs to one.
+    pub fn shard(self) -> Option<ShardId> {
+        match self {
+            Name::Log { shard, .. } | Name::Table { shard, .. } => Some(shard),
+            _ => None,
+        }
+    }
+
+    /// A segment's number; 0 for any other file.
+    pub fn segment_number(self) -> u64 {
+        if let Name::Segment { number, .. } = self { number } else { 0 }
+    }
+
+    /// The length that a segment was made with; 0 for any other file.
+    pub fn segment_size(self) -> u64 {
+        if let Name::Segment { size, .. } = self { size } else { 0 }
+    }
+
+    /// The path, relative to the store.
+    pub fn path(self) -> PathBuf {
+        self.dir().path().join(self.file_name())
+    }
+
+    fn file_name(self) -> String {
+        match self {
+            Name::Lock => "lock".into(),
+            Name::Watermark => "watermark".into(),
+            Name::Reserve => "reserve".into(),
+            Name::Ballast => "ballast".into(),
+            Name::Replica => "replica".into(),
+            Name::Label => "label".into(),
+            Name::Purged(mark) => format!("{mark}.purged"),
+            Name::Draft(_) => "draft".into(),
+            Name::Segment { number, size } => format!("{number:010}-{size}.commits"),
+            Name::Gap(number) => format!("{number:010}.gap"),
+            Name::Runs => "runs".into(),
+            Name::Run(id, start) => format!("{id}-{start}.run"),
+            Name::Suspects => "suspects".into(),
+            Name::Manifest(generation) => format!("{generation:010}.manifest"),
+            Name::Pages(generation) => format!("{generation:010}.pages"),
+            Name::Log { shard, first_seq } => format!("{shard:05}-{first_seq}.log"),
+            Name::Table { shard, id } => format!("{shard:05}-{id}.table"),
+            Name::Partial(shard, key) => format!("{shard:05}-{key}.partial"),
+            Name::Staged(shard, key) => format!("{shard:05}-{key}.staged"),
+            Name::Install => "install".into(),
+            Name::Progress => "progress".into(),
+            Name::Dismantled => "dismantled".into(),
+        }
+    }
+
+    /// The file that `text` names in `dir`, if it is spelled exactly as the store spells it.
+    pub fn parse(dir: Dir, text: &str) -> Option<Name> {
+        let name = match text.split_once('.') {
+            None => [
+                Name::Lock,
+                Name::Watermark,
+                Name::Reserve,
+                Name::Ballast,
+                Name::Replica,
+                Name::Draft(dir),
+            ]
+            .into_iter()
+            .chain([
+                Name::Label,
+                Name::Install,
+                Name::Progress,
+                Name::Suspects,
+                Name::Runs,
+                Name::Dismantled,
+            ])
+            .find(|name| name.file_name() == text)?,
+            Some((stem, "manifest")) => Name::Manifest(stem.parse().ok()?),
+            Some((stem, "purged")) => Name::Purged(stem.parse().ok()?),
+            Some((stem, "gap")) => Name::Gap(stem.parse().ok()?),
+            Some((stem, "pages")) => Name::Pages(stem.parse().ok()?),
+            Some((stem, extension)) => {
+                let (first, second) = stem.split_once('-')?;
+                let second = second.parse().ok()?;
+                match extension {
+                    "commits" => Name::Segment { number: first.parse().ok()?, size: second },
+                    "log" => Name::Log { shard: first.parse().ok()?, first_seq: second },
+                    "table" => Name::Table { shard: first.parse().ok()?, id: second },
+                    "run" => Name::Run(first.parse().ok()?, second),
+                    "partial" => Name::Partial(first.parse().ok()?, second),
+                    "staged" => Name::Staged(first.parse().ok()?, second),
+                    _ => return None,
+                }
+            }
+        };
+        (name.dir() == dir && name.file_name() == text).then_some(name)
+    }
+
+    /// The error that says what is wrong with this file's saved bytes.
+    pub fn damaged(self, detail: impl Into<String>) -> Error {
+        Error::Damaged { file: self.path(), shard: self.shard(), detail: detail.into() }
+    }
+
+    /// The error that says the disk failed on this file.
+    pub fn failed(self, source: io::Error) -> Error {
+        Error::Io { file: self.path(), source: source.into() }
+    }
+
+    /// Turns "not found" into `None`.
+    pub fn if_present<T>(self, result: io::Result<T>) -> Result<Option<T>> {
+        match result {
+            Ok(value) => Ok(Some(value)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(self.failed(error)),
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The node's word to its observers, carried by locks so that it costs no write.
+//!
+//! The node holds exclusive byte-range locks on an empty file. Where the first starts is the
+//! `seq` of the last returned root. Where the second starts is a time on the machine's monotonic
+//! clock: everything returned before then is at or below that `seq`. The node raises either by
+//! unlocking a longer prefix, which nothing can block, and both vanish when it dies. A third lock
+//! starts at a random number, which tells one run of the node from the next, and a fourth at the
+//! store's epoch, which a forced recovery raises.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use crate::disk::{Files, Handle, Lock, Mode};
+use crate::names::Name;
+use crate::{Error, Result, Seq};
+
+/// The gaps between them keep the kernel from joining them.
+const SEQS: Range<u64> = 0..1 << 60;
+const EPOCHS: Range<u64> = 5 << 58..7 << 58;
+const RUNS: Range<u64> = 1 << 61..3 << 60;
+const MICROS: Range<u64> = 1 << 62..i64::MAX as u64;
+
+/// How many microseconds this process's time namespace sets its clock ahead of the machine's.
+static CLOCK_OFFSET: LazyLock<i64> = LazyLock::new(|| {
+    boottime_offset(&std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default())
+        .unwrap_or(0)
+});
+
+fn boottime_offset(offsets: &str) -> Option<i64> {
+    let line = offsets.lines().find_map(|line| line.strip_prefix("boottime"))?;
+    let mut numbers = line.split_whitespace().map(str::parse::<i64>);
+    Some(numbers.next()?.ok()? * 1_000_000 + numbers.next()?.ok()? / 1000)
+}
+
+/// What a live node says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark {
+    /// The last root that was returned.
+    pub seq: Seq,
+    /// When that was last known to be so, if ever.
+    pub as_of: Option<Duration>,
+    /// Names this run of the node. While it stays the same, so do the directory and its epoch.
+    pub run: u64,
+}
+
+/// Asks the node. `None` if no node is live.
+pub fn read(files: &Files) -> Result<Option<Mark>> {
+    // By path each time: a starting node replaces the file.
+    let Some(file) = files.try_open(Name::Watermark, Mode::Read)? else { return Ok(None) };
+    let Some(run) = file.exclusive_lock_start(RUNS)? else { return Ok(None) };
+    // The time first. Read second, it could vouch for a later `seq` than the one that was seen.
+    let micros =
+        file.exclusive_lock_start(MICROS)?.map_or(0, |start| start.saturating_sub(MICROS.start));
+    let micros = micros.checked_add_signed(*CLOCK_OFFSET).filter(|_| micros > 0);
+    let as_of = micros.map(Duration::from_micros);
+    let seq = file.exclusive_lock_start(SEQS)?;
+    // A restarted node may know of less that was returned than its last run's time vouches for.
+    let same_run = file.exclusive_lock_start(RUNS)? == Some(run);
+    Ok(seq.filter(|_| same_run).map(|seq| Mark { seq, as_of, run }))
+}
+
+/// The live node's epoch, which its manifest may not have yet. 0 if no node says.
+pub fn epoch(files: &Files) -> Result<u64> {
+    let Some(file) = files.try_open(Name::Watermark, Mode::Read)? else { return Ok(0) };
+    Ok(file.exclusive_lock_start(EPOCHS)?.map_or(0, |start| start.saturating_sub(EPOCHS.start)))
+}
+
+/// The node's side.
+pub struct Watermark {
+    file: Handle,
+    run: u64,
+}
+
+impl Watermark {
+    /// Takes the locks, with `seq` returned and no time yet.
+    pub fn take(files: &Files, seq: Seq, epoch: u64, random: u64) -> Result<Self> {
+        let run = Self::run_of(random);
+        // A reader's lock on the old file is in the way, so start a new one. No other user can
+        // open that until it is locked, and no observer looks at its name.
+        let draft = Name::Draft(Name::Watermark.dir());
+        for name in std::iter::once(Name::Watermark).chain([draft; 100]) {
+            if name == draft {
+                files.remove(draft)?;
+            }
+            let file =
+                files.open(name, if name == draft { Mode::CreatePrivate } else { Mode::Create })?;
+            let lock = |range| file.try_lock(Lock::Exclusive, range);
+            if lock(MICROS)?
+                && lock(seq..SEQS.end)?
+                && lock(epoch_offset(epoch)..EPOCHS.end)?
+                && lock(run..RUNS.end)?
+            {
+                if name == draft {
+                    files.copy_permissions(Name::Watermark, draft)?;
+                    files.rename(draft, Name::Watermark)?;
+                }
+                return Ok(Self { file, run });
+            }
+        }
+        Err(Error::Unavailable(
+            "another process locks each new watermark file at once; stop it".into(),
+        ))
+    }
+
+    /// The run that [`take`](Self::take) makes of `random`.
+    pub fn run_of(random: u64) -> u64 {
+        RUNS.start + (random >> 5)
+    }
+
+    /// Lets observers show the root at `seq`.
+    pub fn raise(&self, seq: Seq) -> Result<()> {
+        self.unlock(SEQS.start..seq)
+    }
+
+    /// It counts as a new run, so that a poll need not ask for the epoch.
+    pub fn raise_epoch(&mut self, epoch: u64) -> Result<()> {
+        self.unlock(EPOCHS.start..epoch_offset(epoch))?;
+        self.run += 1;
+        self.unlock(RUNS.start..self.run)
+    }
+
+    /// Says that all which was returned before `as_of`, on the monotonic clock, has been released.
+    pub fn publish_time(&self, as_of: Duration) -> Result<()> {
+        let micros = (as_of.as_micros() as u64).saturating_add_signed(-*CLOCK_OFFSET);
+        self.unlock(MICROS.start..MICROS.start + micros)
+    }
+
+    fn unlock(&self, range: Range<u64>) -> Result<()> {
+        if range.is_empty() { Ok(()) } else { self.file.try_lock(Lock::None, range).map(drop) }
+    }
+}
+
+/// Only a caller's own [`Options::identity`](crate::Options::identity) can be out of range.
+fn epoch_offset(epoch: u64) -> u64 {
+    EPOCHS.start.saturating_add(epoch).min(EPOCHS.end - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_namespace_is_read_as_the_kernel_prints_it() {
+        let offsets = "monotonic         100         0\nboottime           -6 250000000\n";
+        assert_eq!(boottime_offset(offsets), Some(-5_750_000));
+        assert_eq!(boottime_offset(""), None);
+    }
+}

@@ -1,0 +1,385 @@
+//! What each client has saved, so that a retry applies once and gets its original receipt.
+//!
+//! The table is bounded, and forgetting is always safe: a retry that it can no longer judge is
+//! answered *unknown*, never run again and never called refused. A new client must not be taken for
+//! a dropped one. One that sends `since` proves that itself; the others leave [`Traces`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Pages;
+use super::receipts::Receipts;
+use super::traces::{Trace, Traces};
+use crate::format::batch::Summary;
+use crate::format::{Digest, checksum};
+use crate::{Identity, Receipt, Seq};
+
+const PAGES: usize = 256;
+/// Twice the commits that a store holds in flight, so a client that settles never loses one.
+const CLIENT_RECEIPTS: usize = 1 << 18;
+const ALL_RECEIPTS: usize = 1 << 19;
+/// Clients that do not send `since`, and clients that do. The second kind comes and goes with
+/// every process, and must not push out the first.
+const CLIENTS: [usize; 2] = [1 << 17, 1 << 15];
+const _: () =
+    assert!(CLIENTS[0] + CLIENTS[1] <= ALL_RECEIPTS / 2, "each can keep its last receipt");
+
+/// All remembered clients.
+#[derive(Clone)]
+pub struct Clients {
+    pages: Pages<BTreeMap<Bytes, Arc<Client>>>,
+    receipts: usize,
+    /// Indexed by `transient`.
+    counts: [usize; 2],
+    /// What is left of the clients that were dropped.
+    pub traces: Traces,
+}
+
+/// One client's saved commits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Client {
+    /// It sends `since`, so it can be forgotten without risk.
+    pub transient: bool,
+    /// The first and last numbers used since the store came to know the client.
+    pub first: u64,
+    /// See `first`.
+    pub highest: u64,
+    /// Its latest commit.
+    pub last_seq: Seq,
+    /// Every saved number from here up is in `receipts`.
+    pub floor: u64,
+    /// The answers that a retry may still need.
+    pub receipts: Receipts,
+}
+
+/// What is known of the clients that were dropped from the table and left no trace.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Forgotten {
+    /// None of them saved anything after this.
+    last_seq: Seq,
+    /// One of them did not send `since`. That happened only in format 1, which kept no traces.
+    named: bool,
+}
+
+impl Forgotten {
+    fn covers(&self, id: &Identity) -> bool {
+        id.since.map_or(self.named, |since| since < self.last_seq)
+    }
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self::from_pages(vec![None; PAGES])
+    }
+}
+
+impl Clients {
+    /// The table that `pages` hold, with no traces.
+    pub fn from_pages(pages: Pages<BTreeMap<Bytes, Arc<Client>>>) -> Self {
+        let (mut receipts, mut counts) = (0, [0; 2]);
+        for client in pages.iter().flatten().flat_map(|page| page.values()) {
+            receipts += client.receipts.len();
+            counts[usize::from(client.transient)] += 1;
+        }
+        Self { pages, receipts, counts, traces: Traces::default() }
+    }
+
+    /// The table's pages.
+    pub fn pages(&self) -> &Pages<BTreeMap<Bytes, Arc<Client>>> {
+        &self.pages
+    }
+
+    /// The highest number that `name` has saved, if it is remembered.
+    pub fn highest(&self, name: &[u8]) -> Option<u64> {
+        self.get(name).map(|client| client.highest)
+    }
+
+    /// The receipt and digest of the commit that was saved under `id`, if it is remembered.
+    pub fn receipt(&self, id: &Identity) -> Option<(Receipt, Digest)> {
+        let receipts = &self.get(&id.client)?.receipts;
+        let at = receipts.partition_point(|&(number, ..)| number < id.number);
+        let &(number, receipt, digest) = receipts.get(at)?;
+        (number == id.number).then_some((receipt, digest))
+    }
+
+    /// Whether the lack of a receipt proves that `id` was not saved.
+    pub fn would_remember(&self, id: &Identity, forgotten: &Forgotten) -> bool {
+        match self.get(&id.client) {
+            // The floor cannot rise past the last number, so there it proves nothing.
+            Some(client) if id.number >= client.first => {
+                id.number >= client.floor && client.floor < u64::MAX
+            }
+            _ => !forgotten.covers(id) && !self.traces.covers(&id.client, id.number),
+        }
+    }
+
+    /// Whether it proves that some client's last commit in `other` was not saved here.
+    pub fn lacks_a_commit_of(&self, other: &Self, forgotten: &Forgotten) -> bool {
+        other.all().any(|(name, client)| {
+            let last = client.receipts.len().checked_sub(1).and_then(|at| client.receipts.get(at));
+            last.is_some_and(|&(number, Receipt { seq, .. }, _)| {
+                let since = client.transient.then(|| seq.saturating_sub(1));
+                let id = Identity { since, ..Identity::new(name.clone(), number) };
+                // A client that was dropped may have come back, and used its numbers again.
+                if forgotten.covers(&id) || self.traces.covers(name, number) {
+                    return false;
+                }
+                let is_unsaved = || self.would_remember(&id, forgotten);
+                self.receipt(&id).map_or_else(is_unsaved, |(own, _)| own.seq != seq)
+            })
+        })
+    }
+
+    /// Takes in the identities that one batch saved.
+    pub fn apply(&mut self, summary: &Summary, forgotten: &mut Forgotten) {
+        for saved in &summary.clients {
+            let highest = saved.highest();
+            let first = saved.commits.first().map_or(highest, |commit| commit.number);
+            let settled_below = if saved.commits.is_empty() { 0 } else { saved.settled_below };
+            let page = Arc::make_mut(self.pages[page_of(&saved.name)].get_or_insert_default());
+            let client = Arc::make_mut(page.entry(saved.name.clone()).or_insert_with(|| {
+                self.counts[usize::from(saved.transient)] += 1;
+                let transient = saved.transient;
+                Arc::new(Client {
+                    transient,
+                    first,
+                    highest,
+                    last_seq: 0,
+                    floor: 0,
+                    receipts: Receipts::default(),
+                })
+            }));
+            // Once a client has left `since` out, it is protected as one that never sends it.
+            if client.transient && !saved.transient {
+                client.transient = false;
+                self.counts = [self.counts[0] + 1, self.counts[1] - 1];
+            }
+            (client.highest, client.last_seq) = (highest, summary.head.seq);
+            for it in &saved.commits {
+                client.receipts.push((it.number, summary.receipt(it.place), it.digest));
+            }
+            let settled = client.receipts.partition_point(|&(number, ..)| number < settled_below);
+            let dropped = settled.max(client.receipts.len().saturating_sub(CLIENT_RECEIPTS));
+            client.drop_receipts(dropped);
+            self.receipts = self.receipts + saved.commits.len() - dropped;
+        }
+        for (kind, most) in CLIENTS.into_iter().enumerate() {
+            if self.counts[kind] > most {
+                self.shed_clients(kind, forgotten);
+            }
+        }
+        if self.receipts > ALL_RECEIPTS {
+            self.shed_receipts();
+        }
+    }
+
+    /// Drops the clients of a crowded kind, the longest silent first. It frees an eighth of the
+    /// limit, so it runs rarely.
+    fn shed_clients(&mut self, kind: usize, forgotten: &mut Forgotten) {
+        let of_kind = self.all().filter(|(_, client)| usize::from(client.transient) == kind);
+        let mut by_age = Vec::from_iter(of_kind.map(|(name, it)| (it.last_seq, name.clone())));
+        by_age.sort_unstable();
+        by_age.truncate(self.counts[kind] - CLIENTS[kind] / 8 * 7);
+        let mut traces = Vec::new();
+        for (last_seq, name) in by_age {
+            let client = self.page_mut(&name).remove(&name).expect("it was just listed");
+            self.receipts -= client.receipts.len();
+            self.counts[kind] -= 1;
+            if client.transient {
+                forgotten.last_seq = forgotten.last_seq.max(last_seq);
+            } else {
+                traces.push(Trace::new(&name, client.highest));
+            }
+        }
+        self.traces.add(traces);
+    }
+
+    /// Frees an eighth of the receipts' limit, the oldest first. Each client keeps its last, so that
+    /// busy ones cannot push out a quiet one's.
+    fn shed_receipts(&mut self) {
+        let earlier = |client: &Client| client.receipts.len().saturating_sub(1);
+        let spare = self.all().flat_map(|(_, client)| client.receipts.iter().take(earlier(client)));
+        let mut seqs = Vec::from_iter(spare.map(|(_, receipt, _)| receipt.seq));
+        let (_, &mut last, _) = seqs.select_nth_unstable(self.receipts - ALL_RECEIPTS / 8 * 7 - 1);
+        let shed = |(name, client): (&Bytes, &Arc<Client>)| {
+            let old = client.receipts.partition_point(|(_, receipt, _)| receipt.seq <= last);
+            Some((name.clone(), old.min(earlier(client)))).filter(|&(_, count)| count > 0)
+        };
+        for (name, count) in Vec::from_iter(self.all().filter_map(shed)) {
+            let client = self.page_mut(&name).get_mut(&name).expect("it was just listed");
+            Arc::make_mut(client).drop_receipts(count);
+            self.receipts -= count;
+        }
+    }
+
+    fn all(&self) -> impl Iterator<Item = (&Bytes, &Arc<Client>)> {
+        self.pages.iter().flatten().flat_map(|page| page.iter())
+    }
+
+    fn page_mut(&mut self, name: &[u8]) -> &mut BTreeMap<Bytes, Arc<Client>> {
+        Arc::make_mut(self.pages[page_of(name)].get_or_insert_default())
+    }
+
+    fn get(&self, name: &[u8]) -> Option<&Client> {
+        self.pages[page_of(name)].as_ref()?.get(name).map(Arc::as_ref)
+    }
+}
+
+impl Client {
+    fn drop_receipts(&mut self, count: usize) {
+        if let Some((number, ..)) = count.checked_sub(1).and_then(|at| self.receipts.get(at)) {
+            self.floor = number.saturating_add(1);
+        }
+        self.receipts.drop_oldest(count);
+    }
+}
+
+fn page_of(name: &[u8]) -> usize {
+    checksum(name) as usize % PAGES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Head;
+    use crate::format::batch::{ClientCommits, Identified};
+
+    fn save(clients: &mut Clients, forgotten: &mut Forgotten, seq: Seq, id: &Identity) {
+        let saved = ClientCommits {
+            name: id.client.clone(),
+            transient: id.since.is_some(),
+            settled_below: id.settled_below,
+            commits: vec![Identified { number: id.number, place: 0, digest: Digest::UNKNOWN }],
+        };
+        let head = Head { seq, ..Head::default() };
+        clients.apply(
+            &Summary { head, commits: 1, clients: vec![saved], ..Summary::default() },
+            forgotten,
+        );
+    }
+
+    #[test]
+    fn passing_clients_are_forgotten_safely_and_do_not_push_out_named_ones() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let named = Identity::new("api-7", 1);
+        let passing =
+            |seq: Seq| Identity { since: Some(seq - 1), ..Identity::new(format!("p{seq}"), 1) };
+        save(&mut clients, &mut forgotten, 1, &named);
+        for seq in 2..100_000 {
+            save(&mut clients, &mut forgotten, seq, &passing(seq));
+        }
+        assert!(clients.counts[1] <= CLIENTS[1]);
+        assert_eq!(clients.receipt(&named).map(|(receipt, _)| receipt.seq), Some(1));
+        for seq in 2..100_000 {
+            let id = passing(seq);
+            assert!(
+                clients.receipt(&id).is_some() || !clients.would_remember(&id, &forgotten),
+                "{seq}"
+            );
+        }
+        assert!(clients.would_remember(&passing(100_000), &forgotten));
+        assert!(clients.would_remember(&Identity::new("api-8", 1), &forgotten));
+    }
+
+    #[test]
+    fn dropped_names_shut_out_neither_new_names_nor_their_own_later_numbers() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let id = |name: Seq, number| Identity::new(format!("user-{name}"), number);
+        for seq in 1..200_000 {
+            assert!(clients.would_remember(&id(seq, 5), &forgotten), "{seq}");
+            save(&mut clients, &mut forgotten, seq, &id(seq, 5));
+        }
+        assert!(clients.counts[0] <= CLIENTS[0] && clients.highest(b"user-1").is_none());
+        for seq in 1..200_000 {
+            let id = id(seq, 5);
+            assert!(clients.receipt(&id).is_some() || !clients.would_remember(&id, &forgotten));
+        }
+        assert!(!clients.would_remember(&Identity { since: Some(0), ..id(1, 5) }, &forgotten));
+        assert!(clients.would_remember(&id(1, 6), &forgotten));
+        save(&mut clients, &mut forgotten, 200_000, &id(1, 6));
+        assert!(!clients.would_remember(&id(1, 5), &forgotten));
+    }
+
+    #[test]
+    fn a_table_lacks_no_commit_of_its_own_past_whatever_it_has_forgotten() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let mut past = Vec::new();
+        for seq in 1..400_000 {
+            // Each kind is dropped in time, and the passing ones come back with the same number.
+            let id = match seq % 8 {
+                0 => Identity { settled_below: seq, ..Identity::new("busy", seq) },
+                1..4 => Identity {
+                    since: Some(seq - 1),
+                    ..Identity::new(format!("p{}", seq % 120_000), 1)
+                },
+                _ => Identity::new(format!("n{seq}"), 1),
+            };
+            save(&mut clients, &mut forgotten, seq, &id);
+            if seq % 100_000 == 99_999 || seq == 8 {
+                assert!(
+                    !past.iter().any(|past| clients.lacks_a_commit_of(past, &forgotten)),
+                    "{seq}"
+                );
+                past.push(clients.clone());
+            }
+        }
+        assert!(clients.highest(b"n4").is_none() && forgotten.last_seq > 0);
+        assert!(past[0].lacks_a_commit_of(&past[1], &Forgotten::default()));
+    }
+
+    #[test]
+    fn a_dropped_receipt_of_the_last_number_there_is_proves_nothing() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let id = Identity::new("last", u64::MAX);
+        save(&mut clients, &mut forgotten, 1, &id);
+        Arc::make_mut(clients.page_mut(b"last").get_mut(&id.client).unwrap()).drop_receipts(1);
+        assert!(clients.receipt(&id).is_none() && !clients.would_remember(&id, &forgotten));
+    }
+
+    #[test]
+    fn busy_clients_do_not_push_out_a_quiet_ones_receipt() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let quiet = Identity::new("quiet", 1);
+        save(&mut clients, &mut forgotten, 1, &quiet);
+        for seq in 2..600_000 {
+            save(&mut clients, &mut forgotten, seq, &Identity::new(format!("c{}", seq % 2), seq));
+        }
+        assert_eq!(clients.receipt(&quiet).map(|(receipt, _)| receipt.seq), Some(1));
+    }
+
+    #[test]
+    fn silent_clients_do_not_push_out_a_busy_ones_latest_receipts() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let (silent, last) = (ALL_RECEIPTS as Seq - 500, ALL_RECEIPTS as Seq + 500);
+        let id = |seq: Seq| match seq <= silent {
+            true => Identity::new(format!("c{}", seq / 25), seq),
+            false => Identity::new("busy", seq),
+        };
+        (1..last).for_each(|seq| save(&mut clients, &mut forgotten, seq, &id(seq)));
+        assert!((silent..last).all(|seq| clients.receipt(&id(seq)).is_some()));
+    }
+
+    #[test]
+    #[should_panic(expected = "it may be a name that format 1 dropped")]
+    fn a_new_name_is_known_to_be_new_after_format_1_has_dropped_one() {
+        let (id, forgotten) = (Identity::new("new", 1), Forgotten { last_seq: 1, named: true });
+        let is_new = Clients::default().would_remember(&id, &forgotten);
+        assert!(is_new, "it may be a name that format 1 dropped");
+    }
+
+    #[test]
+    fn clients_that_never_settle_lose_their_oldest_receipts() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let id = |seq: Seq| Identity::new(format!("c{}", seq % 3), seq);
+        for seq in 1..=900_000 {
+            save(&mut clients, &mut forgotten, seq, &id(seq));
+        }
+        assert!(clients.receipts <= ALL_RECEIPTS);
+        assert_eq!(Clients::from_pages(clients.pages.clone()).receipts, clients.receipts);
+        assert!(clients.receipt(&id(5)).is_none() && !clients.would_remember(&id(5), &forgotten));
+        assert_eq!(clients.receipt(&id(900_000)).map(|(receipt, _)| receipt.seq), Some(900_000));
+    }
+}

@@ -1,0 +1,275 @@
+//! A manifest: a [`Catalog`] on disk.
+//!
+//! ```text
+//! manifest = "shardroot"  version:u32  postcard(Manifest)  blake3 of all that
+//! ```
+//!
+//! The catalog's pages lie in `.pages` files. A checkpoint writes only the pages that changed, and
+//! its manifest points to the others where they already are.
+
+mod lists;
+mod page_file;
+mod spent;
+mod unsynced;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use page_file::PageFile;
+pub use unsynced::{LogId, Unsynced};
+
+use super::record::Position;
+use super::{Dir, Name, VERSION, Versioned};
+use crate::catalog::{Catalog, Clients, Overview, Pages, Trace};
+use crate::disk::{Files, Handle, Mode};
+use crate::{Error, Result, Root, limits};
+
+const MAGIC: &[u8] = b"shardroot";
+
+/// One generation of a store's checkpointed state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The format of its file and of all its pages.
+    #[serde(skip)]
+    pub version: u32,
+    /// Counts up with each manifest. The highest in the directory is the one in force.
+    pub generation: u64,
+    /// The writer closed the store with this manifest, and every root had been returned.
+    pub closed: bool,
+    /// As [`Header::vouched`](super::record::Header::vouched). It may lie past `overview`.
+    pub vouched: u64,
+    /// No table that it names has this id or a higher one.
+    pub next_table: u64,
+    /// The part of the catalog that is not in pages.
+    pub overview: Overview,
+    /// The logs whose carried parts are not all synced.
+    pub unsynced: Unsynced,
+    /// Where each page of shards lies; `None` if it is empty.
+    pub(super) shard_pages: Vec<Option<PageRef>>,
+    /// The same for clients.
+    pub(super) client_pages: Vec<Option<PageRef>>,
+    /// The same for the traces of dropped clients, whose number of pages grows.
+    pub(super) trace_pages: Vec<Option<PageRef>>,
+    /// For each page of shards, where its long lists of tables lie.
+    pub(super) directories: Vec<Option<lists::Directory>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct PageRef {
+    generation: u64,
+    offset: u64,
+    len: u64,
+    hash: Root,
+}
+
+fn hash(bytes: &[u8]) -> Root {
+    Root(blake3::hash(bytes).into())
+}
+
+impl PageRef {
+    /// Not through the cache of handles, where it would hold the file's space once it is removed.
+    fn open(&self, files: &Files) -> Result<Handle> {
+        files.open(Name::Pages(self.generation), Mode::Read)
+    }
+
+    fn read<T>(&self, file: &Handle, decode: impl Fn(&[u8]) -> Option<T>) -> Result<T> {
+        let Self { offset, len, .. } = *self;
+        let bytes = file.read(offset, len as usize)?;
+        let page = (hash(&bytes) == self.hash).then(|| decode(&bytes)).flatten();
+        page.ok_or_else(|| {
+            file.name().damaged(format!("the page at byte {offset} has the wrong hash"))
+        })
+    }
+}
+
+impl Manifest {
+    /// Describes `catalog` with no earlier pages, and gives the contents of its `.pages` file.
+    pub fn first(catalog: &Catalog, generation: u64) -> (Manifest, PageFile) {
+        Self::of(catalog, generation, None, BTreeSet::new())
+    }
+
+    /// Describes `catalog`, and gives the contents of the new generation's `.pages` file. Pages
+    /// that are unchanged since `base` are shared with it, unless their files are `spent`.
+    pub fn of(
+        catalog: &Catalog,
+        generation: u64,
+        base: Option<(&Manifest, &Catalog)>,
+        spent: BTreeSet<u64>,
+    ) -> (Manifest, PageFile) {
+        assert!(base.is_none_or(|(base, _)| base.version == VERSION), "pages have one format");
+        let mut file = PageFile::new(generation, spent);
+        let old_shards =
+            base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
+        let old_clients =
+            base.map(|(manifest, catalog)| (&manifest.client_pages[..], catalog.clients.pages()));
+        let old_traces = base.map(Self::traces);
+        let manifest = Manifest {
+            version: VERSION,
+            generation,
+            closed: false,
+            vouched: catalog.overview.position.index,
+            next_table: 0,
+            overview: catalog.overview.clone(),
+            unsynced: Unsynced::default(),
+            shard_pages: file.add_changed(&catalog.shards, old_shards, |file, page| {
+                file.add(&*lists::without_long(page))
+            }),
+            directories: lists::write(catalog, base, &mut file),
+            client_pages: file.add_changed(catalog.clients.pages(), old_clients, PageFile::defer),
+            trace_pages: file.add_changed(
+                &catalog.clients.traces.pages,
+                old_traces,
+                PageFile::defer,
+            ),
+        };
+        (manifest, file)
+    }
+
+    /// The last record that neither reads nor recovery need, nor any before it.
+    pub fn synced(&self) -> Position {
+        self.unsynced.since().unwrap_or(self.overview.position)
+    }
+
+    /// How much of a log file needs no copy. `catalog` is this manifest's.
+    pub fn synced_len(&self, catalog: &Catalog, log @ (shard, first_seq): LogId) -> u64 {
+        let whole = || catalog.shard(shard).log(first_seq).map_or(0, |log| log.len);
+        self.unsynced.synced_len(log).unwrap_or_else(whole)
+    }
+
+    /// Makes `pages` durable, and then this manifest. All that it counts as synced must be.
+    pub fn publish(&self, files: &Files, pages: PageFile) -> Result<()> {
+        assert_eq!(self.version, VERSION, "only the current format is written");
+        if !pages.is_empty() {
+            pages.write(files)?;
+            files.sync_dir(Dir::Manifests)?;
+        }
+        let mut bytes = [MAGIC, &VERSION.to_le_bytes()].concat();
+        super::serialize(self, &mut bytes);
+        bytes.extend(hash(&bytes).0);
+        files.publish(Name::Manifest(self.generation), &bytes)
+    }
+
+    /// The generations in the directory, oldest first. Empty if there is no such directory.
+    pub fn generations(files: &Files) -> Result<Vec<u64>> {
+        let generation =
+            |name| if let Name::Manifest(generation) = name { Some(generation) } else { None };
+        Ok(files.list(Dir::Manifests)?.into_iter().filter_map(generation).collect())
+    }
+
+    /// Reads one generation.
+    pub fn read(files: &Files, generation: u64) -> Result<Manifest> {
+        let name = Name::Manifest(generation);
+        Self::decode(&files.open(name, Mode::Read)?.read_all()?, generation)
+    }
+
+    /// Reads the bytes of a manifest file.
+    pub fn decode(bytes: &[u8], generation: u64) -> Result<Manifest> {
+        let name = Name::Manifest(generation);
+        let damaged = || name.damaged("it is not a whole manifest");
+        // Every version keeps the magic, the number and the closing hash where they are.
+        let (content, _) = bytes
+            .split_last_chunk()
+            .filter(|(content, sum)| hash(content).0 == **sum)
+            .ok_or_else(damaged)?;
+        let (version, body) =
+            content.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
+        let version = u32::from_le_bytes(*version);
+        if !super::is_readable(version) {
+            return Err(Error::Version { file: name.path(), found: version });
+        }
+        let manifest = Manifest { version, ..Self::decode_as(version, body).ok_or_else(damaged)? };
+        let sound = manifest.generation == generation
+            && (1..=limits::SHARDS).contains(&manifest.overview.info.shards);
+        sound.then_some(manifest).ok_or_else(damaged)
+    }
+
+    /// Reads the catalog's pages. Those that `base` has too are shared with it, and not read.
+    pub fn catalog(&self, files: &Files, base: Option<(&Manifest, &Catalog)>) -> Result<Catalog> {
+        let base = base.filter(|(base, _)| base.version == self.version);
+        let mut catalog = Catalog::new(self.overview.clone());
+        if (self.shard_pages.len(), self.client_pages.len())
+            != (catalog.shards.len(), catalog.clients.pages().len())
+        {
+            return Err(Name::Manifest(self.generation).damaged("it has the wrong number of pages"));
+        }
+        let alike = base.map(|(manifest, catalog)| (self.with_same_lists(manifest), catalog));
+        let old_shards = alike.as_ref().map(|(places, catalog)| (&places[..], &catalog.shards));
+        let old_clients =
+            base.map(|(manifest, catalog)| (&manifest.client_pages[..], catalog.clients.pages()));
+        catalog.shards = read_pages(files, self.version, &self.shard_pages, old_shards)?;
+        lists::read(files, self, base, &mut catalog)?;
+        catalog.clients =
+            Clients::from_pages(read_pages(files, self.version, &self.client_pages, old_clients)?);
+        catalog.clients.traces.pages =
+            read_pages(files, self.version, &self.trace_pages, base.map(Self::traces))?;
+        Ok(catalog)
+    }
+
+    /// Reads all pages back, and keeps none of the clients' while it reads the next.
+    pub fn check_pages(mut self, files: &Files) -> Result<()> {
+        let places = self.client_pages.iter_mut().chain(&mut self.trace_pages);
+        for place in places.filter_map(Option::take) {
+            place.read(&place.open(files)?, |_| Some(()))?;
+        }
+        self.catalog(files, None).map(drop)
+    }
+
+    fn directory(&self, page: usize) -> Option<&lists::Directory> {
+        self.directories.get(page)?.as_ref()
+    }
+
+    /// Those of `other`'s pages of shards whose long lists are the same here.
+    fn with_same_lists(&self, other: &Manifest) -> Vec<Option<PageRef>> {
+        let lists = |manifest: &Manifest, page| manifest.directory(page).map(|it| it.place.hash);
+        let places = other.shard_pages.iter().enumerate();
+        places
+            .map(|(page, place)| place.filter(|_| lists(self, page) == lists(other, page)))
+            .collect()
+    }
+
+    fn traces<'a>(
+        (manifest, catalog): (&'a Manifest, &'a Catalog),
+    ) -> (&'a [Option<PageRef>], &'a Pages<Vec<Trace>>) {
+        (&manifest.trace_pages, &catalog.clients.traces.pages)
+    }
+
+    /// The size of all its pages, which is the most that a checkpoint of this catalog writes.
+    pub fn page_bytes(&self) -> u64 {
+        let lists = self.directories.iter().flatten().map(|directory| directory.bytes);
+        self.pages().map(|page| page.len).chain(lists).sum()
+    }
+
+    /// The generations whose `.pages` files it needs.
+    pub fn page_files(&self) -> BTreeSet<u64> {
+        let lists = self.directories.iter().flatten().flat_map(|it| it.files.iter().copied());
+        self.pages().map(|page| page.generation).chain(lists).collect()
+    }
+
+    fn pages(&self) -> impl Iterator<Item = &PageRef> {
+        let pages = self.shard_pages.iter().chain(&self.client_pages).chain(&self.trace_pages);
+        pages.flatten().chain(self.directories.iter().flatten().map(|it| &it.place))
+    }
+}
+
+/// An earlier manifest's pages: where each lies, and what it holds.
+type Base<'a, T> = Option<(&'a [Option<PageRef>], &'a Pages<T>)>;
+
+fn read_pages<T: Versioned>(
+    files: &Files,
+    version: u32,
+    places: &[Option<PageRef>],
+    base: Base<T>,
+) -> Result<Pages<T>> {
+    let read = |(number, place): (usize, &Option<PageRef>)| {
+        let Some(place) = place else { return Ok(None) };
+        if let Some((old_places, old)) = base
+            && old_places.get(number).copied().flatten().is_some_and(|old| old.hash == place.hash)
+        {
+            return Ok(old[number].clone());
+        }
+        Ok(Some(Arc::new(place.read(&place.open(files)?, |bytes| T::decode_as(version, bytes))?)))
+    };
+    places.iter().enumerate().map(read).collect()
+}

@@ -1,0 +1,282 @@
+//! Keys that were moved here from another store, and so are older than their versions say.
+//!
+//! A floor cannot expire them, since older versions around them must stay. So the store lists the
+//! commits that loaded them and the ranges that they lie in. A key is backdated only if its own
+//! commit named a range that has it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Ages;
+use crate::format::{self, checksum};
+use crate::{Error, Item, Page, Result, Scan, Seq, ShardId};
+
+/// The lists lie in the manifest, so the earliest loads are forgotten beyond these. Their keys
+/// then count their age from the load, which only delays them.
+const MOST_COMMITS: usize = 1 << 16;
+const MOST_RANGES: usize = 1 << 14;
+const MOST_RANGE_BYTES: usize = 8 << 20;
+
+/// A shard, with a first and a last key.
+pub type Range = (ShardId, [Bytes; 2]);
+
+/// Ranges, each with the last commit that named it, and its new ends.
+type Narrowings = Vec<(Range, Seq, Option<[Bytes; 2]>)>;
+
+/// What [`Op::Backdate`](crate::Op::Backdate)s have said.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Loads {
+    /// Each commit in order, with the age in microseconds that its keys came with.
+    ages: VecDeque<(Seq, u64)>,
+    /// The ranges of keys that those commits named.
+    pub ranges: BTreeMap<Range, Named>,
+}
+
+/// The commits that have named a range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Named {
+    from: Seq,
+    through: Seq,
+    skips: Skips,
+}
+
+/// A bit for each load from the first that did not name a range to the last that did, which is set
+/// if that one did not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Skips {
+    count: usize,
+    bits: Vec<u8>,
+}
+
+impl Skips {
+    fn push(&mut self, is_skipped: bool) {
+        if is_skipped || self.count > 0 {
+            self.bits.resize(self.count / 8 + 1, 0);
+            self.bits[self.count / 8] |= u8::from(is_skipped) << (self.count % 8);
+            self.count += 1;
+        }
+    }
+
+    /// Whether the load so many `back` from the last was skipped.
+    fn has(&self, back: usize) -> bool {
+        let is_set =
+            |at: usize| self.bits.get(at / 8).is_some_and(|bits| bits >> (at % 8) & 1 == 1);
+        self.count.checked_sub(back + 1).is_some_and(is_set)
+    }
+}
+
+/// The manifest's form has no place for skips. So they are listed as one more range, which is empty
+/// since it has no last key. Its first key is the true range's checksum, and then the skips.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    ages: VecDeque<(Seq, u64)>,
+    ranges: Vec<(Range, (Seq, Seq))>,
+}
+
+fn tag((_, keys): &Range) -> [u8; 4] {
+    checksum(&keys.concat()).to_le_bytes()
+}
+
+impl From<Loads> for Stored {
+    fn from(Loads { ages, ranges: all }: Loads) -> Self {
+        let mut ranges = Vec::new();
+        for (range, Named { from, through, skips }) in all {
+            if skips.count > 0 {
+                let mut first = tag(&range).to_vec();
+                format::serialize(&skips, &mut first);
+                ranges.push(((range.0, [first.into(), Bytes::new()]), (from, through)));
+            }
+            ranges.push((range, (from, through)));
+        }
+        Self { ages, ranges }
+    }
+}
+
+impl From<Stored> for Loads {
+    fn from(Stored { ages, mut ranges }: Stored) -> Self {
+        let mut skips = BTreeMap::new();
+        for ((shard, [first, _]), seqs) in ranges.extract_if(.., |((_, [a, b]), _)| a > b) {
+            if let Some((&tag, rest)) = first.split_first_chunk() {
+                skips.insert((shard, tag, seqs), postcard::from_bytes(rest).unwrap_or_default());
+            }
+        }
+        let named = |(range, (from, through)): (Range, _)| {
+            let skips = skips.remove(&(range.0, tag(&range), (from, through))).unwrap_or_default();
+            (range, Named { from, through, skips })
+        };
+        Self { ages, ranges: ranges.into_iter().map(named).collect() }
+    }
+}
+
+/// A scan of the range, with both its ends.
+pub fn scan_of((shard, [first, last]): &Range) -> Scan {
+    Scan::range(*shard, first.clone(), [last, &b"\0"[..]].concat())
+}
+
+impl Loads {
+    /// Notes that commit `seq` gave the keys from `keys[0]` to `keys[1]` an age.
+    pub fn add(&mut self, seq: Seq, shard: ShardId, keys: [&[u8]; 2], age_micros: u64) {
+        match self.ages.back_mut() {
+            Some((last, age)) if *last == seq => *age = age_micros.min(*age),
+            _ => {
+                self.ages.drain(..self.ages.len().saturating_sub(MOST_COMMITS - 1));
+                self.ages.push_back((seq, age_micros));
+                // Only now and then, since it visits all ranges.
+                if seq.is_multiple_of(64) {
+                    self.trim();
+                }
+            }
+        }
+        let count = self.ranges.len();
+        self.name((shard, keys.map(Bytes::copy_from_slice)), seq);
+        if self.ranges.len() > count && self.ranges.len() % 256 == 1 {
+            self.trim();
+        }
+    }
+
+    /// Notes that `seq` named `range`, as no later commit has.
+    fn name(&mut self, range: Range, seq: Seq) {
+        let new = Named { from: seq, through: seq, skips: Skips::default() };
+        let named = self.ranges.entry(range).or_insert(new);
+        let place = |seq| self.ages.partition_point(|load| load.0 <= seq);
+        if named.through < seq {
+            (place(named.through) + 1..place(seq)).for_each(|_| named.skips.push(true));
+            named.skips.push(false);
+            named.through = seq;
+        }
+    }
+
+    /// Drops the earliest ranges if they are over a limit, and an eighth more.
+    fn trim(&mut self) {
+        let size = |((_, [first, last]), named): (&Range, &Named)| {
+            first.len() + last.len() + named.skips.bits.len()
+        };
+        let mut bytes: usize = self.ranges.iter().map(size).sum();
+        if self.ranges.len() <= MOST_RANGES && bytes <= MOST_RANGE_BYTES {
+            return;
+        }
+        let by_age = self.ranges.iter().map(|it| (it.1.through, size(it), it.0.clone()));
+        let mut by_age = Vec::from_iter(by_age);
+        by_age.sort_unstable();
+        for (_, size, range) in by_age {
+            if self.ranges.len() > MOST_RANGES / 8 * 7 || bytes > MOST_RANGE_BYTES / 8 * 7 {
+                self.ranges.remove(&range);
+                bytes -= size;
+            }
+        }
+    }
+
+    /// The age that the keys of commit `seq` came with, if it was a load.
+    pub fn age(&self, seq: Seq) -> Option<Duration> {
+        let at = self.ages.binary_search_by_key(&seq, |load| load.0).ok()?;
+        Some(Duration::from_micros(self.ages[at].1))
+    }
+
+    /// The loads from `first` on that named a range, with their ages.
+    pub fn commits(&self, named: &Named, first: Seq) -> impl Iterator<Item = (Seq, Duration)> {
+        let start = self.ages.partition_point(|load| load.0 < first.max(named.from));
+        let end = self.ages.partition_point(|load| load.0 <= named.through);
+        let places = (start..end).filter(move |at| !named.skips.has(end - 1 - at));
+        places.map(|at| (self.ages[at].0, Duration::from_micros(self.ages[at].1)))
+    }
+
+    /// Whether the commit `version` named a range that has `key`.
+    pub fn has(&self, shard: ShardId, key: &[u8], version: Seq) -> bool {
+        let start = |first: Bytes| (shard, [first, Bytes::new()]);
+        let begun = self.ranges.range(start(Bytes::new())..start([key, b"\0"].concat().into()));
+        begun.rev().any(|((_, [_, last]), named)| {
+            key <= last && self.commits(named, version).next().is_some_and(|it| it.0 == version)
+        })
+    }
+
+    /// The shard of each range.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.ranges.keys().map(|range| range.0)
+    }
+
+    /// For each range of the chosen shards: the first and last key that `read` finds in it, if any.
+    pub fn narrowings(
+        &self,
+        read: impl Fn(Scan) -> Result<Page>,
+        is_chosen: impl Fn(ShardId) -> bool,
+    ) -> Result<Narrowings> {
+        let narrowing = |(range, named): (&Range, &Named)| {
+            let all = scan_of(range).limit(1);
+            let end = |scan| Ok::<_, Error>(read(scan)?.entries.pop());
+            let ends = end(all.clone())?.zip(end(all.reverse())?);
+            let ends = ends.map(|ends| <[Item; 2]>::from(ends).map(|it| it.key.to_vec().into()));
+            Ok((range.clone(), named.through, ends))
+        };
+        self.ranges.iter().filter(|(range, _)| is_chosen(range.0)).map(narrowing).collect()
+    }
+
+    /// Narrows the ranges that no commit has named since their `narrowings` were found.
+    pub fn narrow(&mut self, narrowings: &Narrowings) {
+        for (range, through, ends) in narrowings {
+            if self.ranges.get(range).is_none_or(|named| named.through != *through) {
+                continue;
+            }
+            let wide = self.ranges.remove(range);
+            let Some(ends) = ends.clone().filter(|[first, last]| first <= last) else { continue };
+            let narrow = (range.0, ends);
+            let both = [wide, self.ranges.remove(&narrow)];
+            let both = both.iter().flatten().flat_map(|named| self.commits(named, 0));
+            let mut seqs = Vec::from_iter(both.map(|(seq, _)| seq));
+            seqs.sort_unstable();
+            seqs.into_iter().for_each(|seq| self.name(narrow.clone(), seq));
+        }
+    }
+}
+
+/// How old keys are, as retention sees it.
+#[derive(Clone)]
+pub struct KeyAges {
+    /// The ages of commits.
+    pub commits: Ages,
+    /// The ages that loaded keys brought with them.
+    pub loads: Arc<Loads>,
+}
+
+impl KeyAges {
+    /// The least age of the commit `version`. A key that it moved here may be older.
+    pub fn of(&self, version: Seq) -> Duration {
+        self.commits.of(version)
+    }
+
+    /// The least age of an entry of `shard`, with any that it had before it was moved here.
+    pub fn of_entry(&self, shard: ShardId, item: &Item) -> Duration {
+        let earlier = self.loads.age(item.version);
+        let earlier = earlier.filter(|_| self.loads.has(shard, &item.key, item.version));
+        self.of(item.version) + earlier.unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How release 0.2.0 reads and writes the list.
+    type Released = (BTreeMap<Seq, u64>, BTreeMap<Range, (Seq, Seq)>);
+
+    fn recoded<T: serde::de::DeserializeOwned>(value: &impl Serialize) -> T {
+        postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_load_of_many_shards_and_ages_is_kept_exactly_also_by_way_of_an_earlier_release() {
+        let is_named =
+            |seq: Seq, shard: ShardId| checksum(&[seq as u8, shard as u8]).is_multiple_of(4);
+        let pairs = || (1..200).flat_map(|at| (0..4096).map(move |shard| (3 * at, shard)));
+        let mut loads = Loads::default();
+        for (seq, shard) in pairs().filter(|&(seq, shard)| is_named(seq, shard)) {
+            loads.add(seq, shard, [b"a", b"m"], 1);
+        }
+        assert!(pairs().all(|(seq, shard)| loads.has(shard, b"c", seq) == is_named(seq, shard)));
+        assert!(recoded::<Loads>(&recoded::<Released>(&loads)) == loads);
+    }
+}

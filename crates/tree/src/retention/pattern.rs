@@ -1,0 +1,64 @@
+//! Patterns of keys: a prefix in which `*` stands for one part between separators.
+//!
+//! A separator is any byte but an ASCII letter or digit. A part holds neither of the separators
+//! that stand beside its `*`, and may hold others, so `c/*/m/` matches `c/ann+bob/m/1` and not
+//! `c/1/draft/m/1`. That leaves one way to match, which is found without going back.
+
+pub use shardroot_types::retention::pattern::{STAR, check};
+
+#[cfg(test)]
+thread_local! {
+    /// How many patterns this thread has tried.
+    pub static TRIED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+/// The start of `key` that `pattern` stands for, if any. Every key with that start matches too.
+pub fn matched<'a>(pattern: &[u8], key: &'a [u8]) -> Option<&'a [u8]> {
+    #[cfg(test)]
+    TRIED.set(TRIED.get() + 1);
+    let mut rest = key;
+    for (at, &byte) in pattern.iter().enumerate() {
+        if byte == STAR {
+            let (before, after) = (pattern[..at].last(), pattern.get(at + 1));
+            let is_inside = |it: &&u8| Some(*it) != before && Some(*it) != after;
+            rest = &rest[rest.iter().take_while(is_inside).count()..];
+        } else if rest.split_off_first() != Some(&byte) {
+            return None;
+        }
+    }
+    Some(&key[..key.len() - rest.len()])
+}
+
+/// What every key that matches begins with.
+pub fn prefix(pattern: &[u8]) -> &[u8] {
+    pattern.split(|&byte| byte == STAR).next().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_star_is_one_part() {
+        for (pattern, key, expected) in [
+            ("c/*/m/", "c/9/m/1", true),
+            ("c/*/m/", "c/ann+bob/m/", true),
+            ("c/*/m/", "c//m/1", true),
+            ("c/*/m/", "c/9/members/ann", false),
+            ("c/*/m/", "c/9/draft/m/1", false),
+            ("c/*/m/", "c/9/m", false),
+            ("c/*:m", "c/9/x:m", false),
+            ("*:*:seen", "ann:a/b:seen", true),
+            ("outbox/", "outbox/1", true),
+            ("c/*", "c/9/m/1", true),
+            ("*", "", true),
+        ] {
+            assert_eq!(check(pattern.as_bytes()), Ok(()));
+            let found = matched(pattern.as_bytes(), key.as_bytes());
+            assert_eq!(found.is_some(), expected, "{pattern} {key}");
+        }
+        for pattern in ["", "c*/m/", "c/*m/", "c/**/m/"] {
+            assert!(check(pattern.as_bytes()).is_err(), "{pattern}");
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The one cache of blocks, for every table of every shard.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+
+use foldhash::fast::FixedState;
+use parking_lot::ReentrantMutex;
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{OptionsBuilder, Weighter};
+
+use super::frame::Location;
+use super::parts::{Cached, Part};
+use super::pins::Allowance;
+use super::{Excerpt, TableMeta};
+
+/// A table's identity and a block's offset, or the tag of an excerpt's scan.
+type Key = (u64, u64);
+
+/// Blocks and excerpts of all shards, within one budget.
+pub struct Cache {
+    blocks: quick_cache::sync::Cache<Key, Cached, ByMemory, FixedState>,
+    capacity: AtomicU64,
+    pub(super) pins: Allowance,
+    /// Blocks that reads had to fetch from a file.
+    pub misses: AtomicU64,
+    /// Threads that are waiting for a block from a file.
+    pub waiting: AtomicU32,
+    /// Held by the one thread whose scan has large blocks.
+    pub(super) large_turn: ReentrantMutex<()>,
+}
+
+/// How much a new item deserves to stay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rank {
+    /// It leads reads to data, so a flood of data must not wash it out.
+    Guide,
+    /// It stays only if it is read again.
+    Data,
+}
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<Key, Cached> for ByMemory {
+    fn weight(&self, _: &Key, block: &Cached) -> u64 {
+        block.memory()
+    }
+}
+
+fn key(table: &TableMeta, location: Location) -> Key {
+    (table.identity(), location.offset)
+}
+
+impl Cache {
+    /// A cache of `capacity` bytes.
+    pub fn new(capacity: u64) -> Self {
+        // A block that is larger than one of the cache's shards is never kept.
+        let options = OptionsBuilder::new()
+            .shards((capacity >> 19).clamp(1, 256) as usize)
+            .estimated_items_capacity((capacity >> 12).clamp(16, 1 << 24) as usize)
+            .weight_capacity(capacity)
+            .build()
+            .expect("both capacities are set");
+        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
+        let blocks = quick_cache::sync::Cache::with_options(options, ByMemory, hasher, lifecycle);
+        Self {
+            blocks,
+            capacity: capacity.into(),
+            pins: Allowance::new(capacity / 8),
+            misses: 0.into(),
+            waiting: 0.into(),
+            large_turn: Default::default(),
+        }
+    }
+
+    pub(super) fn get<P: Part>(&self, table: &TableMeta, location: Location) -> Option<P> {
+        P::from_cached(self.blocks.get(&key(table, location))?)
+    }
+
+    /// Keeps a block that was just fetched.
+    pub(super) fn insert(
+        &self,
+        table: &TableMeta,
+        location: Location,
+        part: impl Part,
+        rank: Rank,
+    ) {
+        self.misses.fetch_add(1, Ordering::Relaxed);
+        let key = key(table, location);
+        self.blocks.insert(key, part.into_cached());
+        if rank == Rank::Guide {
+            // The cache soon drops what is not used a second time.
+            self.blocks.get(&key);
+        }
+    }
+
+    /// The excerpt of the scan that has this `tag`, a cryptographic hash.
+    pub fn excerpt(&self, tag: [u64; 2]) -> Option<Arc<Excerpt>> {
+        let Cached::Excerpt(excerpt) = self.blocks.get(&Key::from(tag))? else { return None };
+        Some(excerpt)
+    }
+
+    /// Keeps `excerpt` for the next scan with that tag.
+    pub fn keep_excerpt(&self, tag: [u64; 2], excerpt: Arc<Excerpt>) {
+        self.blocks.insert(tag.into(), Cached::Excerpt(excerpt));
+    }
+
+    /// Bytes in use.
+    pub fn memory(&self) -> u64 {
+        self.blocks.weight() + self.pins.used()
+    }
+
+    /// Evicts down to `capacity`, or allows growth up to it, unless it is within `slack` already.
+    pub fn resize(&self, capacity: u64, slack: u64) {
+        let capacity = capacity.saturating_sub(self.pins.used());
+        if self.capacity.load(Ordering::Relaxed).abs_diff(capacity) > slack {
+            self.capacity.store(capacity, Ordering::Relaxed);
+            self.blocks.set_capacity(capacity);
+        }
+    }
+}

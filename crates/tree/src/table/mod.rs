@@ -1,0 +1,121 @@
+//! Tables: immutable files of sorted keys, one version of each.
+//!
+//! ```text
+//! table     = partition* top footer
+//! partition = data* filter strays? index
+//! ```
+//!
+//! The top block finds a partition, whose filter rules most absent keys out and whose index finds a
+//! data block. All four kinds of block are paged through one cache, so an unread table costs no
+//! memory beyond its [`TableMeta`]. `docs/storage.md` has the bytes.
+
+mod bands;
+mod block;
+mod cache;
+mod ceilings;
+mod cursor;
+mod excerpt;
+mod forms;
+mod frame;
+mod parts;
+mod pins;
+mod ranges;
+mod reader;
+mod span;
+mod stems;
+mod verify;
+mod writer;
+
+use serde::{Deserialize, Serialize};
+
+pub use bands::Backdrop;
+pub use block::shared_prefix;
+pub use cache::Cache;
+pub use cursor::Cursor;
+pub use excerpt::{Excerpt, ExcerptCursor};
+pub use forms::{Forms, SAMPLE_KEYS};
+pub use frame::Location;
+pub use parts::{Record, key_hash};
+pub use ranges::{Moment, Ranges};
+pub use reader::{Access, LastBlock, Reader, Sought, Step, Stop};
+pub use span::{Direction, Edge, Span};
+pub use stems::Stems;
+pub use verify::verify_table;
+pub use writer::Writer;
+
+use crate::format::Name;
+use crate::prefetch::prefetch;
+use crate::{Root, Seq, ShardId};
+
+/// What the manifest says of one table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableMeta {
+    /// The number in its file's name. Nothing in the file depends on it.
+    pub id: u64,
+    /// The file's length.
+    pub size: u64,
+    /// Plain BLAKE3 of the file.
+    pub hash: Root,
+    /// The keys that it speaks for. Whatever the file holds outside them is ignored.
+    pub span: Span,
+    /// Whether a merge has taken over part of the span that it was written with.
+    pub clipped: bool,
+    /// A range delete of every version below this leaves nothing of it.
+    pub horizon: Seq,
+    /// No key with a value has a number above both this and its own version, so an append with a
+    /// higher `seq` need not look here. It is `Seq::MAX` if that is not known.
+    pub ahead: Seq,
+    /// Keys, with or without a value.
+    pub records: u64,
+    /// Keys that are marked as deleted.
+    pub tombstones: u64,
+    /// Keys that lie in none of its `bands`.
+    pub strays: u64,
+    /// The bands of ids that it covers.
+    pub bands: bands::Bands,
+    /// Whether a flush made it, so that it has few keys under each prefix, and marks them all.
+    pub is_sparse: bool,
+    /// Whether it deletes ranges of older tables.
+    pub has_ranges: bool,
+    /// The size of its largest key and value.
+    pub largest: u32,
+    /// Mixed into every checksum, so that another table's block does not pass.
+    pub salt: u32,
+    /// Where the top of its index lies.
+    pub top: Location,
+    /// What readers hold of it in memory.
+    #[serde(skip)]
+    pub pins: pins::Pins,
+}
+
+impl TableMeta {
+    /// Its file, given that it belongs to `shard`.
+    pub fn name(&self, shard: ShardId) -> Name {
+        Name::Table { shard, id: self.id }
+    }
+
+    /// Names its contents in memory. The `id` would not do: a restored directory can use one again.
+    pub fn identity(&self) -> u64 {
+        u64::from_le_bytes(self.hash.0.as_chunks().0[0])
+    }
+
+    /// Prefetches what its fields point to.
+    pub fn prefetch_parts(&self) {
+        let edges = [&self.span.start, &self.span.end].into_iter();
+        edges.filter_map(|edge| edge.key()?.first()).for_each(prefetch);
+        self.bands.prefetch();
+        self.pins.prefetch();
+    }
+
+    /// Whether it hides anything in older tables without replacing it.
+    pub fn has_deletes(&self) -> bool {
+        self.tombstones > 0 || self.has_ranges
+    }
+}
+
+/// Those of a run's `tables` that speak for any of `span`.
+pub fn overlapping<'t>(tables: &'t [TableMeta], span: &Span) -> &'t [TableMeta] {
+    let rest = &tables[tables.partition_point(|table| table.span.end <= span.start)..];
+    let count = rest.partition_point(|table| table.span.start < span.end);
+    if span.is_empty() { &[] } else { &rest[..count] }
+}

@@ -1,0 +1,175 @@
+//! What each kind of block says.
+//!
+//! ```text
+//! data   = block of  key -> (seq * 2 + is_deleted):varint value
+//! index  = block of  bound -> data:location
+//! top    = ranges, then a block of  bound -> filter:location index:location ceilings
+//! filter = seed:u64 fingerprint:u8*
+//! ```
+//!
+//! A bound is at or above every key of its block or partition, and below every later key.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use hashbrown::HashSet;
+use xorf::Xor8;
+
+use super::block::Block;
+use super::frame::Location;
+use super::{Excerpt, Ranges, Stems};
+use crate::Seq;
+use crate::format::entry::{put_varint, take_varint};
+
+/// What a block costs beyond its bytes: the cache's entry, its ghost, and the allocator's headers.
+const OVERHEAD: u64 = 256;
+
+/// One version of a key.
+#[derive(Clone, Copy, Debug)]
+pub struct Record<'a> {
+    /// The commit that wrote it.
+    pub seq: Seq,
+    /// `None` if this version deletes the key.
+    pub value: Option<&'a [u8]>,
+}
+
+/// A table's range deletes, and where its partitions are.
+pub(super) struct Top {
+    pub ranges: Ranges,
+    pub stems: Stems,
+    pub partitions: Block,
+}
+
+pub(super) struct Partition<'a> {
+    pub filter: Location,
+    pub index: Location,
+    /// For [`ceiling`](super::ceilings::ceiling).
+    pub ceilings: &'a [u8],
+}
+
+/// A block of any kind, as the cache holds it.
+#[derive(Clone)]
+pub(super) enum Cached {
+    Block(Block),
+    Top(Arc<Top>),
+    Filter(Arc<Xor8>),
+    Excerpt(Arc<Excerpt>),
+}
+
+/// A kind of block.
+pub(super) trait Part: Clone {
+    fn parse(body: Bytes) -> Option<Self>;
+    fn into_cached(self) -> Cached;
+    fn from_cached(cached: Cached) -> Option<Self>;
+}
+
+/// What a filter holds of a key.
+pub fn key_hash(key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(key)
+}
+
+/// Appends the filter of `hashes`, and empties that list.
+pub(super) fn encode_filter(hashes: &mut Vec<u64>, out: &mut Vec<u8>) {
+    // Building would never end on a repeated hash.
+    let mut seen = HashSet::with_capacity_and_hasher(hashes.len(), FixedState::default());
+    hashes.retain(|&hash| seen.insert(hash));
+    let filter = Xor8::from(&*hashes);
+    out.extend_from_slice(&filter.seed.to_le_bytes());
+    out.extend_from_slice(&filter.fingerprints);
+    hashes.clear();
+}
+
+impl<'a> Record<'a> {
+    pub(super) fn encode(self, out: &mut Vec<u8>) {
+        put_varint(out, self.seq << 1 | u64::from(self.value.is_none()));
+        out.extend_from_slice(self.value.unwrap_or_default());
+    }
+
+    pub(super) fn decode(mut payload: &'a [u8]) -> Option<Self> {
+        let tagged = take_varint(&mut payload)?;
+        Some(Self { seq: tagged >> 1, value: (tagged & 1 == 0).then_some(payload) })
+    }
+}
+
+impl<'a> Partition<'a> {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.filter.encode(out);
+        self.index.encode(out);
+        out.extend_from_slice(self.ceilings);
+    }
+
+    /// The filter of its strays alone, if it has one. That lies between the other two blocks.
+    pub fn strays(&self) -> Option<Location> {
+        let (offset, end) = (self.filter.end(), self.index.offset);
+        (offset < end).then(|| Location { offset, len: end - offset })
+    }
+
+    pub fn decode(mut payload: &'a [u8]) -> Option<Self> {
+        let (filter, index) = (Location::decode(&mut payload)?, Location::decode(&mut payload)?);
+        Some(Self { filter, index, ceilings: payload })
+    }
+}
+
+impl Cached {
+    /// Bytes of memory that keeping it costs.
+    pub fn memory(&self) -> u64 {
+        let own = match self {
+            Cached::Block(block) => block.bytes().len(),
+            Cached::Top(top) => {
+                top.partitions.bytes().len() + 2 * top.ranges.memory() + top.stems.memory()
+            }
+            Cached::Filter(filter) => filter.fingerprints.len(),
+            Cached::Excerpt(excerpt) => excerpt.memory(),
+        };
+        own as u64 + OVERHEAD
+    }
+}
+
+impl Part for Block {
+    fn parse(body: Bytes) -> Option<Self> {
+        Block::parse(body)
+    }
+
+    fn into_cached(self) -> Cached {
+        Cached::Block(self)
+    }
+
+    fn from_cached(cached: Cached) -> Option<Self> {
+        if let Cached::Block(block) = cached { Some(block) } else { None }
+    }
+}
+
+impl Part for Arc<Top> {
+    fn parse(body: Bytes) -> Option<Self> {
+        let mut rest = &body[..];
+        let ranges = Ranges::decode(&body, &mut rest)?;
+        let partitions = Block::parse(body.slice_ref(rest))?;
+        Some(Arc::new(Top { stems: ranges.stems(), ranges, partitions }))
+    }
+
+    fn into_cached(self) -> Cached {
+        Cached::Top(self)
+    }
+
+    fn from_cached(cached: Cached) -> Option<Self> {
+        if let Cached::Top(top) = cached { Some(top) } else { None }
+    }
+}
+
+impl Part for Arc<Xor8> {
+    fn parse(body: Bytes) -> Option<Self> {
+        let (seed, fingerprints) = body.split_first_chunk()?;
+        let block_length = Some(fingerprints.len() / 3).filter(|&length| length > 0)?;
+        let seed = u64::from_le_bytes(*seed);
+        Some(Arc::new(Xor8 { seed, block_length, fingerprints: fingerprints.into() }))
+    }
+
+    fn into_cached(self) -> Cached {
+        Cached::Filter(self)
+    }
+
+    fn from_cached(cached: Cached) -> Option<Self> {
+        if let Cached::Filter(filter) = cached { Some(filter) } else { None }
+    }
+}

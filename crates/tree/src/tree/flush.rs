@@ -1,0 +1,73 @@
+//! Turns the start of a shard's log into a run of tables.
+
+use std::sync::Arc;
+
+use super::cover::Cover;
+use super::expiry::Expiry;
+use super::memtable::prepare_successor;
+use super::merged::{Merged, Source};
+use super::output::{Input, Ticker, discard};
+use super::sorted::Sorted;
+use super::{Forest, Output, TableSet, Tree};
+use crate::table::{Backdrop, Direction, SAMPLE_KEYS, Span, TableMeta};
+use crate::{Result, Seq};
+
+/// A shard whose ids never rise would search for them in vain, so only one flush in so many does.
+/// The first is early, but not in a store's first minute, when every shard flushes.
+const LEARN_EVERY: usize = 7;
+const LEARN_FIRST: usize = 2;
+
+/// Synced tables that hold a stretch of log, and are not yet part of the tree.
+pub struct Flushed {
+    /// The end of the stretch.
+    pub seq: Seq,
+    pub tables: Vec<TableMeta>,
+    /// Whether the stretch raised a floor or changed a rule.
+    pub has_expiry: bool,
+    expiry: Expiry,
+    is_oldest: bool,
+}
+
+impl Flushed {
+    /// `tables` with these on top.
+    pub fn onto(self, tables: &TableSet) -> TableSet {
+        TableSet { expiry: self.expiry, ..tables.with(self.seq, self.tables, self.is_oldest) }
+    }
+}
+
+impl Tree {
+    /// Writes the log up to `seq` as tables. The tree is unchanged, and appends go on meanwhile.
+    pub fn flush(&self, forest: &Forest, seq: Seq, output: &Output<'_>) -> Result<Flushed> {
+        let view = self.bulk_view(forest)?;
+        let log = view.memtable.read().log.slice(0..=seq);
+        let mut expiry = view.tables.expiry.clone();
+        let (sorted, ranges) = Sorted::of(&log, &mut expiry, &Ticker::new(&|| (output.pause)(0)));
+        let mut backdrop = Backdrop::new(view.tables.forms(), view.tables.tables());
+        if view.tables.depth() % LEARN_EVERY == LEARN_FIRST {
+            backdrop.learn(&sorted.sample(SAMPLE_KEYS));
+        }
+        let sorted: Box<dyn Source> = Box::new(sorted);
+        let is_oldest = view.tables.depth() == 0;
+        let mut input = Input {
+            keys: Merged::new(vec![sorted], view.reader, &[], &Span::ALL, Direction::Forward, 0)?,
+            cover: Cover::new(view.reader, vec![Arc::new(ranges)], &[]).with(expiry.clone()),
+            is_oldest,
+            with_newer: None,
+            is_flush: true,
+            backdrop: &backdrop,
+        };
+
+        let (mut rest, mut tables) = (Span::ALL, Vec::new());
+        while !rest.is_empty() {
+            let written = output.write_table(forest, self.shard, &mut input, &rest);
+            let (table, end) = written.inspect_err(|_| {
+                tables.iter().for_each(|table: &TableMeta| discard(forest, table.name(self.shard)));
+            })?;
+            tables.extend(table);
+            rest.start = end;
+        }
+        prepare_successor(&view.memtable, seq, || (output.pause)(0));
+        let has_expiry = expiry != view.tables.expiry;
+        Ok(Flushed { seq, tables, has_expiry, expiry, is_oldest })
+    }
+}

@@ -1,0 +1,185 @@
+//! What all of a store's shards share: the files, the cache and the memory budget.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+
+use super::recall::Recall;
+use crate::ShardId;
+use crate::disk::Files;
+use crate::format::Name;
+use crate::table::{Access, Cache, Reader};
+
+/// What all of a store's shards share.
+pub struct Forest {
+    files: Arc<Files>,
+    memory: u64,
+    /// The part of `memory` that is left unspent, for what the process takes uncounted.
+    withheld: AtomicU64,
+    /// The part that is held elsewhere, and comes out of the cache.
+    lent: AtomicU64,
+    cache: Cache,
+    recall: Recall,
+    /// Bytes in all memtables. The cache has the rest of the budget.
+    logs: Arc<AtomicU64>,
+    /// Bytes that appends have ever added to them.
+    growth: AtomicU64,
+    /// The store counts as being read until `growth` reaches this.
+    read_until: AtomicU64,
+    /// Shards that have changed in a way that maintenance should hear of.
+    notices: Mutex<BTreeSet<ShardId>>,
+    /// Tables that no manifest will name, and that could not be removed.
+    strays: Mutex<Vec<Name>>,
+}
+
+/// One memtable's part of the budget, given back when it is dropped.
+#[derive(Default)]
+pub(super) struct Charge {
+    account: Option<Arc<AtomicU64>>,
+    bytes: u64,
+}
+
+impl Forest {
+    /// Shares `memory` bytes between unflushed logs and cached blocks.
+    pub fn new(files: Arc<Files>, memory: u64) -> Arc<Self> {
+        let cache = Cache::new(memory);
+        Arc::new(Self {
+            files,
+            memory,
+            withheld: 0.into(),
+            lent: 0.into(),
+            cache,
+            recall: Recall::new(memory / 6),
+            logs: Arc::default(),
+            growth: 0.into(),
+            read_until: 0.into(),
+            notices: Mutex::default(),
+            strays: Mutex::default(),
+        })
+    }
+
+    /// The budget.
+    pub fn memory(&self) -> u64 {
+        self.memory
+    }
+
+    /// Bytes of unflushed log in memory, with their indexes.
+    pub fn log_memory(&self) -> u64 {
+        self.logs.load(Ordering::Relaxed)
+    }
+
+    /// Bytes of cached blocks, and of what scans have learned.
+    pub fn cache_memory(&self) -> u64 {
+        self.cache.memory() + self.recall.memory()
+    }
+
+    /// How many blocks reads have fetched from tables because they were not cached.
+    pub fn block_reads(&self) -> u64 {
+        self.cache.misses.load(Ordering::Relaxed)
+    }
+
+    /// The bytes of the budget that are left unspent.
+    pub fn withheld(&self) -> u64 {
+        self.withheld.load(Ordering::Relaxed)
+    }
+
+    /// Takes effect at the next [`rebalance`](Self::rebalance).
+    pub fn withhold(&self, bytes: u64) {
+        self.withheld.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Likewise.
+    pub fn lend(&self, bytes: u64) {
+        self.lent.store(bytes, Ordering::Relaxed);
+    }
+
+    /// The bytes that appends have ever added to the logs.
+    pub fn log_growth(&self) -> u64 {
+        self.growth.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn add_growth(&self, bytes: u64) {
+        self.growth.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    /// Notes a read that a caller waits for.
+    pub(super) fn note_read(&self) {
+        // It changes seldom, since every core reads it.
+        let until = self.log_growth().next_multiple_of(1 << 20).saturating_add(self.memory);
+        if until > self.read_until.load(Ordering::Relaxed) {
+            self.read_until.store(until, Ordering::Relaxed);
+        }
+    }
+
+    /// Whether there was such a read in the time that the logs took to grow by the whole budget.
+    pub(super) fn is_being_read(&self) -> bool {
+        self.log_growth() < self.read_until.load(Ordering::Relaxed)
+    }
+
+    /// The store's files.
+    pub fn files(&self) -> &Files {
+        &self.files
+    }
+
+    /// Gives the cache what the logs leave of the budget. It may evict, so `append` never calls it.
+    pub fn rebalance(&self) {
+        let slack = self.memory / 64;
+        let taken = self.log_memory()
+            + self.recall.memory()
+            + self.withheld()
+            + self.lent.load(Ordering::Relaxed);
+        let left = self.memory.saturating_sub(taken + slack);
+        self.cache.resize(left.max(self.memory / 8), slack);
+    }
+
+    /// The shards whose logs have changed size, or that have changed since their last review.
+    pub fn take_notices(&self) -> BTreeSet<ShardId> {
+        std::mem::take(&mut self.notices.lock())
+    }
+
+    pub(super) fn add_stray(&self, table: Name) {
+        self.strays.lock().push(table);
+    }
+
+    /// The tables that failed work has left behind. The caller must see to their removal.
+    pub fn take_strays(&self) -> Vec<Name> {
+        std::mem::take(&mut self.strays.lock())
+    }
+
+    pub(super) fn recall(&self) -> &Recall {
+        &self.recall
+    }
+
+    pub(super) fn notice(&self, shard: ShardId) {
+        self.notices.lock().insert(shard);
+    }
+
+    pub(super) fn reader(&self, shard: ShardId, access: Access) -> Reader<'_> {
+        Reader { files: &self.files, cache: &self.cache, shard, access }
+    }
+}
+
+impl Charge {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn set(&mut self, forest: &Forest, shard: ShardId, bytes: u64) {
+        if bytes != self.bytes {
+            let account = self.account.get_or_insert_with(|| forest.logs.clone());
+            account.fetch_add(bytes.wrapping_sub(self.bytes), Ordering::Relaxed);
+            self.bytes = bytes;
+            forest.notice(shard);
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        if let Some(account) = &self.account {
+            account.fetch_sub(self.bytes, Ordering::Relaxed);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! One run of tables, with its sums at hand, so that nothing on a commit's path visits every table.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Seq;
+use crate::table::{Edge, Span, TableMeta};
+
+/// Tables in key order, with disjoint spans. A run's range deletes never hide its own keys.
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Run {
+    /// The flush that made its newest part. This names the run, and orders it.
+    pub seq: Seq,
+    /// Its tables.
+    pub tables: Arc<[TableMeta]>,
+    totals: Totals,
+}
+
+type Stored = (Seq, Arc<[TableMeta]>);
+
+/// The sums of some tables' [fields](TableMeta).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// How many there are.
+    pub tables: u64,
+    /// Their size on disk.
+    pub bytes: u64,
+    /// Their keys.
+    pub records: u64,
+    /// Those of the keys that are deletions.
+    pub tombstones: u64,
+    /// Those of the keys that lie in no band.
+    pub strays: u64,
+    /// The highest of them.
+    pub ahead: Seq,
+    /// Whether any has a range delete.
+    pub has_ranges: bool,
+}
+
+impl Totals {
+    /// The totals of all tables in `runs`.
+    pub fn of(runs: &[Run]) -> Self {
+        runs.iter().fold(Self::default(), |sum, run| sum.and(run.totals))
+    }
+
+    fn of_table(table: &TableMeta) -> Self {
+        let TableMeta { size, records, tombstones, strays, ahead, has_ranges, .. } = *table;
+        Self { tables: 1, bytes: size, records, tombstones, strays, ahead, has_ranges }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            tables: self.tables + other.tables,
+            bytes: self.bytes.saturating_add(other.bytes),
+            records: self.records.saturating_add(other.records),
+            tombstones: self.tombstones.saturating_add(other.tombstones),
+            strays: self.strays.saturating_add(other.strays),
+            ahead: self.ahead.max(other.ahead),
+            has_ranges: self.has_ranges || other.has_ranges,
+        }
+    }
+}
+
+impl From<Stored> for Run {
+    fn from((seq, tables): Stored) -> Self {
+        Self::new(seq, tables)
+    }
+}
+
+impl From<Run> for Stored {
+    fn from(run: Run) -> Self {
+        (run.seq, run.tables)
+    }
+}
+
+/// Clones are equal at a glance.
+impl PartialEq for Run {
+    fn eq(&self, other: &Self) -> bool {
+        self.seq == other.seq
+            && (Arc::ptr_eq(&self.tables, &other.tables) || self.tables == other.tables)
+    }
+}
+
+impl Run {
+    /// The run of `tables` that is named `seq`.
+    pub fn new(seq: Seq, tables: Arc<[TableMeta]>) -> Self {
+        let totals = tables.iter().map(Totals::of_table).fold(Totals::default(), Totals::and);
+        Self { seq, tables, totals }
+    }
+
+    /// Its size on disk.
+    pub fn bytes(&self) -> u64 {
+        self.totals.bytes
+    }
+
+    pub(super) fn has_ranges(&self) -> bool {
+        self.totals.has_ranges
+    }
+
+    /// The table that has byte `offset` of them all, and that byte's offset in it.
+    pub(super) fn at_byte(&self, mut offset: u64) -> (&TableMeta, u64) {
+        let has_it =
+            |table: &&TableMeta| offset.checked_sub(table.size).map(|rest| offset = rest).is_none();
+        (self.tables.iter().find(has_it).expect("the run is that long"), offset)
+    }
+
+    /// The table that speaks for `key`, or else the space between tables that holds it.
+    pub(super) fn around(&self, key: &[u8]) -> Result<&TableMeta, Span> {
+        self.find(key).ok_or_else(|| {
+            let (below, above) = self.tables.split_at(self.below(key));
+            Span {
+                start: below.last().map_or(Edge::START, |table| table.span.end.clone()),
+                end: above.first().map_or(Edge::End, |table| table.span.start.clone()),
+            }
+        })
+    }
+
+    /// The table that speaks for `key`.
+    pub(super) fn find(&self, key: &[u8]) -> Option<&TableMeta> {
+        self.tables.get(self.below(key)).filter(|table| !table.span.start.is_above(key))
+    }
+
+    fn below(&self, key: &[u8]) -> usize {
+        self.tables.partition_point(|table| !table.span.end.is_above(key))
+    }
+}

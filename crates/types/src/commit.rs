@@ -1,0 +1,384 @@
+//! What a caller asks to have saved, and what it gets back.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::retention::{self, RULES_SHARD, pattern};
+use crate::{CommitError, Root, Seq, ShardId};
+
+/// The largest requests that a store accepts.
+pub mod limits {
+    /// Bytes in a key.
+    pub const KEY_BYTES: usize = 4 << 10;
+    /// Bytes in a value.
+    pub const VALUE_BYTES: usize = 8 << 20;
+    /// Bytes of keys and values in a commit, its conditions included.
+    pub const COMMIT_BYTES: usize = 32 << 20;
+    /// Operations in a commit, and separately its conditions.
+    pub const COMMIT_OPS: usize = 100_000;
+    /// Bytes of stored values that a commit's conditions, `add`s and `skip_unchanged` read. Other
+    /// commits wait for those reads.
+    pub const COMMIT_READ_BYTES: usize = 1 << 30;
+    /// Bytes of keys and values in the answers to one list of reads.
+    pub const READ_BYTES: usize = 64 << 20;
+    /// Bytes in a client's name.
+    pub const CLIENT_BYTES: usize = 128;
+    /// Retention rules in a store.
+    pub const RULES: usize = 4096;
+    /// Bytes in the patterns of all those rules.
+    pub const RULE_BYTES: usize = 1 << 20;
+    /// Shards in a store.
+    pub const SHARDS: u32 = 65_536;
+}
+
+/// Digits that [`Op::Append`] adds to its prefix: enough for any `seq`.
+pub const NUMBER_DIGITS: usize = 20;
+
+/// What the last [`NUMBER_DIGITS`] of a key spell. It can be more than a `seq` holds.
+pub type Number = u128;
+
+/// The highest number that a key can have.
+pub const LAST_NUMBER: Number = Number::pow(10, NUMBER_DIGITS as u32) - 1;
+
+/// A number is handled as two halves of ten digits, which each fit in a word.
+const HALF_NUMBER: Number = 10_000_000_000;
+
+/// Conditions and operations on any shards of one store, applied all or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Commit {
+    /// With an identity, a retry applies once and returns the original receipt.
+    pub id: Option<Identity>,
+    /// Checked against every earlier commit, before any of `ops` applies.
+    pub conditions: Vec<Condition>,
+    /// Applied in order.
+    pub ops: Vec<Op>,
+    /// Pays a read per key to drop puts of the same value and deletes of absent keys. An `add` counts
+    /// as the put that it becomes, so adding 0 to a counter is dropped. An `append` never is.
+    // Saves the write and the sync of a commit that changes nothing; that gain was not measured.
+    // Off, because every key is read first, and a dropped put does not renew its key's version or
+    // age. Turn it on where most writes repeat what is there. journal/ordering.md has the cost of
+    // such reads.
+    pub skip_unchanged: bool,
+}
+
+/// Names a commit across retries. An identity is decided once: after a conflict or a refusal, the
+/// next try needs a higher number. A different commit under a used identity is invalid.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Identity {
+    /// The client's name.
+    pub client: Bytes,
+    /// Rises with each of the client's commits. Gaps are fine.
+    pub number: u64,
+    /// The client will never again ask about numbers below this one, so their receipts can go.
+    pub settled_below: u64,
+    /// A `seq` that the store had reached before this commit was first sent. It lets the store
+    /// tell a new client from one that it has forgotten, so short-lived clients should set it.
+    pub since: Option<Seq>,
+    /// The store's fence when this attempt was sent. An attempt under an older fence does not run.
+    pub fence: Option<u64>,
+}
+
+/// One change to one shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants' docs cover their fields")]
+pub enum Op {
+    /// Sets `key` to `value`.
+    Put { shard: ShardId, key: Bytes, value: Bytes },
+    /// Removes `key`.
+    Delete { shard: ShardId, key: Bytes },
+    /// Removes the keys from `start` up to but not including `end`, or to the shard's end. With
+    /// `before_seq`, it removes only keys whose version is lower.
+    DeleteRange { shard: ShardId, start: Bytes, end: Option<Bytes>, before_seq: Option<Seq> },
+    /// Adds `by` to a counter: a signed 64-bit number in decimal text, 0 when absent. Any other
+    /// value, or an overflow, is a conflict.
+    Add { shard: ShardId, key: Bytes, by: i64 },
+    /// Puts `value` under `prefix` and a number of 20 digits, after every key of that form. The
+    /// number is the commit's `seq`, as in [`appended_key`], unless such a key already has that
+    /// number or a higher one. Then it is one more than the highest. What this commit has put so
+    /// far counts, and so do keys that it has deleted. A commit may append to each prefix once.
+    Append { shard: ShardId, prefix: Bytes, value: Bytes },
+    /// Removes the keys that begin with `pattern` and that an earlier commit, below `before_seq`,
+    /// last wrote. In a pattern, `*` stands for one part between separators, as in `c/*/m/`.
+    Expire { shard: ShardId, pattern: Bytes, before_seq: Seq },
+    /// Makes, replaces or, with no `after`, removes a [`Retention`](crate::Retention) rule. A rule
+    /// holds for all shards, and is logged in shard 0.
+    SetRetention { pattern: Bytes, after: Option<Duration> },
+    /// Says that the keys which this commit puts were moved here, and are already `age` old.
+    /// Retention then expires those from `first` through `last` in `of_shard` that much sooner.
+    /// Of several ages in one commit, the lowest counts. It is logged in shard 0.
+    Backdate { of_shard: ShardId, first: Bytes, last: Bytes, age: Duration },
+}
+
+/// Something that must hold of one key for a commit to apply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Condition {
+    /// The key's shard.
+    pub shard: ShardId,
+    /// The key.
+    pub key: Bytes,
+    /// What must hold.
+    pub expect: Expect,
+}
+
+/// What a [`Condition`] expects of its key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Expect {
+    /// It has no value.
+    Absent,
+    /// It has a value.
+    Present,
+    /// It has a value, last written by this `seq`.
+    Version(Seq),
+    /// It has this value.
+    Value(Bytes),
+}
+
+/// Says that a commit is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The commit's own `seq`, or `root_seq` if it changed nothing.
+    pub seq: Seq,
+    /// The global root after the commit's batch.
+    pub root: Root,
+    /// The last `seq` in that batch.
+    pub root_seq: Seq,
+}
+
+/// How a commit ended.
+pub type Outcome = Result<Receipt, CommitError>;
+
+/// The key that [`Op::Append`] writes, unless a key under its prefix was put with a higher number:
+/// `prefix`, then `seq` as 20 decimal digits.
+pub fn appended_key(prefix: &[u8], seq: Seq) -> Vec<u8> {
+    numbered_key(prefix, seq.into())
+}
+
+/// `prefix`, then `number` spelled so that it sorts.
+pub fn numbered_key(prefix: &[u8], number: Number) -> Vec<u8> {
+    let mut key = Vec::with_capacity(prefix.len() + NUMBER_DIGITS);
+    key.extend_from_slice(prefix);
+    key.resize(prefix.len() + NUMBER_DIGITS, 0);
+    let (high, low) = key[prefix.len()..].split_at_mut(NUMBER_DIGITS / 2);
+    for (digits, half) in [(high, number / HALF_NUMBER), (low, number % HALF_NUMBER)] {
+        let mut rest = half as u64;
+        for digit in digits.iter_mut().rev() {
+            (*digit, rest) = (b'0' + (rest % 10) as u8, rest / 10);
+        }
+    }
+    key
+}
+
+/// The prefix and the number of a key that has the form of an appended one.
+pub fn split_number(key: &[u8]) -> Option<(&[u8], Number)> {
+    let (prefix, digits) = key.split_last_chunk::<NUMBER_DIGITS>()?;
+    let value = |half: &[u8]| half.iter().fold(0, |sum, digit| 10 * sum + u64::from(digit - b'0'));
+    // Without an early exit, the compiler checks all the digits at once.
+    digits.iter().fold(true, |all, byte| all & byte.is_ascii_digit()).then(|| {
+        let (high, low) = digits.split_at(NUMBER_DIGITS / 2);
+        (prefix, Number::from(value(high)) * HALF_NUMBER + Number::from(value(low)))
+    })
+}
+
+/// The number of `key` if that is above `version`, and otherwise 0. It stops at `Seq::MAX`.
+pub fn number_ahead(key: &[u8], version: Seq) -> Seq {
+    let ahead = split_number(key).filter(|&(_, number)| number > version.into());
+    ahead.map_or(0, |(_, number)| number.try_into().unwrap_or(Seq::MAX))
+}
+
+impl Identity {
+    /// Commit `number` of `client`.
+    pub fn new(client: impl Into<Bytes>, number: u64) -> Self {
+        Self { client: client.into(), number, ..Self::default() }
+    }
+
+    /// Whether it has the form of those that the project's clients make for a caller who gives
+    /// none: 12 random bytes in hex, after `py-` in Python, and a `since`.
+    pub fn is_made_by_a_client(&self) -> bool {
+        let random = self.client.strip_prefix(b"py-").unwrap_or(&self.client);
+        let is_hex = |byte: &u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+        self.since.is_some() && random.len() == 24 && random.iter().all(is_hex)
+    }
+}
+
+impl Op {
+    /// The shard that this operation changes.
+    pub fn shard(&self) -> ShardId {
+        match *self {
+            Op::Put { shard, .. }
+            | Op::Delete { shard, .. }
+            | Op::DeleteRange { shard, .. }
+            | Op::Add { shard, .. }
+            | Op::Append { shard, .. }
+            | Op::Expire { shard, .. } => shard,
+            Op::SetRetention { .. } | Op::Backdate { .. } => RULES_SHARD,
+        }
+    }
+
+    /// Bytes of keys and values.
+    pub fn bytes(&self) -> usize {
+        self.lengths().iter().sum()
+    }
+
+    /// The lengths of its key, of a range's end key, and of its value.
+    pub fn lengths(&self) -> [usize; 3] {
+        match self {
+            Op::Put { key, value, .. } => [key.len(), 0, value.len()],
+            Op::Delete { key, .. } | Op::Add { key, .. } => [key.len(), 0, 0],
+            Op::DeleteRange { start, end, .. } => {
+                [start.len(), end.as_ref().map_or(0, Bytes::len), 0]
+            }
+            Op::Append { prefix, value, .. } => [prefix.len() + NUMBER_DIGITS, 0, value.len()],
+            Op::Expire { pattern, .. } | Op::SetRetention { pattern, .. } => [pattern.len(), 0, 0],
+            Op::Backdate { first, last, .. } => [first.len(), last.len(), 0],
+        }
+    }
+}
+
+impl Condition {
+    fn lengths(&self) -> [usize; 3] {
+        let value = if let Expect::Value(value) = &self.expect { value.len() } else { 0 };
+        [self.key.len(), 0, value]
+    }
+}
+
+impl Commit {
+    /// A commit with no conditions and no operations.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Adds an [`Op::Put`].
+    pub fn put(self, shard: ShardId, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+        self.op(Op::Put { shard, key: key.into(), value: value.into() })
+    }
+
+    /// Adds an [`Op::Delete`].
+    pub fn delete(self, shard: ShardId, key: impl Into<Bytes>) -> Self {
+        self.op(Op::Delete { shard, key: key.into() })
+    }
+
+    /// Adds an [`Op::DeleteRange`] of every version from `start` up to but not including `end`.
+    pub fn delete_range(
+        self,
+        shard: ShardId,
+        start: impl Into<Bytes>,
+        end: impl Into<Bytes>,
+    ) -> Self {
+        self.op(Op::DeleteRange {
+            shard,
+            start: start.into(),
+            end: Some(end.into()),
+            before_seq: None,
+        })
+    }
+
+    /// Adds an [`Op::Add`].
+    pub fn add(self, shard: ShardId, key: impl Into<Bytes>, by: i64) -> Self {
+        self.op(Op::Add { shard, key: key.into(), by })
+    }
+
+    /// Adds an [`Op::Append`].
+    pub fn append(self, shard: ShardId, prefix: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+        self.op(Op::Append { shard, prefix: prefix.into(), value: value.into() })
+    }
+
+    /// Adds any operation.
+    pub fn op(mut self, op: Op) -> Self {
+        self.ops.push(op);
+        self
+    }
+
+    /// Adds a condition.
+    pub fn when(mut self, shard: ShardId, key: impl Into<Bytes>, expect: Expect) -> Self {
+        self.conditions.push(Condition { shard, key: key.into(), expect });
+        self
+    }
+
+    /// Sets the identity.
+    pub fn id(mut self, client: impl Into<Bytes>, number: u64) -> Self {
+        self.id = Some(Identity::new(client, number));
+        self
+    }
+
+    /// Bytes of keys and values, as [`limits::COMMIT_BYTES`] counts them.
+    pub fn bytes(&self) -> usize {
+        self.items().flat_map(|(_, lengths)| lengths).sum()
+    }
+
+    /// Checks the commit against the [`limits`] and a store of `shards` shards.
+    pub fn validate(&self, shards: u32) -> Result<(), CommitError> {
+        self.check(shards).map_err(CommitError::Invalid)
+    }
+
+    fn items(&self) -> impl Iterator<Item = (ShardId, [usize; 3])> {
+        let conditions =
+            self.conditions.iter().map(|condition| (condition.shard, condition.lengths()));
+        conditions.chain(self.ops.iter().map(|op| (op.shard(), op.lengths())))
+    }
+
+    fn check(&self, shards: u32) -> Result<(), String> {
+        within("commit", self.ops.len(), limits::COMMIT_OPS, "operations")?;
+        within("commit", self.conditions.len(), limits::COMMIT_OPS, "conditions")?;
+        if let Some(id) = &self.id {
+            within("client name", id.client.len(), limits::CLIENT_BYTES, "bytes")?;
+        }
+        let mut total = 0;
+        for (shard, [key, end, value]) in self.items() {
+            check_key(shard, key.max(end), shards)?;
+            within("value", value, limits::VALUE_BYTES, "bytes")?;
+            total += key + end + value;
+        }
+        within("commit", total, limits::COMMIT_BYTES, "bytes")?;
+
+        let mut appends = BTreeSet::new();
+        for op in &self.ops {
+            match op {
+                Op::DeleteRange { start, end: Some(end), .. } if start > end => {
+                    return Err("delete_range has its start after its end; swap them".into());
+                }
+                Op::Append { shard, prefix, .. } if !appends.insert((shard, prefix)) => {
+                    return Err(format!(
+                        "two appends to prefix \"{}\" of shard {shard}: a commit may have one; \
+                         use two commits or two prefixes",
+                        prefix.escape_ascii()
+                    ));
+                }
+                Op::Backdate { first, last, .. } if first > last => {
+                    return Err("backdate has its first key after its last; swap them".into());
+                }
+                Op::Backdate { of_shard, age, .. } => {
+                    check_key(*of_shard, 0, shards)?;
+                    u64::try_from(age.as_micros()).or(Err("backdate's age is too long"))?;
+                }
+                Op::Expire { pattern, .. } => pattern::check(pattern)?,
+                Op::SetRetention { pattern, after } => {
+                    pattern::check(pattern)?;
+                    after.map_or(Ok(()), retention::check_age)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Checks that `shard` exists and that a key of `key_bytes` is within its limit.
+pub fn check_key(shard: ShardId, key_bytes: usize, shards: u32) -> Result<(), String> {
+    if shard >= shards {
+        return Err(format!(
+            "shard {shard} is out of range: this store has shards 0 to {}",
+            shards - 1
+        ));
+    }
+    within("key", key_bytes, limits::KEY_BYTES, "bytes")
+}
+
+fn within(what: &str, size: usize, limit: usize, unit: &str) -> Result<(), String> {
+    if size > limit {
+        return Err(format!("{what} too large: {size} {unit}, and the limit is {limit}"));
+    }
+    Ok(())
+}

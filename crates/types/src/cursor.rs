@@ -1,0 +1,107 @@
+//! A place in the change feed that outlives the process that reached it.
+
+use std::fmt;
+use std::str::FromStr;
+
+use crate::Info;
+use crate::{Error, Result, Seq};
+
+/// The epoch of a store that was never restored or forced to recover.
+const FIRST_EPOCH: u64 = 1;
+
+/// Where a feed resumes. As text it is `SEQ`, or `SEQ@STORE.EPOCH`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    /// The last commit that was seen.
+    pub seq: Seq,
+    /// Whose `seq` that is. With none, only a store that is in its first epoch takes it.
+    pub origin: Option<Origin>,
+}
+
+/// One line of history: within it, a `seq` always means the same commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// See [`Info::id`].
+    pub id: u128,
+    /// See [`Info::epoch`].
+    pub epoch: u64,
+}
+
+impl From<Info> for Origin {
+    fn from(Info { id, epoch, .. }: Info) -> Self {
+        Self { id, epoch }
+    }
+}
+
+impl Cursor {
+    /// Starts after `seq` of the store and epoch that `origin` names.
+    pub fn at(origin: impl Into<Origin>, seq: Seq) -> Self {
+        Self { seq, origin: Some(origin.into()) }
+    }
+
+    /// Starts after a bare `seq`. A store that was ever restored or forced to recover refuses any
+    /// but 0, since it cannot tell which of its histories is meant.
+    pub fn after(seq: Seq) -> Self {
+        Self { seq, origin: None }
+    }
+
+    /// Fails if this lies beyond `head`, which must be the store's latest `seq`.
+    pub fn check_reached(self, head: Seq) -> Result<()> {
+        if self.seq <= head {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "cannot start after seq {}, since the store is only at {head}: it is another \
+             partition, or was rolled back; check the target, or start again from a dump",
+            self.seq
+        )))
+    }
+
+    /// The same place, tied to the store `info`, unless it is another's.
+    pub fn within(self, info: Info) -> Result<Self> {
+        let problem = match self.origin {
+            Some(origin) if origin.id != info.id => "belongs to another store",
+            Some(origin) if origin.epoch != info.epoch => {
+                "belongs to another epoch: a restore or a forced recovery has since given its seq a \
+                 new meaning"
+            }
+            None if self.seq > 0 && info.epoch != FIRST_EPOCH => {
+                return Err(Error::Invalid(format!(
+                    "seq {} names no epoch, and a restore or a forced recovery may have given it \
+                     to another commit: start again from a dump, or give the cursor {} if it is \
+                     a seq of this epoch",
+                    self.seq,
+                    Self::at(info, self.seq)
+                )));
+            }
+            _ => return Ok(Self::at(info, self.seq)),
+        };
+        Err(Error::Invalid(format!("the cursor {self} {problem}; start again from a dump")))
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.seq)?;
+        self.origin.map_or(Ok(()), |Origin { id, epoch }| write!(formatter, "@{id:x}.{epoch:x}"))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = || {
+            let Some((seq, origin)) = text.split_once('@') else {
+                return text.parse().ok().map(Cursor::after);
+            };
+            let (id, epoch) = origin.split_once('.')?;
+            let id = u128::from_str_radix(id, 16).ok()?;
+            let epoch = u64::from_str_radix(epoch, 16).ok()?;
+            Some(Cursor { seq: seq.parse().ok()?, origin: Some(Origin { id, epoch }) })
+        };
+        parse().ok_or_else(|| {
+            Error::Invalid(format!("`{text}` is neither a seq nor a cursor that a feed gave"))
+        })
+    }
+}

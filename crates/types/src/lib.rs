@@ -1,0 +1,27 @@
+//! What callers and a store say to each other. It does no I/O.
+
+pub mod commit;
+mod cursor;
+pub mod error;
+mod history;
+pub mod prefetch;
+mod proof;
+mod read;
+pub mod retention;
+pub mod roots;
+
+pub use bytes::Bytes;
+pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appended_key, limits};
+pub use cursor::{Cursor, Origin};
+pub use error::{Cause, CommitError, Error, Result};
+pub use history::{Change, Info, Selection};
+pub use proof::Proof;
+pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned, prefix_end};
+pub use retention::Retention;
+pub use roots::{Head, Root};
+
+/// A commit's place in the store's one order. A new store is at 0.
+pub type Seq = u64;
+
+/// A shard's number, from 0.
+pub type ShardId = u32;
