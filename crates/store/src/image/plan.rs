@@ -11,7 +11,8 @@
 //! them, and only if it fetches less than the fourth.
 //!
 //! A log that changes becomes one new file. Its name may be that of a file in use, but a log's name
-//! fixes its first entry, so a reader of the old file finds the same bytes in the new one.
+//! fixes its first entry, so a reader of the old file finds the same bytes in the new one, as
+//! far as that goes. An older image's is shorter, which ends the snapshots that need the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 

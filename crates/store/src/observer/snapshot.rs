@@ -12,12 +12,12 @@ use super::turns::Turns;
 use super::view::{LogPlace, View};
 use super::{Cursor, Feed, ObserverOptions, Stale, Status};
 use crate::audit::Proof;
-use crate::catalog::{Catalog, Info, LogFile};
+use crate::catalog::{Catalog, Info, LogFile, Overview};
 use crate::disk::Files;
 use crate::env::Env;
-use crate::format::{Extent, Name, entry};
+use crate::format::{Dir, Extent, Name, entry};
 use crate::layout::Layout;
-use crate::log::Reader;
+use crate::log::{Reader, history_segments};
 use crate::retention::RULES_SHARD;
 use crate::roots::HashTree;
 use crate::{
@@ -305,8 +305,23 @@ impl Snapshot {
             Err(Error::Damaged { .. }) if self.is_lost() => {
                 Err(Error::Unavailable(Stale::Replaced.to_string()))
             }
+            Err(Error::Damaged { file, .. })
+                if file.starts_with(Dir::Logs.path()) && self.may_be_under_an_image() =>
+            {
+                Err(Error::Unavailable(
+                    "a peer's copy may have replaced this snapshot's logs; start again".into(),
+                ))
+            }
             read => read,
         }
+    }
+
+    /// No pin keeps an install from putting an older image's shorter logs in place. From its
+    /// decision on, history no longer reaches back to any root that the directory had before.
+    fn may_be_under_an_image(&self) -> bool {
+        let Overview { replicated, position, .. } = self.catalog().overview;
+        let is_later = |first: &Name| first.segment_number() > position.end.segment;
+        replicated && history_segments(self.files()).is_ok_and(|it| it.first().is_none_or(is_later))
     }
 
     /// Whether the commit log now has a sound end before this root. A dead replica's last records

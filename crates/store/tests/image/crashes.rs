@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use shardroot_sim::{Fault, SimDisk, Survival, World};
+use shardroot_store::format::{Dir, Name};
 use shardroot_store::image::{self, Source};
 use shardroot_store::observer::Cursor;
-use shardroot_store::{Error, Seq, audit};
+use shardroot_store::{Commit, Error, Scan, Seq, audit};
 
 use crate::support::{History, Replica, assert_holds, observe};
 
@@ -158,4 +159,54 @@ fn no_step_of_an_install_lets_a_feed_read_records_that_were_never_saved() {
             assert_eq!(report.damage, [], "call {nth}");
         }
     }
+}
+
+/// A repair may take a peer's image that is older than the directory, and so has shorter logs.
+fn ahead_of_its_peer(world: &World) -> (History, Replica, Replica) {
+    let history = History::of(world, 30, |seq| Commit::new().put(0, format!("k{seq}"), "v"));
+    let [peer, mut ours] = [(); 2].map(|()| Replica::new(world, &history, 0));
+    peer.follow(world, &history, 10);
+    ours.follow(world, &history, 20);
+    ours.close();
+    (history, peer, ours)
+}
+
+#[test]
+fn readers_name_no_damage_while_the_install_of_an_older_image_is_unfinished() {
+    let world = World::new(1);
+    let (_, peer, ours) = ahead_of_its_peer(&world);
+    let mut feed = observe(&ours.process).feed(Cursor::after(14), &[]).unwrap();
+    feed.next_batch().unwrap();
+    ours.process.set_hook(|call| {
+        let is_manifest = call.name() == Some(Name::Draft(Dir::Manifests));
+        if is_manifest && call.kind.changes_disk() { Fault::Fail } else { Fault::None }
+    });
+    image::copy(&peer.source(), &ours.process.env(), &[0]).unwrap_err();
+    ours.process.clear_hook();
+
+    let found = observe(&ours.process).scan(Scan::all(0)).map(drop);
+    assert!(matches!(found, Err(Error::Unavailable(_))), "{found:?}");
+    let fed = feed.next_batch().map(drop);
+    assert!(matches!(fed, Err(Error::TooOld { .. })), "{fed:?}");
+}
+
+#[test]
+fn a_snapshot_names_no_damage_once_an_older_image_has_replaced_its_logs() {
+    let world = World::new(1);
+    let (history, peer, mut ours) = ahead_of_its_peer(&world);
+    let pinned = observe(&ours.process).snapshot().unwrap();
+    let assert_is_gone = || {
+        for found in [pinned.scan(Scan::all(0)).map(drop), audit::verify(&pinned, drop).map(drop)] {
+            assert!(matches!(found, Err(Error::Unavailable(_))), "{found:?}");
+        }
+    };
+    image::copy(&peer.source(), &ours.process.env(), &[0]).unwrap();
+    assert_is_gone();
+
+    // The flush ends the short log, and the newest manifest then passes the snapshot's root.
+    ours.open().compact(Some(0)).unwrap();
+    ours.follow(&world, &history, 30);
+    ours.close();
+    assert_is_gone();
+    assert_holds(&observe(&ours.process).snapshot().unwrap(), history.at(30));
 }

@@ -88,9 +88,8 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// Known issue 504. It has no story yet, so a change of the storms' timing can move it to another seed.
+/// The seed that found bug 504. The store's `image` tests force its order of events.
 #[test]
-#[should_panic(expected = "the observer of node 0 failed: logs/00002-2.log (shard 2) is damaged")]
 fn an_observer_names_no_damage_after_a_repair_has_failed_on_a_disk_error() {
     storm(494_586);
 }
