@@ -9,7 +9,7 @@ use crate::log::Position;
 use crate::{Member, NodeId};
 
 /// The first byte of every message.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// A message between two replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -49,8 +49,8 @@ pub(crate) struct Envelope {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Hello(Hello),
-    Beat(Beat),
-    Echo(Echo),
+    Beat(Beat, Dating),
+    Echo(Echo, Fitness, Dating),
     /// Entries that follow `previous`. With none, it asks whether the follower has `previous`.
     Append {
         previous: Position,
@@ -79,32 +79,33 @@ pub(crate) enum Body {
         round: Round,
         granted: bool,
         blank: bool,
+        /// The write of its term has hung, so a restart may forget this vote.
+        unwritten: bool,
     },
     /// The leader asks this follower to take over at once.
     TakeOver,
 }
 
-/// What may follow a body. Release 0.2.0 neither sends nor reads it, so its absence says nothing.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Trailer {
-    /// With an echo: it changes while a large message is on its way to the follower.
+/// What a follower can take.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fitness {
+    /// It changes while a large message is on its way to the follower.
     pub received: u64,
-    /// With an echo: what the follower's disk can still take.
-    pub room: Option<Headroom>,
-    /// With an echo: the follower's disk hangs a read, or fails reads or background work.
-    /// With a vote: the write of its term has hung.
+    /// What its disk can still take.
+    pub room: Headroom,
+    /// Its disk hangs a read, or fails reads or background work.
     pub is_hung: bool,
-    /// With an echo: the follower has saved commits late, and would take them for newer than they are.
-    /// With a beat: the same may be true of the leader.
-    pub wants_ages: bool,
-    /// With a hello: by the sender's log, only the sender votes.
-    pub votes_alone: bool,
-    /// With a hello: the sender has led from an old disk, and its report counts for nothing.
-    pub is_disproved: bool,
-    /// With a beat or an echo: how old the sender's commits are.
-    pub ages: Option<Bytes>,
-    /// With an echo: the shards whose damaged logs have used up their memory. It may be left out.
+    /// The shards whose damaged logs have used up their memory.
     pub overfull: BTreeSet<ShardId>,
+}
+
+/// One side's part in agreeing how old commits are.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Dating {
+    /// The sender may have saved commits late, and would take them for newer than they are.
+    pub wants_ages: bool,
+    /// How old the sender's commits are.
+    pub ages: Option<Bytes>,
 }
 
 /// Introduces a node. It alone is accepted from an incarnation that is not yet known.
@@ -120,6 +121,10 @@ pub(crate) struct Hello {
     pub report: Report,
     /// The receiver is no longer a member.
     pub removed: bool,
+    /// By the sender's log, only the sender votes.
+    pub votes_alone: bool,
+    /// The sender has led from an old disk, and its report counts for nothing.
+    pub is_disproved: bool,
 }
 
 /// What a node holds.
@@ -225,9 +230,9 @@ impl Body {
         match self {
             Body::Append { .. } => Traffic::Entries,
             Body::Accepted { .. } | Body::Rejected { .. } => Traffic::Acks,
-            Body::Echo(_) | Body::Answer(_) | Body::Voted { .. } => Traffic::Replies,
+            Body::Echo(..) | Body::Answer(_) | Body::Voted { .. } => Traffic::Replies,
             Body::Hello(_)
-            | Body::Beat(_)
+            | Body::Beat(..)
             | Body::Ask { .. }
             | Body::Vote { .. }
             | Body::TakeOver => Traffic::Calls,
@@ -242,59 +247,20 @@ impl Message {
         Traffic::ALL.into_iter().find(is_ours).unwrap_or(Traffic::Calls)
     }
 
-    pub(crate) fn encode(
-        envelope: Envelope,
-        body: &Body,
-        trailer: Option<Trailer>,
-        batches: Vec<Bytes>,
-    ) -> Self {
+    pub(crate) fn encode(envelope: Envelope, body: &Body, batches: Vec<Bytes>) -> Self {
         let prefix = vec![VERSION, body.traffic() as u8];
-        let head = postcard::to_extend(&(envelope, body, trailer), prefix)
-            .expect("messages always serialize");
+        let head =
+            postcard::to_extend(&(envelope, body), prefix).expect("messages always serialize");
         Self { head: head.into(), batches }
     }
 
     /// The error says what the sender is.
-    pub(crate) fn decode(&self) -> Result<(Envelope, Body, Option<Trailer>), String> {
-        // The zero stands for a trailer that is left out, or for its last field.
-        let with_trailer = |((envelope, body), rest): (_, &[u8])| {
-            (envelope, body, postcard::from_bytes(&[rest, &[0]].concat()).ok().flatten())
-        };
+    pub(crate) fn decode(&self) -> Result<(Envelope, Body), String> {
         match &self.head[..] {
-            [VERSION, _, rest @ ..] => postcard::take_from_bytes(rest)
-                .map(with_trailer)
+            [VERSION, _, rest @ ..] => postcard::from_bytes(rest)
                 .map_err(|error| format!("a peer whose message cannot be read ({error})")),
             [version, ..] => Err(format!("a peer of protocol version {version}, not {VERSION}")),
             [] => Err("a peer whose message is empty".into()),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_trailer_may_be_left_out_and_may_be_left_unread() {
-        let envelope = Envelope {
-            from: 1,
-            from_incarnation: 2,
-            to: 3,
-            to_incarnation: 4,
-            term: 5,
-            trusted: true,
-        };
-        let (body, trailer) = (Body::Accepted { index: 6 }, Some(Trailer::default()));
-        let message = Message::encode(envelope, &body, trailer, Vec::new());
-        assert!(matches!(message.decode(), Ok((_, Body::Accepted { index: 6 }, Some(_)))));
-
-        let shorter =
-            Message { head: message.head.slice(..message.head.len() - 1), batches: Vec::new() };
-        assert!(matches!(shorter.decode(), Ok((_, Body::Accepted { index: 6 }, Some(_)))));
-
-        let unread = postcard::from_bytes::<(Envelope, Body)>(&message.head[2..]).unwrap();
-        let head = postcard::to_extend(&unread, message.head[..2].to_vec()).unwrap().into();
-        let bare = Message { head, batches: Vec::new() };
-        assert!(matches!(bare.decode(), Ok((_, Body::Accepted { index: 6 }, None))));
     }
 }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::message::{Envelope, Hello, Report, Trailer};
+use crate::message::{Envelope, Hello, Report};
 use crate::{Member, NodeId};
 
 pub(crate) struct Peer {
@@ -23,11 +23,9 @@ pub(crate) struct Peer {
     pub fetched: Option<Duration>,
     pub trusted: bool,
     pub report: Report,
-    /// These came with the report: see [`Trailer`].
+    /// These came with the report: see [`Hello`].
     pub votes_alone: bool,
     pub is_disproved: bool,
-    /// Its hello had one, so it reads those that it is sent.
-    pub reads_trailers: bool,
     /// Its present incarnation has acknowledged an entry that this node made as leader.
     pub has_followed: bool,
 }
@@ -83,18 +81,11 @@ impl Peers {
             report: Report::default(),
             votes_alone: false,
             is_disproved: false,
-            reads_trailers: false,
             has_followed: false,
         })
     }
 
-    pub fn meet(
-        &mut self,
-        envelope: &Envelope,
-        hello: &Hello,
-        trailer: Option<Trailer>,
-        random: &dyn Fn() -> u64,
-    ) -> Met {
+    pub fn meet(&mut self, envelope: &Envelope, hello: &Hello, random: &dyn Fn() -> u64) -> Met {
         let peer = self.add(&hello.member, random);
         let met = if peer.incarnation == Some(envelope.from_incarnation) {
             Met::Again
@@ -106,10 +97,8 @@ impl Peers {
         } else {
             return Met::Unproven;
         };
-        peer.reads_trailers = trailer.is_some();
-        let trailer = trailer.unwrap_or_default();
-        (peer.report, peer.votes_alone) = (hello.report, trailer.votes_alone);
-        peer.is_disproved = trailer.is_disproved;
+        (peer.report, peer.votes_alone) = (hello.report, hello.votes_alone);
+        peer.is_disproved = hello.is_disproved;
         met
     }
 

@@ -27,8 +27,6 @@ pub struct Network {
     pub late: BTreeSet<usize>,
     /// The same, for other times than a second.
     pub lags: BTreeMap<usize, Duration>,
-    /// Nodes whose messages have no trailer, like those of release 0.2.0.
-    pub early: BTreeSet<usize>,
     /// The bytes a second that a connection carries, if that is limited.
     pub rate: Option<u64>,
     /// Every message so far, and whom it was for.
@@ -56,7 +54,6 @@ impl Network {
             choked: BTreeSet::new(),
             late: BTreeSet::new(),
             lags: BTreeMap::new(),
-            early: BTreeSet::new(),
             rate: None,
             tape: Vec::new(),
             batch_bytes: BTreeMap::new(),

@@ -96,7 +96,7 @@ impl Fetcher {
         let mut failures = Vec::new();
         for source in &sources {
             let only_if_serving = source.id != leader.id;
-            let mut opening = Opening { only_if_serving, pin: 0, mended: false, paged: true };
+            let mut opening = Opening { only_if_serving, pin: 0, mended: false };
             loop {
                 match self.round(host, source, opening, damaged, past).await {
                     Ok(()) => return Ok(()),

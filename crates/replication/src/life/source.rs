@@ -22,11 +22,9 @@ pub struct Opening {
     /// A file has failed the caller's check, so a new pin must not
     /// [trust its logs](Source::trusting_logs).
     pub mended: bool,
-    /// It can take the image in pages. An image can be larger than any message.
-    pub paged: bool,
 }
 
-/// The size of a page of an image.
+/// The size of a page of an image, which can be larger than any message.
 const PAGE_BYTES: usize = 4 << 20;
 
 /// The request for the next page.
@@ -40,8 +38,7 @@ pub(super) struct Offer<'a> {
     pub is_replicated: bool,
     /// Encoded, or the first page of that. Only a new pin comes with it.
     pub image: &'a [u8],
-    /// The size of all its pages. It is encoded after the rest, and release 0.2.0 leaves it out.
-    #[serde(skip)]
+    /// The size of all its pages.
     pub image_bytes: u64,
 }
 
@@ -58,9 +55,7 @@ pub struct Reader {
 
 impl<'a> Offer<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self> {
-        let (offer, rest) = postcard::take_from_bytes(bytes)
-            .map_err(|_| Error::Invalid("its answer cannot be read".into()))?;
-        Ok(Self { image_bytes: postcard::from_bytes(rest).unwrap_or(0), ..offer })
+        postcard::from_bytes(bytes).map_err(|_| Error::Invalid("its answer cannot be read".into()))
     }
 }
 
@@ -102,9 +97,9 @@ impl Pins {
         let is_copy = |it: &&MemberStatus| it.healthy == Some(true) && it.member.address != caller;
         let is_replicated = !status.damaged && status.members.iter().filter(is_copy).count() >= 2;
         let (image_bytes, mut pages) = (image.len() as u64, Bytes::from(image));
-        let image = &if opening.paged { next_page(&mut pages) } else { std::mem::take(&mut pages) };
+        let image = &next_page(&mut pages);
         let offer = Offer { pin: name, is_replicated, image, image_bytes };
-        let offer = postcard::to_stdvec(&(offer, image_bytes)).expect("an offer always serializes");
+        let offer = postcard::to_stdvec(&offer).expect("an offer always serializes");
         Ok((Reader { source: pin, pages: pages.into() }, offer))
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Replica;
 use crate::NodeId;
-use crate::message::{Trailer, Verdict};
+use crate::message::{Dating, Verdict};
 
 /// A follower that is never this far behind dates its commits well enough.
 const LATE: Duration = Duration::from_secs(2);
@@ -32,9 +32,9 @@ impl Ages {
 
 impl Replica {
     /// What to send with a beat for `id`. Only a log that has been compared is of the same history.
-    pub(super) fn beat_trailer(&mut self, id: NodeId) -> Option<Trailer> {
+    pub(super) fn dating_for(&mut self, id: NodeId) -> Option<Dating> {
         let (now, tracked) = (self.now, self.tracked(id)?);
-        let are_wanted = tracked.flow.trailer.as_ref().is_some_and(|trailer| trailer.wants_ages);
+        let are_wanted = tracked.flow.wants_ages;
         let wants_ages = !tracked.gave_ages;
         let is_due = tracked.verdict == Verdict::Follow && now >= tracked.ages_due;
         if !is_due || !(are_wanted || wants_ages) {
@@ -42,21 +42,29 @@ impl Replica {
         }
         tracked.ages_due = now + GAP;
         let ages = are_wanted.then(|| self.log().ages());
-        Some(Trailer { wants_ages, ages, ..Trailer::default() })
+        Some(Dating { wants_ages, ages })
     }
 
-    pub(super) fn take_leaders_ages(&mut self, trailer: &Trailer) {
-        self.ages.are_asked_for = trailer.wants_ages;
-        if let Some(ages) = &trailer.ages
+    /// What to send with an echo.
+    pub(super) fn dating_for_leader(&mut self) -> Dating {
+        let ages = std::mem::take(&mut self.ages.are_asked_for).then(|| self.log().ages());
+        Dating { wants_ages: self.ages.are_wanted, ages }
+    }
+
+    pub(super) fn take_leaders_ages(&mut self, dating: &Dating) {
+        self.ages.are_asked_for = dating.wants_ages;
+        if let Some(ages) = &dating.ages
             && std::mem::take(&mut self.ages.are_wanted)
         {
             self.log().adopt_ages(ages);
         }
     }
 
-    pub(super) fn take_followers_ages(&mut self, id: NodeId, trailer: &Trailer) {
-        if let Some(ages) = &trailer.ages
-            && let Some(tracked) = self.tracked(id).filter(|it| it.verdict == Verdict::Follow)
+    pub(super) fn take_followers_ages(&mut self, id: NodeId, dating: &Dating) {
+        let Some(tracked) = self.tracked(id) else { return };
+        tracked.flow.wants_ages = dating.wants_ages;
+        if let Some(ages) = &dating.ages
+            && tracked.verdict == Verdict::Follow
         {
             tracked.gave_ages = true;
             self.log().adopt_ages(ages);

@@ -95,18 +95,10 @@ impl Replica {
             self.reads.ask(self.now)
         });
         let (returned, damaged) = (self.log().returned(), self.damage.needs_repair());
-        self.send(
-            to,
-            Body::Echo(Echo {
-                round,
-                store: self.store.info(),
-                committed,
-                last,
-                returned,
-                damaged,
-                ask,
-            }),
-        );
+        let echo =
+            Echo { round, store: self.store.info(), committed, last, returned, damaged, ask };
+        let body = Body::Echo(echo, self.fitness(), self.dating_for_leader());
+        self.send(to, body);
     }
 
     /// A log that is being filled passes through old memberships, and obeys each. So the disk must

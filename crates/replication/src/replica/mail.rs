@@ -8,18 +8,18 @@ use super::follower::Append;
 use super::reads::Ask;
 use crate::driver::News;
 use crate::log::Position;
-use crate::message::{Body, EntryHead, Envelope, Hello, Report, Round, Trailer};
+use crate::message::{Body, EntryHead, Envelope, Hello, Report, Round};
 use crate::peers::Met;
 use crate::{Message, NodeId, Output};
 
 impl Replica {
     pub(super) fn receive(&mut self, message: Message) {
-        let (envelope, body, trailer) = match message.decode() {
+        let (envelope, body) = match message.decode() {
             Ok(decoded) => decoded,
             Err(stranger) => return self.peers.refuse(stranger, self.now),
         };
         if let Body::Hello(hello) = body {
-            return self.receive_hello(&envelope, &hello, trailer);
+            return self.receive_hello(&envelope, &hello);
         }
         if envelope.to_incarnation != self.incarnation || !self.peers.hear(&envelope, self.now) {
             return self.greet(envelope.from);
@@ -27,43 +27,36 @@ impl Replica {
         match body {
             Body::Hello(_) => unreachable!("handled above"),
             Body::Vote { round, last } => self.receive_vote(&envelope, round, last),
-            Body::Voted { round, granted, blank } => {
-                let unwritten = trailer.is_some_and(|it| it.is_hung);
+            Body::Voted { round, granted, blank, unwritten } => {
                 self.receive_voted(&envelope, round, granted, blank, unwritten);
             }
             // Any reply tells a deposed leader of the later term.
-            Body::Beat(_) if envelope.term < self.raft.term => self.send_echo(envelope.from, 0),
+            Body::Beat(..) if envelope.term < self.raft.term => self.send_echo(envelope.from, 0),
             _ if envelope.term < self.raft.term => {}
             body => {
                 if envelope.term > self.raft.term {
                     self.stand_down(envelope.term);
                 }
-                self.receive_in_term(&envelope, body, trailer, message.batches);
+                self.receive_in_term(&envelope, body, message.batches);
             }
         }
     }
 
-    fn receive_in_term(
-        &mut self,
-        envelope: &Envelope,
-        body: Body,
-        trailer: Option<Trailer>,
-        batches: Vec<Bytes>,
-    ) {
+    fn receive_in_term(&mut self, envelope: &Envelope, body: Body, batches: Vec<Bytes>) {
         let from = envelope.from;
         match (body, self.leader.is_some()) {
-            (Body::Echo(echo), true) => {
-                trailer.iter().for_each(|it| self.take_followers_ages(from, it));
-                self.receive_echo(from, &echo, trailer);
+            (Body::Echo(echo, fitness, dating), true) => {
+                self.take_followers_ages(from, &dating);
+                self.receive_echo(from, &echo, fitness);
             }
             (Body::Accepted { index }, true) => self.receive_ack(from, index, None),
             (Body::Rejected { index, hint }, true) => self.receive_ack(from, index, Some(hint)),
             (Body::Ask { ticket }, true) => {
                 self.receive_ask(Ask { node: from, ticket, urgent: true })
             }
-            (Body::Beat(_), true) => self.yield_to(from),
-            (Body::Beat(beat), false) => {
-                trailer.iter().for_each(|it| self.take_leaders_ages(it));
+            (Body::Beat(..), true) => self.yield_to(from),
+            (Body::Beat(beat, dating), false) => {
+                self.take_leaders_ages(&dating);
                 self.receive_beat(from, &beat);
             }
             (Body::Append { previous, commit, entries }, false) => {
@@ -78,7 +71,7 @@ impl Replica {
         }
     }
 
-    fn receive_hello(&mut self, envelope: &Envelope, hello: &Hello, trailer: Option<Trailer>) {
+    fn receive_hello(&mut self, envelope: &Envelope, hello: &Hello) {
         let (config, from) = (&self.config, envelope.from);
         let ours = (&hello.cluster, hello.partition) == (&config.cluster, config.partition);
         if !ours || envelope.to != self.me() || from == self.me() || from != hello.member.id {
@@ -89,7 +82,7 @@ impl Replica {
             );
             return self.peers.refuse(stranger, self.now);
         }
-        let met = self.peers.meet(envelope, hello, trailer, &*self.env.random);
+        let met = self.peers.meet(envelope, hello, &*self.env.random);
         if self.peers.hear(envelope, self.now) {
             self.removed |= hello.removed;
         }
@@ -151,6 +144,8 @@ impl Replica {
                 witnessed: self.promise.durable().witnessed,
             },
             removed: committed && self.membership.removed.contains(&to),
+            votes_alone: self.votes_alone(),
+            is_disproved: self.is_disproved(),
         };
         self.send(to, Body::Hello(hello));
     }
@@ -165,24 +160,13 @@ impl Replica {
         let is_hello = matches!(body, Body::Hello(_));
         let Some(to_incarnation) = peer.incarnation.or(is_hello.then_some(0)) else { return };
         // A hung disk must not hold up an election that needs every voter. Its vote may be forgotten,
-        // so it counts only there, where the others' disks record the term. Only a trailer says so.
-        let is_unwritten_vote =
-            matches!(body, Body::Voted { .. }) && peer.reads_trailers && self.has_a_hung_promise();
+        // so it counts only there, where the others' disks record the term.
+        let is_unwritten_vote = matches!(body, Body::Voted { unwritten: true, .. });
         let trusted = self.trusted && !is_unwritten_vote;
         let (from, from_incarnation) = (self.me(), self.incarnation);
         let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };
         let address = peer.member.address.clone();
-        let trailer = match body {
-            Body::Hello(_) => {
-                let (votes_alone, is_disproved) = (self.votes_alone(), self.is_disproved());
-                Some(Trailer { votes_alone, is_disproved, ..Trailer::default() })
-            }
-            Body::Echo(_) => Some(self.echo_trailer()),
-            _ if is_unwritten_vote => Some(Trailer { is_hung: true, ..Trailer::default() }),
-            Body::Beat(_) => self.beat_trailer(to),
-            _ => None,
-        };
-        let message = Message::encode(envelope, &body, trailer, batches);
+        let message = Message::encode(envelope, &body, batches);
         let output = Output::Send { to, address, message };
         self.outbox.hold(if is_hello || is_unwritten_vote { 0 } else { self.raft.term }, output);
     }
@@ -199,7 +183,12 @@ impl Replica {
     fn translate(&mut self, message: RaftMessage) -> Option<(Body, Vec<Bytes>)> {
         let RaftMessage { index, commit, reject, .. } = message;
         let position = Position { term: message.log_term, index };
-        let voted = |round| Body::Voted { round, granted: !reject, blank: self.is_blank() };
+        let voted = |round| Body::Voted {
+            round,
+            granted: !reject,
+            blank: self.is_blank(),
+            unwritten: self.has_a_hung_promise(),
+        };
         let body = match message.msg_type {
             MessageType::MsgAppend => {
                 let entries = message.entries.into_iter();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::Replica;
 use crate::log::Position;
-use crate::message::{Echo, Trailer, Verdict};
+use crate::message::{Echo, Fitness, Verdict};
 use crate::{NodeId, Output};
 
 /// In election timeouts: how long entries may fail to reach a follower before the leader dials it
@@ -42,7 +42,8 @@ pub(super) struct Vitals {
 #[derive(Default)]
 pub(super) struct Flow {
     /// What came with its last echo.
-    pub trailer: Option<Trailer>,
+    pub fitness: Option<Fitness>,
+    pub wants_ages: bool,
     /// When it last took some in, or had none on their way.
     reached: Duration,
     /// The same, but entries that wait for its disk do not count.
@@ -68,15 +69,12 @@ impl Replica {
         self.vitals.received = bytes;
     }
 
-    pub(super) fn echo_trailer(&mut self) -> Trailer {
-        Trailer {
+    pub(super) fn fitness(&mut self) -> Fitness {
+        Fitness {
             received: self.vitals.received,
             room: self.room_to_report(),
             overfull: self.log().overfull(),
             is_hung: self.has_a_bad_disk(),
-            wants_ages: self.ages.are_wanted,
-            ages: std::mem::take(&mut self.ages.are_asked_for).then(|| self.log().ages()),
-            ..Trailer::default()
         }
     }
 
@@ -120,13 +118,13 @@ impl Replica {
     }
 
     /// Takes note of an echo from `id`, and dials it again if entries have stopped reaching it.
-    pub(super) fn watch_flow(&mut self, id: NodeId, echo: &Echo, trailer: Option<Trailer>) {
+    pub(super) fn watch_flow(&mut self, id: NodeId, echo: &Echo, fitness: Fitness) {
         let (now, patience) = (self.now, REDIAL * self.config.timing.election);
         let is_awaited = self.awaits_word_from(id);
         let is_writing = echo.last.index > self.matched(id) && !self.lacks(echo.last);
         let Some(tracked) = self.tracked(id) else { return };
-        let (flow, received) = (&mut tracked.flow, trailer.as_ref().map(|it| it.received));
-        let before = std::mem::replace(&mut flow.trailer, trailer).map(|it| it.received);
+        let (flow, received) = (&mut tracked.flow, Some(fitness.received));
+        let before = flow.fitness.replace(fitness).map(|it| it.received);
         if tracked.verdict != Verdict::Follow || !is_awaited {
             flow.advance(now);
         } else if is_writing {
@@ -151,9 +149,9 @@ impl Replica {
     /// Whether `id` answers, and yet no entry has reached it for `span`.
     fn is_unreached(&self, id: NodeId, span: Duration) -> bool {
         let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));
-        // Only a trailer tells a slow link from a dead one.
+        // Only an echo tells a slow link from a dead one.
         let following =
-            tracked.filter(|it| it.verdict == Verdict::Follow && it.flow.trailer.is_some());
+            tracked.filter(|it| it.verdict == Verdict::Follow && it.flow.fitness.is_some());
         following.is_some_and(|tracked| self.now >= tracked.flow.reached + span)
             && self.reachable(id).is_some_and(|peer| peer.trusted)
     }

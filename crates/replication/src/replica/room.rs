@@ -23,11 +23,11 @@ fn rank(room: &Headroom) -> (bool, bool) {
 
 impl Replica {
     /// Reads make echoes far more often than a disk needs measuring.
-    pub(super) fn room_to_report(&mut self) -> Option<Headroom> {
+    pub(super) fn room_to_report(&mut self) -> Headroom {
         let recent = self.vitals.room.0.filter(|&(at, _)| self.now < at + self.heartbeat() / 2);
         let measured = recent.unwrap_or_else(|| (self.now, self.log().headroom()));
         self.vitals.room.0 = Some(measured);
-        Some(measured.1)
+        measured.1
     }
 
     /// What each other voter that can take entries has said of its room.
@@ -36,7 +36,7 @@ impl Replica {
             let tracked = self.leader.as_ref()?.followers.get(&id)?;
             let follows = tracked.verdict == Verdict::Follow && !self.is_stuck(id);
             self.reachable(id).filter(|_| follows)?;
-            Some(tracked.flow.trailer.as_ref().and_then(|trailer| trailer.room))
+            Some(tracked.flow.fitness.as_ref().map(|it| it.room))
         };
         self.membership.voters().filter_map(room_of).collect()
     }
@@ -59,8 +59,8 @@ impl Replica {
                 && self.reachable(id).is_some()
                 && !self.can_spare(id)
         });
-        let trailers = needed.flat_map(|(_, tracked)| &tracked.flow.trailer);
-        trailers.flat_map(|trailer| &trailer.overfull).copied().collect()
+        let reports = needed.flat_map(|(_, tracked)| &tracked.flow.fitness);
+        reports.flat_map(|it| &it.overfull).copied().collect()
     }
 
     /// Whether the other voters could take commits without this node that it refuses. If not, an

@@ -10,7 +10,7 @@ use super::Replica;
 use super::leader::{Leader, Tracked};
 use super::reads::Ask;
 use crate::NodeId;
-use crate::message::{Answer, Beat, Body, Echo, Trailer, Verdict};
+use crate::message::{Answer, Beat, Body, Echo, Fitness, Verdict};
 
 /// One leader's rounds.
 pub(super) struct Rounds {
@@ -113,8 +113,8 @@ impl Replica {
         id == self.me() || self.leader.as_ref().is_some_and(answered)
     }
 
-    pub(super) fn receive_echo(&mut self, from: NodeId, echo: &Echo, trailer: Option<Trailer>) {
-        self.watch_flow(from, echo, trailer);
+    pub(super) fn receive_echo(&mut self, from: NodeId, echo: &Echo, fitness: Fitness) {
+        self.watch_flow(from, echo, fitness);
         let (now, trusted) = (self.now, self.peers.get(from).is_some_and(|peer| peer.trusted));
         let Some(leader) = &mut self.leader else { return };
         let Some(tracked) = leader.followers.get_mut(&from) else { return };
@@ -254,6 +254,7 @@ impl Replica {
         let (round, vouch, verdict) = (rounds.sent, tracked.vouch, tracked.verdict);
         let answer = tracked.answer.take();
         let (commit, returned) = (self.committed(), self.log().returned());
-        self.send(to, Body::Beat(Beat { round, commit, returned, vouch, verdict, answer }));
+        let dating = self.dating_for(to).unwrap_or_default();
+        self.send(to, Body::Beat(Beat { round, commit, returned, vouch, verdict, answer }, dating));
     }
 }

@@ -59,7 +59,7 @@ use metered::Metered;
 
 pub use seat::seat_of;
 
-/// The largest message between nodes: a batch with the largest commit, or an image from release 0.2.0.
+/// The largest message between nodes: a batch with the largest commit, or a page of an image.
 const PEER_MESSAGE_BYTES: usize = 256 << 20;
 
 /// What a node needs to be told in order to take part in a cluster.

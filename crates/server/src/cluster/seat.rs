@@ -209,7 +209,7 @@ fn supersedes(seat: &Seat, other: &Seat) -> bool {
 
 /// What the nodes of one partition speak among themselves. It covers the format of batches and
 /// images. Clients, and the nodes of other partitions, do not depend on it.
-pub(super) const PEER_VERSION: u32 = 2;
+pub(super) const PEER_VERSION: u32 = 3;
 
 /// The caller's address and the seat that it expects, if it speaks our version.
 pub(super) fn parse(hello: Option<Hello>) -> Result<(String, Seat), Status> {

@@ -52,8 +52,8 @@ pub async fn serve(
 ) -> Result<impl Stream<Item = Result<Chunk, Status>> + use<>, Status> {
     let inbox = shared.inbox()?;
     let status = inbox.status().await.ok_or_else(|| Status::unavailable("its store is closed"))?;
-    let FetchRequest { only_if_serving, pin, mended, paged, .. } = *first;
-    let opening = Opening { only_if_serving, pin, mended, paged };
+    let FetchRequest { only_if_serving, pin, mended, .. } = *first;
+    let opening = Opening { only_if_serving, pin, mended };
     let caller = first.hello.as_ref().map(|hello| hello.from.clone()).unwrap_or_default();
     let (opener, name) = (shared.clone(), caller.clone());
     let opened =

@@ -55,20 +55,6 @@ fn it_does_not_count_while_voters_change() {
     assert_no_win(cluster, hung);
 }
 
-/// They would count it beside only one written vote too, or while voters change.
-#[test]
-fn it_is_not_given_to_candidates_that_cannot_tell_it_from_a_written_one() {
-    let mut cluster = Cluster::created(5);
-    let leader = cluster.await_health();
-    let (hung, other) = ((leader + 1) % 3, (leader + 2) % 3);
-    cluster.run_for(ms(3000));
-    cluster.nodes[hung].process.pause();
-    cluster.network.early.extend([leader, other]);
-    [leader, other].into_iter().for_each(|node| cluster.kill(node));
-    [leader, other].into_iter().for_each(|node| cluster.start(node));
-    assert_no_win(cluster, hung);
-}
-
 /// It never bids, so no term waits for its disk.
 #[test]
 fn a_node_whose_log_has_hung_says_so_while_it_leads_and_after() {
