@@ -1,24 +1,20 @@
-# 274. Under load, retention writes to a shard in which nothing is due
+# 274. Under load, retention wrote to a shard in which nothing was due
 
-Status: open
+Status: fixed
 Found by: the review of 5e87bd0, as W9 of its list of promises
 
 **How it showed.** A shard with 2,000 young keys got a `delete_range` that deleted nothing, while a caller committed to another shard. Its root changed.
 With 500 keys it was left alone.
 
-**Cause.** While callers commit, `retention/pass.rs` reads 1,024 keys of a shard. If none is due and there are more, it commits the operation anyway.
+**Cause.** While callers committed, a pass read 1,024 keys of a shard. If none was due and there were more, it committed the operation anyway.
 
-**What was weighed.** Nothing was built. Nothing records the oldest version of a pattern's keys, so only reading a shard's whole range shows that none is due.
+**Fix.** A shard is written only once a due key has been seen in it. That had been turned down, because 2 TB take about 11 hours to read in a tenth of the leader's time, and every
+later shard would wait. Two things avoid the wait. A search that takes over 1,024 keys is set aside, and goes on between the steps of later passes. And those passes ask only for the versions
+that have come of age since, so they read only the runs that can hold them. A rule of ten seconds thus reads the logs, while one search for older keys goes through the tables.
 
-| Option | Why not |
-|---|---|
-| Read on, as a quiet store does | A pass may take a tenth of the leader's time. At 500 MB/s, 2 TB then take 11 hours, after each election. Every later shard's expiry waits for that, so a rule of a day would be late by half its age, where 4% is promised |
-| Leave the shard for a later pass | A due key behind 1,024 young ones would stay for as long as the load lasts |
-| Read on only in shards that callers have not changed | The same as the first, on a store whose shards are mostly cold |
-| Keep each pattern's oldest version in each table | It would work for tables written after the rule was set. It is a new format, and older tables must still be read |
+**Test.** `rules::under_load_only_shards_with_a_due_key_are_written_however_many_keys_come_before_it` fails without the fix. `promise/expiry-writes-an-idle-shard` holds.
 
-So the choice is between a late deletion and one needless entry in a shard's log for each pass. The entry harms less.
+**What was weighed.** Each table's oldest version was the plan, and was not built. Old members and young messages share every large table, so it would rule out almost none.
+The runs' own `seq`s give the bound that matters, with no stored change.
 
-Known issue: while callers commit, retention may write to a shard of over 1,024 keys in which none is due, up to 64 times in each period of a rule's age. No key is deleted by that.
-
-Expected to fail: promise/expiry-writes-an-idle-shard
+**Cost.** After an open, an election or a new rule, the leader reads the rule's range in each shard that has no due key, as a quiet store always did. A due key that is rare, and lies in old tables, waits for that. Not timed.

@@ -182,7 +182,7 @@ impl Expirer {
             if work.read_at.is_none_or(|(read_under, _)| read_under != fence) {
                 work.rules.clear();
             }
-            work.take_in(expiry.rules(), expiry.loads(), self.shared.info.shards, by_callers);
+            work.take_in(expiry.rules(), expiry.loads(), self.shared.info.shards);
             work.read_at = Some((fence, saved.head));
         }
 
@@ -197,7 +197,7 @@ impl Expirer {
                 idle += 1;
                 continue;
             }
-            commit.ops.extend(rule.by_floor.step(&self.shared, &saved, by_callers));
+            commit.ops.extend(rule.by_floor.step(&self.shared, &saved));
             read += rule.loaded.step(&self.shared, &mut commit);
             work.in_commit.extend((commit.ops.len() > ops).then_some(work.turn));
             (pages, idle) = (pages + 1, 0);
@@ -224,7 +224,7 @@ impl Expirer {
 
 impl Work {
     /// Goes on with `rules`. Those that have not changed keep their progress.
-    fn take_in(&mut self, rules: Vec<Retention>, loads: Arc<Loads>, shards: u32, commits: u64) {
+    fn take_in(&mut self, rules: Vec<Retention>, loads: Arc<Loads>, shards: u32) {
         let slots = VERSIONS_KEPT / rules.len().next_power_of_two();
         let has_new_loads = std::mem::replace(&mut self.loads, loads.clone()) != loads;
         let by_pattern = |rule: Rule| (rule.by_floor.rule().pattern.clone(), rule);
@@ -233,7 +233,7 @@ impl Work {
             let kept = old.remove(&rule.pattern).filter(|old| old.by_floor.serves(&rule, slots));
             let mut rule = kept.unwrap_or_else(|| Rule {
                 loaded: LoadPasses::new(rule.clone(), loads.clone()),
-                by_floor: Passes::new(rule, shards, slots, commits),
+                by_floor: Passes::new(rule, shards, slots),
             });
             if has_new_loads {
                 rule.loaded.set_loads(loads.clone());

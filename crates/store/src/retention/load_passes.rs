@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::loads::{Loads, scan_of};
-use super::pass::{PAGE_BYTES, PAGE_KEYS, gap};
+use super::pass::gap;
+use super::search::{PAGE_BYTES, PAGE_KEYS};
 use super::{Retention, pattern};
 use crate::catalog::Ages;
 use crate::shared::Shared;

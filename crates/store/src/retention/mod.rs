@@ -8,6 +8,7 @@ mod expirer;
 mod load_passes;
 mod notices;
 mod pass;
+mod search;
 
 pub(crate) use expirer::Expirer;
 pub(crate) use notices::{Basis, LoadNotice, Notices};

@@ -3,26 +3,32 @@
 //! A pass goes round the shards, and searches each for a key that is due. Where keys keep expiring
 //! it meets one at once. A search that meets none has seen the oldest key of the kind, so that
 //! shard is left alone until that key is due.
+//!
+//! A shard is written only once a due key has been seen in it. To show that there is none may take
+//! all its keys, so a long search is set aside, and goes on between the steps of later passes. Those
+//! look only for the versions that have come of age since, which lie in the shard's newer runs.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use super::search::{Found, Search};
 use super::{Retention, pattern};
 use crate::catalog::{Ages, Catalog};
 use crate::ledger::Ledger;
 use crate::shared::Shared;
-use crate::tree::{Lookup, Reach};
-use crate::{Op, Result, Scan, Seq, ShardId};
+use crate::{Error, Op, Scan, Seq, ShardId};
 
 /// A rule has this many passes in the length of its age, and at most one a second.
 const PASSES_PER_AGE: u32 = 64;
 const SHORTEST_GAP: Duration = Duration::from_secs(1);
 
-pub(super) const PAGE_KEYS: usize = 128;
-pub(super) const PAGE_BYTES: usize = 64 << 10;
-/// In a store that takes commits anyway, a search gives up after this many pages, and the shard
-/// gets its operation. That costs far less than reading on, even if it deletes nothing.
-const PAGES_UNDER_LOAD: u32 = 8;
+/// A search reads this many pages before another has its turn.
+const PAGES_PER_TURN: u32 = 8;
+/// One may be reading all of the shard, which must not hold up the one for its later versions.
+const LONG_SEARCHES_PER_SHARD: usize = 2;
+/// A search takes about as much memory as this many versions.
+const SLOTS_PER_SEARCH: usize = 16;
 
 /// The least time from the start of one of a rule's passes to the next.
 pub(super) fn gap(rule: &Retention) -> Duration {
@@ -53,8 +59,8 @@ impl Saved {
 pub(super) struct Passes {
     rule: Retention,
     shards: u32,
-    /// For each group of neighbouring shards: no key of the kind has a version below this. A group
-    /// is one shard, unless the rules are too many for that.
+    /// For each group of neighbouring shards: no key of the kind has a version below this, unless
+    /// a long search is still looking for it. A group is one shard, unless the rules are too many for that.
     oldest: Vec<Seq>,
     /// The same for those shards of its present group that the pass has left.
     oldest_so_far: Seq,
@@ -63,22 +69,21 @@ pub(super) struct Passes {
     /// The shard that it has come to, or the shard count once it has ended.
     shard: ShardId,
     search: Option<Search>,
-    /// It could not read some shard.
+    /// The searches that were set aside, by their shard and the `before_seq` that they answer for.
+    long: BTreeMap<(ShardId, Seq), Search>,
+    /// The first of those from here on has the next turn.
+    turn: (ShardId, Seq),
+    /// They and the pass take steps alternately.
+    is_long_next: bool,
+    slots: usize,
+    /// It has passed over some shard.
     is_incomplete: bool,
     next_pass: Duration,
-    /// How many commits callers had made when the last pass ended.
-    commits_at_end: u64,
-}
-
-struct Search {
-    scan: Scan,
-    pages: u32,
-    oldest: Seq,
 }
 
 impl Passes {
-    /// It remembers at most about so many `slots` of versions.
-    pub fn new(rule: Retention, shards: u32, slots: usize, commits: u64) -> Self {
+    /// It remembers at most about so many `slots` of versions, and as much again of searches.
+    pub fn new(rule: Retention, shards: u32, slots: usize) -> Self {
         Self {
             rule,
             shards,
@@ -87,9 +92,12 @@ impl Passes {
             before_seq: 1,
             shard: shards,
             search: None,
+            long: BTreeMap::new(),
+            turn: (0, 0),
+            is_long_next: false,
+            slots,
             is_incomplete: false,
             next_pass: Duration::ZERO,
-            commits_at_end: commits,
         }
     }
 
@@ -103,17 +111,21 @@ impl Passes {
     }
 
     pub fn is_running(&self) -> bool {
+        self.is_in_pass() || !self.long.is_empty()
+    }
+
+    fn is_in_pass(&self) -> bool {
         self.shard < self.shards
     }
 
     /// Forgets what it has found, since some operations were not saved.
     pub fn start_over(&mut self) {
-        *self = Self::new(self.rule.clone(), self.shards, self.oldest.len(), self.commits_at_end);
+        *self = Self::new(self.rule.clone(), self.shards, self.slots);
     }
 
     /// Starts a pass if it is time for one, and more commits have come of age since the last.
     pub fn start_if_due(&mut self, ages: &Ages, now: Duration) {
-        if self.is_running() || now < self.next_pass {
+        if self.is_in_pass() || now < self.next_pass {
             return;
         }
         let before_seq = ages.seq_older_than(self.rule.after) + 1;
@@ -124,31 +136,100 @@ impl Passes {
     }
 
     /// Reads at most one page, and gives a shard's operation if it needs one. The caller must save
-    /// that, or else start over. `commits` counts those that callers have made.
-    pub fn step(&mut self, shared: &Shared, saved: &Saved, commits: u64) -> Option<Op> {
-        let known = loop {
-            let known = *self.oldest.get(self.group(self.shard))?;
-            if known > saved.last_seq(self.shard) {
-                self.leave_shard(known.max(saved.head + 1), commits);
-            } else if known >= self.before_seq {
-                self.leave_shard(known, commits);
-            } else {
-                break known;
+    /// that, or else start over.
+    pub fn step(&mut self, shared: &Shared, saved: &Saved) -> Option<Op> {
+        self.is_long_next = !self.is_long_next;
+        let pass_waits = !self.is_in_pass() || self.long.len() > self.slots / SLOTS_PER_SEARCH;
+        let shard = match !self.long.is_empty() && (pass_waits || self.is_long_next) {
+            true => self.step_long(shared),
+            false => self.step_pass(shared, saved),
+        }?;
+        // The operation deletes whatever they would find.
+        self.long.extract_if(searches_of(shard), |_, _| true).for_each(drop);
+        Some(self.operation(shard))
+    }
+
+    /// Goes on with the pass, and gives a shard in which it has met a due key.
+    fn step_pass(&mut self, shared: &Shared, saved: &Saved) -> Option<ShardId> {
+        let mut search = self.search.take().or_else(|| self.next_search(saved))?;
+        let shard = search.shard();
+        match search.step(shared, self.before_seq) {
+            Ok(Some(Found::Due)) => {
+                self.leave_shard(self.before_seq);
+                return Some(shard);
             }
-        };
-        let shard = self.shard;
-        let oldest = match self.search_page(shared, commits > self.commits_at_end) {
-            Ok(oldest) => oldest?,
+            Ok(Some(Found::NoneBelow(oldest))) => self.leave_shard(oldest),
+            Ok(None) if search.pages < PAGES_PER_TURN => self.search = Some(search),
+            Ok(None) => {
+                let key = (shard, self.before_seq);
+                if self.long.get(&key).is_none_or(|begun| search.from < begun.from) {
+                    self.long.insert(key, search);
+                }
+                self.leave_shard(self.before_seq);
+            }
             Err(error) => {
-                tracing::warn!(shard, %error, "retention passed over a shard, and will try again");
-                shared.report(&error);
-                self.is_incomplete = true;
-                self.leave_shard(known, commits);
-                return None;
+                self.give_up(shared, &search, &error);
+                self.leave_shard(search.from);
             }
-        };
-        self.leave_shard(oldest.max(self.before_seq), commits);
-        (oldest < self.before_seq).then(|| self.operation(shard))
+        }
+        None
+    }
+
+    /// Moves on to the next shard that may have a due key, if there is one.
+    fn next_search(&mut self, saved: &Saved) -> Option<Search> {
+        loop {
+            let (shard, known) = (self.shard, *self.oldest.get(self.group(self.shard))?);
+            if known > saved.last_seq(shard) {
+                self.leave_shard(known.max(saved.head + 1));
+            } else if known >= self.before_seq {
+                self.leave_shard(known);
+            } else if self.long.range(searches_of(shard)).count() >= LONG_SEARCHES_PER_SHARD {
+                self.is_incomplete = true;
+                self.leave_shard(known);
+            } else {
+                return Some(Search::new(shard, &self.rule.pattern, known, saved.head));
+            }
+        }
+    }
+
+    /// Goes on with a long search, and gives its shard if it has met a due key.
+    fn step_long(&mut self, shared: &Shared) -> Option<ShardId> {
+        let turn @ (shard, seq) = *self.long.range(self.turn..).chain(&self.long).next()?.0;
+        let mut search = self.long.remove(&turn)?;
+        match search.step(shared, self.before_seq) {
+            Ok(Some(Found::Due)) => {
+                self.learn(shard, 1..self.before_seq);
+                return Some(shard);
+            }
+            Ok(Some(Found::NoneBelow(oldest))) => self.learn(shard, search.from..oldest),
+            Ok(None) => {
+                self.turn = (shard, seq + Seq::from(search.pages.is_multiple_of(PAGES_PER_TURN)));
+                self.long.insert(turn, search);
+            }
+            Err(error) => self.give_up(shared, &search, &error),
+        }
+        None
+    }
+
+    /// Notes that no key of the kind in `shard` has any of these `versions`.
+    fn learn(&mut self, shard: ShardId, versions: Range<Seq>) {
+        if self.oldest.len() == self.shards as usize
+            && versions.contains(&self.oldest[shard as usize])
+        {
+            self.oldest[shard as usize] = versions.end;
+        }
+    }
+
+    /// Leaves what `search` was to find to the next pass.
+    fn give_up(&mut self, shared: &Shared, search: &Search, error: &Error) {
+        let (shard, group) = (search.shard(), self.group(search.shard()));
+        tracing::warn!(shard, %error, "retention passed over a shard, and will try again");
+        shared.report(error);
+        self.is_incomplete = true;
+        self.oldest[group] = self.oldest[group].min(search.from);
+        if group == self.group(self.shard) {
+            self.oldest_so_far = self.oldest_so_far.min(search.from);
+        }
     }
 
     /// The shard count itself is past the last group.
@@ -157,41 +238,13 @@ impl Passes {
     }
 
     /// Moves on from a shard that will have no key of the kind below `oldest`.
-    fn leave_shard(&mut self, oldest: Seq, commits: u64) {
+    fn leave_shard(&mut self, oldest: Seq) {
         let group = self.group(self.shard);
         self.oldest_so_far = self.oldest_so_far.min(oldest);
-        (self.shard, self.search) = (self.shard + 1, None);
+        self.shard += 1;
         if self.group(self.shard) != group {
             self.oldest[group] = std::mem::replace(&mut self.oldest_so_far, Seq::MAX);
         }
-        if !self.is_running() {
-            self.commits_at_end = commits;
-        }
-    }
-
-    /// A version that no key of the kind in the shard is below, or else one that shows the shard to
-    /// need its operation. `None` if the search must go on.
-    fn search_page(&mut self, shared: &Shared, is_under_load: bool) -> Result<Option<Seq>> {
-        let (pattern, head) = (&self.rule.pattern, shared.visible.load().seq);
-        let search = self.search.get_or_insert_with(|| {
-            let range = Scan::prefix(self.shard, pattern.slice_ref(pattern::prefix(pattern)));
-            let scan = Scan { limit: PAGE_KEYS, max_bytes: PAGE_BYTES, ..range };
-            Search { scan, pages: 0, oldest: head + 1 }
-        });
-        let found =
-            shared.tree(self.shard).scan(&shared.forest, &search.scan, head, Reach::Disk)?;
-        let Lookup::Found(page) = found else { return Ok(None) };
-        let of_the_kind =
-            page.entries.iter().filter(|item| pattern::matched(pattern, &item.key).is_some());
-        search.oldest = of_the_kind.map(|item| item.version).fold(search.oldest, Seq::min);
-        search.pages += 1;
-        Ok(match page.cursor {
-            Some(cursor) if search.oldest >= self.before_seq => {
-                search.scan.start = cursor;
-                (is_under_load && search.pages >= PAGES_UNDER_LOAD).then_some(0)
-            }
-            _ => Some(search.oldest),
-        })
     }
 
     /// A plain prefix is a range, whose tables can go unread.
@@ -203,4 +256,8 @@ impl Passes {
         let Scan { start, end, .. } = Scan::prefix(shard, pattern);
         Op::DeleteRange { shard, start, end, before_seq: Some(before_seq) }
     }
+}
+
+fn searches_of(shard: ShardId) -> Range<(ShardId, Seq)> {
+    (shard, 0)..(shard + 1, 0)
 }

@@ -9,8 +9,9 @@ use super::prefetch::prefetched_tables;
 use super::read::View;
 use super::recall::Question;
 use super::run::Run;
+use super::{Forest, Lookup, Reach, Tree};
 use crate::table::{Access, Direction, Edge, Excerpt, Span, Step, Stop};
-use crate::{Item, Page, Scan, Seq};
+use crate::{Item, Page, Result, Scan, Seq};
 
 /// A walk that must be quick gives up at this many deleted keys in a row.
 const QUICK_DEAD_KEYS: u64 = 2048;
@@ -27,6 +28,23 @@ struct Walk {
     gaps: Vec<Gap>,
     /// How many of the runs their ceilings kept it out of.
     spared: usize,
+}
+
+impl Tree {
+    /// A scan that may leave out the keys whose versions are below `from`, and so reads no older run.
+    pub fn scan_newer(
+        &self,
+        forest: &Forest,
+        scan: &Scan,
+        from: Seq,
+        at: Seq,
+    ) -> Result<Lookup<Page>> {
+        self.read(forest, at, Reach::Disk, |view| {
+            let runs = view.tables.runs();
+            let newer = &runs[..runs.partition_point(|run| run.seq >= from)];
+            Ok(view.walk(scan, at, newer, None)?.page)
+        })
+    }
 }
 
 impl View<'_> {

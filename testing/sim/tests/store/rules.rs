@@ -202,3 +202,41 @@ fn a_damaged_shard_does_not_keep_the_loaded_keys_of_others() {
     node.world.run_for(MINUTE);
     assert!(keys(&node, 1).is_empty(), "the shard was not tried again");
 }
+
+/// Lets `time` pass while a caller commits to shard 0.
+fn run_under_load(node: &Node, time: Duration) {
+    for _ in 0..time.as_secs() * 20 {
+        node.store.commit(Commit::new().put(0, "traffic", "")).unwrap();
+        node.world.run_for(SECOND / 20);
+    }
+}
+
+fn fill(node: &Node, shard: ShardId, kind: &str, count: u32) {
+    let put = |all: Commit, at| all.put(shard, format!("c/{at}/{kind}/1"), "");
+    node.store.commit((0..count).fold(Commit::new(), put)).unwrap();
+}
+
+#[test]
+fn under_load_only_shards_with_a_due_key_are_written_however_many_keys_come_before_it() {
+    for is_flushed in [false, true] {
+        let node = Node::new(roomy_options(4, 1 << 20));
+        (1..3).for_each(|shard| fill(&node, shard, "members", 5000));
+        let due = Commit::new().put(2, "c/last/m/1", "");
+        node.store.commit(due.set_retention("c/*/m/", 20 * SECOND)).unwrap();
+        run_under_load(&node, 15 * SECOND);
+        fill(&node, 3, "m", 5000);
+        if is_flushed {
+            node.store.compact(None).unwrap();
+        }
+        let roots = || {
+            let snapshot = node.observer().snapshot().unwrap();
+            [1, 3].map(|shard| snapshot.catalog().shard(shard).root)
+        };
+        let before = roots();
+        run_under_load(&node, 10 * SECOND);
+        assert_eq!(node.store.get(2, b"c/last/m/1").unwrap(), None);
+        assert_eq!(roots(), before, "a shard with no due key was written");
+        run_under_load(&node, 15 * SECOND);
+        assert_eq!((keys(&node, 3).len(), roots()[0]), (0, before[0]));
+    }
+}
