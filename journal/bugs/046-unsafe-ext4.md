@@ -1,16 +1,22 @@
 # 46. ext4 with no journal got only a line in `status`, and `fast_commit` not even that
 
-Status: partly fixed
+Status: fixed
 Found by: the review of 5e87bd0
 
 **How it showed.** From reading. With no Shardroot, ext4 with `fast_commit` lost synced appends in 7 of 60 power cuts.
 
 **Cause.** The feature is not among a mount's options, and nothing logged what `status` knew.
 
-**Fix.** A writer refuses ext4 with `fast_commit`, which it finds by the counters in `/proc/fs/ext4`, unless it is given `--allow-fast-commit`.
-Reads and backups of the directory need no flag. The store logs every unmet assumption at each open. For ext4 with no journal there is no fix.
+**Fix.** Whatever writes a store, a restore or a backup folder refuses ext4 with no journal or with `fast_commit`, any mount with `nobarrier`, and a
+volatile overlay. The check is in the real disk's claim on a directory, so no writer can forget it. The ways past are `--accept-power-loss` and the
+temporary folder, on its own device. The consent is the process's, as its variable is. As an option it would have had to pass through the store, the
+restore, the place and the schedule.
 
-**Test.** `ext4_with_fast_commit_takes_commits_only_on_request_and_can_always_be_read` in `crates/cli/tests/faults` gets a receipt without the fix.
+`EXT4_IOC_GET_TUNE_SB_PARAM` tells the features from Linux 6.18 on. Older kernels show `fast_commit` only by counters, which move at a mount's first sync.
+There the first write is preceded by the sync of a nameless file. That keeps an open that changes nothing free of writes.
+
+**Test.** `unsafe_disks` in `crates/cli/tests/faults`, where `strace` stands in for an old kernel by failing the ioctl. No real old kernel was tried.
+`lose/saves-on-ext4-with-no-journal` and `lose/nobarrier-takes-commits` fail on 0.3.0.
 
 **What failed.** With no journal, a loaded node was killed, its loop device's image was copied as a power cut would leave it, and `e2fsck` was run on the copy.
 
@@ -28,12 +34,8 @@ cleared the file, synced bytes included.
 neighbour whose inode is in the same block. A cut then left 0 of the 16,384 synced bytes, and all of them with a journal. So saved bytes are at risk
 from a later write, before any sync of it, and no order of syncs helps. `syncfs` would also write every shard's log for each commit, against promise 4.
 
-A refusal was not made the default there. Whole machines have such a root, the one that runs this project's checks among them.
+The first fix only warned there, because whole machines have such a root, the one that runs this project's checks among them. That was the wrong
+conclusion: the checks and the examples need only the temporary folder.
 
-**Cost.** A node on ext4 with `fast_commit` does not start until the feature is off or the flag is given. The counters move only at a mount's first sync,
-so a cleanly closed store on a fresh mount still opens. Moving them takes a write, which such an open must not make. Looking again after the first commit was not built:
-that commit is saved by then, and it would stop a running node where the next open refuses it anyway.
-
-Known issue: on ext4 with no journal a power loss can take saved commits, and the node only warns. `fast_commit` is refused, but goes unseen until a mount's first sync, so a node may start there and be refused at its next open. Use `tune2fs -O has_journal,^fast_commit`.
-
-Expected to fail: lose/saves-on-ext4-with-no-journal
+**Cost.** A node or a backup on such a file system stops working at the upgrade, until that is mended or the flag is given. A remount under a running
+store, and whatever lies beneath a container's overlay, go unseen.

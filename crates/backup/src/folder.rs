@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use shardroot_store::disk::{Disk, File, Lock, Mode, OsDisk};
+use shardroot_store::disk::{Disk, File, Lock, Mode, OsDisk, check_outlives_power_loss};
 use shardroot_store::observer::{Snapshot, TURN_BYTES};
 
 const LOCK: &str = "full.lock";
@@ -56,13 +56,14 @@ impl Folder {
     }
 
     /// Makes the directory that `object` lies in, but never the place's own folder, nor one in
-    /// the folder that an unmounted volume has left at its path.
+    /// the folder that an unmounted volume has left at its path. Every write begins here.
     fn make_dir_for<'a>(&self, object: &'a str) -> io::Result<&'a str> {
         let (dir, _) = object.split_once('/').expect("every object lies in a directory");
         let root = self.0.location();
         if !root.join(dir).exists() && identity(root).is_some_and(|it| Some(it) != self.1) {
             return Err(io::Error::other("it is another folder now: is its volume mounted?"));
         }
+        check_outlives_power_loss(root)?;
         match fs::create_dir(root.join(dir)) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
             _ => Ok(dir),

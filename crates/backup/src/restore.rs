@@ -124,9 +124,7 @@ impl Route {
             None => Contents { image: Image::empty(covering.info), blobs: BTreeMap::new() },
         };
         let site = Site::claim(dir)?;
-        // The backup stays, and whatever takes new commits here refuses such a file system itself.
-        let options =
-            Options { memory: work.memory, allow_fast_commit: true, ..Options::default() };
+        let options = Options { memory: work.memory, ..Options::default() };
         let env = site.env();
         work.run(|meter| {
             let runs = history.iter().flat_map(|history| history.runs_to(head.seq));

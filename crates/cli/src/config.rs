@@ -49,7 +49,11 @@ fn find(cli: &Command, key: &str) -> Result<Arg> {
     let flags = || serve.get_arguments().chain(cli.get_arguments());
     let name =
         |flag: &Arg| Some(flag.get_long()?.replace('-', "_")).filter(|name| name != "config");
-    flags().find(|flag| name(flag) == Some(key.replace('-', "_"))).cloned().ok_or_else(|| {
+    let is_meant = |flag: &&Arg| {
+        name(flag) == Some(key.replace('-', "_"))
+            || flag.get_all_aliases().is_some_and(|all| all.contains(&&*key.replace('_', "-")))
+    };
+    flags().find(is_meant).cloned().ok_or_else(|| {
         let names: Vec<_> = flags().filter_map(name).collect();
         anyhow!("unknown setting `{key}`; the settings are {}", names.join(", "))
     })

@@ -33,6 +33,10 @@ struct Cli {
     /// Print JSON Lines even on a terminal
     #[arg(long, global = true, help_heading = "Output")]
     json: bool,
+    /// Write even where a power loss can take saved commits and finished backups: on ext4 with no
+    /// journal or with fast_commit, or under nobarrier [env: SHARDROOT_ACCEPT_POWER_LOSS=1]
+    #[arg(long, global = true, alias = "allow-fast-commit", help_heading = "Unsafe disks")]
+    accept_power_loss: bool,
     #[command(flatten)]
     logging: logging::LogArgs,
 }
@@ -55,6 +59,9 @@ fn run() -> Result<()> {
         && let Some(file) = &serve.config
     {
         cli = Cli::from_arg_matches(&config::apply(Cli::command(), file)?.get_matches())?;
+    }
+    if cli.accept_power_loss {
+        shardroot_store::disk::accept_power_loss();
     }
     shardroot_store::env::raise_descriptor_limit();
     cli.logging.start(matches!(cli.command, Command::Serve(_)))?;

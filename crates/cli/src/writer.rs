@@ -17,8 +17,7 @@ use crate::runtime;
 /// The arguments of a command that writes.
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("local").multiple(true).conflicts_with("addr")
-    .args(["create", "shards", "memory", "history", "carry_limit", "pin_cap",
-        "allow_fast_commit", "fsync_delay"])))]
+    .args(["create", "shards", "memory", "history", "carry_limit", "pin_cap", "fsync_delay"])))]
 pub struct WriterArgs {
     #[command(flatten)]
     pub target: Target,

@@ -50,10 +50,6 @@ pub struct Options {
     pub descriptors: Option<usize>,
     /// The most bytes of dead files that readers may pin. By default, 10% of the disk.
     pub pin_cap: Option<u64>,
-    /// Opens a store on ext4 with `fast_commit`, which is refused otherwise.
-    // It gains no speed. Off, because a power loss there has taken synced appends. Turn it on only
-    // until the feature can be turned off: journal/bugs/046-unsafe-ext4.md.
-    pub allow_fast_commit: bool,
 }
 
 impl Options {
@@ -104,7 +100,6 @@ impl Default for Options {
             largest_table: 64 << 20,
             descriptors: None,
             pin_cap: None,
-            allow_fast_commit: false,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use shardroot_store::disk::OsDisk;
+use shardroot_store::disk::{OsDisk, is_power_loss_accepted};
 use shardroot_store::env::Env;
 use shardroot_store::{Error, Options, Store, limits};
 
@@ -36,9 +36,6 @@ pub struct StoreArgs {
     /// of the disk]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     pub pin_cap: Option<Size>,
-    /// Write on ext4 with fast_commit, though a power loss there can take saved commits
-    #[arg(long)]
-    pub allow_fast_commit: bool,
     /// Added to every fsync, for test rigs
     // It gains nothing, and only slows commits. Turn it on to make a fast disk stand in for a slow
     // one in a test: journal/overlapping-syncs.md.
@@ -69,7 +66,6 @@ impl StoreArgs {
             history_age: self.history.and_then(|history| history.age).map(|age| age.0),
             carry_limit: self.carry_limit.map_or(defaults.carry_limit, |size| size.0),
             pin_cap: self.pin_cap.map(|size| size.0),
-            allow_fast_commit: self.allow_fast_commit,
             ..defaults
         }
     }
@@ -121,7 +117,7 @@ impl StoreArgs {
             flag("--history", self.history),
             flag("--carry-limit", self.carry_limit),
             flag("--pin-cap", self.pin_cap),
-            Vec::from_iter(self.allow_fast_commit.then(|| "--allow-fast-commit".into())),
+            Vec::from_iter(is_power_loss_accepted().then(|| "--accept-power-loss".into())),
             flag("--fsync-delay", self.fsync_delay),
         ]
         .concat()

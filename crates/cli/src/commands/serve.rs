@@ -10,6 +10,7 @@ use serde::Serialize;
 use shardroot_server::cluster::{self, Member, Settings};
 use shardroot_server::{Config, Listener, Node};
 use shardroot_store::Head;
+use shardroot_store::disk::check_outlives_power_loss;
 use shardroot_wire::pb::Seat;
 
 use crate::args::{BackupArgs, Create, MemberArgs, ScrubArgs, StoreArgs, TlsArgs};
@@ -92,6 +93,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             Member::alone(args.store.open_as_node(&dir, args.create)?, options, settings)?
         } else {
             if seat.is_none() {
+                // It would write only once it is given a seat, which is too late to say so.
+                check_outlives_power_loss(&dir)
+                    .with_context(|| format!("will not write to {}", dir.display()))?;
                 tracing::info!(dir = %dir.display(), "blank: waiting for its peers, or for `cluster init`");
             }
             Member::open(args.store.env(&dir), options, settings)?

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
 use futures_util::future::{join_all, try_join_all};
+use shardroot_store::disk::{Disk, OsDisk};
 
 pub use self::cores::Cores;
 use self::layout::Layout;
@@ -34,7 +35,7 @@ impl LocalCluster {
     /// Takes `dir`, and lays out a new cluster in it unless it has one. Nothing runs yet.
     pub fn open(dir: &Path, shape: Shape, store: &StoreArgs) -> Result<Self> {
         let dir = std::path::absolute(dir)?;
-        let lock = std::fs::create_dir_all(&dir).and_then(|()| File::open(&dir));
+        let lock = OsDisk::new(&dir).create_dir("".as_ref()).and_then(|()| File::open(&dir));
         let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
         lock.try_lock().ok().with_context(|| {
             format!("a cluster is running in {}: stop it, or use another --dir", dir.display())

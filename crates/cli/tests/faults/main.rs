@@ -8,6 +8,7 @@ mod observers;
 mod strace;
 #[path = "../cli/support.rs"]
 pub mod support;
+mod unsafe_disks;
 
 use std::path::Path;
 
@@ -45,7 +46,7 @@ fn status_names_what_the_file_system_does_not_give() {
         (Mount::tmpfs("64m"), Some("in memory")),
     ] {
         let Some(mount) = mount else { return };
-        let node = Node::start(mount.path(), &["--allow-fast-commit"]);
+        let node = Node::start(mount.path(), &["--accept-power-loss"]);
         let of_node = node.call(["status"]).run().success().last()["nodes"][0].take();
         let of_directory = shardroot(["status"]).dir(mount.path()).run().success().last();
         for status in [of_node, of_directory] {
@@ -54,20 +55,6 @@ fn status_names_what_the_file_system_does_not_give() {
             assert!(said.unwrap_or_default().contains(unmet.unwrap_or_default()), "{status}");
         }
     }
-}
-
-#[test]
-fn ext4_with_fast_commit_takes_commits_only_on_request_and_can_always_be_read() {
-    let Some(mount) = Mount::ext4_with("fast_commit") else { return };
-    let put = || shardroot(["put", "--create", "--shard", "1", "k", "v"]).dir(mount.path());
-    put().run().fails_with("--allow-fast-commit");
-    assert_eq!(put().args(["--allow-fast-commit"]).run().success().last()["seq"], 1);
-    put().run().fails_with("tune2fs");
-    let get = shardroot(["get", "--shard", "1", "k"]).dir(mount.path());
-    assert_eq!(get.run().success().last()["value"], "v");
-    let (place, restored) = (tempfile::tempdir().unwrap(), mount.path().join("restored"));
-    shardroot(["backup", "--to"]).args([place.path()]).dir(mount.path()).run().success();
-    shardroot(["restore", "--from"]).args([place.path()]).dir(restored).run().success();
 }
 
 fn kill_writers(dir: &Path) {

@@ -42,11 +42,26 @@ impl Mount {
 
     /// The same, made with `features`.
     pub fn ext4_with(features: &str) -> Option<Self> {
+        Self::image_with(&["mkfs.ext4", "-O", features], "defaults")
+    }
+
+    /// What the command `mkfs` makes on a loop device, mounted with `options`.
+    pub fn image_with(mkfs: &[&str], options: &str) -> Option<Self> {
         Self::new(|mount| {
             File::create(mount.image()).unwrap().set_len(1 << 30).unwrap();
-            run(Command::new("mkfs.ext4").args(["-q", "-O", features]).arg(mount.image()))?;
-            mount.mount_image()
+            run(Command::new(mkfs[0]).arg("-q").args(&mkfs[1..]).arg(mount.image()))?;
+            mount.mount_image(options)
         })
+    }
+
+    /// An overlay that writes to this file system, mounted with `options`.
+    pub fn overlay(&self, options: &str) -> Option<Self> {
+        let layers = ["lowerdir", "upperdir", "workdir"].map(|layer| {
+            std::fs::create_dir(self.path().join(layer)).unwrap();
+            format!("{layer}={}", self.path().join(layer).display())
+        });
+        let arguments = ["-t", "overlay", "-o", &layers.join(","), "-o", options, "overlay"];
+        Self::new(|mount| run(Command::new("mount").args(arguments).arg(mount.path())))
     }
 
     /// A tmpfs, or `None` if the test must be skipped.
@@ -78,8 +93,9 @@ impl Mount {
         self.home.path().join("image")
     }
 
-    fn mount_image(&self) -> Result<(), String> {
-        run(Command::new("mount").args(["-o", "loop"]).arg(self.image()).arg(self.path()))
+    fn mount_image(&self, options: &str) -> Result<(), String> {
+        let options = ["-o", "loop", "-o", options];
+        run(Command::new("mount").args(options).arg(self.image()).arg(self.path()))
     }
 
     fn is_mounted(&self) -> bool {
@@ -109,7 +125,7 @@ impl Mount {
             let devices = Command::new("losetup").arg("--associated").arg(self.image()).output();
             devices.unwrap().stdout.is_empty().then_some(())
         });
-        self.mount_image().unwrap();
+        self.mount_image("defaults").unwrap();
     }
 
     /// Takes all free space until the file is dropped.

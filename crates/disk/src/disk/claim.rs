@@ -7,12 +7,14 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustix::fs::{AtFlags, Mode, OFlags, Stat, fstat, open, openat, stat, statat};
 use rustix::io::Errno;
 
 use super::file_system::FileSystem;
-use crate::names::Name;
+use super::power_loss::{self, Doubt};
+use crate::names::{Dir, Name};
 
 pub(super) struct Claim {
     dir: OwnedFd,
@@ -21,6 +23,8 @@ pub(super) struct Claim {
     lock_inode: (u64, u64),
     lock_path: PathBuf,
     pub file_system: FileSystem,
+    /// To be settled before the first write.
+    pub doubt: Option<Arc<Doubt>>,
 }
 
 impl Claim {
@@ -31,9 +35,23 @@ impl Claim {
         let file_system = FileSystem::of(dir.as_fd())?;
         file_system.check_is_local()?;
         check_owner(dir.as_fd())?;
+        let doubt = power_loss::vet(path)?.map(Arc::new);
+        let device = fstat(&dir)?.st_dev;
+        for folder in Dir::ALL.map(|folder| path.join(folder.path())) {
+            if stat(&folder).is_ok_and(|found| found.st_dev != device) {
+                power_loss::check_outlives_power_loss(&folder)?;
+            }
+        }
         let lock = openat(&dir, Name::Lock.path(), flags | OFlags::CREATE, Mode::from(0o600))?;
         let lock_path = std::path::absolute(path.join(Name::Lock.path()))?;
-        Ok(Self { dir, lock_inode: inode(&fstat(&lock)?), _lock: lock, lock_path, file_system })
+        Ok(Self {
+            dir,
+            lock_inode: inode(&fstat(&lock)?),
+            _lock: lock,
+            lock_path,
+            file_system,
+            doubt,
+        })
     }
 
     pub fn dir(&self) -> BorrowedFd<'_> {

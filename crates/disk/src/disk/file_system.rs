@@ -1,12 +1,14 @@
 //! Holds a directory's file system to what the promises assume of it.
 
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use rustix::fs::{fstat, fstatfs, major, minor};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, fstat, fstatfs, major, minor, open, statx};
+use rustix::ioctl::{Getter, ioctl, opcode};
 
 use super::claim::refusal;
+use super::power_loss::Hazard;
 
 /// Values of `statfs`'s `f_type`.
 const EXT4: u32 = 0xef53;
@@ -30,32 +32,69 @@ const NETWORK: [(u32, &str); 12] = [
     (0x7461_636f, "OCFS2"),
 ];
 
-#[derive(Clone, Copy, Default)]
+/// Bits of ext4's compatible features.
+const HAS_JOURNAL: u32 = 0x4;
+const FAST_COMMIT: u32 = 0x400;
+
+#[derive(Clone, Default)]
 pub(super) struct FileSystem {
     kind: u32,
     /// `None` unless it is ext4 and the kernel says.
     has_journal: Option<bool>,
-    skips_flushes: bool,
-    pub commits_fast: bool,
+    /// Those of an overlay include those of the file system that it writes to, if that is in reach.
+    pub hazards: Vec<Hazard>,
+    /// It is ext4, and the kernel does not tell its features.
+    pub may_hide_fast_commit: bool,
 }
 
 impl FileSystem {
     pub fn of(dir: BorrowedFd<'_>) -> io::Result<Self> {
-        let (kind, device) = (fstatfs(dir)?.f_type as u32, fstat(dir)?.st_dev);
+        let (kind, options) = (fstatfs(dir)?.f_type as u32, mount_options(dir).unwrap_or_default());
+        let mut found = match kind {
+            EXT4 => Self::ext4(dir)?,
+            OVERLAY => {
+                Self { has_journal: None, ..Self::beneath(dir, &options).unwrap_or_default() }
+            }
+            _ => Self::default(),
+        };
+        found.hazards.extend(options.split(',').filter_map(hazard_of));
+        found.hazards.dedup();
+        Ok(Self { kind, ..found })
+    }
+
+    fn ext4(dir: BorrowedFd<'_>) -> io::Result<Self> {
+        let device = fstat(dir)?.st_dev;
         let link = format!("/sys/dev/block/{}:{}", major(device), minor(device));
         let device = fs::read_link(link).ok().and_then(|to| to.file_name().map(PathBuf::from));
         let ask = |folder: &str, file| {
             fs::read_to_string(Path::new(folder).join(device.as_ref()?).join(file)).ok()
         };
-        let has_journal = ask("/sys/fs/ext4", "journal_task").map(|task| task.trim() != "<none>");
-        let options = ask("/proc/fs/ext4", "options").unwrap_or_default();
-        let skips_flushes = options.lines().any(|it| it == "nobarrier");
-        // The feature is not among the options. Its counters stay at 0 without it.
+        let features = ext4_features(dir);
+        let has = |feature: u32| features.map(|all| all & feature != 0);
+        // A mount with `noload` has the feature, and no journal.
+        let runs_journal = ask("/sys/fs/ext4", "journal_task").map(|task| task.trim() != "<none>");
+        let has_journal = runs_journal.or(has(HAS_JOURNAL));
+        // These counters stay at 0 without the feature.
         let counts = ask("/proc/fs/ext4", "fc_info").unwrap_or_default();
         let mut counts = counts.lines().filter_map(|line| line.split_once(' '));
-        let commits_fast =
-            counts.any(|(count, of)| matches!(of, "commits" | "ineligible") && count != "0");
-        Ok(Self { kind, has_journal, skips_flushes, commits_fast })
+        let commits_fast = has(FAST_COMMIT) == Some(true)
+            || counts.any(|(count, of)| matches!(of, "commits" | "ineligible") && count != "0");
+        // Unlike the table of mounts, this has the options that the superblock sets.
+        let options = ask("/proc/fs/ext4", "options").unwrap_or_default();
+        let mut hazards = Vec::from_iter((has_journal == Some(false)).then_some(Hazard::NoJournal));
+        hazards.extend(commits_fast.then_some(Hazard::FastCommit));
+        hazards.extend(options.lines().filter_map(hazard_of));
+        Ok(Self { kind: EXT4, has_journal, hazards, may_hide_fast_commit: features.is_none() })
+    }
+
+    /// The file system that an overlay writes to. Within a container that path leads nowhere, or
+    /// elsewhere. An overlay gives the size of its own.
+    fn beneath(overlay: BorrowedFd<'_>, options: &str) -> Option<Self> {
+        let path = options.split(',').find_map(|option| option.strip_prefix("upperdir="))?;
+        let upper = open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let (found, own) = (fstatfs(&upper).ok()?, fstatfs(overlay).ok()?);
+        let is_it = found.f_type as u32 != OVERLAY && found.f_blocks == own.f_blocks;
+        is_it.then(|| Self::of(upper.as_fd()).ok())?
     }
 
     pub fn check_is_local(&self) -> io::Result<()> {
@@ -81,19 +120,6 @@ impl FileSystem {
     pub fn unmet_assumptions(&self) -> Vec<String> {
         let all = [
             (
-                self.has_journal == Some(false),
-                "ext4 has no journal, so a power loss can damage the file system itself",
-            ),
-            (
-                self.skips_flushes,
-                "ext4 is mounted with nobarrier, so a sync does not flush the drive's cache",
-            ),
-            (
-                self.commits_fast,
-                "ext4 has fast_commit, with which a power loss has taken synced appends: turn it off \
-                 with `tune2fs -O ^fast_commit`",
-            ),
-            (
                 matches!(self.kind, TMPFS | RAMFS),
                 "the file system is in memory, so nothing survives a reboot",
             ),
@@ -102,8 +128,39 @@ impl FileSystem {
                 "the file system is FUSE, which may be remote and may ignore syncs",
             ),
         ];
-        all.into_iter().filter(|(is_unmet, _)| *is_unmet).map(|(_, what)| what.into()).collect()
+        let others = all.into_iter().filter(|(is_unmet, _)| *is_unmet).map(|(_, what)| what.into());
+        self.hazards.iter().map(Hazard::to_string).chain(others).collect()
     }
+}
+
+/// The spellings are those of ext4, btrfs, F2FS, NILFS, ReiserFS, overlays, and XFS before Linux 4.19.
+fn hazard_of(option: &str) -> Option<Hazard> {
+    match option {
+        "nobarrier" | "barrier=0" | "barrier=none" | "fsync_mode=nobarrier" => {
+            Some(Hazard::NoBarrier)
+        }
+        "volatile" | "fsync=volatile" => Some(Hazard::Volatile),
+        _ => None,
+    }
+}
+
+/// The options of the file system that `dir` is on, with commas between them.
+fn mount_options(dir: BorrowedFd<'_>) -> Option<String> {
+    let mount = statx(dir, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?.stx_mnt_id;
+    let (start, mounts) = (format!("{mount} "), fs::read("/proc/thread-self/mountinfo").ok()?);
+    let mounts = String::from_utf8_lossy(&mounts);
+    Some(mounts.lines().find(|line| line.starts_with(&start))?.rsplit(' ').next()?.into())
+}
+
+/// The compatible features in ext4's superblock, which Linux tells anyone from 6.18 on.
+#[expect(unsafe_code, reason = "no library wraps this ioctl")]
+fn ext4_features(dir: BorrowedFd<'_>) -> Option<u32> {
+    /// `struct ext4_tune_sb_params`, as words.
+    type Parameters = [u32; 58];
+    const FEATURE_COMPAT: usize = 16;
+    type GetTuneSbParam = Getter<{ opcode::read::<Parameters>(b'f', 45) }, Parameters>;
+    // SAFETY: the request names the size of `Parameters`, and ext4 fills all of that or fails.
+    unsafe { ioctl(dir, GetTuneSbParam::new()) }.ok().map(|words| words[FEATURE_COMPAT])
 }
 
 #[cfg(test)]

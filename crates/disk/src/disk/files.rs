@@ -110,10 +110,15 @@ impl Files {
 
     /// See [`Disk::claim`].
     pub fn claim(&self) -> Result<()> {
-        self.disk.claim().map_err(|error| match error.kind() {
+        self.disk.claim().map_err(|error| self.unless_unfit(error, |it| Name::Lock.failed(it)))
+    }
+
+    /// `failed`, unless `error` is the refusal of a directory that is unfit for a store.
+    fn unless_unfit(&self, error: io::Error, failed: impl FnOnce(io::Error) -> Error) -> Error {
+        match error.kind() {
             io::ErrorKind::InvalidInput => Error::Invalid(self.cannot_write(&error.to_string())),
-            _ => Name::Lock.failed(error),
-        })
+            _ => failed(error),
+        }
     }
 
     /// Makes this process the directory's one writer, until the handle is dropped.
@@ -265,7 +270,8 @@ impl Files {
 
     /// See [`Disk::create_dir`].
     pub fn create_dir(&self, dir: Dir) -> Result<()> {
-        self.writes.during(|| self.disk.create_dir(dir.path())).map_err(dir_error(dir))
+        let made = self.writes.during(|| self.disk.create_dir(dir.path()));
+        made.map_err(|error| self.unless_unfit(error, dir_error(dir)))
     }
 
     /// See [`Disk::sync_dir`].

@@ -10,6 +10,7 @@ mod forks;
 mod liveness;
 mod os;
 mod page_cache;
+mod power_loss;
 mod relief;
 mod unreadable;
 mod watch;
@@ -23,6 +24,7 @@ pub use files::{Files, Handle};
 pub use liveness::sync_all;
 pub use os::OsDisk;
 pub use page_cache::PageCache;
+pub use power_loss::{accept_power_loss, check_outlives_power_loss, is_power_loss_accepted};
 
 /// Background writes go to the disk this many bytes at a time, since a record's sync can queue
 /// behind them.
@@ -42,7 +44,8 @@ pub trait Disk: Send + Sync {
         None
     }
     /// Makes a directory if it is missing. The store's own directory is durable when this returns;
-    /// any other needs a [`sync_dir`](Self::sync_dir) of its parent.
+    /// any other needs a [`sync_dir`](Self::sync_dir) of its parent. A file system that is unfit for
+    /// a store gives [`InvalidInput`](io::ErrorKind::InvalidInput).
     fn create_dir(&self, path: &Path) -> io::Result<()>;
     /// The names in a directory, in no set order.
     fn list(&self, path: &Path) -> io::Result<Vec<String>>;
@@ -86,10 +89,6 @@ pub trait Disk: Send + Sync {
     /// the watch is dropped. `None` if nothing else can change it.
     fn watch(&self) -> io::Result<Option<Arc<dyn Watch>>> {
         Ok(None)
-    }
-    /// Whether the file system is known to be ext4 with `fast_commit`.
-    fn commits_fast(&self) -> bool {
-        false
     }
     /// What the promises assume of the file system, and is known not to hold here.
     fn unmet_assumptions(&self) -> Vec<String> {

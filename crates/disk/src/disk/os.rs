@@ -21,6 +21,7 @@ use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, pwrite, retry_on_intr};
 
 use super::claim::Claim;
 use super::file_system::FileSystem;
+use super::power_loss::{Doubt, check_outlives_power_loss};
 use super::watch::{Disturbance, OsWatch};
 use super::{Disk, File, Lock, Mode, PageCache, Space, Watch, forks, liveness};
 use crate::names::{Dir, Name};
@@ -44,6 +45,7 @@ struct OsFile {
     locker: OnceLock<u32>,
     sync_turn: Option<Arc<Mutex<()>>>,
     disturbance: Option<Arc<Disturbance>>,
+    doubt: Option<Arc<Doubt>>,
 }
 
 impl OsDisk {
@@ -145,6 +147,7 @@ impl Disk for OsDisk {
         let open = || self.open_untouched(path, flags, permissions);
         let file = if is_withheld { forks::open_withheld(open) } else { open() }?;
         let mut file = OsFile::new(file.into(), self.sync_delay);
+        file.doubt = self.claim.get().and_then(|claim| claim.doubt.clone());
         if is_withheld {
             file.locker = std::process::id().into();
         }
@@ -184,6 +187,7 @@ impl Disk for OsDisk {
         }
         let dir = std::path::absolute(self.dir.join(path))?;
         let missing = dir.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        check_outlives_power_loss(&dir)?;
         fs::create_dir_all(&dir)?;
         if path.as_os_str().is_empty() {
             for parent in dir.ancestors().skip(1).take(missing.max(1)) {
@@ -279,10 +283,6 @@ impl Disk for OsDisk {
         Ok(Some(watch))
     }
 
-    fn commits_fast(&self) -> bool {
-        self.file_system().commits_fast
-    }
-
     fn unmet_assumptions(&self) -> Vec<String> {
         let mut unmet = self.file_system().unmet_assumptions();
         unmet.extend(self.current_watch().and_then(|watch| watch.unmet_assumption()));
@@ -309,6 +309,7 @@ impl File for OsFile {
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
         self.check_may_change()?;
+        self.doubt.iter().try_for_each(|doubt| doubt.settle())?;
         Ok(retry_on_intr(|| pwrite(&self.file, bytes, offset))?)
     }
 
@@ -439,7 +440,8 @@ impl Drop for OsFile {
 
 impl OsFile {
     fn new(file: fs::File, sync_delay: Duration) -> Self {
-        Self { file, sync_delay, locker: OnceLock::new(), sync_turn: None, disturbance: None }
+        let (locker, sync_turn, disturbance, doubt) = Default::default();
+        Self { file, sync_delay, locker, sync_turn, disturbance, doubt }
     }
 
     fn check_may_change(&self) -> io::Result<()> {

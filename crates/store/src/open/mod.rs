@@ -141,13 +141,6 @@ fn check(files: &Files, catalog: &Catalog, options: &Options, replicated: bool) 
         let fixed = "a store's shard count is fixed when it is made, so leave the option out";
         return Err(Error::Invalid(format!("{dir} has {shards} shards, not {wanted}: {fixed}")));
     }
-    if files.disk().commits_fast() && !options.allow_fast_commit {
-        return Err(Error::Invalid(format!(
-            "{dir} is on ext4 with fast_commit, where a power loss can take saved commits: unmount \
-             it and run `tune2fs -O ^fast_commit`, or accept that with --allow-fast-commit. `get`, \
-             `scan`, `dump` and `backup` with --dir work as it is"
-        )));
-    }
     if catalog.overview.replicated && !replicated {
         let way_out = "start it as a member of its cluster, or back it up and restore it as a store of its own";
         return Err(Error::Invalid(format!(
