@@ -62,4 +62,25 @@ against a search for collisions, so it is XXH3 over the strings where they lie.
 
 A second reading followed it through a restart, a change of leader, a fetch and a restore, and found no way round it. One
 test had itself sent another commit under a used identity. It now checks both the retry and the error. Receipts of format 1
-have no digest, and admit any commit until they are dropped.
+have no digest, so a commit under one is *unknown*.
+
+## One fence for each commit
+
+A commit that changes nothing may write nothing, so a crash erases that it was ever judged. Its repeat then ran (137), and so did a commit that a client had shut out (374).
+Each patch had the next record list more numbers, and more surely. The store came to guess from a name's shape which listings could wait and which must not, and the guesses were bugs (395, 545, 546).
+
+| Option | Trouble |
+|---|---|
+| List used numbers in the next record | There may be no next record. Kept only for identities with no `born` |
+| Carry them on heartbeats and votes | Built for 137. A thousand clients cost a partition its leader |
+| Flags for "a client made this" and "this is a stand-in" | Ends the guessing, and none of the three older bugs. Not built |
+| `born`, fixed at the first attempt | Every failover would refuse the commits in flight |
+| `born`, moved with each attempt of one call, and fixed once the identity is handed out | Chosen |
+
+Under any fence but its `born`, a commit is only looked up. So what the store knows only in memory has to last only as long as the fence, which memory does.
+
+We first expected to need a flag beside it, since a conflict in flight at a failover is better judged again than refused, and that was what the put-off listing gave. But an identity with `born`
+needs no listing at all, so moving `born` does the same. A refusal for an old `born` spends the number in memory, or an attempt that is still on its way under the new fence could run after it.
+It does so only where the commit would otherwise have run. Spending a forgotten client's number would make its higher ones look new.
+
+It costs 9 bytes a commit on the wire, and saves a listing for each conflict of the project's clients. Speed was not measured. Both simulators have a storm in which unsaved commits are repeated under later fences.

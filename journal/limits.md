@@ -29,6 +29,10 @@ first, so it serves in the second, until a peer reaches it.
 | Have growth change the store's id | The copy keeps the old id, and a new client knows neither |
 | Have every lone node listen for peers before it serves | A peer may be cut off for longer than any wait |
 
+## The repeat of a commit that changed nothing, with no `born`
+
+It may write nothing, so after a crash the node has the same bytes as if it had never come, and its repeat is the same request as a first attempt. `bugs/137` has the challenges.
+
 ## Two of three disks at once
 
 A commit is saved once A and B have it, while C is down. Then A's and B's disks go back to copies from before it, and all three start. That is the state

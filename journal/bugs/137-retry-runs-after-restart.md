@@ -1,6 +1,6 @@
 # 137. After a restart, a repeated commit that had changed nothing ran after all
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the store
 
 **How it showed.** A put that `skip_unchanged` had dropped, and a conflict, were sent again after a restart, and replaced a later
@@ -51,10 +51,6 @@ A conflict's listing is also left out past 32,768 waiting clients, and put off w
 **Cost.** A record grows by the name of each client whose last commit changed nothing, and the table of clients holds those too. With your own identity,
 a conflict whose answer is lost in a crash ends as `superseded` more often. Speed was not measured.
 
-Known issue: a commit that was answered as a conflict or as unchanged runs as a first attempt if it is sent again after a restart or an election, and nothing was saved between its answer and that event, or the disk was full, or over 32,768 clients had such answers. Do not send a commit again once it has an answer.
-
-Expected to fail: testing/sim/tests/store/unchanged.rs::a_repeat_does_not_run_if_the_restart_came_before_any_other_commit
-
-Expected to fail: testing/sim/tests/store/unchanged.rs::a_repeat_does_not_run_after_a_close_that_had_nothing_to_write
-
-Expected to fail: testing/cluster-sim/tests/cluster/repeats.rs::a_repeat_does_not_run_if_the_election_came_before_any_other_commit
+**The rest of the fix.** The proof assumes that both histories get the same requests. With `born` they do not: the repeat names a fence that is gone, and is only looked up
+([identities](../identities.md#one-fence-for-each-commit)). The clients send it with every identity that they make. The three tests that were expected to fail now send it, and pass.
+For an identity with no `born` the proof stands, so the README lists that as a limit, and `without_born_such_a_repeat_runs_once` shows it.

@@ -19,8 +19,9 @@ not what it asked for, and only for as long as its history lasts. Take a counter
 been merged away the two stores hold the same, and `add 2` under that identity is a retry in one and another commit in the other. Conditions leave no trace at all.
 A comparison with history could confirm commits of plain puts for an hour after the upgrade. It was not built.
 
-**Cost.** A caller that imitates that form of name, reuses a number for another commit, and sends a `since` from before the first, gets the first one's receipt, as it did from 0.1.0.
+**Taken out again.** A caller whose name has that form, and who reused a number, got another commit's receipt. That is the guess of 545, so it went with the others, and so did the test above.
+Every such retry is now *unknown*, which is never wrong. It concerns only commits in flight while a node of 0.1.0 stops.
 
-Known issue: if you gave a commit your own identity, and 0.1.0 saved it, its retry is answered *unknown*, with a message that names its `seq`. Pause such writers while a partition upgrades from 0.1.0.
+Known issue: the retry of a commit that 0.1.0 saved is answered *unknown*, with a message that names its `seq`. Pause writers while a partition upgrades from 0.1.0.
 
 Expected to fail: crates/backup/tests/format/main.rs::the_retry_of_a_commit_that_format_1_saved_gets_its_receipt

@@ -1,6 +1,6 @@
 # 374. After a crash, finding out about an `Unknown` Python commit undoes a later put that changed nothing
 
-Status: partly fixed
+Status: fixed
 Found by: the second tester of the clients' newest fixes
 
 **How it showed.** A put ended as `Unknown`, and the client put the old value again with `skip_unchanged`. The node was killed with nothing saved
@@ -29,8 +29,7 @@ That leaves a client that never lets the retry run: it knows a Python identity b
 The second form would close this case for Python, at the price of the promise that a retried commit applies. The same identity from Rust or the command line would still run. A client cannot tell the two
 histories apart either: an identity is given out before the later commit is made.
 
-**Cost.** One more empty commit in that case.
+**The rest of the fix.** The identity in `Unknown` now has `born`, the fence of its last try ([identities](../identities.md#one-fence-for-each-commit)). After a crash or an election it
+is only looked up, whoever sends it. So the first fix is deleted. `lose/another-client-finds-out-after-a-crash` showed the fault before, and holds. The model's exception for this case is gone.
 
-Known issue: if a Python commit ends as `Unknown`, its client's later ones change nothing or end as `Unknown` too, and a crash or an election comes before anything is saved, then finding out from another client can apply it behind them. Find out from the same client, or before the next commit.
-
-Expected to fail: lose/another-client-finds-out-after-a-crash
+**Cost.** After a failover, an `Unknown` commit that was not saved is `Refused`, and must be sent as a new one.

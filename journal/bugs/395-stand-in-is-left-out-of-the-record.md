@@ -1,6 +1,6 @@
 # 395. Behind many conflicts, or on a full disk, finding out applied an `Unknown` Python commit over a later one
 
-Status: partly fixed
+Status: fixed
 Found by: the testers of the clients' fixes, from reading
 
 **How it showed.** A put ended as `Unknown`, 33,000 other clients each had a conflict, the first client saved a later value, and the node restarted. Finding out then got a receipt, and
@@ -26,6 +26,6 @@ commit changes data. Speed was not measured.
 **What is left.** Such a client sends no change until its stand-in is taken, so it cannot end the refusals itself. In the simulator the store took 49,152 stand-ins, and still refused the next after ten minutes
 and a checkpoint. From reading, waiting conflicts can take 32,768 of those places. The client's part was read, not run. No fix was tried.
 
-Known issue: if over 16,384 Python commits end as `Unknown` and nothing in their partition changes meanwhile, their clients' later commits can be refused as `overloaded` for as long as nothing does. Any commit that changes data ends it: send one from a new client.
-
-Expected to fail: testing/sim/tests/store/stand_ins.rs::a_refused_stand_in_is_taken_later_though_no_other_client_changes_data
+**The rest of the fix.** With `born` ([identities](../identities.md#one-fence-for-each-commit)), a commit need only be shut out for as long as its fence lasts, which memory does. So stand-ins need no
+record, have no places of their own, and are never refused for lack of one. All of the first fix is deleted, with its tests. `unchanged::any_number_of_commits_are_shut_out_with_no_write_and_for_good`
+shuts out 98,304, and failed before.

@@ -105,14 +105,12 @@ def play(plan, seed, monkeypatch):
     return callers
 
 
-def may_pass(earlier, later, changed, callers):
+def may_pass(earlier, later, callers):
     """The exceptions that the manual makes."""
     if earlier.identity and earlier.asked_by:
         return True
-    if later.asked_by is callers.other and (later.identity or earlier.asked_by is callers.other):
-        # It may be that client's call that ran it, and that client knows of no earlier commit.
-        return True
-    return not changed and (earlier.asked_by is callers.other or type(later.outcome) is not Receipt)
+    # It may be the other client's call that ran it, and that client knows of no earlier commit.
+    return later.asked_by is callers.other and (later.identity or earlier.asked_by is callers.other)
 
 
 @pytest.mark.parametrize("plan", [spread_out, around_restarts])
@@ -132,8 +130,8 @@ def test_a_commit_applies_once_as_its_caller_is_told_and_never_behind_a_later_on
                 assert made.key not in applied, seed
             seen[type(made.outcome), bool(made.asked_by)] += 1
         for at, (key, _) in filter(lambda it: it[1][1], enumerate(ran)):
-            for later, changed in ((by_key[key], changed) for key, changed in ran[:at]):
+            for later in (by_key[key] for key, _ in ran[:at]):
                 is_in_order = by_key[key].ended > later.began
-                assert is_in_order or may_pass(by_key[key], later, changed, callers), (seed, key)
+                assert is_in_order or may_pass(by_key[key], later, callers), (seed, key)
     # Finding out has had each of its results.
     assert all(seen[kind, True] for kind in (Receipt, Conflict, Refused, Unknown))

@@ -62,9 +62,12 @@ class Store:
             return known[identity]
         if number <= max([self.listed.get(client, 0), *(n for of, n in known if of == client)]):
             return "refused", "superseded"
+        if commit.id.HasField("born") and commit.id.born != self.fence:
+            return self.verdicts.setdefault(identity, ("refused", "superseded"))
         if self.rng.random() < 0.15:
             return self.verdicts.setdefault(identity, ("refused", "disk_error"))
-        self.owed[client] = number
+        if not commit.id.HasField("born"):
+            self.owed[client] = number
         if commit.conditions and self.rng.random() < 0.5:
             return self.verdicts.setdefault(identity, ("conflict", "unreachable"))
         changes = bool(commit.ops) and not commit.skip_unchanged

@@ -6,7 +6,7 @@
 //!
 //! An attempt may outlast its caller's patience in the network, and then pass a later commit of
 //! another name. So a commit that was sent keeps its place until it is decided or fenced off. If
-//! its number is the lane's own, deciding an empty commit under that number does as well.
+//! its number is the lane's own, it is sent hollow and `born` under another fence, which spends it.
 
 use std::time::Duration;
 
@@ -155,8 +155,10 @@ impl Traffic for Commits {
         if !request.foreign && !request.is_empty {
             let since: Option<Seq> = batch.head.header.as_ref().map(|header| header.seen_seq);
             let client = || self.name.clone();
-            let new = || pb::Identity { client: client(), number, settled_below, since };
-            commit.id.get_or_insert_with(new).settled_below = settled_below;
+            let new = || pb::Identity { client: client(), number, since, ..<_>::default() };
+            let (id, fence) = (commit.id.get_or_insert_with(new), self.under.1);
+            id.settled_below = settled_below;
+            id.born = Some(if request.is_hollow { !fence } else { fence });
         }
         batch.commits.push(commit.clone());
     }

@@ -20,12 +20,14 @@ const SERVING_WAIT: Duration = Duration::from_millis(300);
 const PROMPT: Duration = Duration::from_millis(250);
 
 /// How a partition is doing.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct PartitionStatus {
     /// The latest root that any of its nodes reports.
     pub head: Head,
     /// How many shards its store has.
     pub shards: u32,
+    /// Its leader's fence, for [`Identity::born`](crate::Identity::born).
+    pub fence: Option<u64>,
     /// Each of its nodes.
     pub nodes: Vec<NodeStatus>,
 }
@@ -73,7 +75,7 @@ impl Client {
                 Located::Stranger(what) => Err(Error::Unavailable(what)),
             }
         }));
-        let mut status = PartitionStatus { head: Head::default(), shards: 0, nodes: Vec::new() };
+        let (mut status, mut term) = (PartitionStatus::default(), 0);
         for (answer, addr) in answers.await.into_iter().zip(addrs) {
             let (info, stats) = answer.unwrap_or_else(|error| {
                 let (role, detail) = (pb::Role::Down.into(), error.to_string());
@@ -85,6 +87,9 @@ impl Client {
                 (status.head, status.shards) = (head, info.shards);
             }
             let role = info.role();
+            if role == pb::Role::Leader && info.term >= term {
+                (term, status.fence) = (info.term, Some(info.fence));
+            }
             status.nodes.push(NodeStatus { addr, role, head, detail: info.detail, stats });
         }
         if status.nodes.iter().all(|node| node.head.is_none()) {

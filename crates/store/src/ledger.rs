@@ -266,8 +266,10 @@ impl Ledger {
             return Err(forgotten(id));
         }
         let (client, number) = (id.client.escape_ascii(), id.number);
+        let or = id.born.map_or("", |_| ", or `born` is no longer the store's fence");
         let message = format!(
-            "client \"{client}\" has moved past number {number}; send it under a higher one"
+            "client \"{client}\" has moved past number {number}{or}; send it as a new commit, under a \
+             higher number"
         );
         Err(CommitError::Refused(Cause::Superseded, message))
     }
@@ -293,10 +295,6 @@ fn reused(id: &Identity) -> CommitError {
 /// The answer under an identity that format 1 saved, with no digest to tell a retry by.
 fn undigested(id: &Identity, receipt: Receipt) -> Outcome {
     let (client, number, seq) = (id.client.escape_ascii(), id.number, receipt.seq);
-    // A client never gives one of its own numbers to a second commit, nor changes a retry's `since`.
-    if id.is_made_by_a_client() && id.since < Some(seq) {
-        return Ok(receipt);
-    }
     let message = format!(
         "client \"{client}\" saved number {number} as seq {seq} under release 0.1.0, which kept \
          nothing to compare this commit with. If this is a retry, it is saved; if not, send it \
@@ -336,11 +334,9 @@ mod tests {
     }
 
     #[test]
-    fn what_format_1_saved_is_confirmed_only_to_a_client_that_cannot_have_reused_its_number() {
-        for made in ["6d3b9b3f819702b9328fb261", "py-6d3b9b3f819702b9328fb261"] {
-            let answers = [Some(8), Some(9), None].map(|since| answer(made, since));
-            assert_eq!(answers, [Some(9), None, None]);
+    fn what_format_1_saved_is_unknown_whatever_the_name_of_its_client() {
+        for name in ["6d3b9b3f819702b9328fb261", "py-6d3b9b3f819702b9328fb261", "api-7"] {
+            assert_eq!([Some(8), Some(9), None].map(|since| answer(name, since)), [None; 3]);
         }
-        assert_eq!(answer("api-7", Some(0)), None);
     }
 }

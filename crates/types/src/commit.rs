@@ -79,6 +79,10 @@ pub struct Identity {
     pub since: Option<Seq>,
     /// The store's fence when this attempt was sent. An attempt under an older fence does not run.
     pub fence: Option<u64>,
+    /// The only fence under which this commit may run. Under any other it is only looked up: it gets
+    /// its receipt, or is refused. So it can be repeated at any time, even if it changed nothing.
+    /// Its sender may move this to a newer fence while no attempt has been answered or given up.
+    pub born: Option<u64>,
 }
 
 /// One change to one shard.
@@ -192,14 +196,6 @@ impl Identity {
     /// Commit `number` of `client`.
     pub fn new(client: impl Into<Bytes>, number: u64) -> Self {
         Self { client: client.into(), number, ..Self::default() }
-    }
-
-    /// Whether it has the form of those that the project's clients make for a caller who gives
-    /// none: 12 random bytes in hex, after `py-` in Python, and a `since`.
-    pub fn is_made_by_a_client(&self) -> bool {
-        let random = self.client.strip_prefix(b"py-").unwrap_or(&self.client);
-        let is_hex = |byte: &u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
-        self.since.is_some() && random.len() == 24 && random.iter().all(is_hex)
     }
 }
 

@@ -13,9 +13,15 @@ use crate::{Malformed, parse_all, repeated, root_bytes};
 impl From<Commit> for pb::Commit {
     fn from(commit: Commit) -> Self {
         Self {
-            id: commit.id.map(|Identity { client, number, settled_below, since, fence: _ }| {
-                pb::Identity { client, number, settled_below, since }
-            }),
+            id: commit.id.map(
+                |Identity { client, number, settled_below, since, born, fence: _ }| pb::Identity {
+                    client,
+                    number,
+                    settled_below,
+                    since,
+                    born,
+                },
+            ),
             conditions: repeated(commit.conditions),
             ops: repeated(commit.ops),
             skip_unchanged: commit.skip_unchanged,
@@ -37,8 +43,8 @@ impl pb::Commit {
         fence: Option<u64>,
     ) -> Result<(), Malformed> {
         let Commit { id, conditions, ops, skip_unchanged } = commit;
-        *id = self.id.take().map(|pb::Identity { client, number, settled_below, since }| {
-            Identity { client, number, settled_below, since, fence }
+        *id = self.id.take().map(|pb::Identity { client, number, settled_below, since, born }| {
+            Identity { client, number, settled_below, since, fence, born }
         });
         *conditions = parse_all(std::mem::take(&mut self.conditions))?;
         *skip_unchanged = self.skip_unchanged;

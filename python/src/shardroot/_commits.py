@@ -5,9 +5,8 @@ began is decided, or cannot run under that fence. Such a one could still run in 
 
 - A try is on its way. That ends with a verdict on it, with a later fence, or with a verdict on a
   higher number of its name.
-- Its caller has an identity that we made, and sends it again to find out. No fence stops that, and
-  a verdict that changes nothing is only in the node's memory. So it is shut out again under each
-  fence, until a record has been saved behind the stand-in.
+- Its caller has an identity that we made, and sends it again to find out. That identity is `born`
+  under the fence of a try, so it runs only where that try could.
 
 `tests/test_order.py` checks this against a model, and lists the exceptions.
 """
@@ -18,6 +17,7 @@ import secrets
 import threading
 import time
 from collections import deque
+from dataclasses import replace
 from itertools import accumulate, count
 from operator import index
 
@@ -78,8 +78,7 @@ class Sender:
         self.router = router
         self.identities = Identities()
         # Groups that were given up with a try on its way. The network may deliver it at any time,
-        # so no later commit is sent until it is decided, or can no longer run. Those whose callers
-        # may send them again to find out stay until the store has saved that they are shut out.
+        # so no later commit is sent until it is decided, or can no longer run.
         self.loose: set[Saving] = set()
         self.starts = count()
 
@@ -104,10 +103,6 @@ class Saving:
         self._is_running = True
         # Its place among the sender's groups, once it has all its commits.
         self._start = 0
-        # The fence and the `seq` at which a stand-in last shut it out. The node knows that only in
-        # memory, until it saves a commit that was sent afterward.
-        self._shut_at: tuple[int, int] | None = None
-        self._refused_stand_ins = 0
         # The try that settles it after that, which one later commit at a time looks after.
         self._upload: Stream | None = None
         self._upload_seconds = FIRST_UPLOAD_SECONDS
@@ -177,7 +172,7 @@ class Saving:
 
     def _identity_of(self, at: int) -> Identity:
         assert self._identity is not None, "the first try names the commits"
-        return Identity(self._identity.client, self._identity.number + at, self._identity.since)
+        return replace(self._identity, number=self._identity.number + at)
 
     def _give_up(self, at: int, error: Error | Closed) -> Error:
         # The error says nothing of an earlier try, which may yet be saved.
@@ -189,21 +184,14 @@ class Saving:
 
     def _attempt(self, route: Route, timeout: float) -> Operation[None]:
         loose = self._sender.loose
-        # One that was shut out stays so, also for the call that finds out about it.
-        covered = {it for it in list(loose) if self._covers(it) and not it._shut_at}
-        fence = route.info.fence
-        while left := [it for it in list(loose - covered) if it._may_precede(self, fence)]:
-            if (yield from (earlier := self._choose(left))._settle(route, timeout)):
-                earlier._forget()
-        shut = [(it, at[1]) for it in list(loose) if (at := it._shut_at) and at[0] == fence]
+        covered = {it for it in list(loose) if self._covers(it)}
+        while left := [it for it in list(loose - covered) if it._may_precede(self)]:
+            yield from (earlier := self._choose(left))._settle(route, timeout)
+            earlier._forget()
         yield from self._send(route, timeout)
-        for earlier, seq in shut:
-            if any(isinstance(it, Receipt) and it.seq > seq for it in self._outcomes):
-                earlier._forget()
         if all(isinstance(it, Receipt | Conflict) for it in self._outcomes):
             for earlier in covered:
-                if not earlier._may_be_asked_after():
-                    earlier._forget()
+                earlier._forget()
 
     @staticmethod
     def _choose(left: list["Saving"]) -> "Saving":
@@ -213,10 +201,8 @@ class Saving:
         totals = accumulate(0 if it._own_identity else it._bytes for it in left)
         return random.choice(left[: max(1, sum(total <= GROUP_BYTES for total in totals))])
 
-    def _may_precede(self, other: "Saving", fence: int) -> bool:
+    def _may_precede(self, other: "Saving") -> bool:
         """A running group that began later is concurrent with `other`, and may wait for it."""
-        if self._shut_at and self._shut_at[0] == fence:
-            return False
         return self is not other and not (self._is_running and self._start > other._start)
 
     def _forget(self) -> None:
@@ -245,21 +231,13 @@ class Saving:
         is_deposed = any(route.info.term < sent.info.term for sent in self._sent_under.values())
         return not is_deposed and route.info.fence not in self._sent_under
 
-    def _may_be_asked_after(self) -> bool:
-        """Whether it ended as unknown, and gave its callers identities that we made.
-
-        No new fence and no answer in the node's memory stops those. So such a group is forgotten
-        only once the store has saved that it has moved past a stand-in.
-        """
-        return self._own_identity and not self._is_running and bool(self._undecided())
-
-    def _settle(self, route: Route, timeout: float) -> Operation[bool]:
-        """Keeps it from running under the route's fence, and says whether that holds for good."""
-        if self._is_fenced_off(route) and not self._may_be_asked_after():
-            return True
+    def _settle(self, route: Route, timeout: float) -> Operation[None]:
+        """Has it decided, or keeps it from ever running."""
+        if self._is_fenced_off(route):
+            return
         yield from self._wait_for_own_tries(timeout)
         if None not in self._outcomes:
-            return True
+            return
         if self._own_identity:
             return (yield from self._shut_out(route, timeout))
         try:
@@ -269,7 +247,6 @@ class Saving:
             # without a verdict may be from the wrong node, and says nothing of the earlier try.
             if None in self._outcomes and failure.code != StatusCode.INVALID_ARGUMENT:
                 raise
-        return True
 
     def _wait_for_own_tries(self, timeout: float) -> Operation[None]:
         """A stand-in would supersede the commits whose callers still wait."""
@@ -282,24 +259,11 @@ class Saving:
             yield Sleep(pause)
             pause = min(2 * pause, LONGEST_POLL_SECONDS)
 
-    def _shut_out(self, route: Route, timeout: float) -> Operation[bool]:
+    def _shut_out(self, route: Route, timeout: float) -> Operation[None]:
         """Has an empty stand-in decided, since the store then runs no lower number."""
-        spent = self._refused_stand_ins
-        empty = Saving(self._sender, self._is_named, self._identity_of(len(self._outcomes) + spent))
+        empty = Saving(self._sender, self._is_named, self._identity_of(len(self._outcomes)))
         empty.add(Commit())
         yield from empty._send(route, timeout)
-        match empty._outcomes[0]:
-            case Receipt(seq=seq) if self._may_be_asked_after():
-                self._shut_at = route.info.fence, seq
-                return False
-            case Refused(cause="superseded"):
-                # By what the store has saved, unless another call has sent a later stand-in.
-                return spent == self._refused_stand_ins
-            case Refused() as refusal:
-                # It does not last, and a repeat would get the same. No later commit may go yet.
-                self._refused_stand_ins = max(self._refused_stand_ins, spent + 1)
-                raise refusal
-        return True
 
     def _wait_for_upload(self, route: Route, timeout: float) -> Operation[None]:
         """A caller's numbers are not ours to use, so its commit itself must be decided. That may
@@ -345,11 +309,17 @@ class Saving:
         batch = self._batch
         if len(places) < len(self._outcomes):
             batch = commit_pb2.CommitBatch(commits=[batch.commits[at] for at in places])
-        self._identity = first = self._identity or self._identities.take(route.info.head.seq)
+        first = self._identity or self._identities.take(route.info.head.seq)
+        if self._own_identity:
+            first = replace(first, born=route.info.fence)
+        self._identity = first
         number = index(first.number)
         settled_below = number if self._own_identity else 0
         named = commit_pb2.Identity(
-            client=encode(first.client), settled_below=settled_below, since=first.since
+            client=encode(first.client),
+            settled_below=settled_below,
+            since=first.since,
+            born=first.born,
         )
         for commit, at in zip(batch.commits, places, strict=True):
             named.number = number + at

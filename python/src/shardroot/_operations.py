@@ -134,7 +134,9 @@ class Partition:
         def attempt(route: Route, timeout: float) -> Operation[Info]:
             head = (yield from self._read_once(route, timeout, [])).head
             origin = f"{route.info.store_id}.{route.info.epoch:x}"
-            return Info(Head(head.seq, head.root), route.info.shards, route.addr, origin)
+            return Info(
+                Head(head.seq, head.root), route.info.shards, route.addr, origin, route.info.fence
+            )
 
         return self._ask(attempt)
 

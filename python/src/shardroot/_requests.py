@@ -48,6 +48,9 @@ class Identity:
     since: int | None = None
     """A `seq` that the store had reached before the commit was first sent. Without one, a store
     that has forgotten other clients cannot tell that this one is new."""
+    born: int | None = None
+    """The `Info.fence` from before the commit was first sent. After a restart or an election the
+    commit is then only looked up, so it is safe to repeat even if it changed nothing."""
 
 
 class Commit:

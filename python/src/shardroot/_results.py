@@ -24,6 +24,8 @@ class Info:
     leader: str
     #: Names the store and its epoch. A feed's cursor is `f"{seq}@{origin}"`.
     origin: str
+    #: Changes with every restart and election. See `Identity.born`.
+    fence: int
 
     @property
     def cursor(self) -> str:

@@ -12,6 +12,8 @@ use crate::{Cluster, SHARDS, ms};
 
 const TIMEOUT: Duration = ms(250);
 const RETRY: Duration = ms(20);
+/// So many unsaved commits of a client are repeated after an election.
+const REPEATED: usize = 4;
 
 pub(crate) struct Client {
     load: Workload,
@@ -24,9 +26,16 @@ pub(crate) struct Client {
     attempt: u64,
     node: usize,
     fence: u64,
+    /// The last commits that it was told are not saved, if it sends `born`. It repeats them.
+    unsaved: Option<Vec<(Ticket, Commit)>>,
 }
 
 impl Cluster {
+    /// From now on the clients send `born`, and repeat commits that they know are not saved.
+    pub(crate) fn send_born(&mut self) {
+        self.clients.iter_mut().for_each(|client| client.unsaved = Some(Vec::new()));
+    }
+
     /// Adds a client, which pauses for up to `pause` between groups of commits.
     pub fn add_client(&mut self, pause: Duration) {
         let load = Workload::new(self.rng.u64(..), SHARDS);
@@ -40,6 +49,7 @@ impl Cluster {
             attempt: 0,
             node: 0,
             fence: 0,
+            unsaved: None,
         });
         self.next_group(self.clients.len() - 1);
     }
@@ -112,9 +122,30 @@ impl Cluster {
         self.read_somewhere(at);
     }
 
+    /// The history notices if one gets a receipt, or takes a `seq`.
+    fn repeat_unsaved(&mut self, at: usize) {
+        let Some(node) = self.leader().filter(|&node| !self.nodes[node].paused) else { return };
+        let Some(store) = self.nodes[node].store().cloned() else { return };
+        let Some(unsaved) = &mut self.clients[at].unsaved else { return };
+        let is_old = |id: &Identity| id.born.is_some_and(|born| born != store.fence());
+        let old = Vec::from_iter(unsaved.extract_if(.., |it| it.1.id.as_ref().is_some_and(is_old)));
+        for (ticket, mut commit) in old {
+            self.count("unsaved commits repeated under a later fence");
+            commit.id = commit.id.map(|id| Identity { fence: Some(store.fence()), ..id });
+            let note = move |cluster: &mut Self, it| cluster.history.answered(ticket, &it);
+            store.submit(commit, self.returning(node, note));
+        }
+    }
+
     fn attempt(&mut self, at: usize) {
+        self.repeat_unsaved(at);
         let client = &mut self.clients[at];
         client.attempt += 1;
+        let ids = client.undecided.iter_mut().filter_map(|(_, commit)| commit.id.as_mut());
+        // Every other commit keeps its first fence, as one does that has a caller's identity.
+        for id in ids.filter(|id| id.born.is_none() || id.number % 2 == 0) {
+            id.born = client.unsaved.is_some().then_some(client.fence);
+        }
         let (attempt, node, mut commits) = (client.attempt, client.node, client.undecided.clone());
         let settled_below = commits[0].1.id.as_ref().map_or(0, |id| id.number);
         for id in commits.iter_mut().filter_map(|(_, commit)| commit.id.as_mut()) {
@@ -194,7 +225,11 @@ impl Cluster {
     fn decide(&mut self, at: usize, ticket: Ticket, outcome: Outcome, saved: Seq) {
         let client = &mut self.clients[at];
         let Some(place) = client.undecided.iter().position(|(it, _)| *it == ticket) else { return };
-        client.undecided.remove(place);
+        let decided = client.undecided.remove(place);
+        if let Some(unsaved) = client.unsaved.as_mut().filter(|_| outcome.is_err()) {
+            unsaved.insert(0, decided);
+            unsaved.truncate(REPEATED);
+        }
         if client.undecided.is_empty() {
             let pause = client.pause.mul_f64(self.rng.f64());
             self.agenda.after(pause, move |cluster| cluster.next_group(at));

@@ -20,5 +20,7 @@ pub use cluster::{Cluster, SHARDS, ms};
 pub use history::History;
 pub use network::Network;
 pub use node::Node;
-pub use storm::{growth_storm, hang_storm, member_storm, storm, succession_storm, traced_storm};
+pub use storm::{
+    born_storm, growth_storm, hang_storm, member_storm, storm, succession_storm, traced_storm,
+};
 pub use trace::Trace;

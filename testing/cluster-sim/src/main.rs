@@ -3,7 +3,9 @@
 
 use std::process::ExitCode;
 
-use shardroot_cluster_sim::{growth_storm, hang_storm, member_storm, storm, succession_storm};
+use shardroot_cluster_sim::{
+    born_storm, growth_storm, hang_storm, member_storm, storm, succession_storm,
+};
 use shardroot_sim::{Tally, storm_command};
 
 fn main() -> ExitCode {
@@ -17,7 +19,7 @@ fn main() -> ExitCode {
                 .init();
         }
         let mut counts = storm(seed);
-        let others = [growth_storm, succession_storm, hang_storm, member_storm];
+        let others = [growth_storm, succession_storm, hang_storm, member_storm, born_storm];
         for (what, count) in others.into_iter().flat_map(|storm| storm(seed)) {
             *counts.entry(what).or_default() += count;
         }

@@ -37,6 +37,8 @@ struct Partition {
     #[serde(flatten)]
     head: HeadLine,
     shards: u32,
+    /// The leader's, as text, since most readers of JSON keep only 53 bits of a number.
+    fence: Option<String>,
     nodes: Vec<Node>,
 }
 
@@ -78,7 +80,8 @@ fn of_partition(remote: &Remote, out: Output) -> Result<()> {
     let status = runtime::block_on(async { anyhow::Ok(remote.connect().await?.status().await?) })?;
     let (head @ Head { seq, root }, shards) = (status.head, status.shards);
     let nodes = status.nodes.into_iter().map(|node| Node::new(node, seq)).collect();
-    let partition = Partition { head: HeadLine::new(head), shards, nodes };
+    let fence = status.fence.map(|fence| fence.to_string());
+    let partition = Partition { head: HeadLine::new(head), shards, fence, nodes };
     out.line_as(&partition, || {
         let nodes: String = partition.nodes.iter().map(Node::describe).collect();
         format!("seq {seq}  root {root}  {shards} shards{nodes}")

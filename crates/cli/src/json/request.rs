@@ -111,6 +111,9 @@ struct RawId {
     client_base64: Option<String>,
     n: u64,
     since: Option<Seq>,
+    /// Text, since most readers of JSON keep only 53 bits of a number.
+    #[serde(default, deserialize_with = "not_null")]
+    born: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -340,7 +343,9 @@ impl RawCondition {
 impl RawId {
     fn identity(self) -> Result<Identity> {
         let client = Spelled::new("client", self.client, self.client_base64)?.take()?;
-        Ok(Identity { since: self.since, ..Identity::new(client, self.n) })
+        let born = self.born.map(|fence| fence.parse()).transpose();
+        let born = born.map_err(|_| "`born` is the `fence` that `shardroot status` prints")?;
+        Ok(Identity { since: self.since, born, ..Identity::new(client, self.n) })
     }
 }
 

@@ -178,6 +178,26 @@ fn each_result_comes_before_the_next_line_and_a_signal_closes_cleanly() {
     assert_eq!((&status["seq"], &status["stale"]), (&json!(3), &json!(false)));
 }
 
+#[test]
+fn a_conflict_with_born_does_not_run_after_a_kill_and_a_saved_commit_keeps_its_receipt() {
+    let dir = tempdir().unwrap();
+    let mut node = Node::start(&dir, &["--shards=4"]);
+    let born = node.call(["status"]).run().success().last()["fence"].clone();
+    let named = |client: &str, conditions: Value| {
+        let id = json!({"client": client, "n": 1, "born": born});
+        json!({"id": id, "if": conditions, "ops": put(1, client, "paid")["ops"]})
+    };
+    let if_open = json!([{"shard": 1, "key": "open", "absent": false}]);
+    let both = lines([named("ann", json!([])), named("bob", if_open)]);
+    let first = node.call(["apply"]).input(both.clone()).run().lines();
+    assert_eq!((&first[0]["seq"], &first[1]["error"]), (&json!(1), &json!("conflict")));
+
+    node.process.stop(Signal::KILL);
+    let node = Node::start(&dir, &[]);
+    let again = node.call(["apply"]).input(lines([put(1, "open", "")]) + &both).run().lines();
+    assert_eq!((&again[1], &again[2]["error"]), (&first[0], &json!("refused")));
+}
+
 /// A forgotten identity is unknown, and does not end its stream. An `add` waits for the disk.
 #[test]
 fn lines_keep_their_order_around_forgotten_identities() {

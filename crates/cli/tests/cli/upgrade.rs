@@ -32,7 +32,7 @@ impl Released {
         let mut tar = Command::new("tar");
         tar.args(["--no-same-owner", "-xzf", &archive]).current_dir(&home);
         assert!(tar.status().unwrap().success());
-        Self(home, release != "0.1.0")
+        Self(home, !release.starts_with("0.1.0"))
     }
 
     fn path(&self, name: impl ToString) -> std::path::PathBuf {
@@ -171,7 +171,7 @@ fn assert_restores(released: &Released) {
 }
 
 #[test]
-fn what_the_clients_sent_to_the_first_release_gets_its_receipts_again() {
+fn what_the_clients_sent_to_the_first_release_is_named_and_never_runs_again() {
     let released = Released::unpack("0.1.0-clients");
     let restore = shardroot(["restore", "--from"]).args([released.path("backups")]);
     restore.dir(released.path("restored")).run().success();

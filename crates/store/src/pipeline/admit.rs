@@ -61,8 +61,6 @@ pub(crate) struct Reply {
     pub id: Option<Identity>,
     /// Taken only of a commit that has an identity.
     pub digest: Digest,
-    /// Whether it could change anything, if the store were otherwise.
-    pub has_ops: bool,
     pub lane: Option<Arc<Lane>>,
     pub callback: Callback,
     /// Only retention's own commits have one.
@@ -92,12 +90,6 @@ pub(super) struct Queue {
 }
 
 impl Reply {
-    /// Python's client shuts out lower numbers with an empty commit that settles none of them.
-    pub(super) fn is_stand_in(&self) -> bool {
-        let shuts_out = |id: &Identity| id.settled_below == 0 && id.is_made_by_a_client();
-        !self.has_ops && self.id.as_ref().is_some_and(shuts_out)
-    }
-
     /// Answers with an outcome that has no root.
     pub fn send(self, outcome: Outcome) {
         debug_assert!(outcome.is_err(), "a receipt may return its root");
@@ -226,8 +218,7 @@ impl Pipeline {
         let valid = commit.validate(self.shared.info.shards);
         let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(commit));
         let _load = self.background.retention.note_load(commit);
-        let (id, has_ops) = (commit.id.take(), !commit.ops.is_empty());
-        let reply = Reply { id, digest, has_ops, lane, callback, expiry: None, _load };
+        let reply = Reply { id: commit.id.take(), digest, lane, callback, expiry: None, _load };
         if let Err(error) = valid {
             reply.send(Err(error));
             return None;

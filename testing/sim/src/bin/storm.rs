@@ -1,5 +1,7 @@
 //! Runs the store through seeded crashes and disk faults.
 
+use shardroot_sim::{born_storm, storm, storm_command};
+
 fn main() -> std::process::ExitCode {
-    shardroot_sim::storm_command(shardroot_sim::storm)
+    storm_command(|seed, verbose| storm(seed, verbose).merged(born_storm(seed, verbose)))
 }

@@ -34,19 +34,29 @@ struct Storm {
     rig: Rig,
     rng: Rng,
     tally: Arc<Mutex<Tally>>,
+    sends_born: bool,
     verbose: bool,
 }
 
 /// Runs the storm that `seed` names, and panics if the store breaks a promise. With `verbose`, it
 /// prints each disk call and answer.
 pub fn storm(seed: u64, verbose: bool) -> Tally {
+    run(seed, false, verbose)
+}
+
+/// As [`storm`], but identities have `born`, and commits are repeated whatever their answers were.
+pub fn born_storm(seed: u64, verbose: bool) -> Tally {
+    run(seed, true, verbose)
+}
+
+fn run(seed: u64, sends_born: bool, verbose: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
     // A batch is written on several cores only if it has hundreds of shards.
     let shards = if rng.u8(..200) == 0 { 450 } else { rng.u32(3..14) };
     let mut rig = Rig::new(rng.u64(..), options(shards, &mut rng));
     rig.load.long_value_bytes = 200 << rng.u8(..7);
     rig.load.keys = 3 << rng.u8(..5);
-    let mut storm = Storm { watcher: None, rig, rng, tally: Arc::default(), verbose };
+    let mut storm = Storm { watcher: None, rig, rng, tally: Arc::default(), sends_born, verbose };
     for _ in 0..storm.rng.u8(2..8) {
         storm.live_one_life();
     }
@@ -251,6 +261,7 @@ impl Storm {
         }
         commit.id = self.rng.bool().then(|| Identity {
             fence: Some(self.rig.store().fence()),
+            born: self.sends_born.then(|| self.rig.store().fence()),
             ..Identity::new(format!("client-{}", self.rng.u8(..3)), ticket as u64 + 1)
         });
         if self.rng.u8(..5) == 0 {
@@ -292,9 +303,16 @@ impl Storm {
         let end = self.rig.ledger().next_ticket();
         for ticket in end.saturating_sub(self.rng.usize(..20))..end {
             let Some(mut commit) = self.rig.ledger().resend(ticket) else { continue };
-            if self.rig.ledger().outcome(ticket).is_none_or(Result::is_ok) {
-                commit.id.as_mut().expect("it can be resent").fence =
-                    Some(self.rig.store().fence());
+            let (id, fence) =
+                (commit.id.as_mut().expect("it can be resent"), self.rig.store().fence());
+            let was_saved = self.rig.ledger().outcome(ticket).map(Result::is_ok);
+            if self.sends_born || was_saved != Some(false) {
+                id.fence = Some(fence);
+            }
+            if self.sends_born && was_saved.is_none() && self.rng.bool() {
+                id.born = Some(fence);
+            } else if was_saved == Some(false) && id.born.is_some_and(|born| born != fence) {
+                self.note("unsaved commits repeated under a later fence");
             }
             self.note("retries");
             self.rig.send(ticket, commit, self.listener(ticket));

@@ -26,7 +26,6 @@ mod replay;
 mod retention;
 mod rules;
 mod shortened;
-mod stand_ins;
 mod steady;
 mod storms;
 mod stress;

@@ -1,7 +1,7 @@
 //! A quick, fixed set of the seeded runs. The `storm` binary runs as many as you like.
 
 use rayon::prelude::*;
-use shardroot_sim::{Tally, storm};
+use shardroot_sim::{Tally, born_storm, storm};
 
 use crate::Context;
 
@@ -29,6 +29,16 @@ fn a_thousand_storms_break_no_promise() {
     for what in must_happen {
         assert!(tally.counts.get(what) > Some(&100), "too few {what}: {tally:?}");
     }
+}
+
+#[test]
+fn a_commit_with_born_can_be_repeated_whatever_its_answer_was() {
+    let run = |seed| {
+        let _context = Context(format!("storm --replay {seed}"));
+        born_storm(seed, false)
+    };
+    let tally = (0..300).into_par_iter().map(run).reduce(Tally::default, Tally::merged);
+    assert!(tally.counts["unsaved commits repeated under a later fence"] > 100, "{tally:?}");
 }
 
 #[test]

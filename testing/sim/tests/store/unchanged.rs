@@ -1,10 +1,27 @@
 //! A commit that was answered and changed nothing does not run when it is sent again.
 
+use std::sync::mpsc;
+
 use shardroot_sim::{CallKind, Fault, Survival};
-use shardroot_store::{Cause, Commit, CommitError, Expect, limits};
+use shardroot_store::{Cause, Commit, CommitError, Expect, Identity, limits};
 
 use crate::node::{MINUTE, Node};
 use crate::roomy_options;
+
+/// The forms that the Rust client and Python's of 0.3.0 make, and another.
+const NAMES: [&str; 3] = ["507f1f77bcf86cd799439011", "py-507f1f77bcf86cd799439011", "bob"];
+/// So many clients with conflicts can wait for a record.
+const MANY: u32 = 1 << 15;
+
+fn dated(mut commit: Commit) -> Commit {
+    commit.id.as_mut().unwrap().since = Some(0);
+    commit
+}
+
+fn born(node: &Node, mut commit: Commit) -> Commit {
+    commit.id.as_mut().unwrap().born = Some(node.store.fence());
+    commit
+}
 
 /// A conflict until there is a title.
 fn claim(client: &str) -> Commit {
@@ -109,53 +126,116 @@ fn a_repeat_does_not_run_after_a_close_that_wrote_anyway() {
 }
 
 #[test]
-fn a_conflict_whose_caller_never_heard_of_it_is_judged_again_if_a_client_named_it() {
-    let mut named = claim("0123456789abcdef01234567");
-    named.id.as_mut().unwrap().since = Some(0);
+fn a_conflict_is_listed_by_the_next_change_whatever_its_name() {
+    for name in NAMES {
+        let mut node = Node::new(roomy_options(4, 1 << 20));
+        node.store.forward(dated(claim(name)), drop);
+        node.store.commit(title()).unwrap();
+        crash(&mut node);
+        assert_superseded(&node, dated(claim(name)));
+    }
+}
+
+#[test]
+fn a_commit_of_conditions_alone_uses_up_its_identity_whatever_its_name() {
+    for name in NAMES {
+        let mut node = Node::new(roomy_options(4, 1 << 20));
+        let check = |key| dated(Commit::new().when(1, key, Expect::Absent).id(name, 1));
+        let first = node.store.commit(check("k")).unwrap();
+        let other = node.store.commit(check("another"));
+        assert!(matches!(other, Err(CommitError::Invalid(_))), "{name}: {other:?}");
+        node.store.commit(title()).unwrap();
+        assert_eq!(node.store.commit(check("k")), Ok(first));
+        crash(&mut node);
+        assert_superseded(&node, check("another"));
+    }
+}
+
+#[test]
+fn a_conflict_whose_caller_never_heard_of_it_is_judged_again_if_it_is_born_again() {
     let mut node = Node::new(roomy_options(4, 1 << 20));
-    node.store.forward(named.clone(), drop);
+    node.store.forward(born(&node, claim("bob")), drop);
     node.store.commit(Commit::new().put(2, "other", "key")).unwrap();
     crash(&mut node);
-    assert!(matches!(node.store.commit(named.clone()), Err(CommitError::Conflict(_))));
+    let again = born(&node, claim("bob"));
+    assert!(matches!(node.store.commit(again.clone()), Err(CommitError::Conflict(_))));
     node.store.commit(title()).unwrap();
     crash(&mut node);
-    assert_superseded(&node, named);
+    assert_superseded(&node, again);
 }
 
 #[test]
-#[should_panic(expected = "the repeat ran")]
 fn a_repeat_does_not_run_if_the_restart_came_before_any_other_commit() {
-    let mut node = with_conflict();
+    let mut node = Node::new(roomy_options(4, 1 << 20));
+    let claim = born(&node, claim("bob"));
+    assert!(matches!(node.store.commit(claim.clone()), Err(CommitError::Conflict(_))));
     crash(&mut node);
     node.store.commit(title()).unwrap();
-    assert_superseded(&node, claim("bob"));
+    assert_superseded(&node, claim);
 }
 
 #[test]
-#[should_panic(expected = "the repeat ran")]
 fn a_repeat_does_not_run_after_a_close_that_had_nothing_to_write() {
     let mut node = Node::new(roomy_options(4, 1 << 20));
     node.store.close().unwrap();
     node.reopen();
-    assert!(matches!(node.store.commit(claim("bob")), Err(CommitError::Conflict(_))));
+    let claim = born(&node, claim("bob"));
+    assert!(matches!(node.store.commit(claim.clone()), Err(CommitError::Conflict(_))));
     node.store.close().unwrap();
     node.reopen();
     node.store.commit(title()).unwrap();
-    assert_superseded(&node, claim("bob"));
+    assert_superseded(&node, claim);
+}
+
+/// The limit in `docs/guarantees.md`: the store cannot tell this from a first attempt.
+#[test]
+fn without_born_such_a_repeat_runs_once() {
+    let mut node = with_conflict();
+    crash(&mut node);
+    node.store.commit(title()).unwrap();
+    let receipt = node.store.commit(claim("bob")).unwrap();
+    assert_eq!((receipt.seq, node.store.commit(claim("bob"))), (2, Ok(receipt)));
 }
 
 #[test]
-fn a_stand_in_lasts_from_the_first_change_that_is_ordered_behind_it() {
-    let named = |commit: Commit, number| {
-        let mut commit = commit.id("py-0123456789abcdef01234567", number);
-        commit.id.as_mut().unwrap().since = Some(0);
-        commit
-    };
+fn a_saved_commit_keeps_its_receipt_under_any_fence() {
     let mut node = Node::new(roomy_options(4, 1 << 20));
-    node.store.forward(named(Commit::new(), 2), drop);
-    node.store.commit(title()).unwrap();
+    let (saved, other) = (born(&node, title().id("ann", 1)), born(&node, claim("ann")));
+    let receipt = node.store.commit(saved.clone()).unwrap();
     crash(&mut node);
-    assert_superseded(&node, named(Commit::new().put(1, "title", "old"), 1));
+    assert_eq!(node.store.commit(saved), Ok(receipt));
+    assert!(matches!(node.store.commit(other), Err(CommitError::Invalid(_))));
+}
+
+#[test]
+fn a_refusal_for_its_fence_also_stops_an_attempt_that_is_still_on_its_way() {
+    let mut node = Node::new(roomy_options(4, 1 << 20));
+    let first = born(&node, title().id("ann", 1));
+    crash(&mut node);
+    let delayed = born(&node, first.clone());
+    assert_superseded(&node, first);
+    assert_superseded(&node, delayed);
+}
+
+#[test]
+fn any_number_of_commits_are_shut_out_with_no_write_and_for_good() {
+    let mut node = Node::new(roomy_options(4, 1 << 20));
+    let lost = Vec::from_iter((0..3 * MANY).map(|at| born(&node, title().id(at.to_string(), 1))));
+    node.world.run_for(MINUTE);
+    node.process.set_hook(|call| {
+        assert!(!matches!(call.kind, CallKind::Write | CallKind::Sync), "{call}");
+        Fault::None
+    });
+    for commit in &lost {
+        let id = commit.id.clone().map(|id| Identity { born: id.born.map(|it| !it), ..id });
+        assert_superseded(&node, Commit { id, ..Commit::new() });
+    }
+    let assert_shut_out =
+        |node: &Node| lost.iter().step_by(997).for_each(|it| assert_superseded(node, it.clone()));
+    assert_shut_out(&node);
+    node.process.clear_hook();
+    crash(&mut node);
+    assert_shut_out(&node);
 }
 
 /// No client waits for the answer to these before it sends a commit of another name.
@@ -164,13 +244,44 @@ fn a_failed_rule_or_append_is_listed_by_the_first_change_that_is_ordered_behind_
     let rule = |commit: Commit, number| commit.set_retention(format!("{number}/"), 1000 * MINUTE);
     let last = "m/99999999999999999999";
     for first in [rule(Commit::new(), limits::RULES), Commit::new().append(1, "m/", "")] {
-        let mut first = first.id("0123456789abcdef01234567", 1);
-        first.id.as_mut().unwrap().since = Some(0);
+        let first = dated(first.id(NAMES[0], 1));
         let mut node = Node::new(roomy_options(4, 1 << 20));
         node.store.commit((0..limits::RULES).fold(Commit::new(), rule).put(1, last, "")).unwrap();
         node.store.forward(first.clone(), drop);
         node.store.commit(Commit::new().remove_retention("0/").delete(1, last)).unwrap();
         crash(&mut node);
         assert_superseded(&node, first);
+    }
+}
+
+/// No client waits for the answer to these, and their listing may be left out.
+#[test]
+fn a_failed_rule_or_append_does_not_run_behind_a_later_commit_however_many_conflicts_wait() {
+    let rule = |commit: Commit, number| commit.set_retention(format!("{number}/"), 1000 * MINUTE);
+    let last = "m/99999999999999999999";
+    for first in [rule(Commit::new(), limits::RULES), Commit::new().append(1, "m/", "")] {
+        let mut node = Node::new(roomy_options(4, 1 << 20));
+        node.store.commit((0..limits::RULES).fold(Commit::new(), rule).put(1, last, "")).unwrap();
+        for client in 0..MANY {
+            let outcome = node.store.commit(claim(&format!("{client:027}")));
+            assert!(matches!(outcome, Err(CommitError::Conflict(_))));
+        }
+        let second = Commit::new().remove_retention("0/").delete(1, last);
+        let send_both = |node: &Node| {
+            let (stream, (done, outcomes)) = (node.store.stream(), mpsc::channel());
+            for mut commit in [first.clone().id("ann", 1), second.clone().id("bob", 1)] {
+                commit.id.as_mut().unwrap().fence = Some(node.store.fence());
+                let done = done.clone();
+                stream.submit(commit, move |outcome| drop(done.send(outcome)));
+            }
+            node.world.run_for(MINUTE);
+            Vec::from_iter(outcomes.try_iter())
+        };
+        send_both(&node);
+        crash(&mut node);
+        let outcomes = send_both(&node);
+        assert!(outcomes.len() == 2 && node.store.head().seq < 3, "it ran: {outcomes:?}");
+        // Its caller has heard of the failure by the time that it opens a new stream.
+        assert_eq!(node.store.commit(second.id("bob", 1)).unwrap().seq, 2);
     }
 }

@@ -111,12 +111,10 @@ impl Limits {
         })
     }
 
-    /// Charges the draft for more `bytes` of its record, if it `must` have them or a delete could.
-    pub fn take(&mut self, bytes: u64, must: bool) -> bool {
+    /// Charges the draft for more `bytes` of its record, if a delete could have them.
+    pub fn take(&mut self, bytes: u64) -> bool {
         let price = Room { bytes, files: 0 };
-        (must || self.fits(Purpose::Delete, price))
-            .then(|| self.spent = self.spent + price)
-            .is_some()
+        self.fits(Purpose::Delete, price).then(|| self.spent = self.spent + price).is_some()
     }
 }
 

@@ -80,7 +80,6 @@ struct Decided {
     number: u64,
     /// The batch that saves it, if it changed anything.
     saved_by: Option<u64>,
-    is_stand_in: bool,
     /// The last batch that lists the client.
     last_batch: u64,
     /// The last draft that lists the client, and where.
@@ -253,13 +252,13 @@ impl Pipeline {
             let (disks, saved) = ((state.durable_index, state.peers.clone()), state.saved_index);
             state.warmed = false;
             drop(state);
-            ordered.verdicts = Round::new(self, sequencer, fence, disks).run(queued, saved);
+            ordered.verdicts = Round::new(self, sequencer, fence, disks).run(queued);
             if !sequencer.draft.is_empty() {
                 let mut batch = sequencer.draft.finish(self.shared.env.clock.wall_micros());
                 sequencer.date.apply(&self.shared, &mut batch.summary);
                 ordered.flight = Some(sequencer.flight(term, None, batch, true));
             }
-            sequencer.used.end_round(sequencer.index, saved);
+            sequencer.used.forget_saved(saved);
         }
         Ok(ordered)
     }

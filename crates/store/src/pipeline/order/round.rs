@@ -64,7 +64,7 @@ impl<'a> Round<'a> {
     }
 
     /// Judges the parked commits that are ready, and then `queued`.
-    pub fn run(mut self, queued: Vec<Pending>, saved_index: u64) -> Vec<(Reply, Verdict)> {
+    pub fn run(mut self, queued: Vec<Pending>) -> Vec<(Reply, Verdict)> {
         self.sequencer.round += 1;
         self.sequencer.draft.begin(self.sequencer.seq);
         self.verdicts.reserve(queued.len());
@@ -91,8 +91,7 @@ impl<'a> Round<'a> {
             }
         }
         if let Some(mut limits) = self.limits.filter(|_| !self.sequencer.draft.is_empty()) {
-            let used =
-                self.sequencer.list_used(saved_index, |bytes, must| limits.take(bytes, must));
+            let used = self.sequencer.list_used(|bytes| limits.take(bytes));
             self.sequencer.draft.list(used);
             self.sequencer.gate.close(&limits);
         }
@@ -144,10 +143,16 @@ impl<'a> Round<'a> {
             pending.reply.turn_away(Cause::Fenced, UNSETTLED);
             return None;
         }
-        let verdict = match id.and_then(|id| self.recognize(id, &pending.reply)) {
+        let is_only_looked_up = id.and_then(|id| id.born).is_some_and(|born| born != self.fence);
+        let verdict = match id.and_then(|id| self.recognize(id)) {
             Some(verdict) => verdict,
             None => {
-                let verdict = match self.apply(pending.request.as_mut(), &pending.reply, reach) {
+                let applied = match is_only_looked_up {
+                    // It spends its number all the same: another attempt may be on its way.
+                    true => Ok(Verdict::Retry),
+                    false => self.apply(pending.request.as_mut(), &pending.reply, reach),
+                };
+                let verdict = match applied {
                     Ok(verdict) => verdict,
                     Err(Stop::Failed(error)) => Verdict::Failed(error),
                     Err(Stop::Cold) => return Some(pending),
@@ -160,14 +165,15 @@ impl<'a> Round<'a> {
                         return None;
                     }
                 };
-                id.into_iter().for_each(|id| self.decide(id, &pending, &verdict));
+                id.into_iter().for_each(|id| self.decide(id, &pending.reply, &verdict));
                 verdict
             }
         };
         // A client that sends on behind one that reads no key has not foreseen its failure, and the
         // listing of its number may be left out. So it holds back other names as a refusal does.
         let is_unforeseen = verdict.is_rejection() && !pending.reads_keys();
-        if is_unforeseen || id.is_some_and(|id| self.may_be_refused(id, &verdict)) {
+        let may_run_later = |id| !is_only_looked_up && self.may_be_refused(id, &verdict);
+        if is_unforeseen || id.is_some_and(may_run_later) {
             pending.reply.note_refusal();
         }
         self.verdicts.push((pending.reply, verdict));
@@ -186,14 +192,9 @@ impl<'a> Round<'a> {
     }
 
     /// The verdict on an identity that must not run, if this is one.
-    fn recognize(&self, id: &Identity, reply: &Reply) -> Option<Verdict> {
+    fn recognize(&self, id: &Identity) -> Option<Verdict> {
         if let Some(last) = self.sequencer.clients.get(&id.client) {
-            // The answer to a stand-in may be forgotten, and `superseded` would say that it is saved.
-            let runs_again = last.is_stand_in
-                && last.number == id.number
-                && reply.is_stand_in()
-                && self.pipeline.shared.ledger.lock().highest(&id.client) < Some(id.number);
-            return (id.number <= last.number && !runs_again).then_some(Verdict::Retry);
+            return (id.number <= last.number).then_some(Verdict::Retry);
         }
         let ledger = self.pipeline.shared.ledger.lock();
         match ledger.highest(&id.client) {
@@ -206,8 +207,7 @@ impl<'a> Round<'a> {
         }
     }
 
-    fn decide(&mut self, id: &Identity, pending: &Pending, verdict: &Verdict) {
-        let reply = &pending.reply;
+    fn decide(&mut self, id: &Identity, reply: &Reply, verdict: &Verdict) {
         let Sequencer { clients, draft, round, index, .. } = &mut *self.sequencer;
         let client = match clients.get_mut(&id.client) {
             Some(client) => client,
@@ -217,16 +217,15 @@ impl<'a> Round<'a> {
                 clients.entry(name.clone()).or_insert(Decided { name, ..Decided::default() })
             }
         };
-        let is_stand_in = reply.is_stand_in();
-        (client.number, client.saved_by, client.is_stand_in) = (id.number, None, is_stand_in);
+        (client.number, client.saved_by) = (id.number, None);
         if let Verdict::Applied(_) = verdict {
             let slot = client.slot.filter(|(listed, _)| listed == round).map(|(_, slot)| slot);
             client.slot = Some((*round, draft.identify(id, reply.digest, &client.name, slot)));
             (client.saved_by, client.last_batch) = (Some(*index + 1), *index + 1);
         }
         let is_void = matches!(verdict, Verdict::Unchanged) || verdict.is_rejection();
-        if is_void && (reply.has_ops || is_stand_in) {
-            self.sequencer.note_used(id, is_stand_in, pending.reads_keys());
+        if is_void && id.born.is_none() {
+            self.sequencer.note_used(id);
         }
     }
 
@@ -242,11 +241,6 @@ impl<'a> Round<'a> {
         let (pipeline, sequencer) = (self.pipeline, &mut *self.sequencer);
         let seq = sequencer.draft.seq() + 1;
         let Some(request) = request else { return refuse(Cause::Overloaded, OVERLOADED) };
-        if !sequencer.used.takes_stand_ins() && reply.is_stand_in() {
-            let message =
-                "too many clients wait for a record; any commit that changes data ends this";
-            return refuse(Cause::Overloaded, message);
-        }
         if reply.expiry.as_ref().is_some_and(|basis| sequencer.rules.have_changed(basis)) {
             return refuse(Cause::Superseded, "a retention rule has changed");
         }
