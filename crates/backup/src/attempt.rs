@@ -300,7 +300,6 @@ impl Attempt<'_> {
             earlier_until,
             last_full,
             purge: *purge,
-            volume: owner.volume(),
             copy: scene.copy,
             unfinished_full,
         })

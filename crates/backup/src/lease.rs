@@ -1,7 +1,7 @@
 //! Says which copy of a store makes the backups in a place, and how recent they are.
 //!
 //! ```text
-//! leases/N.lease = seal("shardroot lease", version, postcard(Lease) postcard(the holder's epoch))
+//! leases/N.lease = seal("shardroot lease", version, postcard(Lease))
 //! leases/current = seal(Covered)
 //! leases/parted-COPY = seal(the identity and root of a backup that this copy did not pass through)
 //! ```
@@ -14,7 +14,7 @@ use std::cmp::Ordering;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use shardroot_store::format::{VERSION, seal, unseal};
+use shardroot_store::format::{VERSION, Versioned, is_readable, seal, unseal};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Head, Info};
 
@@ -43,11 +43,10 @@ pub struct Lease {
 /// A node and its directory. It stays the same through a restart.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Holder {
-    addr: String,
-    owner: Owner,
-    /// Releases up to 0.2.0 do not give it.
-    #[serde(skip)]
-    epoch: Option<u64>,
+    pub(crate) addr: String,
+    pub(crate) owner: Owner,
+    /// Releases up to 0.2.0 did not give it.
+    pub(crate) epoch: Option<u64>,
 }
 
 /// A backup has every commit that was saved before some time. While a store is idle, that time
@@ -172,14 +171,15 @@ impl Lease {
     }
 
     fn numbered(place: &Place, number: u64) -> Result<Option<Self>> {
-        let decode = |bytes: &[u8]| {
-            let (.., body) = unseal::<(&str, u32, &[u8])>(bytes)
-                .filter(|it| (it.0, it.1) == (MAGIC, VERSION))?;
-            let (mut lease, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-            lease.holder.epoch = postcard::from_bytes(rest).ok().flatten();
-            Some(lease)
+        let bytes = if_whole(place.get(&name(number)))?.unwrap_or_default();
+        let Some((MAGIC, version, body)) = unseal::<(&str, u32, &[u8])>(&bytes) else {
+            return Ok(None);
         };
-        Ok(if_whole(place.get(&name(number)))?.and_then(|bytes| decode(&bytes)))
+        if !is_readable(version) {
+            let file = name(number).into();
+            return Err(shardroot_store::Error::Version { file, found: version }.into());
+        }
+        Ok(Self::decode_as(version, body))
     }
 
     /// Puts the lease, if there is one, in the name of an `owner` that takes the place over. Else
@@ -196,7 +196,7 @@ impl Lease {
 
     /// Makes this the lease that follows number `last`. False if another came first.
     pub fn succeed(&self, place: &Place, last: u64) -> Result<bool> {
-        let sealed = seal(&(MAGIC, VERSION, record::serialized(&(self, self.holder.epoch))));
+        let sealed = seal(&(MAGIC, VERSION, record::serialized(self)));
         if !place.put_new(&name(last + 1), sealed.into())? {
             return Ok(false);
         }

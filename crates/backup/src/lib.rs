@@ -37,6 +37,7 @@ mod history;
 mod inherit;
 mod latest;
 mod lease;
+mod legacy;
 mod line;
 mod moment;
 mod mounts;
@@ -46,7 +47,6 @@ mod prune;
 mod record;
 mod restore;
 mod site;
-mod v1;
 mod work;
 
 pub use backup::{Made, Scope, backup, backup_latest};

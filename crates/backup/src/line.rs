@@ -36,12 +36,11 @@ const MARK_MASK: u64 = (1 << MARK_BITS) - 1;
 pub struct Owner {
     pub label: Option<Label>,
     /// The directory is a node's of that partition, and not a copy or a restore of one.
-    seated: bool,
-    replicated: bool,
-    directory: Directory,
-    /// It changes while the owner stays the same, so it is kept apart from what names the owner.
-    #[serde(skip)]
-    volume: Option<Volume>,
+    pub seated: bool,
+    pub replicated: bool,
+    pub directory: Directory,
+    /// It changes while the owner stays the same.
+    pub volume: Option<Volume>,
 }
 
 /// Where a directory is mounted. A reboot may change its device, and a rename its path. A block-level
@@ -49,17 +48,16 @@ pub struct Owner {
 /// has both another device and another path.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Volume {
-    device: u64,
+    pub device: u64,
     /// A hash.
-    path: u64,
-    /// A hash of the disk's own name, if it has one. A record has it after its trailer.
-    #[serde(skip)]
+    pub path: u64,
+    /// A hash of the disk's own name, if it has one.
     pub disk: Option<u64>,
 }
 
 /// A directory's inode and time of birth. A rename keeps them, and a copy does not.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Directory(u64, Option<SystemTime>);
+pub struct Directory(pub u64, pub Option<SystemTime>);
 
 /// The [`Label::origin`] of a partition that is founded on the store in `dir`, which is in `epoch`.
 ///
@@ -113,10 +111,6 @@ impl Volume {
     }
 
     /// The same, on `disk`.
-    pub fn on(self, disk: Option<u64>) -> Self {
-        Self { disk, ..self }
-    }
-
     /// The same in [`MARK_BITS`] each, none of them 0.
     fn marks(self) -> Self {
         let mark = |value: u64| 1 + short_hash(&value.to_le_bytes()) % MARK_MASK;
@@ -167,10 +161,6 @@ impl Owner {
             directory: Directory::of(dir)?,
             volume: Some(Volume::of(dir)?),
         })
-    }
-
-    pub fn volume(&self) -> Option<Volume> {
-        self.volume
     }
 
     pub fn on(self, volume: Option<Volume>) -> Self {
@@ -360,7 +350,7 @@ mod tests {
         let (directory, original) =
             (Directory(2, None), Volume { device: 1, path: 1, disk: Some(0) });
         for disk in 1..100_000 {
-            let origin = directory.origin_on(original.on(Some(disk)), FIRST_EPOCH);
+            let origin = directory.origin_on(Volume { disk: Some(disk), ..original }, FIRST_EPOCH);
             let inherits = directory.is_origin(origin, FIRST_EPOCH, Some(original));
             assert!(!inherits, "disk {disk} passes for the original");
         }

@@ -1,7 +1,7 @@
 //! A backup's record, which names everything else, and the run of records in a place.
 //!
 //! ```text
-//! record = seal("shardroot backup", version, postcard(Record) postcard(Trailer) postcard(disk))  |  "pruned\n"
+//! record = seal("shardroot backup", version, postcard(Record))  |  "pruned\n"
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,13 +9,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardroot_store::format::{Label, is_readable, seal, unseal};
+use shardroot_store::format::{Label, VERSION, Versioned, is_readable, seal, unseal};
 use shardroot_store::image::{Blob, BlobKind, Image};
 use shardroot_store::{Head, Info, Root, Seq, ShardId};
 
-use crate::line::{Owner, Volume};
+use crate::line::Owner;
 use crate::pack::{self, Chunk, Class, Needs, Packer, Stock};
-use crate::{Error, Place, Result, v1};
+use crate::{Error, Place, Result};
 
 pub const DIR: &str = "backups";
 const MAGIC: &str = "shardroot backup";
@@ -50,12 +50,11 @@ pub struct Record {
     /// The packs of all the above, and of the blobs.
     pub needs: Needs,
     pub history: Option<History>,
-    /// Releases up to 0.2.0 write none, and pass over one.
-    #[serde(skip)]
+    /// Releases up to 0.2.0 wrote none.
     pub trailer: Option<Trailer>,
 }
 
-/// What follows a [`Record`] in its object.
+/// The end of a [`Record`].
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Trailer {
     pub start: Start,
@@ -65,7 +64,6 @@ pub struct Trailer {
     pub last_full: u64,
     /// The mark of its directory's last purge.
     pub purge: Option<u64>,
-    pub volume: Option<Volume>,
     /// See [`copy_of`](crate::line::copy_of).
     pub copy: u64,
     /// The bytes that unfinished full backups have copied, and since when that has been so.
@@ -199,24 +197,13 @@ impl Record {
             let file = name(number).into();
             return Err(shardroot_store::Error::Version { file, found: version }.into());
         }
-        let record = match version {
-            1 => postcard::from_bytes::<v1::Record>(body).ok().map(Self::from),
-            _ => postcard::take_from_bytes::<Self>(body).ok().map(|(record, rest)| {
-                let (trailer, rest) = postcard::take_from_bytes::<Trailer>(rest).ok().unzip();
-                let disk = rest.and_then(|rest| postcard::from_bytes(rest).ok()?);
-                let volume = trailer.and_then(|trailer| Some(trailer.volume?.on(disk)));
-                let owner = record.owner.map(|owner| owner.on(volume));
-                Self { version, owner, trailer, ..record }
-            }),
-        };
+        let record = Self::decode_as(version, body).map(|record| Self { version, ..record });
         record.filter(|record: &Self| record.number == number).ok_or_else(damaged)
     }
 
     pub fn encode(&self) -> Bytes {
-        let disk = self.owner.and_then(|owner| owner.volume()?.disk);
-        let body =
-            self.trailer.map_or_else(|| serialized(self), |it| serialized(&(self, it, disk)));
-        seal(&(MAGIC, self.version, body)).into()
+        assert_eq!(self.version, VERSION, "only the current format is written");
+        seal(&(MAGIC, VERSION, serialized(self))).into()
     }
 
     /// How its line began. Without a trailer, one that `follows_another` may have begun just then.

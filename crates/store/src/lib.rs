@@ -53,7 +53,7 @@ mod stream;
 pub use bytes::Bytes;
 pub use shardroot_disk::{disk, env, watermark};
 use shardroot_tree::{Map, read, table};
-pub use shardroot_tree::{catalog, format, tree};
+pub use shardroot_tree::{catalog, format, legacy, tree};
 pub use shardroot_types::{Answer, Item, Page, Read, Reads, Scan, Seq, ShardId, Versioned, roots};
 use shardroot_types::{commit, error, prefetch};
 

@@ -2,6 +2,7 @@
 
 pub mod catalog;
 pub mod format;
+pub mod legacy;
 pub mod read;
 pub mod retention;
 pub mod table;

@@ -5,6 +5,8 @@
 //! Copy 2 had been killed 20 commits earlier. `backups` has two backups of copy 0.
 //! From 0.2.0 on, the requests also set rules, expire and backdate, and `scheduled` has what the
 //! nodes' own schedule had made by then.
+//! `VERSION-lone` has one lone store, both `crashed` and then `closed`, with its `backups`.
+//! `archive_release.py` makes both kinds.
 //! `0.1.0-clients` has a lone store and its backup, whose requests have identities of the clients' own form.
 //! That release's `apply` knew no `since`, and was given them without it.
 
@@ -12,6 +14,7 @@ use std::fs::{self, File};
 use std::process::Command;
 
 use serde_json::Value;
+use shardroot_backup::{Lease, Place};
 use tempfile::TempDir;
 
 use crate::support::{Call, Node, Running, Signal, eventually, shardroot};
@@ -19,7 +22,7 @@ use crate::support::{Call, Node, Running, Signal, eventually, shardroot};
 /// The copies' names, which their directories hold.
 const ADDRS: [&str; 3] = ["127.0.1.77:7411", "127.0.1.77:7412", "127.0.1.77:7413"];
 const LAST: usize = 120;
-const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 /// Its files, and whether a retry of its requests can be told from another commit.
 struct Released(TempDir, bool);
@@ -186,8 +189,15 @@ fn what_the_clients_sent_to_the_first_release_is_named_and_never_runs_again() {
 #[test]
 fn a_partition_keeps_its_rules_and_ages_and_goes_on_with_its_schedule() {
     let _turn = take_turn();
-    let released = Released::unpack("0.2.0");
+    RELEASES[1..].iter().for_each(|release| assert_keeps_its_schedule(&Released::unpack(release)));
+}
+
+fn assert_keeps_its_schedule(released: &Released) {
     let places = released.path("scheduled");
+    let place = Place::open(places.join("partition-0").to_str().unwrap()).unwrap();
+    let lease = Lease::read(&place).unwrap().1.expect("the release's lease is read");
+    assert!(lease.covered.is_some() && !lease.map.is_empty(), "{lease:?}");
+
     let nodes = released.serve(&["--backup-every", "1s", "--backup-to", places.to_str().unwrap()]);
     nodes.iter().for_each(|node| drop(node.line()));
 
@@ -208,5 +218,34 @@ fn a_partition_keeps_its_rules_and_ages_and_goes_on_with_its_schedule() {
             restore.dir(released.path(format!("at-{seq}"))).run().lines().pop()
         });
         assert_eq!(restored["root"], wanted["root"]);
+    }
+}
+
+#[test]
+fn a_lone_store_goes_on_with_its_data_receipts_ages_history_and_backups() {
+    for (release, state) in RELEASES.iter().flat_map(|it| [(it, "crashed"), (it, "closed")]) {
+        let released = Released::unpack(&format!("{release}-lone"));
+        let (dir, results) = (released.path(state), released.lines("results.jsonl"));
+        shardroot(["verify"]).dir(&dir).run().success();
+        // The second time, the log holds records of both releases.
+        for added in 0..2 {
+            let node = Node::start(&dir, &["--history", "1GiB"]);
+            released.assert_retries(node.call(["apply"]), results.len());
+            if added == 0 {
+                released.assert_dump(node.call(["dump"]));
+                let ages = node.call(["dump", "--prefix", "turns/"]).run().success().lines();
+                for (at, line) in ages[1..].iter().enumerate() {
+                    let is_old = line["age_s"].as_u64() > Some(29_000 * 86_400);
+                    // Release 0.2.0 did not keep which loads had not named a range.
+                    let is_lost = *release == "0.2.0" && [1, 3].contains(&at);
+                    assert!(is_lost || is_old == (at % 2 == 0), "{line}");
+                }
+            }
+            let changes = node.call(["watch", "--from", "0", "--no-follow"]).run().success();
+            assert_eq!(changes.lines().len(), results.len() + added);
+            node.call(["put", "--shard", "1", "k", "v"]).run().success();
+        }
+        shardroot(["verify"]).dir(&dir).run().success();
+        assert_restores(&released);
     }
 }

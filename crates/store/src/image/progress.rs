@@ -1,11 +1,12 @@
 //! Which shards an unfinished fetch has brought up to some image, and what each consists of.
 //!
 //! ```text
-//! progress = (length:u64 sealed(Entry))*
+//! progress = (length:u64 sealed(version, Entry))*
 //! ```
 //!
 //! An entry names tables by their hashes, so it stays true whatever becomes of the directory. Its
-//! reader checks that the files are still there. A torn, damaged or unreadable entry costs only bytes fetched.
+//! reader checks that the files are still there. An entry that is torn, damaged, unreadable or in
+//! another format costs only bytes fetched.
 
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +51,7 @@ impl Progress {
 
     /// Makes `entry` durable, with the names of the files that were staged for it.
     pub fn append(&mut self, files: &Files, entry: &Entry) -> Result<()> {
-        let sealed = format::seal(entry);
+        let sealed = format::seal(&(format::VERSION, entry));
         let bytes = [&(sealed.len() as u64).to_le_bytes(), &sealed[..]].concat();
         let file = files.open(Name::Progress, Mode::Create)?;
         file.write_in_steps(&bytes, self.end)?;
@@ -63,5 +64,6 @@ impl Progress {
 fn split_entry(bytes: &[u8]) -> Option<(Entry, &[u8])> {
     let (len, rest) = bytes.split_first_chunk()?;
     let (sealed, rest) = rest.split_at_checked(usize::try_from(u64::from_le_bytes(*len)).ok()?)?;
-    Some((format::unseal(sealed)?, rest))
+    let (version, entry): (u32, _) = format::unseal(sealed)?;
+    (version == format::VERSION).then_some((entry, rest))
 }

@@ -110,6 +110,7 @@ impl Writer {
             note: note.clone(),
             summary: batch.summary.clone(),
             parts: parts.to_vec(),
+            legacy: None,
         };
         self.last = record.position();
         self.uncarried += batch.data.len() as u64 - record.carried_bytes();

@@ -22,6 +22,7 @@ pub(super) fn upgrade(files: &Files, layout: &mut Layout) -> Result<()> {
     }
     let (mut new, pages) = Manifest::first(&layout.checkpointed, old.generation + 1);
     (new.closed, new.vouched, new.next_table) = (old.closed, old.vouched, old.next_table);
+    new.unsynced = old.unsynced.clone();
     new.publish(files, pages)?;
     tracing::info!(from = old.version, to = VERSION, "upgraded the store's format");
     layout.manifest = new;

@@ -125,9 +125,9 @@ impl Draft {
             head: Head { seq: self.seq(), ..Head::default() },
             commits: self.commits.len() as u32,
             time,
-            returned_seq: 0,
             clients: std::mem::take(&mut self.clients),
             op_shards: std::mem::take(&mut self.op_shards).into(),
+            ..Summary::default()
         };
         self.commits.clear();
         Batch { summary, parts, data: data.into() }

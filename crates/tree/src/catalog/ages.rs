@@ -24,9 +24,9 @@ type List = Vec<(u64, Seq)>;
 /// leader gives one that it replays. So a change of leader loses no time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ages {
-    stopwatch: Stopwatch,
+    pub(crate) stopwatch: Stopwatch,
     /// On the stopwatch's time.
-    points: Points,
+    pub(crate) points: Points,
 }
 
 impl Ages {

@@ -59,9 +59,9 @@ pub struct Client {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Forgotten {
     /// None of them saved anything after this.
-    last_seq: Seq,
+    pub(crate) last_seq: Seq,
     /// One of them did not send `since`. That happened only in format 1, which kept no traces.
-    named: bool,
+    pub(crate) named: bool,
 }
 
 impl Forgotten {

@@ -6,6 +6,7 @@
 
 mod ages;
 mod clients;
+mod lines;
 mod page;
 mod points;
 mod receipts;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use ages::Ages;
 pub use clients::{Client, Clients, Forgotten};
+pub use lines::Lines;
 pub use page::ShardPage;
 pub use points::Points;
 pub use shard::{LogFile, ShardState};
@@ -33,7 +35,7 @@ use self::page::PAGE_SHARDS;
 use crate::format::record::{Position, Record};
 use crate::prefetch::prefetch;
 use crate::roots::HashTree;
-use crate::{Seq, ShardId};
+use crate::{Head, Seq, ShardId};
 pub use shardroot_types::Info;
 
 /// How many changes of term are remembered. Entries before those cannot be sent to a peer.
@@ -74,6 +76,10 @@ pub struct Overview {
     pub timeline: Timeline,
     /// Maps ages to `seq`s. It belongs to this copy, and does not come from the records.
     pub ages: Ages,
+    /// Which run of a writer made each recent commit.
+    pub lines: Lines,
+    /// The last root known to have been returned, unless that is the root of `position`.
+    pub last_returned: Option<Head>,
 }
 
 impl Catalog {
@@ -143,6 +149,9 @@ impl Catalog {
         let overview = &mut self.overview;
         self.clients.apply(&record.summary, &mut overview.forgotten);
         overview.timeline.advance(&overview.position, position.time);
+        if record.summary.commits > 0 {
+            overview.lines.advance(overview.position.head.seq, record.summary.line);
+        }
         if let Some(note) = &record.note {
             overview.note = Some((position.index, note.clone()));
             overview.info.epoch = overview.info.epoch.max(record.epoch());

@@ -18,13 +18,13 @@ const TOLERANCE_MICROS: u64 = 1_000_000;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Stopwatch {
     /// Microseconds counted, from an arbitrary start.
-    elapsed: u64,
+    pub(crate) elapsed: u64,
     /// What the clocks said at the last reading.
-    monotonic: u64,
-    wall: u64,
+    pub(crate) monotonic: u64,
+    pub(crate) wall: u64,
     /// This process took that reading.
     #[serde(skip)]
-    is_running: bool,
+    pub(crate) is_running: bool,
 }
 
 impl Stopwatch {

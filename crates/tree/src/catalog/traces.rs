@@ -27,8 +27,8 @@ pub struct Traces {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Trace {
     #[serde(with = "postcard::fixint::le")]
-    hash: u64,
-    highest: u64,
+    pub(crate) hash: u64,
+    pub(crate) highest: u64,
 }
 
 impl Trace {

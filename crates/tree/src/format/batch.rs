@@ -1,15 +1,14 @@
 //! A batch: the commits that share one global root. It is the same on every replica, and is what
 //! a leader sends to its followers.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use super::Digest;
 use super::entry::{self, put_varint, take_varint};
-use crate::{Head, Receipt, Seq, ShardId, limits};
+use super::{Digest, UNNAMED, VERSION, Versioned};
+use crate::{Head, Receipt, Seq, ShardId};
 
 /// All of a batch but its operations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,20 +17,23 @@ pub struct Summary {
     pub head: Head,
     /// How many commits it has. They end at `head.seq`.
     pub commits: u32,
+    /// The run of a writer that made it, or 0 before format 3. See [`Lines`](crate::catalog::Lines).
+    pub line: u64,
     /// What the leader's wall clock said, in microseconds since 1970.
     pub time: u64,
+    /// An earlier batch's date that is after `time`, which this one keeps, or 0.
+    pub kept_date: u64,
     /// The last root that had been returned when the batch was made.
     pub returned_seq: Seq,
     /// The identities of its commits.
     pub clients: Vec<ClientCommits>,
     /// Varints: for each commit its count of operations, then each one's shard. The shard logs
-    /// alone do not say how a commit's operations were interleaved. After those may come its
-    /// [`date`](Self::date).
+    /// alone do not say how a commit's operations were interleaved.
     pub op_shards: Bytes,
 }
 
 /// One client's commits in a batch.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientCommits {
     /// The client.
     pub name: Bytes,
@@ -64,49 +66,6 @@ impl ClientCommits {
     /// The last number that it says the client has used.
     pub fn highest(&self) -> u64 {
         self.commits.last().map_or(self.settled_below, |commit| commit.number)
-    }
-}
-
-/// What is stored after a client's name: `settled_below`, and its commits. Format 1 had a `bool`
-/// for `transient` where the variant's tag is, so its records and batches read as the first two.
-#[derive(Serialize, Deserialize)]
-enum Listing<'a> {
-    NamedV1(u64, Vec<(u64, u32)>),
-    TransientV1(u64, Vec<(u64, u32)>),
-    Named(u64, Cow<'a, [Identified]>),
-    Transient(u64, Cow<'a, [Identified]>),
-}
-
-impl Serialize for ClientCommits {
-    /// Commits without digests keep the bytes of format 1, since recovery writes a record again in
-    /// its place, under the checksum that it had.
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let listing = if self.commits.iter().all(|commit| commit.digest == Digest::UNKNOWN) {
-            let kind = if self.transient { Listing::TransientV1 } else { Listing::NamedV1 };
-            kind(self.settled_below, self.commits.iter().map(|it| (it.number, it.place)).collect())
-        } else {
-            let kind = if self.transient { Listing::Transient } else { Listing::Named };
-            kind(self.settled_below, Cow::Borrowed(&self.commits))
-        };
-        (&self.name, listing).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for ClientCommits {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (name, listing) = <(Bytes, Listing)>::deserialize(deserializer)?;
-        let transient = matches!(listing, Listing::TransientV1(..) | Listing::Transient(..));
-        let (settled_below, commits) = match listing {
-            Listing::NamedV1(settled_below, old) | Listing::TransientV1(settled_below, old) => {
-                let upgrade =
-                    |(number, place)| Identified { number, place, digest: Digest::UNKNOWN };
-                (settled_below, old.into_iter().map(upgrade).collect())
-            }
-            Listing::Named(settled_below, commits) | Listing::Transient(settled_below, commits) => {
-                (settled_below, commits.into_owned())
-            }
-        };
-        Ok(Self { name, transient, settled_below, commits })
     }
 }
 
@@ -145,19 +104,13 @@ impl Summary {
     /// The date of its commits in the feed: its `time`, unless it keeps an earlier
     /// batch's later date.
     pub fn date(&self) -> u64 {
-        let before_last = self.op_shards.split_last().map_or(&[][..], |(_, before)| before);
-        let start = before_last.iter().rposition(|byte| *byte < 0x80).map_or(0, |at| at + 1);
-        let last = take_varint(&mut &self.op_shards[start..]);
-        last.filter(|&number| number >= limits::SHARDS.into()).unwrap_or(self.time)
+        self.time.max(self.kept_date)
     }
 
-    /// Gives it `date`, if that is after its `time`. No shard has so high a number, and a reader that
-    /// takes it for a count of operations finds none, and so stops there.
+    /// Gives it `date`, if that is after its `time`.
     pub fn keep_date(&mut self, date: u64) {
-        if date > self.time.max(limits::SHARDS.into()) {
-            let mut op_shards = self.op_shards.to_vec();
-            put_varint(&mut op_shards, date);
-            self.op_shards = op_shards.into();
+        if date > self.time {
+            self.kept_date = date;
         }
     }
 
@@ -185,25 +138,27 @@ impl Batch {
         &self.data[part.range.clone()]
     }
 
-    /// The bytes that travel between replicas.
+    /// The bytes that travel between replicas, and that backups keep. They begin with a zero and the
+    /// format's version. Earlier formats began with the `seq`, which is not 0 in a batch with commits.
     pub fn encode(&self) -> Bytes {
         let lengths: Vec<_> =
             self.parts.iter().map(|part| (part.shard, part.range.len())).collect();
         let mut out = Vec::with_capacity(self.data.len() + self.data.len() / 8 + 128);
-        super::serialize(&(&self.summary, lengths), &mut out);
+        super::serialize(&(0u8, VERSION, &self.summary, lengths), &mut out);
         out.extend_from_slice(&self.data);
         out.into()
     }
 
     /// Reads only the root from what [`encode`](Self::encode) wrote.
     pub fn decode_head(bytes: &[u8]) -> Option<Head> {
-        postcard::from_bytes(bytes).ok()
+        postcard::from_bytes(split_version(bytes)?.1).ok()
     }
 
     /// Reads what [`encode`](Self::encode) wrote, and checks each entry of it.
     pub fn decode(bytes: &Bytes, shards: u32) -> Option<Batch> {
-        let ((summary, lengths), data): ((Summary, Vec<(ShardId, usize)>), _) =
-            postcard::take_from_bytes(bytes).ok()?;
+        let (version, rest) = split_version(bytes)?;
+        let (summary, rest) = Summary::take_as(version, rest)?;
+        let (lengths, data): (Vec<(ShardId, usize)>, _) = postcard::take_from_bytes(rest).ok()?;
         let mut parts: Vec<Part> = Vec::with_capacity(lengths.len());
         let mut end = 0usize;
         for (shard, len) in lengths {
@@ -218,5 +173,12 @@ impl Batch {
             parts.push(Part { shard, range });
         }
         (end == data.len()).then(|| Batch { summary, parts, data: bytes.slice_ref(data) })
+    }
+}
+
+fn split_version(batch: &[u8]) -> Option<(u32, &[u8])> {
+    match batch {
+        [0, rest @ ..] => postcard::take_from_bytes(rest).ok(),
+        _ => Some((UNNAMED, batch)),
     }
 }

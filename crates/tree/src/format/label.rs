@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Name, seal, unseal};
+use super::{Name, read_sealed, seal_versioned};
 use crate::disk::{Files, Mode};
 use crate::{Error, Result};
 
@@ -25,8 +25,8 @@ impl Label {
     /// The directory's label, if it has one.
     pub fn read(files: &Files) -> Result<Option<Self>> {
         let Some(file) = files.try_open(Name::Label, Mode::Read)? else { return Ok(None) };
-        let label = unseal(&file.read_all()?);
-        label.map(Some).ok_or_else(|| {
+        let label = read_sealed(Name::Label, &file.read_all()?)?;
+        label.map(|(_, label)| Some(label)).ok_or_else(|| {
             Name::Label.damaged(
                 "it is not whole. A cluster's node writes it again while it runs. In any other \
                  store, stop the node and remove it: it only names the partition that the store came from",
@@ -37,7 +37,7 @@ impl Label {
     /// Puts this label in place of one that is damaged, missing or another, and says whether it did.
     /// It uses no draft, which an open store may be using. A crash can leave it damaged, to be mended again.
     pub fn mend(&self, files: &Files) -> Result<bool> {
-        let write = || files.write_whole(Name::Label, &seal(self));
+        let write = || files.write_whole(Name::Label, &seal_versioned(self));
         match Self::read(files) {
             Ok(Some(label)) if label == *self => return Ok(false),
             Ok(Some(_)) => write()?,
@@ -58,7 +58,7 @@ impl Label {
 
     /// Gives the directory this label, durably. The caller holds the writer's lock.
     pub fn write(&self, files: &Files) -> Result<()> {
-        files.publish(Name::Label, &seal(self))
+        files.publish(Name::Label, &seal_versioned(self))
     }
 }
 

@@ -17,16 +17,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use lists::Directory;
 pub use page_file::PageFile;
+pub(crate) use unsynced::Cohort;
 pub use unsynced::{LogId, Unsynced};
 
 use super::record::Position;
 use super::{Dir, Name, VERSION, Versioned};
 use crate::catalog::{Catalog, Clients, Overview, Pages, Trace};
 use crate::disk::{Files, Handle, Mode};
-use crate::{Error, Result, Root, limits};
-
-const MAGIC: &[u8] = b"shardroot";
+use crate::{Result, Root, limits};
 
 /// One generation of a store's checkpointed state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,24 +44,26 @@ pub struct Manifest {
     pub next_table: u64,
     /// The part of the catalog that is not in pages.
     pub overview: Overview,
+    /// The older generation from which `overview.last_returned` can be read, if it is kept.
+    pub kept: Option<u64>,
     /// The logs whose carried parts are not all synced.
     pub unsynced: Unsynced,
     /// Where each page of shards lies; `None` if it is empty.
-    pub(super) shard_pages: Vec<Option<PageRef>>,
+    pub(crate) shard_pages: Vec<Option<PageRef>>,
     /// The same for clients.
-    pub(super) client_pages: Vec<Option<PageRef>>,
+    pub(crate) client_pages: Vec<Option<PageRef>>,
     /// The same for the traces of dropped clients, whose number of pages grows.
-    pub(super) trace_pages: Vec<Option<PageRef>>,
+    pub(crate) trace_pages: Vec<Option<PageRef>>,
     /// For each page of shards, where its long lists of tables lie.
-    pub(super) directories: Vec<Option<lists::Directory>>,
+    pub(crate) directories: Vec<Option<lists::Directory>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct PageRef {
-    generation: u64,
-    offset: u64,
-    len: u64,
-    hash: Root,
+pub(crate) struct PageRef {
+    pub(crate) generation: u64,
+    pub(crate) offset: u64,
+    pub(crate) len: u64,
+    pub(crate) hash: Root,
 }
 
 fn hash(bytes: &[u8]) -> Root {
@@ -112,6 +114,7 @@ impl Manifest {
             vouched: catalog.overview.position.index,
             next_table: 0,
             overview: catalog.overview.clone(),
+            kept: None,
             unsynced: Unsynced::default(),
             shard_pages: file.add_changed(&catalog.shards, old_shards, |file, page| {
                 file.add(&*lists::without_long(page))
@@ -145,10 +148,7 @@ impl Manifest {
             pages.write(files)?;
             files.sync_dir(Dir::Manifests)?;
         }
-        let mut bytes = [MAGIC, &VERSION.to_le_bytes()].concat();
-        super::serialize(self, &mut bytes);
-        bytes.extend(hash(&bytes).0);
-        files.publish(Name::Manifest(self.generation), &bytes)
+        files.publish(Name::Manifest(self.generation), &super::seal_versioned(self))
     }
 
     /// The generations in the directory, oldest first. Empty if there is no such directory.
@@ -168,18 +168,8 @@ impl Manifest {
     pub fn decode(bytes: &[u8], generation: u64) -> Result<Manifest> {
         let name = Name::Manifest(generation);
         let damaged = || name.damaged("it is not a whole manifest");
-        // Every version keeps the magic, the number and the closing hash where they are.
-        let (content, _) = bytes
-            .split_last_chunk()
-            .filter(|(content, sum)| hash(content).0 == **sum)
-            .ok_or_else(damaged)?;
-        let (version, body) =
-            content.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
-        let version = u32::from_le_bytes(*version);
-        if !super::is_readable(version) {
-            return Err(Error::Version { file: name.path(), found: version });
-        }
-        let manifest = Manifest { version, ..Self::decode_as(version, body).ok_or_else(damaged)? };
+        let (version, manifest) = super::read_sealed(name, bytes)?.ok_or_else(damaged)?;
+        let manifest = Manifest { version, ..manifest };
         let sound = manifest.generation == generation
             && (1..=limits::SHARDS).contains(&manifest.overview.info.shards);
         sound.then_some(manifest).ok_or_else(damaged)

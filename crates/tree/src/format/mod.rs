@@ -9,36 +9,24 @@ pub mod manifest;
 pub mod note;
 pub mod purge_mark;
 pub mod record;
-pub mod v1;
 
 pub use digest::Digest;
 pub use label::Label;
 pub use shardroot_disk::names::{Dir, Extent, Name};
 
+pub use crate::legacy::Versioned;
+
+const MAGIC: &[u8; 9] = b"shardroot";
+
 /// The version of the format that this release writes.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
+
+/// The format of a record, a batch or a small file that does not name its own.
+const UNNAMED: u32 = 2;
 
 /// Whether this release reads format `version`. It reads every one that was ever released.
 pub fn is_readable(version: u32) -> bool {
     (1..=VERSION).contains(&version)
-}
-
-/// A stored type, and the shape that it had in each earlier format.
-pub trait Versioned: serde::de::DeserializeOwned {
-    /// Its shape in format 1.
-    type V1: serde::de::DeserializeOwned;
-
-    /// Converts from format 1.
-    fn upgrade(old: Self::V1) -> Self;
-
-    /// Reads `bytes`, which are in format `version`.
-    fn decode_as(version: u32, bytes: &[u8]) -> Option<Self> {
-        match version {
-            1 => postcard::from_bytes(bytes).ok().map(Self::upgrade),
-            VERSION => postcard::from_bytes(bytes).ok(),
-            _ => None,
-        }
-    }
 }
 
 /// CRC-32C.
@@ -61,6 +49,28 @@ pub fn seal(value: &impl serde::Serialize) -> Vec<u8> {
 
 /// Reads what [`seal`] wrote, if it is whole.
 pub fn unseal<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
-    let (content, sum) = bytes.split_last_chunk::<32>()?;
-    (blake3::hash(content) == *sum).then(|| postcard::from_bytes(content).ok())?
+    postcard::from_bytes(if_whole(bytes)?).ok()
+}
+
+/// As [`seal`], after `shardroot` and this format's version in four bytes.
+fn seal_versioned(value: &impl serde::Serialize) -> Vec<u8> {
+    seal(&(MAGIC, VERSION.to_le_bytes(), value))
+}
+
+/// Reads what [`seal_versioned`] wrote to `name` in any released format, or what format 2 wrote with
+/// [`seal`]. Gives the version too. `None` if it is not whole.
+fn read_sealed<T: Versioned>(name: Name, bytes: &[u8]) -> crate::Result<Option<(u32, T)>> {
+    let Some(content) = if_whole(bytes) else { return Ok(None) };
+    let named = content.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+    let (version, value) =
+        named.map_or((UNNAMED, content), |(version, rest)| (u32::from_le_bytes(*version), rest));
+    if !is_readable(version) {
+        return Err(crate::Error::Version { file: name.path(), found: version });
+    }
+    Ok(T::decode_as(version, value).map(|value| (version, value)))
+}
+
+fn if_whole(sealed: &[u8]) -> Option<&[u8]> {
+    let (content, sum) = sealed.split_last_chunk::<32>()?;
+    (blake3::hash(content) == *sum).then_some(content)
 }

@@ -1,7 +1,7 @@
 //! A commit record: one batch, and where this store put its parts. It alone decides what exists.
 //!
 //! ```text
-//! record = header  postcard(note, summary, parts)  carried copies  zeros to a multiple of 4 KiB
+//! record = header  postcard(version, note, summary, parts)  carried copies  zeros to 4 KiB
 //! header = checksum:u32 body_checksum:u32 body_length:u32 previous:u32
 //!          index:u64 term:u64 seq:u64 vouched:u64
 //! ```
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::batch::Summary;
-use super::{Extent, Name, checksum};
+use super::{Extent, Name, UNNAMED, VERSION, Versioned, checksum};
 use crate::{Head, Root, Seq, ShardId};
 
 /// Records start at multiples of this.
@@ -96,6 +96,9 @@ pub struct Record {
     pub summary: Summary,
     /// The dirty shards, in order.
     pub parts: Vec<Placed>,
+    /// If an earlier format wrote it: its body up to the copies. Recovery writes a record again in
+    /// its place, under the checksum that it had.
+    pub legacy: Option<Box<[u8]>>,
 }
 
 impl Header {
@@ -162,8 +165,16 @@ impl Record {
         if checksum(body) != header.body_checksum {
             return None;
         }
-        let ((note, summary, parts), copies) = postcard::take_from_bytes(body).ok()?;
-        let record = Record { header, extent, note, summary, parts };
+        let (version, rest) = match body.first()? {
+            // The tag of the optional note, with which earlier formats began.
+            0 | 1 => (UNNAMED, &body[..]),
+            _ => postcard::take_from_bytes(body).ok()?,
+        };
+        let (note, rest) = postcard::take_from_bytes(rest).ok()?;
+        let (summary, rest) = Summary::take_as(version, rest)?;
+        let (parts, copies) = Vec::take_as(version, rest)?;
+        let legacy = (version != VERSION).then(|| body[..body.len() - copies.len()].into());
+        let record = Record { header, extent, note, summary, parts, legacy };
         let sound = record.carried_bytes() == copies.len() as u64
             && record.summary.head.seq == header.seq
             && record.parts.iter().all(|part| part.shard < shards);
@@ -178,7 +189,7 @@ impl Record {
         entries: impl Iterator<Item = &'a [u8]>,
         out: &mut Vec<u8>,
     ) {
-        super::serialize(&(note, summary, parts), out);
+        super::serialize(&(VERSION, note, summary, parts), out);
         for (_, entries) in parts.iter().zip(entries).filter(|(part, _)| part.carried) {
             out.extend_from_slice(entries);
         }
@@ -192,7 +203,16 @@ impl Record {
     /// The whole record, as it was when [`decode`](Self::decode) gave it and `copies`.
     pub fn encode(&self, salt: u64, copies: &[u8]) -> Vec<u8> {
         let mut out = self.header.encode(salt, self.start()).to_vec();
-        Self::encode_body(&self.note, &self.summary, &self.parts, std::iter::empty(), &mut out);
+        match &self.legacy {
+            Some(body) => out.extend_from_slice(body),
+            None => Self::encode_body(
+                &self.note,
+                &self.summary,
+                &self.parts,
+                std::iter::empty(),
+                &mut out,
+            ),
+        }
         out.extend_from_slice(copies);
         out.resize(self.extent.len as usize, 0);
         out

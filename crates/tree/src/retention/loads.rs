@@ -12,7 +12,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Ages;
-use crate::format::{self, checksum};
 use crate::{Error, Item, Page, Result, Scan, Seq, ShardId};
 
 /// The lists lie in the manifest, so the earliest loads are forgotten beyond these. Their keys
@@ -29,28 +28,27 @@ type Narrowings = Vec<(Range, Seq, Option<[Bytes; 2]>)>;
 
 /// What [`Op::Backdate`](crate::Op::Backdate)s have said.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Stored", into = "Stored")]
 pub struct Loads {
     /// Each commit in order, with the age in microseconds that its keys came with.
-    ages: VecDeque<(Seq, u64)>,
+    pub(crate) ages: VecDeque<(Seq, u64)>,
     /// The ranges of keys that those commits named.
     pub ranges: BTreeMap<Range, Named>,
 }
 
 /// The commits that have named a range.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Named {
-    from: Seq,
-    through: Seq,
-    skips: Skips,
+    pub(crate) from: Seq,
+    pub(crate) through: Seq,
+    pub(crate) skips: Skips,
 }
 
 /// A bit for each load from the first that did not name a range to the last that did, which is set
 /// if that one did not.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Skips {
-    count: usize,
-    bits: Vec<u8>,
+pub(crate) struct Skips {
+    pub(crate) count: usize,
+    pub(crate) bits: Vec<u8>,
 }
 
 impl Skips {
@@ -67,49 +65,6 @@ impl Skips {
         let is_set =
             |at: usize| self.bits.get(at / 8).is_some_and(|bits| bits >> (at % 8) & 1 == 1);
         self.count.checked_sub(back + 1).is_some_and(is_set)
-    }
-}
-
-/// The manifest's form has no place for skips. So they are listed as one more range, which is empty
-/// since it has no last key. Its first key is the true range's checksum, and then the skips.
-#[derive(Serialize, Deserialize)]
-struct Stored {
-    ages: VecDeque<(Seq, u64)>,
-    ranges: Vec<(Range, (Seq, Seq))>,
-}
-
-fn tag((_, keys): &Range) -> [u8; 4] {
-    checksum(&keys.concat()).to_le_bytes()
-}
-
-impl From<Loads> for Stored {
-    fn from(Loads { ages, ranges: all }: Loads) -> Self {
-        let mut ranges = Vec::new();
-        for (range, Named { from, through, skips }) in all {
-            if skips.count > 0 {
-                let mut first = tag(&range).to_vec();
-                format::serialize(&skips, &mut first);
-                ranges.push(((range.0, [first.into(), Bytes::new()]), (from, through)));
-            }
-            ranges.push((range, (from, through)));
-        }
-        Self { ages, ranges }
-    }
-}
-
-impl From<Stored> for Loads {
-    fn from(Stored { ages, mut ranges }: Stored) -> Self {
-        let mut skips = BTreeMap::new();
-        for ((shard, [first, _]), seqs) in ranges.extract_if(.., |((_, [a, b]), _)| a > b) {
-            if let Some((&tag, rest)) = first.split_first_chunk() {
-                skips.insert((shard, tag, seqs), postcard::from_bytes(rest).unwrap_or_default());
-            }
-        }
-        let named = |(range, (from, through)): (Range, _)| {
-            let skips = skips.remove(&(range.0, tag(&range), (from, through))).unwrap_or_default();
-            (range, Named { from, through, skips })
-        };
-        Self { ages, ranges: ranges.into_iter().map(named).collect() }
     }
 }
 
@@ -259,16 +214,10 @@ impl KeyAges {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// How release 0.2.0 reads and writes the list.
-    type Released = (BTreeMap<Seq, u64>, BTreeMap<Range, (Seq, Seq)>);
-
-    fn recoded<T: serde::de::DeserializeOwned>(value: &impl Serialize) -> T {
-        postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
-    }
+    use crate::format::checksum;
 
     #[test]
-    fn a_load_of_many_shards_and_ages_is_kept_exactly_also_by_way_of_an_earlier_release() {
+    fn a_load_of_many_shards_and_ages_is_kept_exactly() {
         let is_named =
             |seq: Seq, shard: ShardId| checksum(&[seq as u8, shard as u8]).is_multiple_of(4);
         let pairs = || (1..200).flat_map(|at| (0..4096).map(move |shard| (3 * at, shard)));
@@ -277,6 +226,6 @@ mod tests {
             loads.add(seq, shard, [b"a", b"m"], 1);
         }
         assert!(pairs().all(|(seq, shard)| loads.has(shard, b"c", seq) == is_named(seq, shard)));
-        assert!(recoded::<Loads>(&recoded::<Released>(&loads)) == loads);
+        assert!(postcard::from_bytes(&postcard::to_stdvec(&loads).unwrap()) == Ok(loads));
     }
 }

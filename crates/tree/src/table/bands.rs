@@ -24,6 +24,7 @@ use crate::prefetch::prefetch;
 /// A table's bands. It says nothing of a shape that has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bands {
+    /// The kinds of prefix that its shapes are of.
     pub forms: Forms,
     list: Arc<[Band]>,
 }

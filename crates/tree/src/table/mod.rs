@@ -28,7 +28,7 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
-pub use bands::Backdrop;
+pub use bands::{Backdrop, Bands};
 pub use block::shared_prefix;
 pub use cache::Cache;
 pub use cursor::Cursor;
@@ -72,7 +72,7 @@ pub struct TableMeta {
     /// Keys that lie in none of its `bands`.
     pub strays: u64,
     /// The bands of ids that it covers.
-    pub bands: bands::Bands,
+    pub bands: Bands,
     /// Whether a flush made it, so that it has few keys under each prefix, and marks them all.
     pub is_sparse: bool,
     /// Whether it deletes ranges of older tables.

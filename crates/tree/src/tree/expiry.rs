@@ -19,22 +19,22 @@ use crate::{Result, Retention, Seq};
 
 /// The floors and rules of a stretch of a shard's history. Most shards have neither, and pay nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Expiry(Option<Arc<Contents>>);
+pub struct Expiry(pub(crate) Option<Arc<Contents>>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Contents {
-    floors: BTreeMap<Bytes, Floor>,
+pub(crate) struct Contents {
+    pub(crate) floors: BTreeMap<Bytes, Floor>,
     /// Each rule's age in microseconds.
-    rules: BTreeMap<Bytes, u64>,
-    loads: Arc<Loads>,
+    pub(crate) rules: BTreeMap<Bytes, u64>,
+    pub(crate) loads: Arc<Loads>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Floor {
+pub(crate) struct Floor {
     /// Versions below this are deleted.
-    below: Seq,
+    pub(crate) below: Seq,
     /// The commit that raised it. It is at least `below`, so no later write lies under a floor.
-    since: Seq,
+    pub(crate) since: Seq,
 }
 
 impl Expiry {

@@ -8,7 +8,7 @@ mod cold;
 mod copies;
 mod cover;
 mod deletes;
-mod expiry;
+pub(crate) mod expiry;
 mod flush;
 mod forest;
 mod gaps;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Manifest, PageFile, PageRef};
 use crate::catalog::{Catalog, ShardPage, ShardState};
 use crate::disk::Files;
-use crate::format::Name;
+use crate::format::{Name, Versioned};
 use crate::tree::TableSet;
 use crate::{Result, ShardId};
 
@@ -26,15 +26,15 @@ type Places = BTreeMap<ShardId, PageRef>;
 
 /// What the manifest says of one page's long lists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(in crate::format) struct Directory {
-    pub(super) place: PageRef,
+pub(crate) struct Directory {
+    pub(crate) place: PageRef,
     /// The generations whose files have the lists.
-    pub(super) files: BTreeSet<u64>,
+    pub(crate) files: BTreeSet<u64>,
     /// The size of the lists.
-    pub(super) bytes: u64,
+    pub(crate) bytes: u64,
     /// What lies at `place`, once it has been written or read.
     #[serde(skip)]
-    places: OnceLock<Arc<Places>>,
+    pub(crate) places: OnceLock<Arc<Places>>,
 }
 
 impl Directory {
@@ -126,7 +126,10 @@ pub(super) fn read(
         let same = old.filter(|old| old.place.hash == directory.place.hash);
         let places = match same.and_then(|old| old.places.get()) {
             Some(places) => places.clone(),
-            None => Arc::new(directory.place.read(&directory.place.open(files)?, decode)?),
+            None => {
+                let decode = |bytes: &[u8]| Places::decode_as(manifest.version, bytes);
+                Arc::new(directory.place.read(&directory.place.open(files)?, decode)?)
+            }
         };
         for (&shard, &place) in directory.places.get_or_init(|| places).iter() {
             let Some(state) = catalog.shards[number].as_ref().and_then(|page| page.get(shard))
@@ -141,6 +144,7 @@ pub(super) fn read(
         }
     }
 
+    let decode = |bytes: &[u8]| TableSet::decode_as(manifest.version, bytes);
     unread.sort_by_key(|(place, ..)| (place.generation, place.offset));
     for lists in unread.chunk_by(|left, right| left.0.generation == right.0.generation) {
         let file = lists[0].0.open(files)?;
@@ -153,10 +157,6 @@ pub(super) fn read(
         }
     }
     Ok(())
-}
-
-fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes).ok()
 }
 
 fn set_tables(catalog: &mut Catalog, number: usize, shard: ShardId, tables: TableSet) {

@@ -18,16 +18,16 @@ pub type LogId = (ShardId, Seq);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Unsynced {
     /// One for each checkpoint since the oldest that has a log left. No log is in two.
-    cohorts: VecDeque<Cohort>,
+    pub(crate) cohorts: VecDeque<Cohort>,
 }
 
 /// The logs that one checkpoint found newly unsynced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Cohort {
+pub(crate) struct Cohort {
     /// Where the checkpoint before it ended. All their unsynced parts are in later records.
-    since: Position,
+    pub(crate) since: Position,
     /// How much of each is synced.
-    logs: BTreeMap<LogId, u64>,
+    pub(crate) logs: BTreeMap<LogId, u64>,
 }
 
 impl Unsynced {

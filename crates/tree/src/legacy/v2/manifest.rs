@@ -1,0 +1,180 @@
+//! A manifest, its overview, and the directory's label.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::Deserialize;
+
+use super::{Forgotten, Position};
+use crate::catalog::{self, Points};
+use crate::format::{self, manifest};
+use crate::legacy::{Absent, Upgrade, Versioned, v1};
+use crate::{Info, Root, Seq, ShardId};
+
+/// A manifest.
+#[derive(Deserialize)]
+pub struct Manifest {
+    pub(crate) generation: u64,
+    pub(crate) closed: bool,
+    pub(crate) vouched: u64,
+    pub(crate) next_table: u64,
+    pub(crate) overview: Overview,
+    pub(crate) unsynced: Vec<Cohort>,
+    pub(crate) shard_pages: Vec<Option<PageRef>>,
+    pub(crate) client_pages: Vec<Option<PageRef>>,
+    pub(crate) trace_pages: Vec<Option<PageRef>>,
+    pub(crate) directories: Vec<Option<Directory>>,
+}
+
+type Cohort = (Position, BTreeMap<(ShardId, Seq), u64>);
+
+impl Versioned for manifest::Manifest {
+    type V1 = v1::Manifest;
+    type V2 = Manifest;
+}
+
+impl Upgrade<manifest::Manifest> for Manifest {
+    fn upgrade(self) -> manifest::Manifest {
+        let cohort = |(since, logs): Cohort| manifest::Cohort { since: since.upgrade(), logs };
+        let cohorts = self.unsynced.into_iter().map(cohort).collect();
+        manifest::Manifest {
+            version: 2,
+            generation: self.generation,
+            closed: self.closed,
+            vouched: self.vouched,
+            next_table: self.next_table,
+            overview: self.overview.upgrade(),
+            kept: None,
+            unsynced: manifest::Unsynced { cohorts },
+            shard_pages: self.shard_pages.upgrade(),
+            client_pages: self.client_pages.upgrade(),
+            trace_pages: self.trace_pages.upgrade(),
+            directories: self.directories.upgrade(),
+        }
+    }
+}
+
+/// Where a page lies.
+#[derive(Deserialize)]
+pub struct PageRef {
+    generation: u64,
+    offset: u64,
+    len: u64,
+    hash: Root,
+}
+
+/// Where a page's long lists of tables lie.
+impl Versioned for BTreeMap<ShardId, manifest::PageRef> {
+    type V1 = Absent;
+    type V2 = BTreeMap<ShardId, PageRef>;
+}
+
+impl Upgrade<manifest::PageRef> for PageRef {
+    fn upgrade(self) -> manifest::PageRef {
+        let Self { generation, offset, len, hash } = self;
+        manifest::PageRef { generation, offset, len, hash }
+    }
+}
+
+/// What a manifest says of one page's long lists.
+#[derive(Deserialize)]
+pub struct Directory {
+    place: PageRef,
+    files: BTreeSet<u64>,
+    bytes: u64,
+}
+
+impl Upgrade<manifest::Directory> for Directory {
+    fn upgrade(self) -> manifest::Directory {
+        let Self { place, files, bytes } = self;
+        manifest::Directory { place: place.upgrade(), files, bytes, places: Default::default() }
+    }
+}
+
+/// The small part of a catalog, in a manifest or an image.
+#[derive(Deserialize)]
+pub struct Overview {
+    pub(crate) info: Info,
+    pub(crate) replicated: bool,
+    pub(crate) salt: u64,
+    pub(crate) position: Position,
+    pub(crate) note: Option<(u64, Bytes)>,
+    pub(crate) terms: Vec<(u64, u64)>,
+    pub(crate) forgotten: Forgotten,
+    pub(crate) timeline: Timeline,
+    pub(crate) ages: Ages,
+}
+
+impl Versioned for catalog::Overview {
+    type V1 = v1::Overview;
+    type V2 = Overview;
+}
+
+impl Upgrade<catalog::Overview> for Overview {
+    fn upgrade(self) -> catalog::Overview {
+        catalog::Overview {
+            info: self.info,
+            replicated: self.replicated,
+            salt: self.salt,
+            position: self.position.upgrade(),
+            note: self.note,
+            terms: self.terms,
+            forgotten: self.forgotten.upgrade(),
+            timeline: self.timeline.upgrade(),
+            ages: self.ages.upgrade(),
+            lines: catalog::Lines::default(),
+            last_returned: None,
+        }
+    }
+}
+
+/// The dates of `seq`s.
+#[derive(Deserialize)]
+pub struct Timeline {
+    pub(crate) points: Points,
+    pub(crate) behind_since: Option<u64>,
+}
+
+impl Upgrade<catalog::Timeline> for Timeline {
+    fn upgrade(self) -> catalog::Timeline {
+        catalog::Timeline { points: self.points, behind_since: self.behind_since }
+    }
+}
+
+/// A stopwatch, and the ages of `seq`s by it.
+#[derive(Deserialize)]
+pub struct Ages {
+    pub(crate) elapsed: u64,
+    pub(crate) monotonic: u64,
+    pub(crate) wall: u64,
+    pub(crate) points: Points,
+}
+
+impl Upgrade<catalog::Ages> for Ages {
+    fn upgrade(self) -> catalog::Ages {
+        let Self { elapsed, monotonic, wall, points } = self;
+        let stopwatch = catalog::Stopwatch { elapsed, monotonic, wall, is_running: false };
+        catalog::Ages { stopwatch, points }
+    }
+}
+
+/// The partition that last served a store, in its `label` and in backups.
+#[derive(Deserialize)]
+pub struct Label {
+    cluster: u64,
+    partition: u32,
+    generation: u64,
+    origin: u64,
+}
+
+impl Versioned for format::Label {
+    type V1 = Absent;
+    type V2 = Label;
+}
+
+impl Upgrade<format::Label> for Label {
+    fn upgrade(self) -> format::Label {
+        let Self { cluster, partition, generation, origin } = self;
+        format::Label { cluster, partition, generation, origin }
+    }
+}
