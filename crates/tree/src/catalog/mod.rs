@@ -11,6 +11,7 @@ mod page;
 mod points;
 mod receipts;
 mod shard;
+mod stalls;
 mod stopwatch;
 mod timeline;
 mod traces;
@@ -26,6 +27,7 @@ pub use lines::Lines;
 pub use page::ShardPage;
 pub use points::Points;
 pub use shard::{LogFile, ShardState};
+pub use stalls::Stalls;
 pub use stopwatch::Stopwatch;
 pub use timeline::PATIENCE_MICROS;
 pub use timeline::Timeline;
@@ -74,6 +76,8 @@ pub struct Overview {
     pub forgotten: Forgotten,
     /// Maps dates to `seq`s.
     pub timeline: Timeline,
+    /// When commits were saved long after their dates.
+    pub stalls: Stalls,
     /// Maps ages to `seq`s. It belongs to this copy, and does not come from the records.
     pub ages: Ages,
     /// Which run of a writer made each recent commit.
@@ -149,6 +153,7 @@ impl Catalog {
         let overview = &mut self.overview;
         self.clients.apply(&record.summary, &mut overview.forgotten);
         overview.timeline.advance(&overview.position, position.time);
+        overview.stalls.follow(&record.summary);
         if record.summary.commits > 0 {
             overview.lines.advance(overview.position.head.seq, record.summary.line);
         }

@@ -25,11 +25,24 @@ pub struct Summary {
     pub kept_date: u64,
     /// The last root that had been returned when the batch was made.
     pub returned_seq: Seq,
+    /// What its leader had seen saved by then.
+    pub saved: Stamp,
+    /// No date goes back among the commits after this one. `None` if an earlier release made it.
+    pub rising_after: Option<Seq>,
     /// The identities of its commits.
     pub clients: Vec<ClientCommits>,
     /// Varints: for each commit its count of operations, then each one's shard. The shard logs
     /// alone do not say how a commit's operations were interleaved.
     pub op_shards: Bytes,
+}
+
+/// Says that the commits up to `seq` had been saved by a time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The last of them.
+    pub seq: Seq,
+    /// In microseconds since 1970, on the clock of the node that saw it.
+    pub time: u64,
 }
 
 /// One client's commits in a batch.

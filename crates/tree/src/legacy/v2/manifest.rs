@@ -121,6 +121,7 @@ impl Upgrade<catalog::Overview> for Overview {
             terms: self.terms,
             forgotten: self.forgotten.upgrade(),
             timeline: self.timeline.upgrade(),
+            stalls: catalog::Stalls::default(),
             ages: self.ages.upgrade(),
             lines: catalog::Lines::default(),
             last_returned: None,

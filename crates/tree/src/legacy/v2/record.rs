@@ -64,6 +64,9 @@ impl Upgrade<batch::Summary> for Summary {
             time: self.time,
             kept_date: kept_date.unwrap_or(0),
             returned_seq: self.returned_seq,
+            // Nothing says when it was saved, so its date stands for that.
+            saved: batch::Stamp { seq: self.head.seq, time: self.time },
+            rising_after: None,
             clients: self.clients.upgrade(),
             op_shards,
         }
