@@ -105,3 +105,19 @@ Each line is one run on a busy machine.
 | Now | 3 MiB | One run, of 84 s |
 
 Not done: history that was only partly copied when the pin ended is read again, and so is a partly read table.
+
+## The answers of a place
+
+Each fix had sorted one more error where it showed, and in the end a 403 meant damage (`bugs/575`). Now `fault.rs` sorts them all, and what it does not know is a refusal.
+
+| For a parent whose packs are refused | Outcome |
+|---|---|
+| Call it damage | The history since that parent was dropped for good |
+| Fail until it can be read | An archived pack ends all backups (`bugs/352`), and the node's history expires meanwhile. Not built again |
+| Copy the data anew, and keep the history since that parent | Chosen. Those roots restore as soon as the parent can be read |
+
+The history is kept for a damaged parent too, so a wrong sorting costs space and never a root. `EIO` needs that: it is a bad sector on a disk, and a timeout on a soft NFS mount.
+
+The plain cure for silence, object_store's `read_timeout`, also runs while a body is sent (reqwest's issue 2784). At 30 s it would fail every pack of 16 MiB
+under 0.5 MiB/s, for ever. So uploads have a limit of their own: 30 s and a second for each MiB, with that second eight times longer after each try that ran out.
+A pack of 4 MiB to a mock that reads 80 kB/s was sent twice, and the backup ended after 88 s.

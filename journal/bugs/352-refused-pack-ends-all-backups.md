@@ -13,4 +13,4 @@ gone.
 
 **Test.** `backups_go_on_though_the_packs_of_the_last_are_refused`. Without the fix the backup fails. The tester's script exits 0.
 
-**Cost.** That backup copies everything again, and may have a gap before it.
+**Cost.** That backup copies everything again, and once had a gap before it: see 575.

@@ -1,6 +1,6 @@
 # 451. `backup` missed an absent volume that `/etc/fstab` names by way of another
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the latest fixes
 Last fix tried by: the tester of the clients' and backups' fixes, who ran it
 
@@ -21,11 +21,10 @@ Script in CI: lose/backup-misses-a-mount-point-behind-another-volume
 **What failed.** A thread for each entry was the first plan, and was not built. No signal ends the wait for a request that a FUSE
 server has read, so the backup's process could not have exited, which is 439 again.
 
-**What is left.** A link on a volume that does not answer cannot be read. To refuse every new place for it would let one dead volume
-stop first backups to all others. A system whose `realpath` is missing, or has no `-m`, is treated alike. The backup warns in both cases.
+A link on a volume that does not answer cannot be read, and at first the backup only warned of that. To refuse every new place would
+let one dead volume stop first backups to all others. Now it is refused only if the nearest folder that exists holds no folder, as
+a mount point does. A marker that only `backup --create` writes would end the whole kind, but breaks every script's first backup.
 
-**Cost.** A first backup starts a process for each such entry, and waits 5 s if one hangs.
+Script in CI: lose/backup-misses-a-mount-point-behind-a-silent-volume, which 0.3.0 fails.
 
-Known issue: If `/etc/fstab` names a backup volume's mount point by way of another volume, and that one does not answer in 5 s or there is no `realpath -m`, a first backup cannot see that its volume is absent. It warns, and goes to the disk beneath. Give the mount point's real path there.
-
-Expected to fail: lose/backup-misses-a-mount-point-behind-a-silent-volume
+**Cost.** A first backup starts a process for each such entry, and waits 5 s if one hangs. Then a place in an empty folder must be made by hand.

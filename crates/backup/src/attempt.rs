@@ -8,7 +8,7 @@ use shardroot_store::image::{Image, Source};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{self as store, Seq};
 
-use crate::backup::{newest_readable, unless_damaged};
+use crate::backup::{newest_readable, unless_damaged, unless_refused};
 use crate::copier::Copier;
 use crate::held::{Held, Unfinished};
 use crate::latest::Latest;
@@ -67,6 +67,8 @@ struct Scene {
     last: Option<Record>,
     /// Its contents, if it is the newest of all and they are whole. A prune may take any other.
     contents: Option<Contents>,
+    /// What is wrong with those contents, if they are proven to be damaged.
+    damage: Option<String>,
     /// The line that this backup continues.
     line: Option<u64>,
     /// See [`Numbers::last_full`].
@@ -94,9 +96,10 @@ impl Scene {
         self.last.as_ref().zip(self.contents.as_ref())
     }
 
-    /// The backup that its history starts from. Another line's history leads elsewhere.
+    /// The backup that its history starts from, whether or not its packs can be read today. Another
+    /// line's history leads elsewhere.
     fn base(&self) -> Option<&Record> {
-        self.parent().map(|(record, _)| record).filter(|_| self.line.is_some())
+        self.last.as_ref().filter(|_| self.line.is_some())
     }
 }
 
@@ -130,7 +133,11 @@ impl Attempt<'_> {
         let is_overtaken = || Numbers::list(place).is_ok_and(|it| it.newest() >= scene.number());
         match self.work.run_in_background(|meter| self.make(&scene, progress, meter)) {
             // A prune then removes its packs, even one that is being written.
-            Err(Error::Place(_) | Error::Damaged { .. }) if is_overtaken() => Ok(Ended::Overtaken),
+            Err(Error::Place(_) | Error::Damaged { .. } | Error::Refused { .. })
+                if is_overtaken() =>
+            {
+                Ok(Ended::Overtaken)
+            }
             ended => ended,
         }
     }
@@ -138,10 +145,10 @@ impl Attempt<'_> {
     fn survey(&self, snapshot: Snapshot, numbers: Numbers, last: Option<Record>) -> Result<Scene> {
         let (place, owner) = (self.place, Owner::of(&snapshot)?);
         let stock = Stock::list(place)?;
-        let contents = match last.as_ref().filter(|last| last.number == numbers.newest()) {
-            Some(record) => unless_damaged(record.contents(place, &stock))?,
-            None => None,
-        };
+        let newest = last.as_ref().filter(|last| last.number == numbers.newest());
+        let read = newest.map_or(Ok(None), |it| unless_refused(it.contents(place, &stock)));
+        let damage = read.as_ref().err().map(Error::to_string);
+        let contents = unless_damaged(read)?.flatten();
         let image = contents.as_ref().map(|contents| &contents.image);
         let continued =
             |last| line::continued(place, (last, image), (&snapshot, &owner), self.scope.take_over);
@@ -170,6 +177,7 @@ impl Attempt<'_> {
             stock,
             last,
             contents,
+            damage,
             line,
             last_full,
             purge,
@@ -189,7 +197,7 @@ impl Attempt<'_> {
                 && !is_wanted_anew
         };
         let Some(same) = scene.base().filter(is_repeat) else { return Ok(None) };
-        if unless_damaged(stock.meets(&same.needs))?.is_none() {
+        if scene.contents.is_none() || unless_damaged(stock.meets(&same.needs))?.is_none() {
             return Ok(None);
         }
         self.place.sync_records()?;
@@ -257,8 +265,16 @@ impl Attempt<'_> {
         let Some(written) = publish(place, &record)? else { return Ok(Ended::Overtaken) };
         let made = Made::of(&record, &scene.numbers, packed + written);
         let after = last.as_ref().filter(|_| line.is_some()).map(|last| last.head.seq);
-        match (after.filter(|&after| after < made.head.seq), history) {
-            (Some(after), Some(Err(why))) => Err(Error::Gap { made: made.into(), after, why }),
+        let gap = history.and_then(|history| match history {
+            Ok(history) => history.base.and(scene.damage.clone()),
+            Err(why) => Some(why),
+        });
+        match (after.filter(|&after| after < made.head.seq), gap) {
+            (Some(after), Some(why)) => Err(Error::Gap {
+                made: Made { from_seq: made.head.seq, ..made }.into(),
+                after,
+                why,
+            }),
             _ => Ok(Ended::Made(made)),
         }
     }
@@ -336,7 +352,9 @@ impl Attempt<'_> {
         meter: &Meter,
     ) -> Result<Result<History, String>> {
         let Scene { snapshot, numbers, stock, .. } = scene;
-        let mut begun = History::after(scene.base());
+        // A store that has all its commits needs no base that is in doubt.
+        let needs_none = scene.contents.is_none() && history::start(snapshot)? == 0;
+        let mut begun = History::after(scene.base().filter(|_| !needs_none));
         if scene.line.is_none() {
             // A copy of another line's commits goes with the backup that it starts from. With none it
             // outlasts that line, which a replica that may have lost its purge mark must not risk.

@@ -5,7 +5,7 @@ use shardroot_store::{self as store, Head};
 
 use crate::attempt::{Attempt, Ended, Progress};
 use crate::latest::{Latest, Look};
-use crate::pack::Stock;
+use crate::pack::{PackId, Stock};
 use crate::record::{Numbers, Record};
 use crate::{Damage, Error, Lease, Place, Result, Work};
 
@@ -175,6 +175,17 @@ pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     result.map(Some)
 }
 
+/// So does a pack that is refused. To wait for it would leave new commits in no backup at all.
+pub(crate) fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Refused { object, detail }) if PackId::parse(&object).is_some() => {
+            tracing::warn!("{object} is refused ({detail}), so this backup copies its data again");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs::File;
@@ -183,8 +194,7 @@ mod tests {
     use shardroot_store::{Commit, Options, Store};
 
     use super::*;
-    use crate::pack::{self, PackId};
-    use crate::record;
+    use crate::{pack, record};
 
     fn back_up_in_full(folder: &str, work: &Work) {
         let dir = tempfile::tempdir().unwrap();

@@ -283,9 +283,16 @@ fn check_pack(
 }
 
 impl Damage {
-    /// Any other error is passed on.
+    /// A pack that is refused is named too, so that the others are still read. Any other error is
+    /// passed on.
     fn of(error: Error, backups: impl IntoIterator<Item = u64>) -> Result<Self> {
-        let Error::Damaged { object, detail } = error else { return Err(error) };
+        let (object, detail) = match error {
+            Error::Damaged { object, detail } => (object, detail),
+            Error::Refused { object, detail } if PackId::parse(&object).is_some() => {
+                (object, format!("it cannot be read: {detail}"))
+            }
+            error => return Err(error),
+        };
         Ok(Self { object, detail, backups: backups.into_iter().collect() })
     }
 }

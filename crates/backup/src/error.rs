@@ -20,6 +20,14 @@ pub enum Error {
         /// What is wrong with it.
         detail: String,
     },
+    /// The place will not give an object, which may well be whole.
+    #[error("{object} cannot be read: {detail}; run the command again once that is mended")]
+    Refused {
+        /// The object, relative to the place.
+        object: String,
+        /// What the place said.
+        detail: String,
+    },
     /// The folder or bucket failed. Try again once it works: finished work is kept.
     #[error("{0}; run the command again once that is mended")]
     Place(String),

@@ -60,13 +60,20 @@ impl Folder {
     fn make_dir_for<'a>(&self, object: &'a str) -> io::Result<&'a str> {
         let (dir, _) = object.split_once('/').expect("every object lies in a directory");
         let root = self.0.location();
-        if !root.join(dir).exists() && identity(root).is_some_and(|it| Some(it) != self.1) {
-            return Err(io::Error::other("it is another folder now: is its volume mounted?"));
-        }
+        self.expect_mounted(dir)?;
         check_outlives_power_loss(root)?;
         match fs::create_dir(root.join(dir)) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
             _ => Ok(dir),
+        }
+    }
+
+    /// Fails if the directory that `path` begins with is absent because the whole folder has gone.
+    pub fn expect_mounted(&self, path: &str) -> io::Result<()> {
+        let (root, dir) = (self.0.location(), path.split_once('/').map_or(path, |(dir, _)| dir));
+        match root.join(dir).exists() || identity(root) == self.1 {
+            true => Ok(()),
+            false => Err(io::Error::other("that folder has gone: is its volume mounted?")),
         }
     }
 
@@ -129,7 +136,7 @@ impl Folder {
                 .map_err(|error| io::Error::new(error.kind(), format!("{file}: {error}")))?;
             found.extend(size.map(|size| (file, size)));
         }
-        Ok(found)
+        self.expect_mounted(dir).map(|()| found)
     }
 
     /// Makes the names in `dir` durable.

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use shardroot_store::image::{Blob, BlobKind};
 use shardroot_store::{Root, ShardId};
 
-use crate::backup::unless_damaged;
+use crate::backup::{unless_damaged, unless_refused};
 use crate::pack::{self, Chunk, List, PackId, Stock};
 use crate::record::{Contents, Record, Stored};
 use crate::{Place, Result};
@@ -83,7 +83,9 @@ impl Unfinished {
         };
         let new =
             stock.0.par_iter().filter(|(pack, _)| is_wanted(pack) && !self.0.contains_key(pack));
-        let lists = new.map(|(&pack, &len)| Ok((pack, unless_damaged(list_of(pack, len))?)));
+        let lists = new.map(|(&pack, &len)| {
+            Ok((pack, unless_damaged(unless_refused(list_of(pack, len)))?.flatten()))
+        });
         self.0.extend(lists.collect::<Result<Vec<_>>>()?);
         Ok(self.0.values().flatten())
     }

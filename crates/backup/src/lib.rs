@@ -28,9 +28,11 @@
 
 mod attempt;
 mod backup;
+mod bucket;
 mod check;
 mod copier;
 mod error;
+mod fault;
 mod folder;
 mod held;
 mod history;

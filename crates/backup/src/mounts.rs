@@ -31,30 +31,37 @@ pub fn expect_mounted(folder: &Path, given: &Path) -> Result<()> {
     // It may wait for other volumes, and a place that is in use never needs it.
     let expected = LazyCell::new(|| {
         let (near, far) = expected(&mounted, folder);
-        [near, resolved_apart(&far)].concat()
+        let (answers, unknown) = resolved_apart(&far);
+        ([near, answers].concat(), unknown)
     });
     let given = given.canonicalize().ok();
     let seen = list_of_seen().and_then(|list| table(list).ok()).unwrap_or_default();
+    // A plain file is often left there, to say that nothing is mounted.
+    let is_bare = |point: &Path| {
+        let mut entries = fs::read_dir(point).into_iter().flatten().flatten();
+        !entries.any(|entry| entry.path().is_dir())
+    };
     let is_absent = |point: &&Path| {
-        // A plain file is often left there, to say that nothing is mounted.
-        let is_bare = || {
-            let mut entries = fs::read_dir(point).into_iter().flatten().flatten();
-            !entries.any(|entry| entry.path().is_dir())
-        };
         let is_meant = || real.exists() || given.as_ref().is_some_and(|given| given != point);
         // One that has folders may have been a mount point only for another process, or long ago.
-        (lists(&seen, point) && is_bare())
-            || ((!is_meant() || is_bare()) && lists(&expected, point))
+        (lists(&seen, point) && is_bare(point))
+            || ((!is_meant() || is_bare(point)) && lists(&expected.0, point))
     };
     // A volume hides whatever was meant to be mounted above it.
     let mut points = below_root(&real).take_while(|point| !lists(&mounted, point));
-    points.find(is_absent).map_or(Ok(()), |point| {
-        Err(Error::Invalid(format!(
-            "no volume is mounted at {}: mount it. To keep backups on the disk beneath, make a \
-             folder there and give that",
-            point.display()
-        )))
-    })
+    let why = if let Some(point) = points.clone().find(is_absent) {
+        format!("no volume is mounted at {}: mount it", point.display())
+    } else if !real.exists()
+        && let Some(point) = points.find(|point| point.exists()).filter(|point| is_bare(point))
+        && let Some(unknown) = expected.1.first()
+    {
+        format!("no volume is mounted at {}, and {unknown}: mend that", point.display())
+    } else {
+        return Ok(());
+    };
+    Err(Error::Invalid(format!(
+        "{why}. To keep backups on the disk beneath, make a folder there and give that"
+    )))
 }
 
 /// Notes the mount point of the volume that has `folder`, unless that is known already.
@@ -124,11 +131,11 @@ fn expected(mounted: &[PathBuf], folder: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) 
     (near, far)
 }
 
-/// Those of `entries` that can be resolved in time, with no links.
+/// Those of `entries` that can be resolved in time, with no links, and what kept the others from it.
 ///
 /// Each has a process. A thread would not do: nothing ends one whose request a FUSE server has
 /// taken, and its process could then not exit.
-fn resolved_apart(entries: &[PathBuf]) -> Vec<PathBuf> {
+fn resolved_apart(entries: &[PathBuf]) -> (Vec<PathBuf>, Vec<String>) {
     let start = |entry| {
         let mut command = Command::new("realpath");
         command.arg("-m").arg(entry).current_dir("/");
@@ -136,14 +143,17 @@ fn resolved_apart(entries: &[PathBuf]) -> Vec<PathBuf> {
     };
     let (children, deadline) =
         (Vec::from_iter(entries.iter().map(start)), Instant::now() + PATIENCE);
-    let answers = children.into_iter().zip(entries).filter_map(|(child, entry)| {
-        let warn = |error: &io::Error| {
-            let entry = entry.display();
-            tracing::warn!(%error, %entry, "cannot tell where an entry of {EXPECTED} leads");
-        };
-        child.and_then(|child| printed_by(child, deadline)).inspect_err(warn).ok()
-    });
-    answers.collect()
+    let (mut answers, mut unknown) = (Vec::new(), Vec::new());
+    for (child, entry) in children.into_iter().zip(entries) {
+        match child.and_then(|child| printed_by(child, deadline)) {
+            Ok(point) => answers.push(point),
+            Err(error) => unknown.push(format!(
+                "{} in {EXPECTED} may lead there, but cannot be resolved ({error})",
+                entry.display()
+            )),
+        }
+    }
+    (answers, unknown)
 }
 
 /// The path that `child` prints, if it ends by the `deadline`.
@@ -205,7 +215,7 @@ fn spelled(point: &Path) -> String {
 }
 
 /// `path` and the folders above it, nearest first.
-fn below_root(path: &Path) -> impl Iterator<Item = &Path> {
+fn below_root(path: &Path) -> impl Iterator<Item = &Path> + Clone {
     path.ancestors().filter(|it| it.parent().is_some())
 }
 

@@ -5,22 +5,19 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fmt, fs, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::HttpError;
 use object_store::local::LocalFileSystem;
-use object_store::prefix::PrefixStore;
-use object_store::{
-    BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
-};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use shardroot_store::disk::{Disk, File, Lock, OsDisk};
 use shardroot_store::observer::Snapshot;
 use tokio::runtime::Runtime;
 
+use crate::bucket::Bucket;
+use crate::fault::{self, Fault};
 use crate::folder::{Folder, is_full};
 use crate::{Error, Result, lease, mounts, pack, record};
 
@@ -35,38 +32,6 @@ const PROBED_GAP: u32 = 32;
 /// How many objects are tried at once, to see that they can be read.
 const PROBES: usize = 8;
 
-/// Outlasts a server's restart: a minute at least. The default gives up after about three seconds,
-/// and never retries a request that itself took three minutes.
-const PATIENT: RetryConfig = RetryConfig {
-    backoff: BackoffConfig {
-        init_backoff: Duration::from_millis(500),
-        max_backoff: Duration::from_secs(5),
-        base: 2.0,
-    },
-    max_retries: 120,
-    retry_timeout: Duration::from_secs(30 * 60),
-};
-
-/// How long the server has for its first answer.
-const FIRST_ANSWER: Duration = Duration::from_secs(15);
-/// For the first request. Its random pauses must end within that time, or it would hide their cause.
-const BRIEF: RetryConfig = RetryConfig {
-    backoff: BackoffConfig {
-        init_backoff: Duration::from_millis(100),
-        max_backoff: Duration::from_millis(700),
-        base: 2.0,
-    },
-    max_retries: 10,
-    ..PATIENT
-};
-const _: () = assert!(
-    2 * BRIEF.max_retries as u128 * BRIEF.backoff.max_backoff.as_millis()
-        < FIRST_ANSWER.as_millis()
-);
-/// How long a request is sent again whose connection broke. object_store does that only for those
-/// that it knows to be idempotent, and only until their answer begins.
-const BROKEN_RETRIES: Duration = Duration::from_secs(90);
-
 /// A folder or a prefix in a bucket. It holds the backups of one store.
 ///
 /// Its calls block, so in async code make them on a blocking thread.
@@ -74,6 +39,7 @@ pub struct Place {
     name: String,
     objects: Arc<dyn ObjectStore>,
     folder: Option<Folder>,
+    bucket: Option<Bucket>,
     runtime: Runtime,
     halted: AtomicBool,
     /// A pack could not be written for lack of room.
@@ -153,6 +119,7 @@ impl Place {
             name,
             objects,
             folder: None,
+            bucket: None,
             runtime,
             halted: AtomicBool::new(false),
             ran_out: AtomicBool::new(false),
@@ -167,43 +134,51 @@ impl Place {
     }
 
     fn bucket(url: &str, path: &str) -> Result<Self> {
-        // An error means that the program has already chosen a provider, which will do.
-        #[allow(deprecated, reason = "it lacks post-quantum key exchange, but needs no CMake")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let builder = AmazonS3Builder::from_env()
-            .with_bucket_name(bucket)
-            // Only an endpoint that is spelled http:// is reached without TLS.
-            .with_allow_http(true)
-            // The default, 30 s for a whole request, fails large packs on a slow link.
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "10 minutes");
-        let with_retries = |retries| -> Result<Arc<dyn ObjectStore>> {
-            let objects = builder.clone().with_retry(retries).build().map_err(failure(url))?;
-            Ok(Arc::new(PrefixStore::new(objects, prefix)))
-        };
-        // A wrong endpoint fails in seconds. One that has answered is worth waiting for.
-        let place = Self::with(url, with_retries(BRIEF)?)?;
-        let mut records = place.objects.list(Some(&record::DIR.into()));
-        let first = async { tokio::time::timeout(FIRST_ANSWER, records.try_next()).await };
-        let silent = |_| Error::Place(format!("{url}: no answer in {FIRST_ANSWER:?}"));
-        place.runtime.block_on(first).map_err(silent)?.map_err(failure(url))?;
-        Ok(Self { objects: with_retries(PATIENT)?, ..place })
+        let bucket = Bucket::new(path).map_err(failure(url))?;
+        let place = Self::with(url, bucket.objects.clone())?;
+        place.runtime.block_on(bucket.greet()).map_err(failure(url))?;
+        Ok(Self { bucket: Some(bucket), ..place })
     }
 
-    /// Makes a request that is safe to repeat, again and again while its connection breaks.
+    /// Makes a request that is safe to repeat.
     fn request<T>(
         &self,
         request: impl AsyncFn() -> object_store::Result<T>,
     ) -> object_store::Result<T> {
-        let deadline = Instant::now() + BROKEN_RETRIES;
-        loop {
-            match self.runtime.block_on(request()) {
-                Err(error) if is_broken_connection(&error) && Instant::now() < deadline => {
-                    std::thread::sleep(PATIENT.backoff.init_backoff);
+        fault::outlast(|| self.runtime.block_on(request()))
+    }
+
+    fn read<T>(&self, object: &str, read: impl AsyncFn() -> object_store::Result<T>) -> Result<T> {
+        fault::confirm(|| self.request(&read)).or_else(|error| {
+            let is_listed = || {
+                let listed = self.list(object.split_once('/').map_or("", |(dir, _)| dir))?;
+                Ok::<_, Error>(listed.iter().any(|(name, _)| name == object))
+            };
+            Err(match Fault::of(&error) {
+                Fault::Passing => self.failure(object)(error),
+                Fault::Missing => {
+                    let mounted = self.folder.iter().try_for_each(|it| it.expect_mounted(object));
+                    mounted.map_err(failure(&self.name))?;
+                    Error::damaged(object, "it is missing")
                 }
-                answer => return answer,
-            }
+                Fault::NotFound if !is_listed()? => Error::damaged(object, "it is missing"),
+                Fault::Short => Error::damaged(object, "it ends early"),
+                Fault::Unreadable => Error::damaged(object, "the disk cannot read it"),
+                Fault::Refused | Fault::Archived | Fault::NotFound => {
+                    Error::Refused { object: object.into(), detail: fault::described(&error) }
+                }
+            })
+        })
+    }
+
+    fn upload(&self, object: &str, bytes: &Bytes, mode: PutMode) -> object_store::Result<()> {
+        if let Some(bucket) = &self.bucket {
+            return bucket.put(&self.runtime, object, bytes, mode);
         }
+        self.request(async || {
+            let (path, payload) = (object.into(), bytes.clone().into());
+            self.objects.put_opts(&path, payload, mode.clone().into()).await.map(drop)
+        })
     }
 
     /// Finds the partitions that have a lease one by one, where a stray key fails their listing.
@@ -258,21 +233,19 @@ impl Place {
 
     /// Reads a whole object.
     pub(crate) fn get(&self, object: &str) -> Result<Bytes> {
-        let reading = async || self.objects.get(&object.into()).await?.bytes().await;
-        self.request(reading).map_err(self.failure(object))
+        self.read(object, async || self.objects.get(&object.into()).await?.bytes().await)
     }
 
     /// Reads parts of an object. Parts that lie near one another share a request.
     pub(crate) fn get_ranges(&self, object: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        let parts = self.request(async || self.objects.get_ranges(&object.into(), ranges).await);
-        parts.map_err(self.failure(object))
+        self.read(object, async || self.objects.get_ranges(&object.into(), ranges).await)
     }
 
     /// Reads the first byte of each of `objects`.
     pub(crate) fn expect_readable(&self, objects: &[String]) -> Result<()> {
         let read = |object: &String| {
             let first = async || self.objects.get_range(&object.as_str().into(), 0..1).await;
-            self.request(first).map(drop).map_err(self.failure(object))
+            self.read(object, first).map(drop)
         };
         std::thread::scope(|scope| {
             let shares = objects.chunks(objects.len() / PROBES + 1);
@@ -285,17 +258,15 @@ impl Place {
     /// Writes an object durably and in one step.
     pub(crate) fn put(&self, object: &str, bytes: Bytes) -> Result<()> {
         if let Some(folder) = &self.folder {
-            return folder.put(object, &bytes, fs::rename).map_err(self.write_failure(object));
+            return folder.put(object, &bytes, fs::rename).map_err(self.failure(object));
         }
-        let put =
-            self.request(async || self.objects.put(&object.into(), bytes.clone().into()).await);
-        put.map(drop).map_err(self.write_failure(object))
+        self.upload(object, &bytes, PutMode::Overwrite).map_err(self.failure(object))
     }
 
     /// Replaces an object by fewer `bytes`, even if the place is full. Only its new length is certain.
     pub(crate) fn shrink(&self, object: &str, bytes: &'static [u8]) -> Result<()> {
         let Some(folder) = &self.folder else { return self.put(object, bytes.into()) };
-        folder.shrink(object, bytes).map_err(self.write_failure(object))
+        folder.shrink(object, bytes).map_err(self.failure(object))
     }
 
     /// Writes a pack of the backup of `snapshot`, in one step. It is durable after
@@ -305,7 +276,7 @@ impl Place {
         let Some(folder) = &self.folder else { return self.put(object, bytes) };
         let put = folder.put_pack(object, &bytes, snapshot);
         self.ran_out.fetch_or(put.as_ref().is_err_and(is_full), Ordering::Relaxed);
-        put.map_err(self.write_failure(object))
+        put.map_err(self.failure(object))
     }
 
     /// Shares the full backups' packs until the file is dropped, and waits for one that has them alone.
@@ -348,18 +319,14 @@ impl Place {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
                     Ok(self.get(object)? == bytes)
                 }
-                put => put.map(|()| true).map_err(self.write_failure(object)),
+                put => put.map(|()| true).map_err(self.failure(object)),
             };
         }
-        let create = async || {
-            let payload = bytes.clone().into();
-            self.objects.put_opts(&object.into(), payload, PutMode::Create.into()).await
-        };
-        match self.request(create) {
-            Ok(_) => Ok(true),
+        match self.upload(object, &bytes, PutMode::Create) {
+            Ok(()) => Ok(true),
             // A put whose reply was lost is retried, and then meets itself.
             Err(object_store::Error::AlreadyExists { .. }) => Ok(self.get(object)? == bytes),
-            Err(error) => Err(self.write_failure(object)(error)),
+            Err(error) => Err(self.failure(object)(error)),
         }
     }
 
@@ -387,20 +354,7 @@ impl Place {
         folder.remove_drafts(dir, abandoned).map_err(failure(&self.name))
     }
 
-    /// For reads: a missing object is damage, and so are a bad sector and a pack that is refused.
-    fn failure(&self, object: &str) -> impl FnOnce(object_store::Error) -> Error {
-        move |error| match error {
-            object_store::Error::NotFound { .. } => Error::damaged(object, "it is missing"),
-            error if is_bad_sector(&error) => Error::damaged(object, "the disk cannot read it"),
-            // A record that is refused says more of the caller's rights than of the backup.
-            error if object.starts_with(pack::DIR) && is_refused(&error) => {
-                Error::damaged(object, format!("it cannot be read: {}", root_cause(&error)))
-            }
-            error => self.write_failure(object)(error),
-        }
-    }
-
-    fn write_failure<E: StdError + 'static>(&self, object: &str) -> impl FnOnce(E) -> Error {
+    fn failure<E: StdError + 'static>(&self, object: &str) -> impl FnOnce(E) -> Error {
         move |error| failure(&format!("{}/{object}", self.name))(error)
     }
 }
@@ -425,34 +379,8 @@ pub fn is_url(text: &str) -> bool {
     text.contains("://") || text.to_ascii_lowercase().starts_with("s3:")
 }
 
-fn root_cause<'a>(error: &'a (dyn StdError + 'static)) -> &'a (dyn StdError + 'static) {
-    error.source().map_or(error, root_cause)
-}
-
-fn is_broken_connection(error: &(dyn StdError + 'static)) -> bool {
-    error.is::<HttpError>() || error.source().is_some_and(is_broken_connection)
-}
-
-/// Whether a read would fail again however long one waited, as that of an archived object does.
-fn is_refused(error: &object_store::Error) -> bool {
-    let code = root_cause(error).downcast_ref().and_then(io::Error::raw_os_error);
-    matches!(error, object_store::Error::PermissionDenied { .. })
-        || matches!(code, Some(libc::EACCES | libc::EPERM | libc::ELOOP))
-}
-
-fn is_bad_sector(error: &object_store::Error) -> bool {
-    root_cause(error).downcast_ref().and_then(io::Error::raw_os_error) == Some(libc::EIO)
-}
-
 fn failure<E: StdError + 'static>(what: &str) -> impl FnOnce(E) -> Error {
-    move |error| {
-        // object_store says "error sending request" for a bad name, port and certificate alike.
-        let (said, cause) = (error.to_string(), root_cause(&error).to_string());
-        Error::Place(match said.contains(&cause) {
-            true => format!("{what}: {said}"),
-            false => format!("{what}: {said}: {cause}"),
-        })
-    }
+    move |error| Error::Place(format!("{what}: {}", fault::described(&error)))
 }
 
 impl fmt::Display for Place {

@@ -190,3 +190,34 @@ fn backups_go_on_though_the_packs_of_the_last_are_refused() {
     subject.backup(&place);
     assert_eq!(subject.try_restore(&place, None).unwrap(), 6);
 }
+
+#[test]
+fn no_root_is_lost_to_a_last_backup_that_could_not_be_read_for_a_while() {
+    for is_refused in [true, false] {
+        let (mut subject, objects) = (Subject::new(1, 2), Arc::default());
+        subject.work(3);
+        // So that no backup can have the history from the store's start.
+        assert!(subject.store.purge(None).unwrap().held_by.is_empty());
+        for _ in 0..2 {
+            subject.backup(&plain(&objects));
+            subject.work(3);
+        }
+        subject.backup(&match is_refused {
+            true => crate::faulty::refusing(&objects, "packs/"),
+            false => with_bad_sector(&objects, "backups/0000000002.backup"),
+        });
+        for seq in 3..=9 {
+            assert_eq!(subject.try_restore(&plain(&objects), Some(seq)).unwrap(), seq);
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_goes_away_is_neither_damaged_nor_empty() {
+    let subject = scene(8);
+    let (place, [from, to]) = (subject.folder(), ["place", "gone"].map(|it| subject.path(it)));
+    let progress = Box::new(move |_, _| _ = fs::rename(&from, &to));
+    let checked = check(&place, &Work { progress, jobs: 1, ..Work::default() });
+    assert!(matches!(checked, Err(Error::Place(_))), "{checked:?}");
+    assert!(matches!(list(&place), Err(Error::Place(_))));
+}

@@ -27,7 +27,7 @@ fn a_prune_gives_up_no_backup_for_a_newest_whose_pack_is_refused() {
     for pack in packs {
         let place = refusing(&objects, pack.leak());
         let pruned = prune(&place, keep(1), false);
-        assert!(matches!(pruned, Err(Error::Damaged { .. })), "{pruned:?}");
+        assert!(matches!(pruned, Err(Error::Refused { .. })), "{pruned:?}");
         subject.try_restore(&place, Some(2)).unwrap();
     }
     assert_eq!(prune(&plain(&objects), keep(1), false).unwrap().removed, [1]);
