@@ -221,13 +221,40 @@ async fn a_node_keeps_its_certificate_in_place_of_one_that_nobody_would_accept()
     install(issued.clone());
     let tls = Tls::load(in_use.clone()).unwrap().for_node();
     let first = tls.certificate();
+    let kept = [&in_use.cert, &in_use.key].map(|path| (path, fs::read(path).unwrap()));
     let misnamed = site.authority.issue(Access::Peer, &["elsewhere".into()]).unwrap();
     for files in [misnamed, other.files(Access::Peer), site.files(Access::Admin)] {
         install(files);
-        assert!(tls.has_refused_files() && tls.certificate() == first);
+        eventually("they are refused", async || tls.has_refused_files()).await;
+        assert!(tls.certificate() == first);
+        kept.iter().for_each(|(path, pem)| fs::write(path, pem).unwrap());
+        eventually("the first are back", async || !tls.has_refused_files()).await;
     }
     install(site.files(Access::Peer));
-    assert!(!tls.has_refused_files() && tls.certificate() != first);
+    eventually("they are taken up", async || tls.certificate() != first).await;
+    assert!(!tls.has_refused_files());
+}
+
+#[tokio::test]
+async fn a_file_that_hangs_stops_neither_a_node_nor_a_client() {
+    let (site, dir) = (Site::new(), tempfile::tempdir().unwrap());
+    let files = site.files(Access::Peer);
+    let tls = Tls::load(files.clone()).unwrap();
+    let rig = Rig::with(Config { tls: Some(tls.clone()), ..loopback() }).await;
+
+    let pipe = dir.path().join("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    fs::rename(pipe, &files.cert).unwrap();
+    // It opens once the file is being read, and that read lasts until it is closed.
+    let hung = files.cert.clone();
+    let writer = tokio::task::spawn_blocking(|| fs::File::create(hung).unwrap());
+    let is_read = async || !tls.certificate().is_empty() && writer.is_finished();
+    eventually("the file is read", is_read).await;
+
+    let config = shardroot_client::Config { tls: Some(tls.clone()), ..Default::default() };
+    let client = Client::connect([&rig.proxy.addr], config).await.unwrap();
+    client.commit(numbered(0)).await.unwrap();
+    eventually("it says so", async || tls.has_refused_files()).await;
 }
 
 /// A name is looked up on a blocking thread, and here the only one is busy.
@@ -241,7 +268,7 @@ fn a_slow_lookup_does_not_use_up_the_time_to_connect() {
         let addr = format!("localhost:{}", rig.node().addr().port());
         let channel = shardroot_wire::dial(&addr, Some(&Tls::load(files).unwrap())).unwrap();
         tokio::task::spawn_blocking(|| std::thread::sleep(CONNECT_TIMEOUT * 3 / 2));
-        StoreClient::new(channel).locate(pb::LocateRequest {}).await.unwrap();
+        StoreClient::new(channel).locate(pb::LocateRequest::default()).await.unwrap();
     });
 }
 
@@ -282,7 +309,7 @@ async fn accept(
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let (addr, caller) = (listener.local_addr()?.to_string(), Tls::load(calling.clone())?);
     let mut rpc = StoreClient::new(shardroot_wire::dial_untimed(&addr, Some(&caller))?);
-    tokio::spawn(async move { rpc.locate(pb::LocateRequest {}).await });
+    tokio::spawn(async move { rpc.locate(pb::LocateRequest::default()).await });
     Tls::load(serving.clone())?.accept(listener.accept().await?.0).await
 }
 

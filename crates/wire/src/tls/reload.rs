@@ -1,0 +1,103 @@
+//! Takes up new certificate files.
+//!
+//! Every connection asks for the current set, on a network thread. So only this module's thread
+//! reads the files, and it holds no lock while it does: a mount that hangs stops nothing else.
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use parking_lot::Mutex;
+
+use super::{Pems, Set, TlsFiles, blame};
+
+/// The pause between two readings of the files, and between two looks at the set's dates.
+const GAP: Duration = Duration::from_millis(200);
+/// A reading that takes this long has hung.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
+
+pub(super) struct Loaded {
+    /// What `set` was made from.
+    pems: Pems,
+    set: Arc<Set>,
+    dated_at: Instant,
+    pub is_for_node: bool,
+    /// What the files hold now, if that is not in use. It is empty if they cannot be read.
+    refused: Option<Pems>,
+    /// When the reading began that is under way.
+    reading_since: Option<Instant>,
+}
+
+/// Reads and checks the files, and goes on reading them for as long as the result is held.
+pub(super) fn start(files: TlsFiles) -> io::Result<Arc<Mutex<Loaded>>> {
+    let pems = files.read()?;
+    let set = Arc::new(Set::parse(&files, &pems)?);
+    set.warn_of_expired(&files);
+    let (dated_at, is_for_node) = (Instant::now(), false);
+    let loaded = Loaded { pems, set, dated_at, is_for_node, refused: None, reading_since: None };
+    let loaded = Arc::new(Mutex::new(loaded));
+    let weak = Arc::downgrade(&loaded);
+    thread::Builder::new().name("tls-files".into()).spawn(move || follow(&files, &weak))?;
+    Ok(loaded)
+}
+
+fn follow(files: &TlsFiles, loaded: &Weak<Mutex<Loaded>>) {
+    loop {
+        thread::sleep(GAP);
+        let Some(loaded) = loaded.upgrade() else { return };
+        loaded.lock().reading_since = Some(Instant::now());
+        let pems = files.read();
+        let mut loaded = loaded.lock();
+        loaded.reading_since = None;
+        // Refused files are tried again, since time alone may make them valid.
+        let found = pems.as_ref().ok().cloned().unwrap_or_default();
+        match pems.and_then(|pems| loaded.take_up(files, pems)) {
+            Ok(()) => loaded.refused = None,
+            Err(error) => loaded.refuse(found, &error),
+        }
+    }
+}
+
+impl Loaded {
+    /// The set to use now. Intermediates expire out of it even while the files hang.
+    pub fn current(&mut self, files: &TlsFiles) -> Arc<Set> {
+        if self.dated_at.elapsed() >= GAP {
+            self.dated_at = Instant::now();
+            if self.set.is_outdated()
+                && let Ok(set) = Set::parse(files, &self.pems)
+            {
+                set.warn_of_expired(files);
+                self.set = Arc::new(set);
+            }
+            if self.reading_since.is_some_and(|since| since.elapsed() >= HUNG_AFTER) {
+                let why = "reading it, its key or its authorities has hung";
+                self.refuse(Pems::default(), &blame(&files.cert, why));
+            }
+        }
+        self.set.clone()
+    }
+
+    pub fn has_refused_files(&mut self, files: &TlsFiles) -> bool {
+        self.current(files);
+        self.refused.is_some()
+    }
+
+    fn take_up(&mut self, files: &TlsFiles, pems: Pems) -> io::Result<()> {
+        if pems != self.pems {
+            let (set, old) = (Set::parse(files, &pems)?, self.current(files));
+            set.may_replace(&old, self.is_for_node).map_err(|why| blame(&files.cert, why))?;
+            set.warn_of_expired(files);
+            (self.pems, self.set) = (pems, Arc::new(set));
+            tracing::info!(cert = %files.cert.display(), "reloaded the TLS certificates");
+        }
+        Ok(())
+    }
+
+    /// A reason may quote the time, so it is logged once for each state of the files.
+    fn refuse(&mut self, found: Pems, error: &io::Error) {
+        if self.refused.as_ref() != Some(&found) {
+            tracing::warn!(%error, "keeping the previous TLS certificates");
+        }
+        self.refused = Some(found);
+    }
+}
