@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use shardroot_wire::pb;
 
 use crate::fleet::check_name;
@@ -14,18 +14,33 @@ const PURGE_ROUNDS: usize = 4;
 
 type Report = Result<pb::CompactResponse>;
 
+fn check_serves(addr: &str, info: &pb::NodeInfo) -> Result<()> {
+    let why = || format!("{addr} is {} {}", info.role().name(), info.detail);
+    serves(info).then_some(()).ok_or_else(|| Error::Unavailable(why()))
+}
+
 impl Client {
     /// Removes deleted values from one shard or all, on every replica, and gives each one's address
-    /// and report. It takes as long as it takes.
+    /// and report. It takes as long as it takes. A copy that is down or catching up is reported as
+    /// still holding them. One that fails does not stop the others: its error comes once they are done.
     pub async fn compact(
         &self,
         shard: Option<ShardId>,
     ) -> Result<Vec<(String, pb::CompactResponse)>> {
         let calls = self.members().await?.into_iter().map(|addr| async move {
-            check_name(&addr, &self.route().fleet.locate(&addr).await?)?;
-            Ok((addr.clone(), self.compact_copy(&addr, shard, false).await?))
+            let info = self.route().fleet.locate(&addr).await;
+            info.iter().try_for_each(|info| check_name(&addr, info))?;
+            let report = match info.and_then(|info| check_serves(&addr, &info)) {
+                Ok(()) => self.compact_copy(&addr, shard, false).await?,
+                Err(Error::Unavailable(why)) => {
+                    let held_by = vec![format!("copy: it was not compacted: {why}")];
+                    pb::CompactResponse { held_by, ..Default::default() }
+                }
+                Err(error) => return Err(error),
+            };
+            Ok((addr, report))
         });
-        try_join_all(calls).await
+        join_all(calls).await.into_iter().collect()
     }
 
     /// As [`compact`](Self::compact), and ends every replica's history too. The values are gone
@@ -69,8 +84,7 @@ impl Client {
     async fn fence_of(&self, addr: &str) -> Result<u64> {
         let info = self.route().fleet.locate(addr).await?;
         check_name(addr, &info)?;
-        let why = || format!("{addr} is {} {}", info.role().name(), info.detail);
-        serves(&info).then_some(info.fence).ok_or_else(|| Error::Unavailable(why()))
+        check_serves(addr, &info).map(|()| info.fence)
     }
 
     /// A follower may not have heard of a new member yet.

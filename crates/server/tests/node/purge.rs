@@ -1,13 +1,30 @@
-//! A purge covers the copies that are added or filled again while it runs.
+//! Compactions and purges reach every copy that they can, also one that is added or filled meanwhile.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use shardroot_client::Config;
+use shardroot_client::{Commit, Config};
 use shardroot_server::Replica;
 
-use crate::support::{eventually, loopback, open_store, serve};
+use crate::support::{assert_says, eventually, loopback, open_store, serve};
 use crate::trio::{Puppet, Trio};
+
+#[tokio::test]
+async fn a_copy_that_is_down_stops_no_other_s_compaction() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let client = trio.client(0, Config::default());
+    client.commit(Commit::new().put(1, "k", "v")).await.unwrap();
+    trio.proxy(2).kill();
+
+    let leader = &trio.members[0].0;
+    let held = leader.behind.write().await;
+    let compaction = tokio::spawn(async move { client.compact(Some(1)).await });
+    let has_begun = async || leader.barriers.load(SeqCst) > 0 || compaction.is_finished();
+    eventually("the leader has been asked", has_begun).await;
+    drop(held);
+    assert_says(&compaction.await.unwrap().unwrap()[2].1.held_by, "it was not compacted");
+    assert!(trio.store.storage_stats().flushed_bytes > 0);
+}
 
 #[tokio::test]
 async fn a_copy_that_is_added_meanwhile_is_purged_too() {
