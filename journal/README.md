@@ -13,6 +13,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [carry-limit](carry-limit.md) | How much of a batch is copied into its record |
 | [commit-speed](commit-speed.md) | Following the library's bottleneck, stage by stage |
 | [overlapping-syncs](overlapping-syncs.md) | Several syncs of the commit log at once |
+| [held-searches](held-searches.md) | Waiting for a leader without polling |
 | [hashing](hashing.md) | Hashing many small inputs at once |
 | [commit-path](commit-path.md) | What a commit costs on nodes of one or two cores |
 | [ordering](ordering.md) | Counters, appends and conditions in the order stage |

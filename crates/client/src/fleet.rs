@@ -98,15 +98,16 @@ impl Fleet {
 
     /// Asks `addr` what it is. A stranger counts as down.
     pub async fn locate(&self, addr: &str) -> Result<pb::NodeInfo> {
-        match self.identify(addr).await? {
+        match self.identify(addr, pb::LocateRequest::default()).await? {
             Located::Ours(info) => Ok(info),
             Located::Stranger(what) => Err(Error::Unavailable(what)),
         }
     }
 
-    /// The same for a caller that has something to say of strangers.
-    pub async fn identify(&self, addr: &str) -> Result<Located> {
-        let answer = ask(addr, self.rpc(addr)?.locate(pb::LocateRequest {})).await;
+    /// The same for a caller that has something to say of strangers, or that waits for news.
+    pub async fn identify(&self, addr: &str, request: pb::LocateRequest) -> Result<Located> {
+        let limit = ASK_TIMEOUT + Duration::from_millis(request.hold_ms.into());
+        let answer = ask_within(limit, addr, self.rpc(addr)?.locate(request)).await;
         let answer = answer.and_then(|info| {
             shardroot_wire::check_version(info.version)?;
             Ok(info)
@@ -212,9 +213,17 @@ pub(crate) async fn ask<T>(
     addr: &str,
     call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
 ) -> Result<T> {
-    match tokio::time::timeout(ASK_TIMEOUT, call).await {
+    ask_within(ASK_TIMEOUT, addr, call).await
+}
+
+async fn ask_within<T>(
+    limit: Duration,
+    addr: &str,
+    call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
+) -> Result<T> {
+    match tokio::time::timeout(limit, call).await {
         Ok(Ok(response)) => Ok(response.into_inner()),
         Ok(Err(status)) => Err(Error::from(status).at(addr)),
-        Err(_) => Err(Error::Unavailable(format!("no answer in {ASK_TIMEOUT:?}")).at(addr)),
+        Err(_) => Err(Error::Unavailable(format!("no answer in {limit:?}")).at(addr)),
     }
 }

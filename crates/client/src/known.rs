@@ -18,7 +18,7 @@ pub(crate) struct Known(Mutex<Cluster>);
 
 #[derive(Default)]
 struct Cluster {
-    /// 0 while no node has given one, as lone nodes and those of older releases do not.
+    /// 0 while no node has given one, as lone nodes do not.
     nonce: u64,
     /// Until a node has served, `nonce` only says whose `map` and `generations` these are.
     is_pinned: bool,

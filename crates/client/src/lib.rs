@@ -27,6 +27,7 @@ mod reads;
 mod route;
 mod search;
 mod spread;
+mod succession;
 mod unnamed;
 mod window;
 

@@ -14,6 +14,7 @@ use crate::fleet::{self, Fleet, Rpc};
 use crate::known::Seen;
 use crate::search::{Search, Want, serves};
 use crate::spread::REPLICAS;
+use crate::succession::{Vigils, successor};
 use crate::{Error, Result};
 
 /// After this long without an answer, the client looks for a node to move to.
@@ -45,6 +46,7 @@ pub(crate) struct Route {
     pub fleet: Arc<Fleet>,
     pub partition: u32,
     pub seen: Arc<Seen>,
+    pub vigils: Vigils,
     /// Its caller has waited for room, so it would rather wait than be refused under overload.
     pub is_loader: AtomicBool,
     /// The leader's place among the members, or too high for one.
@@ -58,12 +60,13 @@ pub(crate) struct Route {
 
 impl Route {
     pub fn new(fleet: Arc<Fleet>, partition: u32) -> Arc<Self> {
-        let (is_loader, has_copies, absent, trouble) = Default::default();
+        let (vigils, is_loader, has_copies, absent, trouble) = Default::default();
         let (seen, leader) = (fleet.known.seen(partition), usize::MAX.into());
         let route = Arc::new(Self {
             fleet,
             partition,
             seen,
+            vigils,
             is_loader,
             leader,
             has_copies,
@@ -221,14 +224,15 @@ impl Route {
 
     /// Finds the node to move to while `node` is silent. Being slow is not enough: a leader must
     /// have been succeeded, and a replica must have stopped sending anything at all.
-    pub async fn rival(&self, node: &Node, want: Want) -> Result<Node> {
+    pub async fn rival(self: &Arc<Self>, node: &Node, want: Want) -> Result<Node> {
         // While there is no other, a dead node's connection will fail.
         while !self.has_copies() {
             sleep(MEMBERS_POLL).await;
         }
         if let Want::Leader { .. } = want {
-            return self.find(Want::Leader { min_term: node.info.term + 1 }, true).await;
+            return successor(self, node.info.term).await;
         }
+        let mut pause = SUSPECT_AFTER;
         loop {
             // On a slow link, the answer to this waits behind the one that is on its way.
             let received = node.line.received();
@@ -239,13 +243,15 @@ impl Route {
                     return Ok(found);
                 }
             }
-            sleep(SUSPECT_AFTER).await;
+            // A replica that is only overloaded must not be asked ever more.
+            sleep(pause).await;
+            pause = (2 * pause).min(MEMBERS_POLL);
         }
     }
 
     /// Runs a request that is safe to repeat, until a node answers it or time runs out.
     pub async fn retry<T, F>(
-        &self,
+        self: &Arc<Self>,
         want: Want,
         is_named: bool,
         call: impl FnMut(Node) -> F,
@@ -257,7 +263,11 @@ impl Route {
     }
 
     /// The same for the start of a long read, which gets a connection of its own.
-    pub async fn stream<T, F>(&self, is_named: bool, call: impl FnMut(Node) -> F) -> Result<T>
+    pub async fn stream<T, F>(
+        self: &Arc<Self>,
+        is_named: bool,
+        call: impl FnMut(Node) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T, Failure>>,
     {
@@ -266,7 +276,7 @@ impl Route {
     }
 
     async fn retry_on<T, F>(
-        &self,
+        self: &Arc<Self>,
         mut want: Want,
         is_named: bool,
         connect: impl Fn(Node) -> Result<Node>,
@@ -323,14 +333,7 @@ impl Route {
 }
 
 fn is_rollback(status: &Status) -> bool {
-    match status.metadata().get(trailers::CAUSE) {
-        Some(cause) => cause == trailers::ROLLED_BACK,
-        // Release 0.2.0 says so only in words.
-        None => {
-            status.code() == Code::FailedPrecondition
-                && status.message().contains("it was rolled back and has lost")
-        }
-    }
+    status.metadata().get(trailers::CAUSE).is_some_and(|cause| cause == trailers::ROLLED_BACK)
 }
 
 /// How one attempt failed. A node's status has more to say to its route than an [`Error`] keeps.
@@ -396,24 +399,5 @@ impl Backoff {
         if let Some(doublings) = self.failures.checked_sub(2) {
             sleep(Duration::from_millis(1 << doublings)).await;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Config;
-
-    #[tokio::test]
-    async fn a_rollback_that_a_node_of_0_2_0_reports_is_kept() {
-        let fleet = Fleet::new(Vec::new(), Config::default(), tokio::runtime::Handle::current());
-        let route = Route::new(fleet, 0);
-        route.failure(Status::failed_precondition("this node serves partition 1, not 0"));
-        route.seen.check().unwrap();
-        route.failure(Status::failed_precondition(
-            "this store is at seq 1, but the caller has seen 2: it was rolled back and has lost \
-             saved commits; bring back the newer disk, or restore a backup",
-        ));
-        route.seen.check().unwrap_err();
     }
 }

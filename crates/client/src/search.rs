@@ -1,7 +1,8 @@
 //! Finding a node to send to.
 //!
 //! Each address is asked on its own schedule, so one that hangs delays none of the others. The
-//! search starts with the likeliest, and widens only while that one does not settle it.
+//! search starts with the likeliest, and widens only while that one does not settle it. A member
+//! that has answered is not polled: it holds the next call until it has something else to say.
 
 use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
@@ -23,6 +24,8 @@ const PREFER_FOR: Duration = Duration::from_millis(50);
 /// that it is a small share of the search's age, up to the third.
 const POLL: [Duration; 3] =
     [Duration::from_millis(2), Duration::from_millis(16), Duration::from_millis(500)];
+/// How long a member may hold a call while some node serves. Until one does, it is [`LOST_AFTER`].
+const HOLD: Duration = Duration::from_secs(5);
 /// How often another partition's node is asked for its map again.
 pub(crate) const MAP_POLL: Duration = Duration::from_secs(1);
 /// How long no node may serve before the search turns to every address that it has heard of.
@@ -142,7 +145,7 @@ impl<'a> Search<'a> {
         while let Some(addr) = self.waiting.pop_front() {
             if self.asked.insert(addr.clone()) {
                 self.unheard.insert(addr.clone());
-                return self.ask(addr, Duration::ZERO);
+                return self.ask(addr, Duration::ZERO, None);
             }
         }
         if self.is_lost() {
@@ -151,13 +154,16 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn ask(&mut self, addr: String, after: Duration) {
+    fn ask(&mut self, addr: String, after: Duration, known: Option<pb::NodeInfo>) {
+        let hold = known.as_ref().map(|_| if self.lost_at.is_some() { LOST_AFTER } else { HOLD });
+        let request =
+            pb::LocateRequest { known, hold_ms: hold.unwrap_or_default().as_millis() as u32 };
         let (route, is_named, lost) = (self.route, self.is_named, self.is_lost());
         self.asking.push(Box::pin(async move {
             if !after.is_zero() {
                 sleep(after).await;
             }
-            let found = visit(route, &addr, is_named, lost).await;
+            let found = visit(route, &addr, request, is_named, lost).await;
             (addr, found)
         }));
     }
@@ -166,6 +172,7 @@ impl<'a> Search<'a> {
     fn weigh(&mut self, addr: String, found: Result<Found>) -> Result<Option<Node>> {
         let age = self.started.elapsed();
         let mut pause = (age / 32).clamp(age.clamp(POLL[0], POLL[1]), POLL[2]);
+        let mut known = None;
         self.unheard.remove(&addr);
         match found {
             Err(Error::Unavailable(why)) => self.route.note_trouble(why),
@@ -191,11 +198,12 @@ impl<'a> Search<'a> {
                 if self.is_lost() {
                     self.try_next(self.route.fleet.known.mapped(self.route.partition));
                 }
+                (known, pause) = (Some(node.info.clone()), pause.min(POLL[1]));
                 self.try_next(node.info.members);
                 self.try_next(vec![node.info.leader]);
             }
         }
-        self.ask(addr, pause);
+        self.ask(addr, pause, known);
         Ok(None)
     }
 
@@ -256,9 +264,15 @@ pub(crate) fn serves(info: &pb::NodeInfo) -> bool {
     matches!(info.role(), Role::Leader | Role::Follower) && info.head.is_some()
 }
 
-async fn visit(route: &Route, addr: &str, is_named: bool, lost: bool) -> Result<Found> {
+async fn visit(
+    route: &Route,
+    addr: &str,
+    request: pb::LocateRequest,
+    is_named: bool,
+    lost: bool,
+) -> Result<Found> {
     let fleet = &route.fleet;
-    let info = match fleet.identify(addr).await? {
+    let info = match fleet.identify(addr, request).await? {
         Located::Ours(info) => info,
         Located::Stranger(what) => return Ok(Found::Stranger(what)),
     };

@@ -265,7 +265,7 @@ impl<T: Traffic> Pump<T> {
         None
     }
 
-    async fn stream(&mut self, route: &Route, node: &Node, pause: &mut Backoff) -> Left {
+    async fn stream(&mut self, route: &Arc<Route>, node: &Node, pause: &mut Backoff) -> Left {
         self.window.rewind();
         self.traffic.restart(node, &mut self.window);
         self.release();

@@ -1,6 +1,7 @@
 //! The timers of one stream: when to check deadlines, to look for a rival, and to leave.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
@@ -14,7 +15,7 @@ use crate::search::Want;
 const LEASE: Duration = Duration::from_secs(5);
 
 pub(super) struct Watch<'a> {
-    route: &'a Route,
+    route: &'a Arc<Route>,
     node: &'a Node,
     want: Want,
     opened: Instant,
@@ -35,7 +36,7 @@ pub(super) enum Alarm {
 }
 
 impl<'a> Watch<'a> {
-    pub fn new(route: &'a Route, node: &'a Node, want: Want, period: Duration) -> Self {
+    pub fn new(route: &'a Arc<Route>, node: &'a Node, want: Want, period: Duration) -> Self {
         let (now, tick) = (Instant::now(), Box::pin(sleep(period)));
         let (opened, heard, idle, is_outdated) = (now, now, false, false);
         Self { route, node, want, opened, heard, idle, is_outdated, period, tick, rival: None }

@@ -5,6 +5,7 @@ mod commits;
 mod dump;
 mod health;
 mod history;
+mod locate;
 mod outbox;
 mod parcel;
 mod queries;
@@ -52,6 +53,7 @@ pub(crate) struct Service {
     /// When the last barrier of [`keeps_up`](Self::keeps_up) that passed was asked for.
     kept_up: Mutex<Option<Instant>>,
     history: History,
+    mirror: locate::Mirror,
     read_threads: read_threads::ReadThreads,
     cold_threads: reads::ColdThreads,
     /// One permit for each thread that may be compacting, which can take hours.
@@ -69,6 +71,7 @@ impl Service {
             stopping: CancellationToken::new(),
             kept_up: Mutex::default(),
             history: History::new(),
+            mirror: locate::Mirror::default(),
             read_threads: read_threads::ReadThreads::start(),
             cold_threads: reads::ColdThreads::new(memory),
             compactions: Arc::new(Semaphore::new(COMPACTIONS)),

@@ -104,8 +104,8 @@ impl store_server::Store for Rpc {
         Ok(Response::new(pb::ListRetentionResponse { rules }))
     }
 
-    async fn locate(&self, _: Request<pb::LocateRequest>) -> Result<Response<pb::NodeInfo>> {
-        Ok(Response::new(self.0.info()))
+    async fn locate(&self, request: Request<pb::LocateRequest>) -> Result<Response<pb::NodeInfo>> {
+        Ok(Response::new(self.0.locate(request.into_inner()).await))
     }
 
     async fn map(&self, _: Request<pb::MapRequest>) -> Result<Response<pb::PartitionMap>> {

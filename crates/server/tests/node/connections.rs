@@ -42,7 +42,7 @@ async fn window(addr: &str, dial: fn(&str, Option<&Tls>) -> std::io::Result<Chan
     let tap = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let channel = dial(&tap.local_addr().unwrap().to_string(), None).unwrap();
     let mut rpc = pb::store_client::StoreClient::new(channel);
-    tokio::spawn(async move { rpc.locate(pb::LocateRequest {}).await });
+    tokio::spawn(async move { rpc.locate(pb::LocateRequest::default()).await });
     let (mut caller, _) = tap.accept().await.unwrap();
     let (mut from_node, mut to_node) = TcpStream::connect(addr).await.unwrap().into_split();
     tokio::spawn(async move { tokio::io::copy(&mut caller, &mut to_node).await });

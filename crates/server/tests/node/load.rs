@@ -139,7 +139,7 @@ async fn a_crowd_of_clients_does_not_keep_peers_out() {
     peer.clone().oneshot(call.unwrap()).await.unwrap();
     sleep(Duration::from_millis(400)).await;
     // A new connection would be turned away, so this one has been kept.
-    StoreClient::new(peer).locate(pb::LocateRequest {}).await.unwrap();
+    StoreClient::new(peer).locate(pb::LocateRequest::default()).await.unwrap();
 
     drop(first);
     eventually("there is room again", async || connect().await.is_ok()).await;

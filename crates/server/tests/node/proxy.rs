@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -30,25 +31,29 @@ pub struct Proxy {
     target: Arc<Mutex<Option<SocketAddr>>>,
     flow: watch::Sender<Flow>,
     cuts: watch::Sender<()>,
-    alteration: Alteration,
+    tap: Arc<Tap>,
 }
 
-/// Bytes to look for, and what the first of them becomes.
-type Alteration = Arc<Mutex<Option<(&'static [u8], u8)>>>;
+#[derive(Default)]
+struct Tap {
+    /// Bytes to look for, and what the first of them becomes.
+    alteration: Mutex<Option<(&'static [u8], u8)>>,
+    carried: AtomicU64,
+}
 
 impl Proxy {
     pub async fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let addr = listener.local_addr().unwrap().to_string();
         let (flow, cuts) = (watch::Sender::new(Flow::Open), watch::Sender::new(()));
-        let (target, alteration) = Default::default();
-        let proxy = Self { addr, target, flow: flow.clone(), cuts: cuts.clone(), alteration };
-        let (target, alteration) = (proxy.target.clone(), proxy.alteration.clone());
+        let (target, tap) = Default::default();
+        let proxy = Self { addr, target, flow: flow.clone(), cuts: cuts.clone(), tap };
+        let (target, tap) = (proxy.target.clone(), proxy.tap.clone());
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
                 let Some(target) = *target.lock() else { continue };
                 let (flow, cuts) = (flow.subscribe(), cuts.subscribe());
-                tokio::spawn(relay(client, target, flow, cuts, alteration.clone()));
+                tokio::spawn(relay(client, target, flow, cuts, tap.clone()));
             }
         });
         proxy
@@ -64,7 +69,12 @@ impl Proxy {
 
     /// Changes the first of `bytes` the next time that they pass.
     pub fn alter_once(&self, bytes: &'static [u8], to: u8) {
-        *self.alteration.lock() = Some((bytes, to));
+        *self.tap.alteration.lock() = Some((bytes, to));
+    }
+
+    /// The bytes that have passed, either way.
+    pub fn carried(&self) -> u64 {
+        self.tap.carried.load(SeqCst)
     }
 
     /// As if the node had died.
@@ -84,7 +94,7 @@ async fn relay(
     target: SocketAddr,
     flow: watch::Receiver<Flow>,
     mut cuts: watch::Receiver<()>,
-    alteration: Alteration,
+    tap: Arc<Tap>,
 ) {
     let Ok(mut node) = TcpStream::connect(target).await else { return };
     client.set_nodelay(true).and(node.set_nodelay(true)).unwrap();
@@ -92,15 +102,15 @@ async fn relay(
     tokio::select! {
         biased;
         _ = cuts.changed() => {}
-        _ = copy(from_client, to_node, &alteration, flow.clone(), |flow| *flow != Flow::Frozen) => {}
-        _ = copy(from_node, to_client, &alteration, flow, |it| !matches!(it, Flow::Deaf | Flow::Frozen)) => {}
+        _ = copy(from_client, to_node, &tap, flow.clone(), |flow| *flow != Flow::Frozen) => {}
+        _ = copy(from_node, to_client, &tap, flow, |it| !matches!(it, Flow::Deaf | Flow::Frozen)) => {}
     }
 }
 
 async fn copy(
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
-    alteration: &Alteration,
+    tap: &Tap,
     mut flow: watch::Receiver<Flow>,
     passes: fn(&Flow) -> bool,
 ) -> Option<()> {
@@ -113,7 +123,8 @@ async fn copy(
             Flow::Narrow => sleep(Duration::from_micros(3 * count as u64)).await,
             _ => {}
         }
-        alteration.lock().take_if(|(bytes, to)| {
+        tap.carried.fetch_add(count as u64, SeqCst);
+        tap.alteration.lock().take_if(|(bytes, to)| {
             let found = buffer[..count].windows(bytes.len()).position(|it| it == *bytes);
             found.map(|at| buffer[at] = *to).is_some()
         });

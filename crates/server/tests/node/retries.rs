@@ -118,7 +118,8 @@ async fn only_a_commit_that_no_one_sent_is_refused_when_time_runs_out() {
 #[tokio::test]
 async fn an_attempt_from_before_a_restart_does_not_run() {
     let mut rig = Rig::start().await;
-    let fence = Some(rig.rpc().locate(pb::LocateRequest {}).await.unwrap().into_inner().fence);
+    let fence =
+        Some(rig.rpc().locate(pb::LocateRequest::default()).await.unwrap().into_inner().fence);
     rig.stop().await;
     rig.resume().await;
     let delayed = pb::CommitRequest { fence, ..request(numbered(0).id("slow", 1)) };

@@ -1,0 +1,60 @@
+//! Holds a `Locate` until the node has news for its caller.
+//!
+//! Callers that wait for a leader would otherwise poll, and a crowd's polls can take the very
+//! cores that the election and the commits need.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardroot_wire::pb;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::Service;
+
+/// The longest that a call is held.
+const LONGEST_HOLD: Duration = Duration::from_secs(30);
+/// How often the node looks at itself while any call is held, however many are.
+const LOOK_GAP: Duration = Duration::from_millis(2);
+
+/// What the node last saw of itself, while any call is held.
+#[derive(Default)]
+pub(super) struct Mirror(Mutex<Option<watch::Sender<pb::NodeInfo>>>);
+
+impl Service {
+    pub(super) async fn locate(self: &Arc<Self>, request: pb::LocateRequest) -> pb::NodeInfo {
+        if let Some(known) = request.known.map(gist) {
+            let hold = Duration::from_millis(request.hold_ms.into()).min(LONGEST_HOLD);
+            timeout(hold, self.follow_self().wait_for(|now| *now != known)).await.ok();
+        }
+        self.info()
+    }
+
+    fn follow_self(self: &Arc<Self>) -> watch::Receiver<pb::NodeInfo> {
+        let now = gist(self.info());
+        let mut mirror = self.mirror.0.lock();
+        let sender = mirror.get_or_insert_with(|| {
+            tokio::spawn(self.clone().look_while_wanted());
+            watch::Sender::new(now)
+        });
+        sender.subscribe()
+    }
+
+    async fn look_while_wanted(self: Arc<Self>) {
+        loop {
+            sleep(LOOK_GAP).await;
+            let now = gist(self.info());
+            let mut mirror = self.mirror.0.lock();
+            // Dropping the sender answers every held call, so none delays a stop.
+            mirror.take_if(|sender| sender.is_closed() || self.stopping.is_cancelled());
+            let Some(sender) = &*mirror else { return };
+            sender.send_if_modified(|seen| std::mem::replace(seen, now) != *seen);
+        }
+    }
+}
+
+/// Leaves out what changes all the time, and does not decide where a request goes.
+fn gist(info: pb::NodeInfo) -> pb::NodeInfo {
+    pb::NodeInfo { head: None, detail: String::new(), ..info }
+}
