@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::{Error, Result, Seq, ShardId};
+use crate::{Error, Flaw, Result, Seq, ShardId};
 
 /// A directory of the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -229,8 +229,13 @@ impl Name {
     }
 
     /// The error that says what is wrong with this file's saved bytes.
-    pub fn damaged(self, detail: impl Into<String>) -> Error {
+    pub fn damaged(self, detail: impl Into<Flaw>) -> Error {
         Error::Damaged { file: self.path(), shard: self.shard(), detail: detail.into() }
+    }
+
+    /// The error that says the disk cannot give this file's saved bytes.
+    pub fn unreadable(self, source: &io::Error) -> Error {
+        self.damaged(Flaw::Unreadable(source.to_string()))
     }
 
     /// The error that says the disk failed on this file.

@@ -60,7 +60,7 @@ use shardroot_types::{commit, error, prefetch};
 pub use catalog::Info;
 pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appended_key, limits};
 pub use delivery::{Delivery, Sending};
-pub use error::{Cause, CommitError, Error, Result};
+pub use error::{Cause, CommitError, Error, Flaw, Result};
 pub use governor::{Charge, Memory, Use};
 pub use maintenance::{Compacted, ShardStats, StorageStats};
 pub use open::{Recovery, connection_limit};

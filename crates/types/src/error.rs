@@ -9,8 +9,29 @@ use crate::{Seq, ShardId};
 /// The result of anything but a commit.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// How the detail of damage begins if the disk gave an error, and not wrong bytes.
-pub const UNREADABLE: &str = "it cannot be read";
+/// What is wrong with a damaged file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Flaw {
+    /// Its bytes are wrong or missing, in this way.
+    #[error("{0}")]
+    Corrupt(String),
+    /// The disk gave this error. Unlike wrong bytes, that may pass.
+    #[error("it cannot be read: {0}")]
+    Unreadable(String),
+}
+
+impl<T: Into<String>> From<T> for Flaw {
+    fn from(how: T) -> Self {
+        Flaw::Corrupt(how.into())
+    }
+}
+
+/// Reports give it in words.
+impl serde::Serialize for Flaw {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
 
 /// Why a store could not be opened or read.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -47,7 +68,7 @@ pub enum Error {
         /// The shard that it belongs to, if it belongs to one.
         shard: Option<ShardId>,
         /// What is wrong with it.
-        detail: String,
+        detail: Flaw,
     },
     /// The history asked for is gone. Start again from a dump or a backup.
     #[error(
@@ -78,7 +99,7 @@ impl Error {
 
     /// Whether it is damage that the disk reported. Unlike wrong bytes, that may pass.
     pub fn is_unreadable(&self) -> bool {
-        matches!(self, Error::Damaged { detail, .. } if detail.starts_with(UNREADABLE))
+        matches!(self, Error::Damaged { detail: Flaw::Unreadable(_), .. })
     }
 
     /// Whether the disk failed, and not for lack of room.

@@ -13,7 +13,7 @@ pub mod roots;
 pub use bytes::Bytes;
 pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appended_key, limits};
 pub use cursor::{Cursor, Origin};
-pub use error::{Cause, CommitError, Error, Result};
+pub use error::{Cause, CommitError, Error, Flaw, Result};
 pub use history::{Change, Info, Selection};
 pub use proof::Proof;
 pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned, prefix_end};

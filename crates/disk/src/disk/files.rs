@@ -13,7 +13,6 @@ use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 use super::calls::CallWatch;
 use super::relief::Relief;
 use super::{Disk, File, Lock, Mode, Space, Watch};
-use crate::error::UNREADABLE;
 use crate::names::{Dir, Extent, Name};
 use crate::{Error, Result, watermark};
 
@@ -51,10 +50,6 @@ pub struct Handle {
 
 fn dir_error(dir: Dir) -> impl FnOnce(io::Error) -> Error {
     move |source| Error::Io { file: Path::new(".").join(dir.path()), source: source.into() }
-}
-
-fn unreadable(name: Name, error: io::Error) -> Error {
-    name.damaged(format!("{UNREADABLE}: {error}"))
 }
 
 impl Files {
@@ -96,7 +91,7 @@ impl Files {
     fn look_up<T>(&self, name: Name, call: impl Fn() -> io::Result<T>) -> Result<Option<T>> {
         match self.disk.inode_checked(name, call) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                Err(unreadable(name, error))
+                Err(name.unreadable(&error))
             }
             result => name.if_present(result),
         }
@@ -328,7 +323,7 @@ impl Handle {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    return Err(unreadable(self.name, error));
+                    return Err(self.name.unreadable(&error));
                 }
                 Err(error) => return Err(self.name.failed(error)),
             }

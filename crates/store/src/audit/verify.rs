@@ -13,7 +13,7 @@ use super::tail;
 use crate::catalog::LogFile;
 use crate::disk::Files;
 use crate::env::Pool;
-use crate::error::UNREADABLE;
+use crate::error::Flaw;
 use crate::format::{Label, Name};
 use crate::log::check_gap;
 use crate::observer::{Snapshot, Status, look_again};
@@ -44,7 +44,7 @@ pub struct Damage {
     /// The shard that it belongs to, if it belongs to one.
     pub shard: Option<ShardId>,
     /// What is wrong with it.
-    pub detail: String,
+    pub detail: Flaw,
 }
 
 /// One file to check.
@@ -205,7 +205,7 @@ impl Task {
             let error = match snapshot.checked(Ok(error))? {
                 // A bad sector is damage too, and must not end the search for more.
                 Error::Io { source, .. } if source.raw_os_error() == Some(libc::EIO) => {
-                    self.name().damaged(format!("{UNREADABLE}: {source}"))
+                    self.name().unreadable(&source)
                 }
                 error => error,
             };

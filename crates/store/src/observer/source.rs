@@ -129,5 +129,5 @@ impl Source {
 /// The error for a saved commit whose record should be in the commit log, and is not.
 pub(super) fn unreadable(seq: Seq) -> Error {
     let detail = format!("the record of commit {seq} cannot be read");
-    Error::Damaged { file: Dir::Commits.path().into(), shard: None, detail }
+    Error::Damaged { file: Dir::Commits.path().into(), shard: None, detail: detail.into() }
 }

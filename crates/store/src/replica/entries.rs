@@ -80,7 +80,7 @@ impl ReplicaLog {
         found.filter(|(record, _)| record.header.index == index).ok_or_else(|| Error::Damaged {
             file: crate::format::Dir::Commits.path().into(),
             shard: None,
-            detail: format!("record {index} cannot be found"),
+            detail: format!("record {index} cannot be found").into(),
         })
     }
 }

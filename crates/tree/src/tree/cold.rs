@@ -42,7 +42,8 @@ impl ColdLog {
                 after = entry::check(&bytes, shard, after).map_err(|offset| Error::Damaged {
                     file: extent.file.path(),
                     shard: Some(shard),
-                    detail: format!("bad log entry at byte {}", extent.offset + offset as u64),
+                    detail: format!("bad log entry at byte {}", extent.offset + offset as u64)
+                        .into(),
                 })?;
                 root = entry::advance(root, &bytes);
                 log.append(&bytes);
