@@ -98,6 +98,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [peers](peers.md) | Setting up other stores fairly |
 | [fleet-0.1.0](fleet-0.1.0.md) | The runs on 30 to 999 machines before the first release |
 | [fleet](fleet.md) | Testing hundreds of machines |
+| [figures-0.2.0](figures-0.2.0.md) | What 0.2.0 measured on one machine, and what its gains cost |
 | [figures-0.1.0](figures-0.1.0.md) | The measurements that the first release's manual had |
 
 ## Patches
