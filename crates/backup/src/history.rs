@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
+use shardroot_store::catalog::Lineage;
 use shardroot_store::env::Env;
 use shardroot_store::format::batch::Batch;
 use shardroot_store::format::entry::{put_bytes, take_bytes};
@@ -78,7 +79,7 @@ fn patiently<T, E>(read: impl Fn() -> Result<T, E>, may_pass: impl Fn(&E) -> boo
     read()
 }
 
-/// Whether the store shows that it did not pass through `earlier`, an image of no higher `seq`.
+/// Whether the store fails to show that it passed through `earlier`, an image of no higher `seq`.
 /// One that was copied or rolled back may have taken another course.
 pub fn leaves(snapshot: &Snapshot, earlier: &Image) -> Result<bool> {
     if snapshot.head().seq == earlier.head().seq {
@@ -86,7 +87,7 @@ pub fn leaves(snapshot: &Snapshot, earlier: &Image) -> Result<bool> {
     }
     Ok(match batch_after(snapshot, earlier.head().seq)? {
         Some(batch) => !earlier.is_followed_by(&batch),
-        None => earlier.cannot_lead_to(snapshot.catalog()),
+        None => earlier.lineage(snapshot.catalog()) != Lineage::Follows,
     })
 }
 

@@ -202,7 +202,6 @@ fn a_rollback_that_was_refused_as_behind_stays_refused_too() {
 }
 
 #[test]
-#[should_panic(expected = "Err(Gap")]
 fn a_rollback_is_refused_by_a_first_try_that_comes_after_its_dates_are_thinned() {
     expect_refusal_long_after_a_rollback(None, false);
 }

@@ -4,6 +4,7 @@ mod clocks;
 mod damage;
 mod faulty;
 mod interruptions;
+mod lineage;
 mod lines;
 mod moments;
 mod restoring;

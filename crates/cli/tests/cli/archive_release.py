@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Makes a release's archives for `upgrade.rs`: archive_release.py PROGRAM VERSION KIND...
 
-The kinds are `partition` and `lone`. Both send the requests that an earlier archive has.
+The kinds are `partition` and `lone`, which send an earlier archive's requests, and `pinned`.
 """
 
 import json
@@ -29,11 +29,13 @@ class Release:
         self.requests = Path("requests.jsonl").read_text().splitlines(keepends=True)
         self.sent = 0
 
-    def run(self, command: str, text: str = "") -> str:
-        return subprocess.check_output([self.program, *command.split()], input=text, text=True)
+    def run(self, command: str, text: str = "", *, check: bool = True) -> str:
+        args = [self.program, *command.split()]
+        done = subprocess.run(args, input=text, text=True, stdout=subprocess.PIPE, check=check)
+        return done.stdout
 
-    def serve(self, flags: str) -> subprocess.Popen[bytes]:
-        command = [self.program, "serve", "--history", "1GiB", "--log", "error", *flags.split()]
+    def serve(self, flags: str, history: str = "1GiB") -> subprocess.Popen[bytes]:
+        command = [self.program, "serve", "--history", history, "--log", "error", *flags.split()]
         node = self.nodes.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
         self.nodes.callback(node.kill)
         assert node.stdout
@@ -102,6 +104,24 @@ class Release:
         shutil.copytree("closed", "crashed", ignore=shutil.ignore_patterns("reserve"))
         self.run("apply --history 1GiB --dir closed", '{"ops":[]}')
 
+    def pinned(self) -> None:
+        """A closed store whose history has a gap, behind the segments that a reader pinned."""
+        node = self.serve(f"--dir store --create --shards 2 --listen {ADDRS[0]}", "2MiB")
+        puts = [{"op": "put", "shard": 0, "key": str(n), "value": "v" * 50_000} for n in range(9)]
+        commit = f"apply --addr {ADDRS[0]}", json.dumps({"ops": puts})
+        self.run(*commit)
+        dump = [self.program, "dump", "--dir", "store"]
+        with subprocess.Popen(dump, stdout=subprocess.PIPE) as reader:
+            assert reader.stdout
+            assert reader.stdout.readline()
+            for _ in range(24):
+                self.run(*commit)
+                time.sleep(0.5)
+                self.run(f"compact --shard 0 --addr {ADDRS[0]}", check=False)
+            node.terminate()
+            node.wait()
+            reader.kill()
+
 
 def without_spare_space(member: tarfile.TarInfo) -> tarfile.TarInfo:
     member.uname = member.gname = ""
@@ -117,7 +137,7 @@ def main() -> None:
         with tempfile.TemporaryDirectory() as home, chdir(home):
             with ExitStack() as nodes:
                 release = Release(path, version, nodes)
-                {"partition": release.partition, "lone": release.lone}[kind]()
+                getattr(release, kind)()
             name = version if kind == "partition" else f"{version}-{kind}"
             with tarfile.open(HERE / f"release-{name}.tar.gz", "x:gz") as archive:
                 for entry in sorted(Path().iterdir()):

@@ -1,7 +1,7 @@
 //! Whether a store passed through an image's root.
 
 use super::Image;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Lineage};
 use crate::format::batch::Batch;
 use crate::format::entry;
 use crate::{Map, Root, ShardId};
@@ -23,9 +23,23 @@ impl Image {
         self.course().is_followed_by(batch)
     }
 
-    /// Whether `later`, a catalog of the same store at a higher `seq`, shows by itself that it took
-    /// another course. It is for when history is gone, and a false answer proves nothing.
-    pub fn cannot_lead_to(&self, later: &Catalog) -> bool {
+    /// The [line](crate::catalog::Lines) of its last commit.
+    pub fn line(&self) -> u64 {
+        self.catalog.overview.lines.of(self.head().seq)
+    }
+
+    /// How `later`, a catalog of the same store at a higher `seq`, stands to this root. It needs no
+    /// history.
+    pub fn lineage(&self, later: &Catalog) -> Lineage {
+        match self.is_contradicted_by(later) {
+            true => Lineage::Parted,
+            false => later.overview.lines.lineage(self.head(), self.line()),
+        }
+    }
+
+    /// A machine that is put back together with its memory stays in its line, so only its contents
+    /// can show that.
+    fn is_contradicted_by(&self, later: &Catalog) -> bool {
         let (own, at) = (&self.catalog, self.catalog.position());
         let mut shards = own.written().chain(later.written()).map(|(shard, _)| shard);
         let has_other_shard = shards.any(|shard| {
@@ -39,10 +53,7 @@ impl Image {
         // While a clock is behind, the last commit's date is still open.
         let settled = at.head.seq + u64::from(own.overview.timeline.behind_since.is_none());
         let has_other_dates = dates.any(|&(date, seq)| seq < settled && date > last_date);
-        // Receipts are not thinned as dates are, but only a commit with an identity has one.
-        has_other_shard
-            || has_other_dates
-            || later.clients.lacks_a_commit_of(&own.clients, &later.overview.forgotten)
+        has_other_shard || has_other_dates
     }
 }
 

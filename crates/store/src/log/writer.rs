@@ -136,13 +136,18 @@ impl Writer {
     /// every step, since a second sync alone would prove nothing.
     pub fn void_after(&mut self, mut last: Position) -> Result<()> {
         last.end = last.end.max(self.floor);
-        if self.touched > last.end {
+        if self.has_passed(&last) {
             // Its other lanes have yet to hear of the error that is being dealt with.
             self.open = None;
             self.files.clone().voiding(|| self.blank(last.end, self.touched.segment))?;
         }
         (self.last, self.touched) = (last, last.end);
         Ok(())
+    }
+
+    /// Whether a record may have been written after `last`.
+    pub fn has_passed(&self, last: &Position) -> bool {
+        self.touched > last.end.max(self.floor)
     }
 
     /// If the last thing written is the record at `saved_index`, makes the next one start a new

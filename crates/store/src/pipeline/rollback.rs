@@ -27,6 +27,9 @@ impl Pipeline {
         }
         let last =
             unsaved.last().map_or_else(|| self.shared.ledger.lock().saved(), Record::position);
+        if self.shared.writer.lock().has_passed(&last) {
+            self.sequencer.lock().start_line();
+        }
         let undisturbed = self.shared.files.look_for_disturbance();
         let voided = undisturbed.and_then(|()| self.shared.writer.lock().void_after(last));
         if voided.is_ok() {

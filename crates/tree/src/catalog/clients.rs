@@ -116,23 +116,6 @@ impl Clients {
         }
     }
 
-    /// Whether it proves that some client's last commit in `other` was not saved here.
-    pub fn lacks_a_commit_of(&self, other: &Self, forgotten: &Forgotten) -> bool {
-        other.all().any(|(name, client)| {
-            let last = client.receipts.len().checked_sub(1).and_then(|at| client.receipts.get(at));
-            last.is_some_and(|&(number, Receipt { seq, .. }, _)| {
-                let since = client.transient.then(|| seq.saturating_sub(1));
-                let id = Identity { since, ..Identity::new(name.clone(), number) };
-                // A client that was dropped may have come back, and used its numbers again.
-                if forgotten.covers(&id) || self.traces.covers(name, number) {
-                    return false;
-                }
-                let is_unsaved = || self.would_remember(&id, forgotten);
-                self.receipt(&id).map_or_else(is_unsaved, |(own, _)| own.seq != seq)
-            })
-        })
-    }
-
     /// Takes in the identities that one batch saved.
     pub fn apply(&mut self, summary: &Summary, forgotten: &mut Forgotten) {
         for saved in &summary.clients {
@@ -301,33 +284,6 @@ mod tests {
         assert!(clients.would_remember(&id(1, 6), &forgotten));
         save(&mut clients, &mut forgotten, 200_000, &id(1, 6));
         assert!(!clients.would_remember(&id(1, 5), &forgotten));
-    }
-
-    #[test]
-    fn a_table_lacks_no_commit_of_its_own_past_whatever_it_has_forgotten() {
-        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
-        let mut past = Vec::new();
-        for seq in 1..400_000 {
-            // Each kind is dropped in time, and the passing ones come back with the same number.
-            let id = match seq % 8 {
-                0 => Identity { settled_below: seq, ..Identity::new("busy", seq) },
-                1..4 => Identity {
-                    since: Some(seq - 1),
-                    ..Identity::new(format!("p{}", seq % 120_000), 1)
-                },
-                _ => Identity::new(format!("n{seq}"), 1),
-            };
-            save(&mut clients, &mut forgotten, seq, &id);
-            if seq % 100_000 == 99_999 || seq == 8 {
-                assert!(
-                    !past.iter().any(|past| clients.lacks_a_commit_of(past, &forgotten)),
-                    "{seq}"
-                );
-                past.push(clients.clone());
-            }
-        }
-        assert!(clients.highest(b"n4").is_none() && forgotten.last_seq > 0);
-        assert!(past[0].lacks_a_commit_of(&past[1], &Forgotten::default()));
     }
 
     #[test]

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use ages::Ages;
 pub use clients::{Client, Clients, Forgotten};
-pub use lines::Lines;
+pub use lines::{Lineage, Lines};
 pub use page::ShardPage;
 pub use points::Points;
 pub use shard::{LogFile, ShardState};
@@ -155,7 +155,7 @@ impl Catalog {
         overview.timeline.advance(&overview.position, position.time);
         overview.stalls.follow(&record.summary);
         if record.summary.commits > 0 {
-            overview.lines.advance(overview.position.head.seq, record.summary.line);
+            overview.lines.advance(overview.position.head, record.summary.line);
         }
         if let Some(note) = &record.note {
             overview.note = Some((position.index, note.clone()));

@@ -52,6 +52,8 @@ pub(super) struct Sequencer {
     seq: Seq,
     time: u64,
     date: LastDate,
+    /// The [line](crate::catalog::Lines) of its own next batch.
+    line: u64,
     draft: Draft,
     /// Earlier batches that the write stage may not have shown to the trees. That stage ends by
     /// replacing a batch, which ends these references.
@@ -100,6 +102,7 @@ impl Sequencer {
             seq: last.head.seq,
             time: last.time,
             date,
+            line: 0,
             draft: Draft::new(shards),
             unsealed: VecDeque::new(),
             round: 0,
@@ -129,6 +132,11 @@ impl Sequencer {
         for client in self.clients.values_mut() {
             client.saved_by.take_if(|index| *index > last.index);
         }
+    }
+
+    /// A copy of the directory may have a record that was just voided, so its line ends there.
+    pub fn start_line(&mut self) {
+        self.line = self.line.wrapping_add(1).max(1);
     }
 
     fn flight(&mut self, term: u64, note: Option<Bytes>, batch: Batch, own: bool) -> Flight {
@@ -239,6 +247,8 @@ impl Pipeline {
             ordered.flight = Some(sequencer.flight(term, Some(note), batch, true));
         } else {
             if sequencer.role.replace(role) != Some(role) {
+                // Each open and each term draws a fence.
+                sequencer.line = state.fence.max(1);
                 sequencer.clients.clear();
                 sequencer.used = Used::default();
                 sequencer.rules = Rules::default();
@@ -255,6 +265,7 @@ impl Pipeline {
             ordered.verdicts = Round::new(self, sequencer, fence, disks).run(queued);
             if !sequencer.draft.is_empty() {
                 let mut batch = sequencer.draft.finish(self.shared.env.clock.wall_micros());
+                batch.summary.line = sequencer.line;
                 sequencer.date.apply(&self.shared, &mut batch.summary);
                 ordered.flight = Some(sequencer.flight(term, None, batch, true));
             }
