@@ -92,7 +92,7 @@ impl Watch {
             batch = batches.message() => batch.ok().flatten(),
             _ = rival => None,
         };
-        let batch = batch.filter(|it| it.after_seq.is_none_or(|seq| seq == self.cursor.seq));
+        let batch = batch.filter(|it| it.after_seq == Some(self.cursor.seq));
         self.open.take_if(|_| batch.is_none());
         batch
     }

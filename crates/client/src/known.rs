@@ -96,7 +96,7 @@ impl Known {
             match map.partitions.binary_search_by_key(&new.id, |held| held.id) {
                 Ok(at) => {
                     let held = &mut map.partitions[at];
-                    // Older releases give no version, so theirs counts as news.
+                    // A partition that is still being founded has no version, and its plan may change.
                     let version = if new.version == 0 { u64::MAX } else { new.version };
                     if (held.generation, held.version) <= (new.generation, version) {
                         *held = new;

@@ -97,7 +97,7 @@ impl Upgrade {
 
         rig.kill(0);
         let serve = ["serve", "--cluster=test", "--listen", &rig.addr(0)];
-        binary(&self.old).args(serve).dir(rig.path(0)).run().fails_with("version 2");
+        binary(&self.old).args(serve).dir(rig.path(0)).run().fails_with("version 3");
         rig.start(0);
         rig.healthy();
         figures.iter().for_each(|figures| check(figures, 3000.0));

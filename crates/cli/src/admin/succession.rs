@@ -93,9 +93,9 @@ fn may_have_left(old: &Description, new: &[Description]) -> bool {
     seq_of(old) > 0 && !new.iter().filter(|it| it.seed.is_some()).any(is_same)
 }
 
-/// The last commit that `node` holds. Release 0.2.0 gives only its root.
+/// The last commit that `node` holds.
 pub fn seq_of(node: &Description) -> u64 {
-    [&node.last_head, &node.head].into_iter().flatten().map(|head| head.seq).max().unwrap_or(0)
+    node.last_head.as_ref().map_or(0, |head| head.seq)
 }
 
 fn seed_seq(nodes: &[Description]) -> u64 {

@@ -66,7 +66,7 @@ async fn replace(args: &Args) -> Result<Placement> {
                 false => error,
             })?;
         }
-        (None, Some(_)) => check_has_left(&fleet, &placement, &reports, args).await?,
+        (None, Some(_)) => check_has_left(&fleet, &placement, args).await?,
         (Some(_), Some(_)) => bail!("{} is already a node of that partition", args.new),
         (None, None) => bail!("{} has already been replaced by another node", args.old),
     }
@@ -118,25 +118,12 @@ async fn admit(
 
 /// The new node is a member, and the old one is not. That is so after an earlier run, and also if
 /// the two were given in the wrong order, after which the operator would delete a member's data.
-async fn check_has_left(
-    fleet: &Fleet,
-    placement: &Placement,
-    reports: &[Report],
-    args: &Args,
-) -> Result<()> {
+async fn check_has_left(fleet: &Fleet, placement: &Placement, args: &Args) -> Result<()> {
     let Args { old, new, .. } = args;
     let was_member = match fleet.describe(old, ASKING).await {
         Ok(node) => node.seat.is_some_and(|seat| seat.partition == placement.partition),
         Err(_) => {
-            let leader = fleet::leader(reports).map(|(_, node)| node.release.as_str());
-            let may = may_have_left(old, placement, leader);
-            if may && !may_have_left(old, placement, None) {
-                tracing::warn!(
-                    "nothing was changed, and the leader's release is too old to say whether {old} \
-                     was ever a member. {new} is one: keep its directory"
-                );
-            }
-            may
+            placement.hosts.iter().map(|it| &it.addr).chain(&placement.former).any(|it| it == old)
         }
     };
     ensure!(
@@ -146,13 +133,6 @@ async fn check_has_left(
         placement.partition
     );
     Ok(())
-}
-
-/// A leader of an early `release` keeps no list of those who left, only a count of its changes.
-fn may_have_left(old: &str, placement: &Placement, release: Option<&str>) -> bool {
-    let keeps_no_list = release.is_some_and(|it| it.starts_with("0.1.") || it.starts_with("0.2."));
-    let members = placement.hosts.iter().map(|host| &host.addr);
-    members.chain(&placement.former).any(|it| it == old) || (keeps_no_list && placement.version > 1)
 }
 
 async fn request(
@@ -175,17 +155,4 @@ async fn request(
         fleet::retry_if_unavailable(call.await.map(drop))
     };
     fleet.until(placement, args.patience, ask).await
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn under_an_early_release_any_change_may_have_been_this_one() {
-        let at = |version| Placement { version, ..Placement::default() };
-        assert!(may_have_left("db1:7400", &at(2), Some("0.2.0")));
-        assert!(!may_have_left("db1:7400", &at(1), Some("0.2.0")));
-        assert!(!may_have_left("db1:7400", &at(2), Some(env!("CARGO_PKG_VERSION"))));
-    }
 }
