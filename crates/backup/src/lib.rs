@@ -57,6 +57,7 @@ pub use error::{Error, Result};
 pub use latest::{Latest, Look};
 pub use lease::{Covered, Holder, Lease};
 pub use line::{is_origin, origin_of};
+pub use moment::{InFlight, Moment};
 pub use place::{Place, is_url};
 pub use prune::{Keep, Pruned, prune};
 pub use restore::{Found, Restored, Target, restore};

@@ -1,33 +1,133 @@
-//! Finds the root of a moment in time, and refuses a moment that no backup covers.
+//! Finds the root of a moment in time. It refuses a moment that no backup covers, or at which it is
+//! not known what had been saved.
 
 use std::time::SystemTime;
+
+use shardroot_store::Seq;
 
 use crate::pack::{Needs, Stock};
 use crate::record::{self, Numbers, Record};
 use crate::{Covered, Error, Place, Result, Target};
 
+/// A time to restore.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    /// The time.
+    pub time: SystemTime,
+    /// Without it, a time at which commits were in flight is refused.
+    pub in_flight: Option<InFlight>,
+}
+
+/// What to do with commits that were made by a time, and are not known to have been saved until
+/// after it. Only a wait of over a second counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InFlight {
+    /// Restore them, though they may have been saved later.
+    Keep,
+    /// Leave them out, though their callers may have had receipts by then.
+    Drop,
+}
+
+impl From<SystemTime> for Moment {
+    fn from(time: SystemTime) -> Self {
+        Self { time, in_flight: None }
+    }
+}
+
 impl Target {
-    /// A root that the store had reached at `time`. It is never too late, and too early by about a
-    /// second or 2% of the time to the next backup. Fails if no backup has the commits of that time.
-    pub fn at(place: &Place, time: SystemTime) -> Result<Self> {
+    /// A root that the store had saved by a time, to within a second. It may also be early by 2% of
+    /// the time to the next backup. Fails if no backup has the commits of that time.
+    pub fn at(place: &Place, moment: impl Into<Moment>) -> Result<Self> {
         let why =
             "that time is before the store's first commit: check the date, and its offset from UTC";
-        Self::at_if_begun(place, time)?.ok_or_else(|| Error::Invalid(why.into()))
+        Self::at_if_begun(place, moment)?.ok_or_else(|| Error::Invalid(why.into()))
     }
 
     /// As [`at`](Self::at), but `None` if that is before the store's first commit and backup.
-    pub fn at_if_begun(place: &Place, time: SystemTime) -> Result<Option<Self>> {
+    pub fn at_if_begun(place: &Place, moment: impl Into<Moment>) -> Result<Option<Self>> {
+        let Moment { time, in_flight } = moment.into();
         let (numbers, time) = (Numbers::list(place)?, record::micros(time));
         numbers.expect_some(place)?;
         let stock = Stock::list(place)?;
-        let seq_at =
-            |record: &Record| Ok::<_, Error>(record.contents(place, &stock)?.image.seq_at(time));
-        let mut records = from_before(place, &numbers, time)?;
+        let mut search = Search { place, numbers, stock, time, met_doubt: false };
+        if let Some(in_flight) = in_flight {
+            return search.run(in_flight);
+        }
+        let dropped = search.run(InFlight::Drop);
+        if !search.met_doubt {
+            return dropped;
+        }
+        let kept = search.run(InFlight::Keep)?;
+        let seq = |target: Option<Self>| target.and_then(|it| it.seq).unwrap_or(0);
+        let without = match dropped {
+            Ok(dropped) if seq(dropped) == seq(kept) => return Ok(kept),
+            Ok(dropped) => format!(
+                "--in-flight drop for seq {}, which may lack commits that were saved by then",
+                seq(dropped)
+            ),
+            Err(Error::Invalid(_)) => "give an earlier time".into(),
+            Err(error) => return Err(error),
+        };
+        Err(Error::Invalid(format!(
+            "commits were in flight at that time, as in a stall or a crash, and it is not known \
+             whether they had been saved: add --in-flight keep for seq {}, which may have commits \
+             that were saved later, or {without}",
+            seq(kept)
+        )))
+    }
+
+    fn of(record: &Record, seq: u64, newest: shardroot_store::Info) -> Self {
+        if record.info != newest {
+            tracing::warn!(
+                "that time is in backup {}, of an earlier epoch: the store has since been \
+                 restored or recovered, and may have dropped these commits",
+                record.number
+            );
+        }
+        Self { backup: Some(record.number), seq: Some(seq) }
+    }
+}
+
+struct Search<'a> {
+    place: &'a Place,
+    numbers: Numbers,
+    stock: Stock,
+    time: u64,
+    /// Some backup had commits in flight at that time.
+    met_doubt: bool,
+}
+
+impl Search<'_> {
+    /// The root that `record` gives for the time. The `next` backup may know more of when its last
+    /// commits were saved.
+    fn seq_in(
+        &mut self,
+        record: &Record,
+        next: Option<&Record>,
+        in_flight: InFlight,
+    ) -> Result<Seq> {
+        let image = record.contents(self.place, &self.stock)?.image;
+        let made = image.seq_at(self.time);
+        let mut saved = image.saved_by(self.time, made);
+        if saved == made || in_flight == InFlight::Keep {
+            return Ok(made);
+        }
+        if let Some(next) = next.filter(|next| next.continues(record)) {
+            let image = next.contents(self.place, &self.stock)?.image;
+            saved = saved.max(image.saved_by(self.time, made));
+        }
+        self.met_doubt |= saved < made;
+        Ok(saved)
+    }
+
+    fn run(&mut self, in_flight: InFlight) -> Result<Option<Target>> {
+        let Self { place, time, .. } = *self;
+        let mut records = from_before(place, &self.numbers, time)?;
         let (newest, now) = (records[0].info, record::micros(SystemTime::now()));
         // A backup's root may be hours older than its record, so its image decides.
         let (mut before, mut after) = (None::<Record>, None);
         while let Some(record) = records.pop() {
-            let seq = seq_at(&record)?;
+            let seq = self.seq_in(&record, records.last(), in_flight)?;
             if before.as_ref().is_none_or(|it| !record.continues(it)) {
                 // Until its line began, the earlier one went on, whether or not that is still kept.
                 let start = record.start(before.is_some());
@@ -35,7 +135,7 @@ impl Target {
                     let idle_until = record.trailer.map_or(0, |it| it.earlier_until);
                     let idle = before.as_ref().filter(|_| time <= idle_until);
                     let idle = idle.ok_or_else(|| uncovered(before.as_ref(), Some(&record)))?;
-                    return Ok(Some(Self::of(idle, idle.head.seq, newest)));
+                    return Ok(Some(Target::of(idle, idle.head.seq, newest)));
                 }
                 before = None;
             }
@@ -56,37 +156,28 @@ impl Target {
             let was_current =
                 later.min().is_some_and(|it| (time..=it).contains(&record.current_at));
             if was_current {
-                return Ok(Some(Self::of(&record, seq, newest)));
+                return Ok(Some(Target::of(&record, seq, newest)));
             }
             before = Some(record);
         }
         let Some((after, seq)) = after else {
             let last = before.expect("there is a record, and none is after that time");
             return match time <= Covered::known_for(place, &last)? {
-                true => Ok(Some(Self::of(&last, last.head.seq, newest))),
+                true => Ok(Some(Target::of(&last, last.head.seq, newest))),
                 false => Err(uncovered(Some(&last), None)),
             };
         };
         match before {
             // Its root was reached by then, however coarse the later backup's dates are.
             Some(before) if before.head.seq >= seq => {
-                Ok(Some(Self::of(&before, before.head.seq, newest)))
+                Ok(Some(Target::of(&before, before.head.seq, newest)))
             }
             _ if seq == 0 => Ok(None),
-            _ if seq >= after.first_seq(&numbers.kept) => Ok(Some(Self::of(&after, seq, newest))),
+            _ if seq >= after.first_seq(&self.numbers.kept) => {
+                Ok(Some(Target::of(&after, seq, newest)))
+            }
             before => Err(uncovered(before.as_ref(), Some(&after))),
         }
-    }
-
-    fn of(record: &Record, seq: u64, newest: shardroot_store::Info) -> Self {
-        if record.info != newest {
-            tracing::warn!(
-                "that time is in backup {}, of an earlier epoch: the store has since been \
-                 restored or recovered, and may have dropped these commits",
-                record.number
-            );
-        }
-        Self { backup: Some(record.number), seq: Some(seq) }
     }
 }
 

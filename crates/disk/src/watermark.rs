@@ -5,7 +5,7 @@
 //! clock: everything returned before then is at or below that `seq`. The node raises either by
 //! unlocking a longer prefix, which nothing can block, and both vanish when it dies. A third lock
 //! starts at a random number, which tells one run of the node from the next, and a fourth at the
-//! store's epoch, which a forced recovery raises.
+//! store's epoch, which a forced recovery raises. Two more say that a `seq` had been saved by a date.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -19,6 +19,8 @@ use crate::{Error, Result, Seq};
 const SEQS: Range<u64> = 0..1 << 60;
 const EPOCHS: Range<u64> = 5 << 58..7 << 58;
 const RUNS: Range<u64> = 1 << 61..3 << 60;
+const SAVED_SEQS: Range<u64> = 25 << 57..29 << 57;
+const SAVED_DATES: Range<u64> = 30 << 57..31 << 57;
 const MICROS: Range<u64> = 1 << 62..i64::MAX as u64;
 
 /// How many microseconds this process's time namespace sets its clock ahead of the machine's.
@@ -66,10 +68,22 @@ pub fn epoch(files: &Files) -> Result<u64> {
     Ok(file.exclusive_lock_start(EPOCHS)?.map_or(0, |start| start.saturating_sub(EPOCHS.start)))
 }
 
+/// A `seq`, and a date by which the live node had saved it.
+pub fn stamp(files: &Files) -> Result<Option<(Seq, u64)>> {
+    let Some(file) = files.try_open(Name::Watermark, Mode::Read)? else { return Ok(None) };
+    let read = |range: Range<u64>| {
+        let start = file.exclusive_lock_start(range.clone())?;
+        Ok::<_, Error>(start.and_then(|start| start.checked_sub(range.start)))
+    };
+    // The `seq` first, since it is raised last. A node that has just started has no date yet.
+    Ok(read(SAVED_SEQS)?.zip(read(SAVED_DATES)?.filter(|&date| date > 0)))
+}
+
 /// The node's side.
 pub struct Watermark {
     file: Handle,
     run: u64,
+    stamped: Seq,
 }
 
 impl Watermark {
@@ -87,6 +101,8 @@ impl Watermark {
                 files.open(name, if name == draft { Mode::CreatePrivate } else { Mode::Create })?;
             let lock = |range| file.try_lock(Lock::Exclusive, range);
             if lock(MICROS)?
+                && lock(SAVED_DATES)?
+                && lock(SAVED_SEQS)?
                 && lock(seq..SEQS.end)?
                 && lock(epoch_offset(epoch)..EPOCHS.end)?
                 && lock(run..RUNS.end)?
@@ -95,7 +111,7 @@ impl Watermark {
                     files.copy_permissions(Name::Watermark, draft)?;
                     files.rename(draft, Name::Watermark)?;
                 }
-                return Ok(Self { file, run });
+                return Ok(Self { file, run, stamped: 0 });
             }
         }
         Err(Error::Unavailable(
@@ -124,6 +140,17 @@ impl Watermark {
     pub fn publish_time(&self, as_of: Duration) -> Result<()> {
         let micros = (as_of.as_micros() as u64).saturating_add_signed(-*CLOCK_OFFSET);
         self.unlock(MICROS.start..MICROS.start + micros)
+    }
+
+    /// Says that the commits up to `seq` had been saved by `date`, or by any later date that it has given.
+    pub fn stamp(&mut self, seq: Seq, date: u64) -> Result<()> {
+        if seq > self.stamped {
+            for (range, to) in [(SAVED_DATES, date), (SAVED_SEQS, seq)] {
+                self.unlock(range.start..range.start.saturating_add(to).min(range.end - 1))?;
+            }
+            self.stamped = seq;
+        }
+        Ok(())
     }
 
     fn unlock(&self, range: Range<u64>) -> Result<()> {

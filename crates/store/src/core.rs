@@ -53,6 +53,7 @@ impl Core {
         if !self.is_replica() {
             self.pipeline.releaser.publish_time(self.now());
         }
+        self.pipeline.releaser.publish_stamp();
         // A lone store tries when a commit comes. A follower is sent none while it reports no room.
         if self.space.tick(self.now()) && self.is_replica() {
             self.spawn(Pool::Background, |core| core.space.mend_reserve());

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Seq;
-use crate::ledger::RETURN_TIME;
+use crate::format::batch::Stamp;
+use crate::ledger::{Ledger, RETURN_TIME};
 use crate::shared::Shared;
 use crate::watermark::Watermark;
 
@@ -23,6 +25,8 @@ pub(crate) struct Releaser {
     delivered: AtomicU64,
     /// When each write that may deliver a root began.
     sending: Mutex<Vec<Duration>>,
+    /// The ledger's, for the next record and the watermark.
+    stamp: AtomicCell<Stamp>,
 }
 
 /// Held while commits are returned, so that no time is published between a reply and the raising
@@ -48,7 +52,30 @@ impl Releasing<'_> {
 impl Releaser {
     pub fn new(shared: Arc<Shared>, watermark: Watermark) -> Self {
         let watermark = Mutex::new(Some(watermark));
-        Self { shared, watermark, delivered: AtomicU64::new(0), sending: Mutex::default() }
+        let (delivered, sending, stamp) = Default::default();
+        let releaser = Self { shared, watermark, delivered, sending, stamp };
+        releaser.stamp_saved(&mut releaser.shared.ledger.lock(), Duration::ZERO);
+        releaser
+    }
+
+    /// Notes that all which `ledger` has was saved at least so long `ago`.
+    pub fn stamp_saved(&self, ledger: &mut Ledger, ago: Duration) {
+        let seq = ledger.saved().head.seq;
+        let time = self.shared.env.clock.wall_micros().saturating_sub(ago.as_micros() as u64);
+        self.stamp.store(ledger.catalog.overview.stalls.see(Stamp { seq, time }));
+    }
+
+    /// When the last saved commit was saved.
+    pub fn stamp(&self) -> Stamp {
+        self.stamp.load()
+    }
+
+    /// Tells observers that, since no record or manifest may say it yet.
+    pub fn publish_stamp(&self) {
+        let Stamp { seq, time } = self.stamp();
+        if let Some(Err(error)) = self.watermark.lock().as_mut().map(|it| it.stamp(seq, time)) {
+            tracing::warn!(%error, "a backup may not learn when the last commits were saved");
+        }
     }
 
     pub fn hold(&self) -> Releasing<'_> {

@@ -1,14 +1,19 @@
 //! Restores to a time or a `seq` around a store's own restore, and of a store that is idle.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::thread::sleep;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use shardroot_backup::{Place, Target, Work, prune, restore};
+use shardroot_backup::{InFlight, Moment, Place, Scope, Target, Work, backup, prune, restore};
+use shardroot_sim::{CallKind, Fault, Machine, World};
+use shardroot_store::env::Env;
 use shardroot_store::observer::Observer;
+use shardroot_store::{Commit, Options, Store};
 
 use crate::lines::{back_up, put, scene};
 use crate::support::{Subject, assert_invalid, keep};
+use crate::unreadable::Located;
 use crate::upkeep::lease;
 
 /// A time that is well after the last commit, and well before the next backup.
@@ -103,4 +108,104 @@ fn a_time_before_the_first_backup_of_an_empty_store_is_refused() {
     subject.work(3);
     subject.backup(&place);
     assert_invalid(Target::at(&place, time), "before the store's first commit");
+}
+
+/// A simulated machine, and a place for its store's backups.
+struct Scene {
+    machine: Machine,
+    world: World,
+    subject: Subject,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let world = World::new(1);
+        Self { machine: world.machine(), world, subject: Subject::new(1, 1) }
+    }
+
+    fn open(env: Env) -> Store {
+        Store::open_in(env, Options { shards: Some(1), ..Options::creating() }).unwrap()
+    }
+
+    /// Lets time pass, and gives the time then.
+    fn after(&self, millis: u64) -> SystemTime {
+        self.world.run_for(Duration::from_millis(millis));
+        UNIX_EPOCH + Duration::from_micros(self.machine.wall_micros())
+    }
+
+    fn back_up(&self) {
+        let env = self.machine.process().env();
+        let disk = Arc::new(Located(env.disk.clone(), self.subject.temp.path().into()));
+        let observer = Observer::open_in(Env { disk, ..env }, Default::default()).unwrap();
+        let (snapshot, place) = (observer.snapshot().unwrap(), self.subject.folder());
+        backup(snapshot, &place, Scope::default(), &Work::default()).unwrap();
+    }
+
+    /// What `time` gives with commits in flight dropped and kept. If those differ, it must be refused
+    /// without that choice.
+    fn seqs_at(&self, time: SystemTime) -> [u64; 2] {
+        let at = |in_flight| Target::at(&self.subject.folder(), Moment { time, in_flight });
+        let seqs = [InFlight::Drop, InFlight::Keep].map(|it| at(Some(it)).unwrap().seq.unwrap());
+        match seqs[0] == seqs[1] {
+            true => assert_eq!(at(None).unwrap().seq, Some(seqs[0])),
+            false => assert_invalid(at(None), &format!("--in-flight drop for seq {}", seqs[0])),
+        }
+        seqs
+    }
+}
+
+fn any_put() -> Commit {
+    Commit::new().put(0, "key", "value")
+}
+
+#[test]
+fn only_a_time_within_a_stall_is_refused_whatever_tells_the_backup_of_its_end() {
+    // The watermark, the manifest, or the next record.
+    for (closes, commits) in [(false, false), (true, false), (false, true)] {
+        let scene = Scene::new();
+        let process = scene.machine.process();
+        let store = Scene::open(process.env());
+        store.commit(any_put()).unwrap();
+        let before = scene.after(1500);
+        let machine = scene.machine.clone();
+        process.set_hook(move |call| {
+            if call.kind == CallKind::Sync {
+                machine.jump_wall_clock(8_000_000);
+            }
+            Fault::None
+        });
+        store.commit(any_put()).unwrap();
+        process.clear_hook();
+        let after = scene.after(100);
+        scene.after(1200);
+        closes.then(|| store.close().unwrap());
+        commits.then(|| store.commit(any_put()).unwrap());
+        scene.back_up();
+        let times = [before - Duration::from_millis(100), before + Duration::from_secs(4), after];
+        assert_eq!(times.map(|time| scene.seqs_at(time)), [[1, 1], [1, 2], [2, 2]]);
+        process.kill();
+    }
+}
+
+#[test]
+fn a_time_when_the_node_was_down_is_refused_only_if_nothing_had_noted_its_last_commit_saved() {
+    for (idle, is_backed_up, expected) in
+        [(500, false, [1, 2]), (500, true, [2, 2]), (5000, false, [2, 2])]
+    {
+        let scene = Scene::new();
+        let process = scene.machine.process();
+        let store = Scene::open(process.env());
+        (0..2).for_each(|_| _ = store.commit(any_put()).unwrap());
+        scene.after(idle);
+        is_backed_up.then(|| scene.back_up());
+        process.kill();
+        let (down, _) = (scene.after(30_000), scene.after(30_000));
+        let process = scene.machine.process();
+        let store = Scene::open(process.env());
+        let (up, _) = (scene.after(100), scene.after(5000));
+        store.commit(any_put()).unwrap();
+        scene.back_up();
+        assert_eq!([down, up].map(|time| scene.seqs_at(time)), [expected, [2, 2]]);
+        process.kill();
+    }
 }

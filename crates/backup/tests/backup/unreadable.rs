@@ -16,7 +16,7 @@ use shardroot_store::{Commit, Options, Store};
 use crate::support::Subject;
 
 /// A simulated disk that claims a real directory, by which a backup knows its owner.
-struct Located(Arc<dyn Disk>, PathBuf);
+pub struct Located(pub Arc<dyn Disk>, pub PathBuf);
 
 impl Disk for Located {
     fn location(&self) -> &Path {

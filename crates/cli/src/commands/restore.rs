@@ -7,7 +7,7 @@ use anyhow::Result;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 use serde_json::json;
-use shardroot_backup::{Place, Target};
+use shardroot_backup::{InFlight, Moment, Place, Target};
 
 use super::backup::Pace;
 use crate::output::Output;
@@ -27,11 +27,37 @@ pub struct Args {
     #[arg(long, value_name = "TIME", conflicts_with_all = ["seq", "backup"])]
     #[arg(value_parser = parse_time)]
     at: Option<SystemTime>,
+    #[command(flatten)]
+    in_flight: InFlightArg,
     /// Use only this backup, by its number in `backup list`
     #[arg(long, value_name = "NUMBER")]
     backup: Option<u64>,
     #[command(flatten)]
     pace: Pace,
+}
+
+#[derive(clap::Args)]
+pub(super) struct InFlightArg {
+    /// If commits were in flight at that time: keep them, though they may have been saved later, or
+    /// drop them, though they may have been saved by then
+    // It gains no speed. Off, because either may be the wrong root. Give it once that time has been
+    // refused: journal/bugs/138-restore-at-gives-a-root-saved-later.md.
+    #[arg(long, value_name = "keep|drop", requires = "at", value_parser = parse_in_flight)]
+    in_flight: Option<InFlight>,
+}
+
+impl InFlightArg {
+    pub fn at(&self, time: SystemTime) -> Moment {
+        Moment { time, in_flight: self.in_flight }
+    }
+}
+
+fn parse_in_flight(text: &str) -> Result<InFlight, &'static str> {
+    match text {
+        "keep" => Ok(InFlight::Keep),
+        "drop" => Ok(InFlight::Drop),
+        _ => Err("write keep or drop"),
+    }
 }
 
 /// A date and a time of day, in UTC unless it has an offset.
@@ -51,7 +77,7 @@ pub(super) fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let place = Place::open(&args.from)?;
     let target = match args.at {
-        Some(time) => Target::at(&place, time)?,
+        Some(time) => Target::at(&place, args.in_flight.at(time))?,
         None => Target { backup: args.backup, seq: args.seq },
     };
     let restored =

@@ -7,10 +7,12 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use crate::catalog::{Catalog, Clients, Info, LogFile, Overview, Pages, ShardState};
+use crate::format::batch::Stamp;
 use crate::format::{self, Name, VERSION, Versioned, entry};
+use crate::observer::Snapshot;
 use crate::roots::HashTree;
 use crate::table::TableMeta;
-use crate::{Error, Head, Result, Root, Seq, ShardId, limits};
+use crate::{Error, Head, Result, Root, Seq, ShardId, limits, watermark};
 
 /// A store's state at one returned record, without the bytes of its tables and logs.
 #[derive(Clone)]
@@ -49,6 +51,15 @@ impl Image {
         Self { catalog }
     }
 
+    /// The image of `snapshot`, with what is known now of when its last commits were saved.
+    pub(super) fn of(snapshot: &Snapshot) -> Self {
+        let (mut catalog, seq) = (snapshot.catalog().clone(), snapshot.head().seq);
+        let said = watermark::stamp(snapshot.files()).ok().flatten().filter(|it| it.0 >= seq);
+        let now = snapshot.env().clock.wall_micros();
+        catalog.overview.stalls.see(Stamp { seq, time: said.map_or(now, |it| it.1.min(now)) });
+        Self::new(catalog)
+    }
+
     /// The image of the store that `info` names, before its first commit.
     pub fn empty(info: Info) -> Self {
         let mut overview = Overview { info, ..Overview::default() };
@@ -84,6 +95,12 @@ impl Image {
     /// A root that the store had reached by a time. See [`Timeline`](crate::catalog::Timeline).
     pub fn seq_at(&self, wall_micros: u64) -> Seq {
         self.catalog.seq_at(wall_micros)
+    }
+
+    /// The last root up to `made` that is known to have been saved by a time. See
+    /// [`Stalls`](crate::catalog::Stalls).
+    pub fn saved_by(&self, wall_micros: u64, made: Seq) -> Seq {
+        self.catalog.overview.stalls.saved_by(wall_micros, made)
     }
 
     /// How old its commits are now, for [`adopt_ages`](crate::ReplicaLog::adopt_ages).

@@ -18,7 +18,7 @@ pub struct Source {
 impl Source {
     /// Serves the state at the root of `snapshot`.
     pub fn new(snapshot: Snapshot) -> Self {
-        let image = Image::new(snapshot.catalog().clone());
+        let image = Image::of(&snapshot);
         let blobs = blobs_of(&image.catalog).map(|blob| ((blob.shard, blob.id), blob)).collect();
         Self { snapshot, image, blobs, trusts_logs: false }
     }

@@ -3,6 +3,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Pipeline;
 use super::admit::{Reply, Unflushed};
@@ -103,6 +104,9 @@ impl Pipeline {
             || ledger.waiting_since().is_some_and(|since| since + RETURN_TIME < now);
         for flight in flights {
             ledger.save(flight.record.expect("a durable batch has its record"), now);
+        }
+        if count > 0 {
+            self.releaser.stamp_saved(&mut ledger, Duration::ZERO);
         }
         self.shared.visible.store(ledger.saved().head);
         if inherits {

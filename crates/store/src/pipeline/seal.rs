@@ -90,8 +90,7 @@ impl Pipeline {
         summary.head.root = root;
         if sealing.own && summary.commits > 0 {
             summary.returned_seq = self.shared.returned.load(Ordering::SeqCst);
-            summary.saved =
-                crate::format::batch::Stamp { seq: summary.head.seq, time: summary.time };
+            summary.saved = self.releaser.stamp();
         }
         if sealing.own && self.shared.is_replica() {
             let LogEntry { index, term, ref note, .. } = sealing.entry;

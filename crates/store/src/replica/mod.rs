@@ -219,7 +219,11 @@ impl ReplicaLog {
     /// Makes the commits that are saved here at least as old as they were in `ages`, which must be
     /// of the same history. Otherwise a commit that was replayed counts as new.
     pub fn adopt_ages(&self, ages: &[u8]) {
-        self.0.shared.ledger.lock().adopt_ages(&*self.0.shared.env.clock, ages);
+        let mut ledger = self.0.shared.ledger.lock();
+        ledger.adopt_ages(&*self.0.shared.env.clock, ages);
+        // An age counts from when some copy saw the commit saved.
+        let ago = ledger.catalog.overview.ages.of(ledger.saved().head.seq);
+        self.0.releaser.stamp_saved(&mut ledger, ago);
     }
 
     /// Orders nothing more until [`follow`](Self::follow). Says whether every commit that was

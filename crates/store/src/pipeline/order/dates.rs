@@ -3,14 +3,19 @@
 //! A batch also has what the clock said. Restores and ages by date go by that, since they must see
 //! that a clock went back.
 
+use crate::Seq;
 use crate::catalog::{Overview, PATIENCE_MICROS};
 use crate::format::batch::Summary;
 use crate::log::Reader;
 use crate::shared::Shared;
 
-/// The date of the last batch with commits.
+/// Of the last batch with commits.
 #[derive(Default)]
-pub(crate) struct LastDate(u64);
+pub(crate) struct LastDate {
+    date: u64,
+    /// See [`Summary::rising_after`].
+    rising_after: Seq,
+}
 
 impl LastDate {
     /// As the record of the last commit in `overview` has it. Without that record, the timeline does.
@@ -19,13 +24,21 @@ impl LastDate {
             (overview.position.head.seq, overview.timeline.latest(&overview.position));
         let mut reader = Reader::new(shared.files.clone(), &shared.published().manifest.overview);
         let found = if seq == 0 { Ok(None) } else { reader.find(|it| it.seq >= seq) };
-        Self(found.ok().flatten().map_or(latest, |(record, _)| record.summary.date()))
+        let recorded = found.ok().flatten().map(|(record, _)| Self::of(&record.summary));
+        recorded.unwrap_or(Self { date: latest, rising_after: seq })
+    }
+
+    fn of(summary: &Summary) -> Self {
+        Self {
+            date: summary.date(),
+            rising_after: summary.rising_after.unwrap_or(summary.head.seq),
+        }
     }
 
     /// Hears of the next batch.
     pub fn follow(&mut self, summary: &Summary) {
         if summary.commits > 0 {
-            self.0 = summary.date();
+            *self = Self::of(summary);
         }
     }
 
@@ -37,8 +50,11 @@ impl LastDate {
             let overview = &shared.ledger.lock().catalog.overview;
             overview.timeline.latest(&overview.position) > summary.time
         };
-        if self.0 <= far || is_believed() {
-            summary.keep_date(self.0);
+        if self.date <= far || is_believed() {
+            summary.keep_date(self.date);
         }
+        // The last batch may have been rolled back.
+        let after = if summary.date() < self.date { Seq::MAX } else { self.rising_after };
+        summary.rising_after = Some(after.min(summary.base_seq()));
     }
 }
