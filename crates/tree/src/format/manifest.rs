@@ -190,6 +190,10 @@ impl Manifest {
             base.map(|(manifest, catalog)| (&manifest.client_pages[..], catalog.clients.pages()));
         catalog.shards = read_pages(files, self.version, &self.shard_pages, old_shards)?;
         lists::read(files, self, base, &mut catalog)?;
+        let last = catalog.shards.last().and_then(|page| page.as_ref()?.iter().last());
+        if last.is_some_and(|(shard, _)| shard >= self.overview.info.shards) {
+            return Err(Name::Manifest(self.generation).damaged("its pages have too many shards"));
+        }
         catalog.clients =
             Clients::from_pages(read_pages(files, self.version, &self.client_pages, old_clients)?);
         catalog.clients.traces.pages =
