@@ -1,21 +1,25 @@
 """`restore --at TIME` should give "a root saved by that time" (docs/backup.md), also if a commit
 was waiting for a majority then.
 
-Both followers are paused for 8 s, and TIME is in the middle of that. With `control` the commit is
-sent after the pause.
+Both followers are paused for 8 s, and TIME is in the middle of that. From each copy's backup it must be
+refused, and `--in-flight` must give either root. Times before and after the pause must be answered.
+With `control` the commit is sent after the pause, and all must be answered.
 """
 
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from datetime import UTC, datetime
+from pathlib import Path
 
-from rig import TMP, Cluster, Json, lines, need, next_line, run, spawn, verdict, within
+from rig import TMP, Cluster, Json, call, lines, need, next_line, run, spawn, verdict, within
 
 cluster = Cluster().form()
 run("put", "--addr", cluster.addr, "--shard", 1, "k", "good")
 time.sleep(2)
+before = datetime.now(UTC)
 leader = cluster.leader()
 followers = [cluster.children[n] for n in cluster.nodes if n != leader]
 sender = spawn(
@@ -55,18 +59,28 @@ saved_after = (datetime.now(UTC) - at).total_seconds()
 
 need(within(30, cluster.healthy), "the partition did not recover")
 time.sleep(2)
-run("backup", "--dir", cluster.dirs[leader], "--to", TMP / "place")
-run(
-    "restore",
-    "--from",
-    TMP / "place",
-    "--dir",
-    TMP / "restored",
-    "--at",
-    at.strftime("%Y-%m-%d %H:%M:%S"),
+after = datetime.now(UTC)
+time.sleep(2)
+
+
+def restored(place, when, *flags):
+    store = Path(tempfile.mkdtemp(dir=TMP))
+    done = call("restore", "--from", place, "--dir", store, "--at", when.isoformat(), *flags)
+    if done.returncode:
+        need("--in-flight" in done.stderr + done.stdout, f"restore failed: {done.stderr}")
+        return "refused"
+    return run("get", "--dir", store, "--shard", 1, "k")[0]["value"]
+
+
+cases = [(before,), (at,), (at, "--in-flight=drop"), (at, "--in-flight=keep"), (after,)]
+expected = (
+    ["good"] * 4 + [None] if "control" in sys.argv else ["good", "refused", "good", None, None]
 )
-value = run("get", "--dir", TMP / "restored", "--shard", 1, "k")[0]["value"]
+found = []
+for n in cluster.nodes:
+    run("backup", "--dir", cluster.dirs[n], "--to", TMP / f"place{n}")
+    found.append([restored(TMP / f"place{n}", *case) for case in cases])
 verdict(
-    value == "good",
-    f"the delete was saved {saved_after:.1f} s after TIME, and the restore to TIME gives k = {value}",
+    found == [expected] * 3,
+    f"the delete was saved {saved_after:.1f} s after TIME; the restores give k = {found}",
 )

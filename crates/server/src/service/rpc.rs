@@ -82,8 +82,13 @@ impl store_server::Store for Rpc {
         let pb::SeqAtRequest { header, time_micros, age_micros, from_history, time_ago_micros } =
             request.into_inner();
         let header = header.unwrap_or_default();
-        if from_history && let Ok(seq) = self.0.seq_in_history(&header, time_micros).await {
-            return Ok(Response::new(pb::SeqAtResponse { seq }));
+        if from_history {
+            match self.0.seq_in_history(&header, time_micros).await {
+                // A time that dates went back over has no right answer.
+                Err(status) if status.code() == tonic::Code::InvalidArgument => return Err(status),
+                Ok(seq) => return Ok(Response::new(pb::SeqAtResponse { seq })),
+                Err(_) => {}
+            }
         }
         let store = self.0.for_reads(&header).await?;
         let seq = match age_micros {

@@ -16,6 +16,7 @@
 //! ```
 
 mod batches;
+mod by_date;
 mod feed;
 mod follower;
 mod pace;
@@ -167,6 +168,8 @@ impl Observer {
 
     /// The last commit that is dated at or before `wall_micros`. For dates before history,
     /// a snapshot's [`Catalog::seq_at`](crate::catalog::Catalog::seq_at) has a close answer.
+    ///
+    /// A time that dates have gone back over is invalid, and the error names both places that fit it.
     pub fn seq_at(&self, wall_micros: u64) -> Result<Seq> {
         self.with_source(|source, head| source.seq_at(wall_micros, head))
     }

@@ -3,9 +3,11 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::ObserverOptions;
 use super::batches::Batches;
+use super::by_date::OldDrops;
 use super::trees::Trees;
 use crate::catalog::Overview;
 use crate::core::Core;
@@ -32,6 +34,7 @@ pub(super) struct Source {
     pub context: Context,
     /// From some manifest of this run.
     pub overview: Overview,
+    pub old_drops: Mutex<OldDrops>,
     trees: OnceLock<Trees>,
     batches: OnceLock<Batches>,
 }
@@ -59,7 +62,8 @@ impl Context {
 
 impl Source {
     pub fn new(context: Context, overview: Overview) -> Arc<Self> {
-        Arc::new(Self { context, overview, trees: OnceLock::new(), batches: OnceLock::new() })
+        let (old_drops, trees, batches) = Default::default();
+        Arc::new(Self { context, overview, old_drops, trees, batches })
     }
 
     pub fn files(&self) -> &Arc<Files> {
@@ -93,36 +97,6 @@ impl Source {
                 _ => unreadable(seq),
             }),
         }
-    }
-
-    /// The last commit up to `head` that is dated at or before `wall_micros`.
-    pub fn seq_at(&self, wall_micros: u64, head: Seq) -> Result<Seq> {
-        let Overview { timeline, position, .. } = &self.overview;
-        let reached = timeline.seq_at(wall_micros, position);
-        let mut oldest = self.history_start(head)?;
-        let (mut low, mut high) = (oldest, head);
-        // Dates that were given up can end the search early. The timeline knows where they end.
-        let mut hints = [reached + 1, reached].into_iter();
-        loop {
-            let is_hint = low >= high;
-            let seq = match is_hint {
-                true => hints.find(|&seq| reached > low && seq <= head),
-                false => Some(low + (high - low).div_ceil(2)),
-            };
-            match seq.map(|seq| self.record_of(seq, head)) {
-                None => break,
-                Some(Ok((record, _))) if record.summary.date() <= wall_micros => {
-                    (low, high) = (record.header.seq, if is_hint { head } else { high });
-                }
-                Some(Ok((record, _))) => high = high.min(record.summary.base_seq()),
-                // History has moved on under the search.
-                Some(Err(Error::TooOld { oldest: now })) => (oldest, low) = (now, now),
-                Some(Err(error)) => return Err(error),
-            }
-        }
-        // History has no date for the commit before its first, so the timeline must vouch for that one.
-        let is_dated = low > oldest || reached >= low;
-        if is_dated { Ok(low) } else { Err(Error::TooOld { oldest }) }
     }
 }
 

@@ -17,6 +17,18 @@ fn with_history() -> Node {
     Node::new(Options { history: Some(1 << 30), ..roomy_options(1, 0) })
 }
 
+/// The answer, or the two starts that its refusal offers, each of which must open a feed.
+fn search(observer: &Observer, date: u64) -> Result<Seq, [Seq; 2]> {
+    observer.seq_at(date).map_err(|error| {
+        let Error::Invalid(why) = error else { panic!("{error}") };
+        let mut starts = why.split("--from ").skip(1).filter_map(|rest| rest.split(' ').next());
+        std::array::from_fn(|_| {
+            let cursor: Cursor = starts.next().unwrap().parse().unwrap();
+            observer.feed(cursor, &[]).unwrap().cursor().seq
+        })
+    })
+}
+
 impl Node {
     /// Sets the clock by `jump`, and then commits every three seconds.
     fn commit_after_jump(&self, jump: i64, commits: u32) {
@@ -124,7 +136,6 @@ fn dates_wait_for_a_clock_that_is_far_behind() {
 }
 
 #[test]
-#[should_panic(expected = "later commits are skipped")]
 fn a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour() {
     let node = with_history();
     for (jump, commits) in [(0, 2), (3600, 2), (-3600, 20)] {
@@ -134,42 +145,47 @@ fn a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour() {
         }
     }
     node.world.run_for(5 * MINUTE);
-    let start = node.observer().seq_at(node.machine.wall_micros()).unwrap();
-    assert!(start <= 2, "later commits are skipped");
+    assert_eq!(search(&node.observer(), node.machine.wall_micros()), Err([2, 24]));
 }
 
 #[test]
-fn dates_that_were_far_ahead_are_given_up_and_no_later_commit_is_skipped() {
-    let node = with_history();
-    let start = node.machine.wall_micros();
-    for (jump, commits) in [(0, 5), (YEAR, 3), (-YEAR, 20)] {
-        node.commit_after_jump(jump, commits);
-    }
-    node.check_last_date_is_the_clocks();
-    for made in 1..=28 {
-        let found = node.observer().seq_at(start + (3 * made - 2) * SECOND as u64).unwrap();
-        assert!(found == made || (found == 5 && made > 5), "{found} for {made}");
+fn dates_that_were_far_ahead_are_given_up_and_only_times_that_they_overlap_are_refused() {
+    for restarts in [false, true] {
+        let mut node = with_history();
+        let older = node.observer();
+        let hour = 3600 * SECOND;
+        for (jump, commits) in
+            [(0, 5), (hour, 3), (-hour, 12), (2 * hour, 4), (YEAR, 3), (-YEAR, 20)]
+        {
+            node.commit_after_jump(jump, commits);
+            if restarts {
+                node.store.close().unwrap();
+                node.reopen();
+            }
+        }
+        node.check_last_date_is_the_clocks();
+        let (dates, mut refused) = (node.dates(), 0);
+        for date in dates.iter().flat_map(|&date| [date - 1, date]) {
+            let first = dates.iter().take_while(|&&it| it <= date).count() as Seq;
+            let last = dates.iter().rposition(|&it| it <= date).map_or(0, |at| at as Seq + 1);
+            let expected = if first == last { Ok(last) } else { Err([first, last]) };
+            assert_eq!([&older, &node.observer()].map(|it| search(it, date)), [expected; 2]);
+            refused += usize::from(expected.is_err());
+        }
+        assert!((20..2 * dates.len() - 15).contains(&refused), "{refused} were refused");
     }
 }
 
 #[test]
-fn a_search_starts_after_the_last_commit_dated_by_then_also_where_dates_were_given_up() {
+fn a_search_is_answered_again_once_the_wrong_dates_have_left_history() {
     let node = with_history();
     for (jump, commits) in [(0, 12), (YEAR, 3), (-YEAR, 12)] {
         node.commit_after_jump(jump, commits);
     }
-    assert_eq!(node.observer().seq_at(node.machine.wall_micros()).unwrap(), 27, "it starts early");
-}
-
-#[test]
-#[should_panic(expected = "it starts early")]
-fn also_for_an_observer_that_is_older_than_those_dates() {
-    let node = with_history();
-    let observer = node.observer();
-    for (jump, commits) in [(0, 12), (YEAR, 3), (-YEAR, 12)] {
-        node.commit_after_jump(jump, commits);
-    }
-    assert_eq!(observer.seq_at(node.machine.wall_micros()).unwrap(), 27, "it starts early");
+    assert_eq!(search(&node.observer(), node.machine.wall_micros()), Err([12, 27]));
+    node.store.purge(None).unwrap();
+    node.commit_after_jump(0, 2);
+    assert_eq!(search(&node.observer(), node.machine.wall_micros()), Ok(29));
 }
 
 #[test]
