@@ -10,10 +10,11 @@ use bytes::Bytes;
 
 use crate::catalog::{Catalog, LogFile};
 use crate::disk::{Files, Mode};
+use crate::error::Flaw;
 use crate::format::entry::{put_varint, take_varint};
 use crate::format::manifest::Manifest;
 use crate::format::record::{Header, Placed, Position, Record};
-use crate::format::{Dir, Extent, Name};
+use crate::format::{Dir, Extent, Name, sectors};
 use crate::log::{Reader, Remains};
 use crate::{Error, Map, Result, Seq, ShardId};
 
@@ -62,7 +63,7 @@ impl Copies {
     pub fn read(reader: &mut Reader, manifest: &Manifest, index: u64) -> Result<Self> {
         let (mut copies, mut at) = (Self::default(), manifest.synced());
         while at.index < index {
-            let (record, _) = reader.next_saved(&at)?;
+            let (record, _) = reader.next_needed(&at)?;
             at = record.position();
             let is_covered = at.index <= manifest.overview.position.index;
             copies.add_some(&record, |part| {
@@ -102,7 +103,9 @@ impl Copies {
         (gone > 0).then_some(rest)
     }
 
-    fn push(&mut self, shard: ShardId, numbers: [u64; 5]) {
+    fn push(&mut self, shard: ShardId, [log, offset, segment, start, len]: [u64; 5]) {
+        // The top bit is set in a stamped record, and would make the varint long.
+        let numbers = [log, offset, segment, start.rotate_left(1), len];
         let packed = self.shards.entry(shard).or_default();
         numbers.into_iter().for_each(|number| put_varint(packed, number));
     }
@@ -113,7 +116,11 @@ impl Copies {
         std::iter::from_fn(move || {
             let mut next = || take_varint(&mut packed);
             let (log, offset, file) = (next()?, next()?, self.segments[next()? as usize]);
-            Some(Copy { log, offset, source: Extent { file, offset: next()?, len: next()? } })
+            Some(Copy {
+                log,
+                offset,
+                source: Extent { file, offset: next()?.rotate_right(1), len: next()? },
+            })
         })
     }
 
@@ -168,7 +175,8 @@ impl Layout {
         let catalog = manifest.catalog(files, None)?;
         let index = catalog.position().index;
         let mut layout = Self::at(files, manifest, catalog);
-        layout.copies = Copies::read(&mut layout.reader, &layout.manifest, index)?;
+        layout.copies = Copies::read(&mut layout.reader, &layout.manifest, index)
+            .map_err(|error| layout.with_way_out(error))?;
         Ok(layout)
     }
 
@@ -212,17 +220,29 @@ impl Layout {
     /// Reads every record, absorbs those that the log proves were returned, and checks that what
     /// follows the last is a torn tail and not damage.
     pub fn read_to_end(&mut self) -> Result<Remains> {
-        loop {
-            while let Some(next) = self.reader.next(&self.last())? {
-                self.take_in(next);
-            }
-            let remains = self.reader.check_end(&self.last(), self.manifest.vouched)?;
-            // Nothing vouches for such a record, so an open writes it again.
-            let mended =
-                if remains.written { self.reader.next_mended(&self.last())? } else { None };
-            let Some(next) = mended else { return Ok(remains) };
+        self.read_rest().map_err(|error| self.with_way_out(error))
+    }
+
+    fn read_rest(&mut self) -> Result<Remains> {
+        while let Some(next) = self.reader.next_or_mended(&self.last())? {
             self.take_in(next);
         }
+        let remains = self.reader.check_end(&self.last(), self.manifest.vouched)?;
+        if remains.written && self.manifest.version >= sectors::SINCE {
+            self.reader.check_not_garbled(&self.last())?;
+        }
+        Ok(remains)
+    }
+
+    /// Names the override in an `error` of reading the commit log, if no peer can repair it.
+    fn with_way_out(&self, mut error: Error) -> Error {
+        if let Error::Damaged { detail: Flaw::Corrupt(detail) | Flaw::Unreadable(detail), .. } =
+            &mut error
+            && !self.manifest.overview.replicated
+        {
+            detail.push_str(" (`shardroot salvage` says what can be kept)");
+        }
+        error
     }
 
     fn take_in(&mut self, next: (Record, Bytes)) {

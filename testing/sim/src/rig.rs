@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use shardroot_store::format::Name;
+use shardroot_store::format::sectors::{PAYLOAD, SECTOR};
 use shardroot_store::{Commit, Options, Outcome, Result, Store, Stream};
 
 use crate::{Call, Ledger, Machine, Process, SimDisk, Survival, Ticket, Workload, World};
@@ -278,7 +279,14 @@ impl Rig {
             }
             // Compression can make up a tag, and tables are made only from what logs held.
             if !matches!(name, Name::Table { .. }) {
-                let stray = ledger.stray_in(&disk.read(name.path()).expect("it was listed"));
+                let mut bytes = disk.read(name.path()).expect("it was listed");
+                if let Name::Segment { .. } = name {
+                    // A stamp can lie within a tag.
+                    bytes =
+                        Vec::from_iter(bytes.chunks(SECTOR).map(|it| &it[..it.len().min(PAYLOAD)]))
+                            .concat();
+                }
+                let stray = ledger.stray_in(&bytes);
                 assert_eq!(stray, None, "{name:?} has a trace of a commit that does not exist");
             }
         }

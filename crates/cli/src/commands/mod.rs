@@ -16,6 +16,7 @@ mod prove;
 mod put;
 mod restore;
 mod retention;
+mod salvage;
 mod serve;
 mod status;
 mod verify;
@@ -74,6 +75,8 @@ pub enum Command {
     Restore(restore::Args),
     /// Check every saved byte of a directory, and name what is damaged
     Verify(verify::Args),
+    /// Let a lone store go on without the commits that its damaged commit log has lost
+    Salvage(salvage::Args),
     /// Prove that a shard's root is part of the global root, or check such a proof
     Prove(prove::Args),
 
@@ -113,6 +116,7 @@ impl Command {
             Self::Backup(args) => backup::run(args, out),
             Self::Restore(args) => restore::run(args, out),
             Self::Verify(args) => verify::run(args, out),
+            Self::Salvage(args) => salvage::run(args, out),
             Self::Prove(args) => prove::run(args, out),
 
             // Measuring, and the shell.

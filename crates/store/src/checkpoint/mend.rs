@@ -5,9 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use crate::catalog::{Catalog, LogFile};
 use crate::disk::{Handle, STEP_BYTES};
-use crate::format::entry;
 use crate::format::manifest::LogId;
 use crate::format::record::Position;
+use crate::format::{entry, sectors};
 use crate::layout::Copies;
 use crate::log::Reader;
 use crate::shared::Shared;
@@ -98,7 +98,7 @@ impl Mender {
                 file.write(&run, start)?;
                 (start, run) = (copy.offset, Vec::new());
             }
-            let bytes = self.shared.files.read(copy.source)?;
+            let bytes = sectors::read(&self.shared.files, copy.source)?;
             entry::check(&bytes, shard, 0)
                 .map_err(|_| copy.source.file.damaged("a carried copy fails its checks"))?;
             run.extend(bytes);

@@ -22,7 +22,7 @@ use super::stock::{Base, Kinship, Stock};
 use super::{Blob, BlobKind, Image};
 use crate::catalog::{Catalog, LogFile, ShardState};
 use crate::disk::Files;
-use crate::format::{Extent, Name, entry};
+use crate::format::{Extent, Name, entry, sectors};
 use crate::tree::TableSet;
 use crate::{Error, Result, Root, Seq, ShardId};
 
@@ -241,6 +241,7 @@ fn one_log(first_seq: Seq, last_seq: Seq, root: Root) -> Vec<LogFile> {
 }
 
 pub(super) fn read_extents(files: &Files, extents: &[Extent]) -> Result<Vec<u8>> {
-    let parts: Result<Vec<_>> = extents.iter().map(|&extent| files.read(extent)).collect();
+    let parts: Result<Vec<_>> =
+        extents.iter().map(|&extent| sectors::read(files, extent)).collect();
     Ok(parts?.concat())
 }

@@ -1,7 +1,6 @@
 //! Tells a record with one flipped bit from a torn one, and flips the bit back.
 //!
-//! Nothing vouches for a crashed store's last records, so damage there would pass for a tear, and
-//! drop a saved commit. A record that is made whole again is safe to keep even if it was not saved.
+//! A record that is made whole again is safe to keep even if it was not saved.
 
 use bytes::Bytes;
 

@@ -18,4 +18,4 @@ pub(crate) use segments::Segments;
 pub use segments::create_segments;
 pub(crate) use shard::{Appended, ShardLogs, ShardTail, Unsent};
 pub(crate) use shardroot_disk::unfinished::Unfinished;
-pub(crate) use writer::{OpenSegment, SYNC_LANES, Writer};
+pub(crate) use writer::{OpenSegment, SYNC_LANES, Writer, write_again};

@@ -9,7 +9,7 @@ use crate::catalog::Overview;
 use crate::disk::{Files, Handle, Mode};
 use crate::format::batch::{Batch, Part};
 use crate::format::record::{ALIGN, Header, Place, Position, Record};
-use crate::format::{Dir, Extent, Name, entry};
+use crate::format::{Dir, Extent, Name, entry, sectors};
 use crate::{Result, Seq, image};
 
 /// Reads a store's records.
@@ -20,6 +20,10 @@ pub struct Reader {
     /// The segments as last listed, in order.
     listed: Vec<Name>,
     open: Option<Arc<Handle>>,
+    /// A shortened segment is read as far as it goes, and is no error by itself.
+    pub(crate) is_salvaging: bool,
+    /// The records that it has mended, with their carried copies. The disk still has them wrong.
+    pub(crate) mended: Vec<(Record, Bytes)>,
 }
 
 /// What lies past the last whole record.
@@ -42,6 +46,8 @@ impl Reader {
             shards: overview.info.shards,
             listed: Vec::new(),
             open: None,
+            is_salvaging: false,
+            mended: Vec::new(),
         }
     }
 
@@ -68,6 +74,16 @@ impl Reader {
         Ok(None)
     }
 
+    /// As [`next`](Self::next), and a record with one flipped bit counts as whole.
+    pub fn next_or_mended(&mut self, after: &Position) -> Result<Option<(Record, Bytes)>> {
+        if let Some(whole) = self.next(after)? {
+            return Ok(Some(whole));
+        }
+        let mended = self.next_mended(after)?;
+        self.mended.extend(mended.clone());
+        Ok(mended)
+    }
+
     /// The first record past `after` that reaches `seq`. Of those before it, only headers are read.
     pub fn skip_to(&mut self, after: &Position, seq: Seq) -> Result<Option<(Record, Bytes)>> {
         let mut next = self.successor(after.end, after.index, after.checksum)?;
@@ -85,6 +101,12 @@ impl Reader {
     pub fn next_saved(&mut self, after: &Position) -> Result<(Record, Bytes)> {
         let segment = self.segment(after.end.segment)?.name();
         self.next(after)?.ok_or_else(|| self.unreadable(segment, after))
+    }
+
+    /// The same for one that the store's state rests on, which is mended if it can be.
+    pub fn next_needed(&mut self, after: &Position) -> Result<(Record, Bytes)> {
+        let segment = self.segment(after.end.segment)?.name();
+        self.next_or_mended(after)?.ok_or_else(|| self.unreadable(segment, after))
     }
 
     /// The first record in history that `reached` accepts, or `None` if there is none. `reached`
@@ -132,7 +154,7 @@ impl Reader {
     /// Decides whether the log really ends at `last`, given that no whole record follows it.
     ///
     /// It does not if the manifest (`vouched`) or any later record says that more was saved. That
-    /// is damage, and an error. Anything else past `last` is a torn tail.
+    /// is damage, and an error. So is a [garbled](Self::check_not_garbled) record.
     pub fn check_end(&mut self, last: &Position, vouched: u64) -> Result<Remains> {
         let here = self.segment(last.end.segment)?.name();
         let mut remains = Remains::default();
@@ -162,6 +184,31 @@ impl Reader {
             }
         }
         if vouched > last.index { Err(self.unreadable(here, last)) } else { Ok(remains) }
+    }
+
+    /// Fails if all sectors of a record were written after `last`, given that none is whole there.
+    /// Such a record is not torn, and may have been saved. It takes all free space to be blank or stamped.
+    pub fn check_not_garbled(&mut self, last: &Position) -> Result<()> {
+        for place in places_after(last.end) {
+            let len = match self.header(place)? {
+                Some(it) if (it.index, it.previous) == (last.index + 1, last.checksum) => {
+                    it.record_size()
+                }
+                // It lies behind a torn one.
+                Some(_) => continue,
+                None => ALIGN,
+            };
+            let file = self.segment(place.segment)?;
+            if place.offset + len <= file.size()?
+                && !sectors::has_unwritten(&file.read(place.offset, len as usize)?, place)
+            {
+                let (index, offset) = (last.index + 1, place.offset);
+                return Err(file.name().damaged(format!(
+                    "record {index} at byte {offset} is garbled, and may have been saved"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Lists the segments again, and closes the one that is open.
@@ -212,15 +259,14 @@ impl Reader {
     /// The whole record's extent, and its body as it lies there.
     fn raw_body(&mut self, place: Place, header: Header) -> Result<Option<(Extent, Vec<u8>)>> {
         let file = self.segment(place.segment)?;
-        let (start, length) = (place.offset + Header::SIZE as u64, header.body_length as usize);
+        let extent = Extent { file: file.name(), offset: place.offset, len: header.record_size() };
+        let body = header.body_in(extent);
+        let end = sectors::file_offset(body.offset + body.len);
         // Only a record too large for its segment makes the file grow, and that may be torn.
-        if start + length as u64 > file.name().segment_size()
-            && start + length as u64 > file.size()?
-        {
+        if end > file.name().segment_size() && end > file.size()? {
             return Ok(None);
         }
-        let extent = Extent { file: file.name(), offset: place.offset, len: header.record_size() };
-        Ok(Some((extent, file.read(start, length)?)))
+        Ok(Some((extent, sectors::read_with(body, |it| file.read(it.offset, it.len as usize))?)))
     }
 
     fn name(&self, number: u64) -> Option<Name> {
@@ -240,7 +286,7 @@ impl Reader {
         }
         let name = self.name(number).ok_or_else(|| missing(number))?;
         let file = self.files.open(name, Mode::Read)?;
-        if file.size()? < name.segment_size() {
+        if file.size()? < name.segment_size() && !self.is_salvaging {
             return Err(name.damaged("it is shorter than it was made"));
         }
         Ok(self.open.insert(Arc::new(file)).clone())
@@ -309,9 +355,8 @@ pub fn batch_of(files: &Files, record: &Record, mut copies: &[u8]) -> Result<Bat
         }
         let last_seq = entry::check(&data[start..], part.shard, record.summary.base_seq());
         if !last_seq.is_ok_and(|seq| seq <= record.header.seq) {
-            return Err(source
-                .file
-                .damaged(format!("the entries at byte {} fail their checks", source.offset)));
+            let at = sectors::file_offset(source.offset);
+            return Err(source.file.damaged(format!("the entries at byte {at} fail their checks")));
         }
         parts.push(Part { shard: part.shard, range: start..data.len() });
     }

@@ -16,6 +16,7 @@ use super::reader::{list_segments, unbroken_end};
 use crate::Result;
 use crate::disk::{Files, Mode, PAGE, STEP_BYTES};
 use crate::format::record::ALIGN;
+use crate::format::sectors::{SECTOR, stamped_for};
 use crate::format::{Dir, Name};
 
 /// The size of a quiet store's segments.
@@ -69,6 +70,14 @@ fn create(files: &Files, name: Name, prewrite: impl Fn() -> bool) -> Result<()> 
     file.sync()?;
     file.uncache();
     files.rename(draft, name)
+}
+
+/// Whether all that the segment holds bears stamps, which shows in its first record. Other bytes
+/// would make a tear in a later use of the file look garbled.
+fn is_stamped(files: &Files, segment: Name) -> bool {
+    let mut first = [0; SECTOR];
+    files.open(segment, Mode::Read).and_then(|file| file.read_some(&mut first, 0)).is_ok()
+        && stamped_for(&first, 0).is_some()
 }
 
 impl Segments {
@@ -190,7 +199,7 @@ impl Segments {
             self.files.sync_dir(Dir::Commits)?;
         }
         // Its number goes now, or readers would take it for history after its shard logs are gone.
-        if reuse && self.files.size(segment)?.is_some() {
+        if reuse && is_stamped(&self.files, segment) {
             let unnumbered = Name::Segment { number: 0, size: segment.segment_size() };
             self.files.rename(segment, unnumbered)?;
             *reusable = Some(unnumbered);

@@ -87,6 +87,7 @@ impl Writer {
         let header = Header {
             body_checksum: checksum(body),
             body_length: body.len() as u32,
+            is_stamped: true,
             previous: self.last.checksum,
             index: self.last.index + 1,
             term,
@@ -97,8 +98,7 @@ impl Writer {
 
         let place = self.place_for(len)?;
         let file = self.segment(place.segment)?;
-        self.buffer[..Header::SIZE].copy_from_slice(&header.encode(self.salt, place));
-        self.buffer.resize(len as usize, 0);
+        header.frame(self.salt, place, &mut self.buffer);
         self.files.check_not_shortened(file.file(), file.name().segment_size())?;
         self.touched = Place { offset: place.offset + len, ..place };
         file.file().write(&self.buffer, place.offset)?;
@@ -196,4 +196,20 @@ impl Writer {
         let lanes = (0..SYNC_LANES).map(|_| self.files.open(name, Mode::Write));
         Ok(self.open.insert(Arc::new(OpenSegment(lanes.collect::<Result<_>>()?))).clone())
     }
+}
+
+/// Writes `records` with their copies where they already lie, and syncs them.
+pub(crate) fn write_again<'a>(
+    files: &Files,
+    salt: u64,
+    records: impl IntoIterator<Item = &'a (Record, Bytes)>,
+) -> Result<()> {
+    for run in Vec::from_iter(records).chunk_by(|a, b| a.0.extent.file == b.0.extent.file) {
+        let file = files.open(run[0].0.extent.file, Mode::Write)?;
+        for (record, copies) in run {
+            file.write(&record.encode(salt, copies), record.extent.offset)?;
+        }
+        file.sync()?;
+    }
+    Ok(())
 }

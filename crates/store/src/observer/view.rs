@@ -9,7 +9,7 @@ use super::source::Source;
 use crate::catalog::{Catalog, LogFile, ShardState};
 use crate::disk::{Files, Handle, Mode};
 use crate::format::manifest::Manifest;
-use crate::format::{Extent, Name, entry};
+use crate::format::{Extent, Name, entry, sectors};
 use crate::layout::Copies;
 use crate::{Error, Head, Result, Root, ShardId};
 
@@ -83,7 +83,7 @@ impl View {
         let mut reader = self.source.reader();
         self.copies.take();
         while self.head().seq < head.seq {
-            let (record, _) = reader.next_saved(self.catalog.position())?;
+            let (record, _) = reader.next_needed(self.catalog.position())?;
             self.catalog.apply(&record);
         }
         if self.head() == head { Ok(()) } else { Err(moved_on()) }
@@ -150,7 +150,11 @@ fn read_extents(files: &Files, extents: &[Extent], range: Range<u64>) -> Result<
             let file = open.insert(same.map_or_else(|| files.open(extent.file, Mode::Read), Ok)?);
             let (offset, len) = (extent.offset + wanted.start - start, wanted.end - wanted.start);
             let mut piece = match extent.file {
-                Name::Segment { .. } => read_copy(file, offset, len as usize),
+                Name::Segment { .. } => {
+                    sectors::read_with(Extent { offset, len, ..*extent }, |it| {
+                        read_copy(file, it.offset, it.len as usize)
+                    })
+                }
                 _ => file.read(offset, len as usize),
             }?;
             if bytes.is_empty() { bytes = piece } else { bytes.append(&mut piece) }

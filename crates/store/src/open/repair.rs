@@ -14,9 +14,9 @@ use crate::catalog::{Catalog, ShardState};
 use crate::disk::{Files, Mode};
 use crate::env::Env;
 use crate::format::manifest::Manifest;
-use crate::format::{Dir, Name};
+use crate::format::{Dir, Name, sectors};
 use crate::layout::Layout;
-use crate::log::{Remains, Unfinished, batch_of};
+use crate::log::{Remains, Unfinished, batch_of, list_segments, write_again};
 use crate::reclaim::Garbage;
 use crate::{Error, Result};
 
@@ -92,6 +92,9 @@ pub(super) fn repair(
     if !recovery.clean {
         files.voiding(|| clear(files, &remains))?;
     }
+    if layout.manifest.version < sectors::SINCE {
+        clear_last_spare(files)?;
+    }
     adopt(files, layout)?;
     if !recovery.clean {
         cutter.take_old_errors(logs_of(&tail.durable));
@@ -157,21 +160,21 @@ fn clear(files: &Files, remains: &Remains) -> Result<()> {
     })
 }
 
+/// No record can be in it, but it may be a reused segment, full of bytes with no stamps.
+fn clear_last_spare(files: &Files) -> Result<()> {
+    list_segments(files)?.last().map_or(Ok(()), |&spare| {
+        let file = files.open(spare, Mode::Write)?;
+        file.blank(0..file.size()?)
+    })
+}
+
 /// Writes again, and syncs, the records that nothing vouches for. They may be only in the cache,
-/// where a failed sync can leave pages that a second one would skip.
+/// where a failed sync can leave pages that a second one would skip. Those that were mended go with them.
 fn adopt(files: &Files, layout: &Layout) -> Result<()> {
     let kept = layout.vouched() + 1..=layout.last().index;
     let unsure = layout.unvouched.iter().filter(|(record, _)| kept.contains(&record.header.index));
-    for run in unsure.collect::<Vec<_>>().chunk_by(|a, b| a.0.extent.file == b.0.extent.file) {
-        let file = files.open(run[0].0.extent.file, Mode::Write)?;
-        for (record, copies) in run {
-            // Not read a second time: the kernel may have evicted such a page by now.
-            let bytes = record.encode(layout.manifest.overview.salt, copies);
-            file.write(&bytes, record.extent.offset)?;
-        }
-        file.sync()?;
-    }
-    Ok(())
+    // Not read a second time: the kernel may have evicted such a page by now.
+    write_again(files, layout.manifest.overview.salt, layout.reader.mended.iter().chain(unsure))
 }
 
 /// Looks over the shard files once: no record names the shards that a torn commit wrote to.

@@ -9,6 +9,7 @@ pub mod manifest;
 pub mod note;
 pub mod purge_mark;
 pub mod record;
+pub mod sectors;
 
 pub use digest::Digest;
 pub use label::Label;

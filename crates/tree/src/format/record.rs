@@ -6,6 +6,8 @@
 //!          index:u64 term:u64 seq:u64 vouched:u64
 //! ```
 //!
+//! Those bytes lie in [stamped sectors](super::sectors) if the top bit of `body_length` is set.
+//!
 //! No block holds two records, so a torn append cannot harm a synced one. The header's checksum
 //! also covers the store's secret salt and the record's place, so neither a value that imitates a
 //! record nor a record left in a reused file can pass for one.
@@ -14,11 +16,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::batch::Summary;
+use super::sectors::{self, PAYLOAD, SECTOR};
 use super::{Extent, Name, UNNAMED, VERSION, Versioned, checksum};
 use crate::{Head, Root, Seq, ShardId};
 
 /// Records start at multiples of this.
 pub const ALIGN: u64 = 4096;
+
+/// The bit of a stored `body_length` that says [`Header::is_stamped`].
+const STAMPED: u32 = 1 << 31;
 
 /// A place in the commit log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +59,8 @@ pub struct Header {
     pub body_checksum: u32,
     /// The body's length, without padding.
     pub body_length: u32,
+    /// The record lies in stamped sectors, as all do from format 3 on.
+    pub is_stamped: bool,
     /// The body checksum of the record before.
     pub previous: u32,
     /// See [`Position::index`].
@@ -107,12 +115,29 @@ impl Header {
 
     /// Bytes in the whole record, padding included.
     pub fn record_size(&self) -> u64 {
-        (Self::SIZE as u64 + u64::from(self.body_length)).next_multiple_of(ALIGN)
+        let per_sector = if self.is_stamped { PAYLOAD } else { SECTOR };
+        let sectors = (Self::SIZE + self.body_length as usize).div_ceil(per_sector);
+        ((sectors * SECTOR) as u64).next_multiple_of(ALIGN)
+    }
+
+    /// Where the body lies in its `record`, for [`sectors::read`].
+    pub fn body_in(&self, record: Extent) -> Extent {
+        let start =
+            if self.is_stamped { sectors::without_stamps(record.offset) } else { record.offset };
+        Extent { offset: start + Self::SIZE as u64, len: self.body_length.into(), ..record }
+    }
+
+    /// Turns `bytes`, which are room for the header and then the body, into the record at `place`.
+    pub fn frame(&self, salt: u64, place: Place, bytes: &mut Vec<u8>) {
+        bytes[..Self::SIZE].copy_from_slice(&self.encode(salt, place));
+        let len = self.record_size() as usize;
+        if self.is_stamped { sectors::stamp(bytes, len, place) } else { bytes.resize(len, 0) }
     }
 
     /// The header's bytes at `place`.
     pub fn encode(&self, salt: u64, place: Place) -> [u8; Self::SIZE] {
-        let small = [0, self.body_checksum, self.body_length, self.previous].map(u32::to_le_bytes);
+        let length = self.body_length | if self.is_stamped { STAMPED } else { 0 };
+        let small = [0, self.body_checksum, length, self.previous].map(u32::to_le_bytes);
         let large = [self.index, self.term, self.seq, self.vouched].map(u64::to_le_bytes);
         let mut bytes = [0; Self::SIZE];
         bytes[..16].copy_from_slice(small.as_flattened());
@@ -130,7 +155,8 @@ impl Header {
         let large = |at: usize| u64::from_le_bytes(bytes.as_chunks().0[at]);
         let header = Header {
             body_checksum: small(1),
-            body_length: small(2),
+            body_length: small(2) & !STAMPED,
+            is_stamped: small(2) & STAMPED != 0,
             previous: small(3),
             index: large(2),
             term: large(3),
@@ -202,7 +228,7 @@ impl Record {
 
     /// The whole record, as it was when [`decode`](Self::decode) gave it and `copies`.
     pub fn encode(&self, salt: u64, copies: &[u8]) -> Vec<u8> {
-        let mut out = self.header.encode(salt, self.start()).to_vec();
+        let mut out = vec![0; Header::SIZE];
         match &self.legacy {
             Some(body) => out.extend_from_slice(body),
             None => Self::encode_body(
@@ -214,7 +240,7 @@ impl Record {
             ),
         }
         out.extend_from_slice(copies);
-        out.resize(self.extent.len as usize, 0);
+        self.header.frame(salt, self.start(), &mut out);
         out
     }
 
@@ -241,11 +267,10 @@ impl Record {
     }
 
     /// Each part, and where to read it until a checkpoint covers this record: its copy if it has
-    /// one, and otherwise the shard's log.
+    /// one, and otherwise the shard's log. Read those with [`sectors::read`].
     pub fn sources(&self) -> impl Iterator<Item = (&Placed, Extent)> {
-        let body_end =
-            self.extent.offset + Header::SIZE as u64 + u64::from(self.header.body_length);
-        let mut offset = body_end - self.carried_bytes();
+        let body = self.header.body_in(self.extent);
+        let mut offset = body.offset + body.len - self.carried_bytes();
         self.parts.iter().map(move |part| {
             if !part.carried {
                 return (part, part.extent());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::log::Log;
 use crate::disk::Files;
-use crate::format::{Extent, entry};
+use crate::format::{Extent, entry, sectors};
 use crate::{Error, Result, Root, Seq, ShardId};
 
 /// After a crash it may lie in thousands of copies, so not even those are listed until it is read.
@@ -38,12 +38,15 @@ impl ColdLog {
             let mut left = whole.len;
             while left > 0 {
                 let extent = extents.next().expect("the extents cover each log");
-                let bytes = files.read(extent)?;
+                let bytes = sectors::read(files, extent)?;
                 after = entry::check(&bytes, shard, after).map_err(|offset| Error::Damaged {
                     file: extent.file.path(),
                     shard: Some(shard),
-                    detail: format!("bad log entry at byte {}", extent.offset + offset as u64)
-                        .into(),
+                    detail: format!(
+                        "bad log entry at byte {}",
+                        sectors::file_offset(extent.offset + offset as u64)
+                    )
+                    .into(),
                 })?;
                 root = entry::advance(root, &bytes);
                 log.append(&bytes);

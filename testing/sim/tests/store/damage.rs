@@ -227,13 +227,15 @@ fn a_store_that_lost_its_manifest_is_never_made_afresh() {
 
 /// The one case that a lone node cannot tell from a torn tail.
 #[test]
-fn a_crash_with_damage_to_the_last_record_drops_it_and_says_so() {
+fn a_crash_that_blanks_a_sector_of_the_last_record_drops_it_and_says_so() {
     let mut rig = lived_in(0);
     let before = rig.store().head();
-    let ((), calls) = rig.process.clone().trace(|| rig.save(1));
+    let long = (0..1000).fold(Commit::new(), |commit, key| commit.put(1, key.to_string(), ""));
+    let (_, calls) = rig.process.trace(|| rig.commit(long).unwrap().unwrap());
     let last = calls.iter().rfind(|call| on_commit_log(call, CallKind::Write)).unwrap();
     rig.power_loss(Survival::Nothing);
-    (0..2).for_each(|bit| rig.disk().flip_bit(&last.path, last.range.start + 60, bit));
+    Harm::ZeroSector(last.range.start as usize / 512 + 1)
+        .inflict(&rig.disk(), last.name().unwrap());
     let store = Store::open_in(rig.process.env(), rig.options.clone()).unwrap();
     assert_eq!((store.head(), store.recovery().dropped_records), (before, 1));
     assert!(store.recovery().dropped_bytes > 0);

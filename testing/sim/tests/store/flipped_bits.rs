@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use shardroot_sim::{CARRY_LIMITS, CallKind, Rig, Survival};
 use shardroot_store::format::checksum;
 use shardroot_store::format::record::Header;
+use shardroot_store::format::sectors::{PAYLOAD, SECTOR};
 
 use crate::node::Node;
 use crate::{Context, on_commit_log, put_in, roomy_options};
@@ -49,7 +50,8 @@ fn a_torn_record_that_is_one_bit_from_its_checksum_is_dropped() {
     let mut bytes = disk.read(&last.path).unwrap();
     let mut header = Header::decode(&bytes, overview.salt, place).unwrap();
     bytes[1024..1536].fill(0);
-    header.body_checksum = checksum(&bytes[Header::SIZE..][..header.body_length as usize]);
+    let record = Vec::from_iter(bytes.chunks(SECTOR).flat_map(|sector| sector[..PAYLOAD].to_vec()));
+    header.body_checksum = checksum(&record[Header::SIZE..][..header.body_length as usize]);
     bytes[..Header::SIZE].copy_from_slice(&header.encode(overview.salt, place));
     bytes[5000] ^= 1;
     disk.write(&last.path, &bytes);

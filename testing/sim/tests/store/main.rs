@@ -14,6 +14,7 @@ mod failure_kinds;
 mod flipped_bits;
 mod forwarding;
 mod full_disk;
+mod garbled;
 mod hung_reads;
 mod identities;
 mod lies;

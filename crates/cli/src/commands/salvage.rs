@@ -1,0 +1,42 @@
+//! `salvage`: lets a lone store with a damaged commit log go on without the commits that it lost.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use shardroot_store::env::Env;
+use shardroot_store::image::Salvage;
+
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A lone store's directory. Its node must be stopped
+    #[arg(long)]
+    dir: PathBuf,
+    /// Go on, though the commits from the damage on are lost. Without this, the command only explains
+    // It gains no speed. Off, because saved commits may go. Turn it on when no backup has more
+    // than it would keep: journal/garbled-records.md.
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let salvage = Salvage::begin(&Env::os(&args.dir))?;
+    let (head, seen) = (salvage.head(), salvage.highest_seen());
+    let reach = match seen > head.seq {
+        true => format!("They reach at least seq {seen}"),
+        false => "Nothing says how many there are".into(),
+    };
+    ensure!(
+        args.accept_data_loss,
+        "the store can go on from seq {}, in a new epoch. All later commits are then lost, also \
+         those that were confirmed as saved. {reach}. Copy the directory, and unless a backup has \
+         more, add --accept-data-loss",
+        head.seq
+    );
+    salvage.accept_loss()?;
+    out.line_as(&json!({"seq": head.seq, "root": head.root.to_string()}), || {
+        format!("The store goes on from seq {}, in a new epoch. Now run `verify`", head.seq)
+    })
+}

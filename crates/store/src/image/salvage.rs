@@ -1,0 +1,121 @@
+//! The override for a lone store whose commit log is damaged: go on from the last root that whole
+//! records lead to, with a new log and in a new epoch.
+
+use std::sync::Arc;
+
+use super::install::{Destination, next_table};
+use crate::catalog::Catalog;
+use crate::disk::{Files, Mode};
+use crate::env::Env;
+use crate::format::manifest::Manifest;
+use crate::format::record::{ALIGN, Place};
+use crate::format::{Dir, Name, sectors};
+use crate::layout::{Copies, Layout};
+use crate::log::{Reader, list_segments, write_again};
+use crate::{Error, Head, Result, Seq};
+
+/// What can be kept of a store that does not open. It holds the writer's lock, and has changed nothing.
+pub struct Salvage {
+    destination: Destination,
+    manifest: Manifest,
+    checkpointed: Catalog,
+    kept: Catalog,
+    copies: Copies,
+    reader: Reader,
+    highest_seen: Seq,
+}
+
+impl Salvage {
+    /// Reads what is left of the commit log. It fails if that is sound, or is a replica's.
+    pub fn begin(env: &Env) -> Result<Self> {
+        Layout::newest_generation(&Files::new(env.disk.clone(), 0))?;
+        let destination = Destination::lock(env)?;
+        let files = &destination.files;
+        let manifest = Manifest::read(files, Layout::newest_generation(files)?)?;
+        let checkpointed = manifest.catalog(files, None)?;
+        check_is_needed(files, &manifest)?;
+
+        let mut reader = Reader::new(files.clone(), &manifest.overview);
+        reader.is_salvaging = true;
+        // The manifest stands without the records that it covers. Only their copies are of use.
+        let (mut copies, mut kept) = (Copies::default(), checkpointed.clone());
+        let covered = places_from(files, manifest.synced().end)?;
+        for place in covered.take_while(|&place| place < checkpointed.position().end) {
+            unless_damaged(reader.at(place))?.inspect(|(record, _)| copies.add(record));
+        }
+        while let Some((record, _)) = unless_damaged(reader.next_or_mended(kept.position()))? {
+            kept.apply(&record);
+            copies.add(&record);
+        }
+        let mut highest_seen = kept.position().head.seq;
+        for place in places_from(files, kept.position().end)? {
+            let header = unless_damaged(reader.header(place))?;
+            highest_seen = highest_seen.max(header.map_or(0, |header| header.seq));
+        }
+        // Random, so that salvages of two copies differ.
+        kept.overview.info.epoch += 1 + ((env.random)() >> 32);
+        Ok(Self { destination, manifest, checkpointed, kept, copies, reader, highest_seen })
+    }
+
+    /// The root that the store would go on from.
+    pub fn head(&self) -> Head {
+        self.kept.position().head
+    }
+
+    /// The last `seq` that any readable record names. The damaged bytes may have held later ones.
+    pub fn highest_seen(&self) -> Seq {
+        self.highest_seen
+    }
+
+    /// Drops every commit after [`head`](Self::head), saved or not. After a crash or an error, the
+    /// store is either still refused or salvaged.
+    pub fn accept_loss(self) -> Result<()> {
+        let Self { destination, manifest, checkpointed, kept, copies, reader, .. } = self;
+        let files = &destination.files;
+        write_again(files, manifest.overview.salt, &reader.mended)?;
+        for (shard, state) in kept.written() {
+            for log in &state.logs {
+                if log.carried_end <= manifest.synced_len(&checkpointed, (shard, log.first_seq)) {
+                    continue;
+                }
+                let file = files.open(log.extent(shard).file, Mode::Create)?;
+                for copy in copies.of(shard).filter(|copy| copy.log == log.first_seq) {
+                    file.write(&sectors::read(files, copy.source)?, copy.offset)?;
+                }
+                file.sync()?;
+            }
+        }
+        files.sync_dir(Dir::Logs)?;
+        destination.install(kept, manifest.next_table.max(next_table(files, None)?), true)
+    }
+}
+
+fn check_is_needed(files: &Arc<Files>, manifest: &Manifest) -> Result<()> {
+    let dir = files.disk().location().display();
+    if manifest.overview.replicated {
+        return Err(Error::Invalid(format!(
+            "{dir} is one copy of a partition: start its node, which repairs it from its peers"
+        )));
+    }
+    let read = Layout::open(files).and_then(|mut layout| layout.read_to_end());
+    match unless_damaged(read.map(Some))? {
+        Some(_) => Err(Error::Invalid(format!("{dir} needs no salvage: its commit log is sound"))),
+        None => Ok(()),
+    }
+}
+
+/// Every place from `start` on at which a record could begin.
+fn places_from(files: &Files, start: Place) -> Result<impl Iterator<Item = Place> + use<>> {
+    let places_in = |name: Name| {
+        let offsets = (0..name.segment_size()).step_by(ALIGN as usize);
+        offsets.map(move |offset| Place { segment: name.segment_number(), offset })
+    };
+    Ok(list_segments(files)?.into_iter().flat_map(places_in).skip_while(move |&it| it < start))
+}
+
+fn unless_damaged<T>(read: Result<Option<T>>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Damaged { .. }) => Ok(None),
+        read => read,
+    }
+}
