@@ -52,10 +52,8 @@ pub enum Name {
     Gap(u64),
     /// The shard files in which damage was found, one path a line. The next open checks them again.
     Suspects,
-    /// Where a lone store's recent runs took over, for observers.
+    /// A list that release 0.3.0 kept for observers. The upgrade removes it.
     Runs,
-    /// Empty. A run that could not be added to [`Runs`](Name::Runs): its id, and the `seq` that it found.
-    Run(u64, Seq),
     /// The manifest of a generation.
     Manifest(u64),
     /// The pages that a generation wrote.
@@ -126,7 +124,7 @@ impl Name {
             | Name::Label
             | Name::Purged(_) => Dir::Top,
             Name::Draft(dir) => dir,
-            Name::Suspects | Name::Runs | Name::Run(..) => Dir::Top,
+            Name::Suspects | Name::Runs => Dir::Top,
             Name::Segment { .. } | Name::Gap(_) => Dir::Commits,
             Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
             Name::Log { .. } => Dir::Logs,
@@ -172,7 +170,6 @@ impl Name {
             Name::Segment { number, size } => format!("{number:010}-{size}.commits"),
             Name::Gap(number) => format!("{number:010}.gap"),
             Name::Runs => "runs".into(),
-            Name::Run(id, start) => format!("{id}-{start}.run"),
             Name::Suspects => "suspects".into(),
             Name::Manifest(generation) => format!("{generation:010}.manifest"),
             Name::Pages(generation) => format!("{generation:010}.pages"),
@@ -218,7 +215,6 @@ impl Name {
                     "commits" => Name::Segment { number: first.parse().ok()?, size: second },
                     "log" => Name::Log { shard: first.parse().ok()?, first_seq: second },
                     "table" => Name::Table { shard: first.parse().ok()?, id: second },
-                    "run" => Name::Run(first.parse().ok()?, second),
                     "partial" => Name::Partial(first.parse().ok()?, second),
                     "staged" => Name::Staged(first.parse().ok()?, second),
                     _ => return None,

@@ -89,7 +89,7 @@ pub struct Watermark {
 impl Watermark {
     /// Takes the locks, with `seq` returned and no time yet.
     pub fn take(files: &Files, seq: Seq, epoch: u64, random: u64) -> Result<Self> {
-        let run = Self::run_of(random);
+        let run = RUNS.start + (random >> 5);
         // A reader's lock on the old file is in the way, so start a new one. No other user can
         // open that until it is locked, and no observer looks at its name.
         let draft = Name::Draft(Name::Watermark.dir());
@@ -117,11 +117,6 @@ impl Watermark {
         Err(Error::Unavailable(
             "another process locks each new watermark file at once; stop it".into(),
         ))
-    }
-
-    /// The run that [`take`](Self::take) makes of `random`.
-    pub fn run_of(random: u64) -> u64 {
-        RUNS.start + (random >> 5)
     }
 
     /// Lets observers show the root at `seq`.

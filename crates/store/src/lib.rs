@@ -43,7 +43,6 @@ mod reclaim;
 mod release;
 mod replica;
 mod retention;
-mod runs;
 mod shared;
 mod space;
 mod stats;

@@ -16,11 +16,9 @@ from rig import (
     fill,
     free_addrs,
     kill,
-    need,
     run,
     spawn,
     verdict,
-    within,
 )
 
 addrs, store, log = free_addrs(3), TMP / "store", (TMP / "log").open("ab")
@@ -29,7 +27,8 @@ node = spawn(
     "serve", "--dir", store, "--listen", addrs[0], "--shards", 8, "--scrub-period", "2s", stderr=log
 )
 fill(addrs[0], list(range(50)), 8)
-need(within(15, (store / "runs").exists), "there is no such file")
+# As release 0.3.0 left it.
+(store / "runs").write_bytes(b"x" * 40)
 if "lone" not in sys.argv:
     for n in (1, 2):
         spawn(

@@ -18,7 +18,6 @@ for _ in range(5):
     fill(addr, list(range(300)), 4)
     run("compact", "--addr", addr)
 stop(node)
-need((store / "runs").exists(), "this release leaves no trace")
 segments = sorted(it for it in (store / "commits").glob("*.commits") if int(it.name[:10]))
 segments[len(segments) // 2].unlink()
 need(call("verify", "--dir", store).returncode == 1, "verify missed it before the restart")

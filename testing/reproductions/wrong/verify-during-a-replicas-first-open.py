@@ -2,16 +2,20 @@
 `verify` must pass it, also during its first open. The node is paused once it has made its ballast.
 
 With `crash` it is killed there and started again. With `control` it is paused after its open.
-The directory is made that of 0.2.0 by removing the files that release does not write.
+It needs release 0.2.0 as SHARDROOT_RELEASED.
 """
 
+import os
 import signal
 import subprocess
 import sys
 import time
 
-from rig import Cluster, call, fill, need, next_line, run, spawn, verdict, within
+import rig
+from rig import Cluster, call, fill, need, next_line, spawn, verdict, within
 
+need("SHARDROOT_RELEASED" in os.environ, "set SHARDROOT_RELEASED")
+current, rig.BIN = rig.BIN, os.environ["SHARDROOT_RELEASED"]
 cluster = Cluster("--history", "2MiB", shards=4).form()
 node = (cluster.leader() + 1) % 3
 store = cluster.dirs[node]
@@ -19,7 +23,7 @@ store = cluster.dirs[node]
 
 def churn():
     fill(cluster.addr, list(range(150)), 4)
-    run("compact", "--addr", cluster.addr)
+    call("compact", "--addr", cluster.addr)
     time.sleep(0.4)
 
 
@@ -33,9 +37,8 @@ fill(cluster.addr, list(range(40)), 4)
 time.sleep(0.3)
 need(next_line(spawn("dump", "--dir", store, "--allow-stale", stdout=subprocess.PIPE)), "no reader")
 need(within(30, lambda: churn() or has_gap()), "it left no gap")
-cluster.stop(node)
-for path in (store / "ballast", *(store / "commits").glob("*.gap")):
-    path.unlink()
+cluster.stop(0, 1, 2)
+rig.BIN = current
 need(call("verify", "--dir", store).returncode == 0, "it was damaged before the upgrade")
 
 cluster.start(node, flags=("--fsync-delay", "300ms"))
@@ -46,7 +49,7 @@ if "control" in sys.argv:
 cluster.children[node].send_signal(signal.SIGSTOP)
 if "crash" in sys.argv:
     cluster.kill(node)
-    cluster.start(node)
+    cluster.start(0, 1, 2)
     need(within(30, cluster.healthy), "the node did not come back")
 done = call("verify", "--dir", store)
 verdict(done.returncode == 0, f"verify of a sound replica exits {done.returncode} {done.stderr}")

@@ -6,9 +6,12 @@
 //! From 0.2.0 on, the requests also set rules, expire and backdate, and `scheduled` has what the
 //! nodes' own schedule had made by then.
 //! `VERSION-lone` has one lone store, both `crashed` and then `closed`, with its `backups`.
-//! `archive_release.py` makes both kinds.
+//! `0.2.0-pinned` has a closed `store` whose history has a gap behind a reader's pin.
+//! `archive_release.py` makes these three kinds.
 //! `0.1.0-clients` has a lone store and its backup, whose requests have identities of the clients' own form.
 //! That release's `apply` knew no `since`, and was given them without it.
+
+mod interrupted;
 
 use std::fs::{self, File};
 use std::process::Command;

@@ -150,7 +150,7 @@ impl Run {
         manifest.unsynced = self.unsynced.clone();
         manifest.vouched = self.vouched.max(base.manifest.vouched);
         manifest.next_table = shared.next_table.load(Ordering::SeqCst);
-        self.checkpointer.reclaimer.add_manifest(&manifest)?;
+        self.checkpointer.reclaimer.add_manifest(&manifest);
         manifest.publish(&shared.files, pages).inspect_err(|_| {
             // The next try needs their room. A manifest that has its name may be in force, though.
             if let Ok(None) = shared.files.size(Name::Manifest(generation)) {

@@ -8,6 +8,10 @@ use crate::Result;
 use crate::disk::{Files, Mode};
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
+use crate::layout::Layout;
+
+/// The first format whose every writer marks its gaps.
+const MARKS_GAPS: u32 = 3;
 
 /// Says that segment `number` is about to go, and that earlier ones stay. Only `verify` reads the
 /// mark, so a full disk must not keep the segment for want of it.
@@ -25,34 +29,35 @@ pub(crate) fn mark_gap(files: &Files, number: u64) -> Result<()> {
 
 /// Fails if history starts where it does because a segment was lost.
 pub(crate) fn check_gap(files: &Files) -> Result<()> {
-    // Asked first, since the open that makes those files marks an earlier release's gap.
-    let has_marks = has_marks(files);
+    // Asked first, since the upgrade marks a gap before it publishes its manifest.
+    let is_upgraded =
+        Manifest::read(files, Layout::newest_generation(files)?)?.version >= MARKS_GAPS;
     match unmarked_gap(files)? {
-        Some(lost) if has_marks || !is_behind_a_pin(files, lost)? => Err(missing(lost)),
+        Some(lost) if is_upgraded || !is_behind_a_pin(files, lost)? => Err(missing(lost)),
         _ => Ok(()),
     }
 }
 
-/// Logs an unmarked gap that an open finds. One that an earlier release may have left for a pin
-/// stays as long as the pin does, so it is marked. The open has already made the ballast, but not `runs`.
-pub(super) fn adopt_gap(files: &Files, had_ballast: bool) -> Result<()> {
-    let Some(gap) = unmarked_gap(files)? else { return Ok(()) };
-    if !had_ballast && !is_there(files, Name::Runs) && is_behind_a_pin(files, gap)? {
-        tracing::warn!(segment = gap, "this segment was lost, or an earlier release dropped it");
-        return mark_gap(files, gap);
+/// Marks a gap that a store in format `version` may have left for a pin, which stays as long as the
+/// pin does.
+pub(crate) fn adopt_gap(files: &Files, version: u32) -> Result<()> {
+    match unmarked_gap(files)? {
+        Some(gap) if version < MARKS_GAPS && is_behind_a_pin(files, gap)? => {
+            tracing::warn!(
+                segment = gap,
+                "this segment was lost, or an earlier release dropped it"
+            );
+            mark_gap(files, gap)
+        }
+        _ => Ok(()),
     }
-    tracing::error!(error = %missing(gap), "history before this segment is lost");
-    Ok(())
 }
 
-/// Whether a release that marks its gaps has written here. No earlier one makes these files.
-fn has_marks(files: &Files) -> bool {
-    is_there(files, Name::Runs) || is_there(files, Name::Ballast)
-}
-
-/// One with a bad inode is there too.
-fn is_there(files: &Files, name: Name) -> bool {
-    !matches!(files.size(name), Ok(None))
+/// Logs a segment that is lost.
+pub(super) fn log_gap(files: &Files) {
+    if let Ok(Some(gap)) = unmarked_gap(files) {
+        tracing::error!(error = %missing(gap), "history before this segment is lost");
+    }
 }
 
 /// The first segment of the last gap, unless a mark covers it.

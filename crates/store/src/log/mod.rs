@@ -11,7 +11,7 @@ mod segments;
 mod shard;
 mod writer;
 
-pub(crate) use gaps::{check_gap, mark_gap};
+pub(crate) use gaps::{adopt_gap, check_gap, mark_gap};
 pub use reader::{Reader, Remains, batch_of};
 pub(crate) use reader::{history_segments, list_segments};
 pub(crate) use segments::Segments;

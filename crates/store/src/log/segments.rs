@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
-use super::gaps::{adopt_gap, mark_gap};
+use super::gaps::{log_gap, mark_gap};
 use super::reader::{list_segments, unbroken_end};
 use crate::Result;
 use crate::disk::{Files, Mode, PAGE, STEP_BYTES};
@@ -82,7 +82,7 @@ fn is_stamped(files: &Files, segment: Name) -> bool {
 
 impl Segments {
     /// Also gives the segments before a gap, which only a reader may need.
-    pub fn open(files: Arc<Files>, largest: u64, had_ballast: bool) -> Result<(Self, Vec<Name>)> {
+    pub fn open(files: Arc<Files>, largest: u64) -> Result<(Self, Vec<Name>)> {
         let mut listed = files.list(Dir::Commits)?;
         listed.retain(|name| matches!(name, Name::Segment { .. }));
         // These waited to be reused, and their names will be.
@@ -90,8 +90,7 @@ impl Segments {
         listed.drain(..expired).try_for_each(|name| files.remove(name))?;
         let live = listed.split_off(listed.len() - unbroken_end(&listed).len());
         if !listed.is_empty() {
-            // Only `verify` depends on it.
-            drop(adopt_gap(&files, had_ballast));
+            log_gap(&files);
         }
         let (making, named, is_awaited) = Default::default();
         Ok((

@@ -10,12 +10,11 @@ use std::time::Duration;
 use super::pin::{Fingerprint, look_again, moved_on};
 use super::source::{Context, Source};
 use super::status::{Stale, Status, is_recent};
-use crate::catalog::Info;
+use crate::catalog::{Info, Lineage};
 use crate::format::manifest::Manifest;
-use crate::format::record::{Header, Place, Position};
+use crate::format::record::{Header, Place, Position, Record};
 use crate::layout::Layout;
 use crate::log::Reader;
-use crate::runs::{self, Run};
 use crate::watermark::{self, Mark};
 use crate::{Error, Head, Result, Seq};
 
@@ -37,11 +36,8 @@ pub(super) struct Follower {
     /// The store, and the last root shown. `None` until the first poll.
     shown: Option<(Info, Head)>,
     trail: Option<Trail>,
-    /// The directory was seen to lack the shown root, and may have taken another course since. So
-    /// only finding that root in it will do, and not just a higher `seq`.
-    needs_proof: bool,
-    /// The runs of the node that led to the shown root.
-    known_runs: Vec<u64>,
+    /// The [line](crate::catalog::Lines) of the shown root.
+    line: u64,
 }
 
 /// Who had the directory when a trail was started.
@@ -58,11 +54,9 @@ struct Trail {
     reader: Reader,
     /// A root that is known to have been returned.
     at: Position,
+    /// That root's line.
+    line: u64,
     tie: Tie,
-    /// The runs that led to it, until they become the follower's.
-    runs: Option<Vec<u64>>,
-    /// Where the store was closed, until the record after that has named the run that followed.
-    closed_at: Option<Position>,
     /// Only when there is no node.
     end: Option<End>,
 }
@@ -102,8 +96,7 @@ impl Sight {
 impl Follower {
     /// Finds the store in the directory, and shows its root.
     pub fn open(context: Context) -> Result<(Self, Info)> {
-        let (shown, trail, needs_proof, known_runs) = Default::default();
-        let mut follower = Self { context, shown, trail, needs_proof, known_runs };
+        let mut follower = Self { context, shown: None, trail: None, line: 0 };
         let info = follower.poll()?.source()?.0.overview.info;
         Ok((follower, info))
     }
@@ -143,8 +136,6 @@ impl Follower {
         if let (Tie::Holds, Some(mark)) = (trail.tie, mark) {
             trail.advance(mark.seq)?;
         }
-        let closed_at = trail.closed_at.take_if(|closed| closed.index < trail.at.index);
-        let reopened = closed_at.map(|at| Run::after_close(&at, &mut trail.reader)).transpose()?;
         // The word and the records must have come from the same directory.
         if (is_new || (trail.tie == Tie::Holds && Some(trail.at.head) != shown))
             && self.keeper()?.0 != keeper
@@ -154,13 +145,10 @@ impl Follower {
 
         let overview = &trail.source.overview;
         let sight = if trail.tie == Tie::Holds {
-            (self.shown, self.needs_proof) = (Some((overview.info, trail.at.head)), false);
-            trail.runs.take().into_iter().for_each(|runs| self.known_runs = runs);
-            self.known_runs.extend(reopened.flatten().map(|run| run.id));
+            (self.shown, self.line) = (Some((overview.info, trail.at.head)), trail.line);
             let as_of = trail.as_of(mark, asked, self.context.env.clock.monotonic());
             Sight { head: trail.at.head, as_of, source: Ok((trail.source.clone(), trail.at)) }
         } else {
-            self.needs_proof |= trail.tie == Tie::Differs || !overview.replicated;
             self.blind(Stale::Replaced)
         };
         self.trail = Some(trail);
@@ -187,10 +175,11 @@ impl Follower {
 
     fn start_trail(&self, keeper: Keeper, mark: Option<Mark>) -> Result<Trail> {
         let files = &self.context.files;
-        let (mut manifest, at, end, epoch) = if mark.is_some() {
+        let (mut manifest, at, line, end, epoch) = if mark.is_some() {
             let manifest = Manifest::read(files, Layout::newest_generation(files)?)?;
             let at = manifest.overview.position;
-            (manifest, at, None, watermark::epoch(files)?)
+            let line = manifest.overview.lines.of(at.head.seq);
+            (manifest, at, line, None, watermark::epoch(files)?)
         } else {
             let mut layout = Layout::open(files)?;
             layout.read_to_end()?;
@@ -198,34 +187,19 @@ impl Follower {
                 layout.unreturned.back().map(|(record, _)| (record.start(), record.header));
             let end = End { last: layout.last(), record, is_final: is_final(&layout) };
             let overview = layout.catalog.overview;
-            (layout.manifest, overview.position, Some(end), overview.info.epoch)
+            let line = overview.lines.of(overview.position.head.seq);
+            (layout.manifest, overview.position, line, Some(end), overview.info.epoch)
         };
         // A forced recovery may have come since the checkpoint.
         manifest.overview.info.epoch = manifest.overview.info.epoch.max(epoch);
         let source = Source::new(self.context.clone(), manifest.overview);
-        // After the manifest, since a run is listed before its first.
-        let listed = match source.overview.replicated {
-            true => Ok(Vec::new()),
-            false => runs::read(files),
-        };
-        let ids = match &listed {
-            Ok(listed) => listed.iter().map(|run| run.id).collect(),
-            Err(error) if error.is_unreadable() => self.known_runs.clone(),
-            Err(error) => return Err(error.clone()),
-        };
-        let runs = Some(ids.into_iter().chain(mark.map(|mark| mark.run)).collect());
-        let closed_at = manifest.closed.then_some(source.overview.position);
         let (reader, tie) = (source.reader(), Tie::Holds);
-        let mut trail = Trail { keeper, reader, source, at, tie, runs, closed_at, end };
+        let mut trail = Trail { keeper, reader, source, at, line, tie, end };
         if let Some((info, shown)) = self.shown {
             let returned = at.head.seq.max(mark.map_or(0, |mark| mark.seq));
             let is_short = returned < shown.seq;
             let holds = trail.source.overview.info == info
-                && if is_short {
-                    trail.walk_to(shown)?
-                } else {
-                    self.leads_on(&mut trail, shown, listed)?
-                };
+                && if is_short { trail.walk_to(shown)? } else { trail.reach(shown, self.line)? };
             trail.tie = match holds {
                 true => Tie::Holds,
                 false if is_short => Tie::Short,
@@ -237,22 +211,6 @@ impl Follower {
             }
         }
         Ok(trail)
-    }
-
-    /// Whether `trail`, which is past `shown`, went through it.
-    fn leads_on(&self, trail: &mut Trail, shown: Head, listed: Result<Vec<Run>>) -> Result<bool> {
-        let is_known = |id| self.known_runs.contains(&id);
-        match listed {
-            Ok(listed) => {
-                let went_back = listed.iter().any(|run| !is_known(run.id) && run.start < shown.seq);
-                trail.reach(shown, self.needs_proof || went_back)
-            }
-            Err(_) if matches!(trail.keeper, Keeper::Node { run } if is_known(run)) => {
-                trail.reach(shown, self.needs_proof)
-            }
-            // Without the list, only history can tell a restart from a swap.
-            Err(error) => trail.reach(shown, true)?.then_some(true).ok_or(error),
-        }
     }
 }
 
@@ -274,20 +232,20 @@ impl Trail {
     /// the log with no proof of that. A search would not do: after a failed sync, the log may have
     /// that record and lack an earlier one.
     fn walk_to(&mut self, shown: Head) -> Result<bool> {
-        let mut at = self.at;
+        let (mut at, mut line) = (self.at, self.line);
         while at.head.seq < shown.seq
             && let Some((record, _)) = self.reader.next(&at)?
         {
-            at = record.position();
+            (at, line) = (record.position(), record.summary.line);
         }
         if at.head == shown {
-            self.at = at;
+            (self.at, self.line) = (at, line);
         }
         Ok(at.head == shown)
     }
 
     /// Looks for `shown` in the history that this directory has returned, and moves up to it.
-    fn reach(&mut self, shown: Head, needs_proof: bool) -> Result<bool> {
+    fn reach(&mut self, shown: Head, line: u64) -> Result<bool> {
         let checkpointed = self.source.overview.position;
         if let Some(known) =
             [self.at, checkpointed].iter().find(|known| known.head.seq == shown.seq)
@@ -300,12 +258,13 @@ impl Trail {
         match self.reader.find(|header| header.seq >= shown.seq)? {
             Some((record, _)) if record.summary.base_seq() < shown.seq => {
                 if record.summary.head == shown && shown.seq > self.at.head.seq {
-                    self.at = record.position();
+                    self.move_to(&record);
                 }
                 Ok(record.summary.head == shown)
             }
             // History no longer reaches back to it, if it was ever there.
-            _ => Ok(checkpointed.head.seq > shown.seq && !needs_proof),
+            _ => Ok(checkpointed.head.seq > shown.seq
+                && self.source.overview.lines.lineage(shown, line) == Lineage::Follows),
         }
     }
 
@@ -320,8 +279,13 @@ impl Trail {
             self.reader.find(|header| header.seq >= seq)?
         };
         let record = found.map(|(record, _)| record).filter(|record| record.header.seq == seq);
-        self.at = record.ok_or_else(|| super::source::unreadable(seq))?.position();
+        self.move_to(&record.ok_or_else(|| super::source::unreadable(seq))?);
         Ok(())
+    }
+
+    /// `record` must be the first to reach its `seq`, and so have commits.
+    fn move_to(&mut self, record: &Record) {
+        (self.at, self.line) = (record.position(), record.summary.line);
     }
 
     /// Until when `at` is known to be current, by a word that was read between `asked` and `now`.

@@ -22,7 +22,6 @@ use crate::release::Releaser;
 use crate::replica::Recent;
 use crate::retention::{Expirer, Notices};
 use crate::roots::HashTree;
-use crate::runs::{Run, Unlisted};
 use crate::shared::{Published, Shared};
 use crate::stats::Counters;
 use crate::tree::Forest;
@@ -40,8 +39,6 @@ impl Opening {
 
         let Self { env, options, events, descriptors, files, writer_lock, space, started } = self;
         let random = (env.random)();
-        let run = Run { id: Watermark::run_of(random), start: last.head.seq };
-        let unlisted = Unlisted::at_open(&files, &mut layout, run)?;
         let Layout { manifest, checkpointed, catalog, unreturned, .. } = layout;
         let info = tail.saved.overview.info;
         let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes, started);
@@ -87,8 +84,7 @@ impl Opening {
             options,
             env,
         });
-        let reclaimer =
-            Reclaimer::new(shared.clone(), retained, tail.plant_trees(&shared), unlisted);
+        let reclaimer = Reclaimer::new(shared.clone(), retained, tail.plant_trees(&shared));
         let checkpointer = Checkpointer::new(shared.clone(), reclaimer.clone(), started);
         let maintenance = Maintenance::new(shared.clone(), checkpointer.clone(), started);
         let notices = Arc::<Notices>::default();
@@ -126,11 +122,7 @@ impl Opening {
     }
 
     fn segments(&self, orphans: &mut Vec<Garbage>) -> Result<Arc<Segments>> {
-        let (segments, stale) = Segments::open(
-            self.files.clone(),
-            self.options.segment_bytes,
-            self.space.had_ballast(),
-        )?;
+        let (segments, stale) = Segments::open(self.files.clone(), self.options.segment_bytes)?;
         // A reader that pinned a root before an image was installed may need copies in them.
         orphans.extend(stale.into_iter().map(|name| Garbage::new(name, name.segment_size(), 0)));
         Ok(Arc::new(segments))

@@ -7,6 +7,7 @@ use crate::disk::Files;
 use crate::format::manifest::Manifest;
 use crate::format::{Name, VERSION};
 use crate::layout::Layout;
+use crate::log::adopt_gap;
 use crate::shared::Published;
 
 /// Publishes the checkpoint in force again, in the current format, if it is in an older one.
@@ -20,6 +21,9 @@ pub(super) fn upgrade(files: &Files, layout: &mut Layout) -> Result<()> {
     if old.version == VERSION {
         return Ok(());
     }
+    adopt_gap(files, old.version)?;
+    // Nothing reads it, so it does no harm if it stays.
+    files.remove(Name::Runs).ok();
     let (mut new, pages) = Manifest::first(&layout.checkpointed, old.generation + 1);
     (new.closed, new.vouched, new.next_table) = (old.closed, old.vouched, old.next_table);
     new.unsynced = old.unsynced.clone();

@@ -25,7 +25,6 @@ use crate::format::Name;
 use crate::format::manifest::Manifest;
 use crate::format::record::Place;
 use crate::governor::{Backlog, Retry};
-use crate::runs::Unlisted;
 use crate::shared::{Part, Published, Shared};
 
 /// Giving a log's booked space back may wait for the disk, and a checkpoint for the run that does
@@ -41,7 +40,6 @@ pub(crate) struct Reclaimer {
     relocations: Mutex<Relocations>,
     stretches: Mutex<Stretches>,
     schedule: Mutex<Schedule>,
-    unlisted: Mutex<Unlisted>,
     /// For the warning that history is shorter than its stated age.
     cut_short: Once,
 }
@@ -61,12 +59,7 @@ impl Part for Reclaimer {
 }
 
 impl Reclaimer {
-    pub fn new(
-        shared: Arc<Shared>,
-        retained: Retained,
-        relocations: Relocations,
-        unlisted: Unlisted,
-    ) -> Arc<Self> {
+    pub fn new(shared: Arc<Shared>, retained: Retained, relocations: Relocations) -> Arc<Self> {
         let (retained, relocations) = (Mutex::new(retained), Mutex::new(relocations));
         let schedule = Mutex::new(Schedule { last_roll: shared.now(), ..Schedule::default() });
         let (removals, stretches) = Default::default();
@@ -78,14 +71,12 @@ impl Reclaimer {
             stretches,
             schedule,
             cut_short: Once::new(),
-            unlisted: unlisted.into(),
         })
     }
 
     /// Hears of a manifest before it is written, since a publish that fails may still take effect.
-    pub fn add_manifest(&self, manifest: &Manifest) -> Result<()> {
+    pub fn add_manifest(&self, manifest: &Manifest) {
         self.retained.lock().add_manifest(manifest);
-        self.unlisted.lock().before(&self.shared.files, manifest)
     }
 
     /// Puts a durable manifest in force, which names none of `retired`.

@@ -18,17 +18,11 @@ const SLICE: u64 = 16 << 10;
 pub(super) struct Ballast {
     files: Arc<Files>,
     size: Mutex<u64>,
-    /// Whether the open found any.
-    pub was_found: bool,
 }
 
 impl Ballast {
     pub fn open(files: Arc<Files>) -> Result<Option<Self>> {
-        Ok(size_of(&files, Name::Ballast)?.map(|size| Self {
-            files,
-            size: size.into(),
-            was_found: size > 0,
-        }))
+        Ok(size_of(&files, Name::Ballast)?.map(|size| Self { files, size: size.into() }))
     }
 
     /// Makes it whole, for a disk of `total` bytes.

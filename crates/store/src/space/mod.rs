@@ -125,11 +125,6 @@ impl SpaceGuard {
         true
     }
 
-    /// Whether there was one before this open.
-    pub fn had_ballast(&self) -> bool {
-        self.ballast.as_ref().is_some_and(|it| it.was_found)
-    }
-
     fn mend_ballast(&self) {
         let Some(ballast) = self.ballast.as_ref().filter(|_| !self.is_full()) else { return };
         if let Err(error) = ballast.mend(self.level().space.total) {

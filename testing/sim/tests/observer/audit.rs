@@ -343,20 +343,3 @@ fn an_earlier_pin_does_not_excuse_a_lost_segment() {
     stage.open().unwrap();
     assert_eq!(damaged_files_on(&stage.machine), lost, "after a restart");
 }
-
-#[test]
-fn a_gap_that_an_earlier_release_left_for_a_pin_is_not_damage_before_or_after_the_upgrade() {
-    let mut stage = Stage::new(1, tiny(150));
-    stage.save(3);
-    let _pin = stage.seat().observer.snapshot().unwrap();
-    (0..3).for_each(|_| _ = stage.churn());
-    stage.close().unwrap();
-    let mut unknown = stage.disk().names();
-    unknown.retain(|name| matches!(name, Name::Gap(_) | Name::Runs));
-    assert_eq!(unknown.len(), 2);
-    unknown.into_iter().for_each(|name| stage.disk().remove(name.path()));
-    assert_eq!(damaged_files_on(&stage.machine), [] as [PathBuf; 0]);
-    stage.open().unwrap();
-    stage.churn();
-    assert_eq!(damaged_files_on(&stage.machine), [] as [PathBuf; 0]);
-}

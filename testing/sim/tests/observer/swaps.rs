@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shardroot_sim::{Call, CallKind, Fault, Process, SimDisk, Survival};
-use shardroot_store::format::Name;
+use shardroot_store::format::{Dir, Name};
 use shardroot_store::observer::{Cursor, Stale};
 use shardroot_store::{Commit, Error, Head, Options, Store};
 
@@ -290,18 +290,20 @@ fn a_crash_before_the_first_checkpoint_is_not_taken_for_a_swap() {
     }
 }
 
-/// Swaps in an older copy, or else restarts. That node cannot write `runs`, and comes to an `end`.
-fn poll_after_an_unlisted_run(swaps: bool, end: &str) {
+/// Swaps in an older copy, or else restarts. That node has no room for side files, and comes to an `end`.
+fn poll_after_a_cramped_run(swaps: bool, end: &str) {
     let mut stage = Stage::new(2, Options { checkpoint_bytes: 64 << 20, ..tiny(150) });
     stage.save(2);
     let older = stage.disk().copy();
     let (head, seat) = (stage.save(3), stage.seat());
     let disk = if swaps { older } else { stage.disk() };
     let has_inodes = end != "has no inode, and loses power";
-    let is_full = move |call: &Call| match (call.kind, call.name()) {
-        (CallKind::Rename, Some(Name::Runs)) => true,
-        (CallKind::Create, Some(Name::Run(..))) => !has_inodes,
-        _ => false,
+    let is_full = move |call: &Call| {
+        let is_aside = call.name().is_some_and(|name| {
+            name.dir() == Dir::Top && ![Name::Lock, Name::Watermark].contains(&name)
+        });
+        is_aside
+            && (call.kind == CallKind::Rename || (call.kind == CallKind::Create && !has_inodes))
     };
     let (mut store, node) = take_over_with(&mut stage, disk, 5, is_full);
     if end != "runs on" {
@@ -317,19 +319,16 @@ fn poll_after_an_unlisted_run(swaps: bool, end: &str) {
     stage.world.run_for(SECOND);
     let expected = if swaps { stale(head, Stale::Replaced) } else { fresh(store.head()) };
     assert_eq!(seat.observer.poll().unwrap(), expected, "it {end}");
-    let is_apart = stage.disk().names().iter().any(|name| matches!(name, Name::Run(..)));
-    assert_eq!(is_apart, end == "runs on");
 }
 
 #[test]
-fn a_copy_is_told_from_a_restart_though_its_first_run_had_no_room_to_be_listed() {
+fn a_copy_is_told_from_a_restart_though_its_first_run_had_no_room() {
     for end in ["runs on", "closes", "loses power before a checkpoint"] {
-        [true, false].into_iter().for_each(|swaps| poll_after_an_unlisted_run(swaps, end));
+        [true, false].into_iter().for_each(|swaps| poll_after_a_cramped_run(swaps, end));
     }
 }
 
 #[test]
-#[should_panic(expected = "it has no inode")]
 fn a_copy_is_noticed_though_its_first_run_could_make_no_file_and_crashed() {
-    poll_after_an_unlisted_run(true, "has no inode, and loses power");
+    poll_after_a_cramped_run(true, "has no inode, and loses power");
 }

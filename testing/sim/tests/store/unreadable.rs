@@ -59,27 +59,6 @@ fn a_table_that_can_be_read_again_is_no_longer_called_damaged() {
 }
 
 #[test]
-fn an_observer_needs_the_list_of_runs_only_to_rule_out_a_swap() {
-    let mut node = Node::new(roomy_options(1, 0));
-    node.store.commit(put_in([0])).unwrap();
-    node.store.checkpoint().unwrap();
-    let process = node.machine.process();
-    let early = Observer::open_in(process.env(), Default::default()).unwrap();
-    fail_reads_of(&process, Name::Runs);
-    let observer = Observer::open_in(process.env(), Default::default()).unwrap();
-    assert!(observer.get(0, b"key").unwrap().value.is_some());
-
-    node.store.close().unwrap();
-    node.reopen();
-    node.store.commit(put_in([0])).unwrap();
-    node.store.purge(None).unwrap();
-    node.world.run_for(MINUTE);
-    assert!(early.poll().unwrap().stale.is_some());
-    process.clear_hook();
-    assert_eq!(early.poll().unwrap().stale, None);
-}
-
-#[test]
 fn a_pin_outlasts_an_open_that_cannot_read_its_manifest_and_then_ends_as_usual() {
     let mut node = Node::new(roomy_options(1, 0));
     let replace_tables = |node: &Node| {

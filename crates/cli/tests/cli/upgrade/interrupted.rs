@@ -1,0 +1,113 @@
+//! The first open of a release's store, on a simulated disk, stopped at each of its calls.
+
+use std::fs;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use shardroot_sim::{CallKind, Fault, Machine, SimDisk, Survival, World};
+use shardroot_store::format::Dir;
+use shardroot_store::observer::Observer;
+use shardroot_store::{Commit, Item, Options, Scan, Store, audit};
+
+use super::{RELEASES, Released};
+
+fn options() -> Options {
+    Options { history: Some(1 << 30), ..Options::default() }
+}
+
+fn machine_with(world: &World, disk: SimDisk) -> Machine {
+    let machine = world.machine();
+    machine.swap_disk(disk);
+    machine
+}
+
+fn disk_with(archive: &str, store: &str) -> SimDisk {
+    let (released, machine) = (Released::unpack(archive), World::new(1).machine());
+    let disk = machine.disk();
+    for dir in Dir::ALL {
+        machine.process().env().disk.create_dir(dir.path()).unwrap();
+        let files = fs::read_dir(released.path(store).join(dir.path())).unwrap().flatten();
+        for file in files.filter(|it| it.path().is_file()) {
+            disk.write(dir.path().join(file.file_name()), &fs::read(file.path()).unwrap());
+        }
+    }
+    disk.sync_everything();
+    disk
+}
+
+fn contents(store: &Store) -> Vec<Item> {
+    (0..store.shards()).flat_map(|shard| store.scan(Scan::all(shard)).unwrap().entries).collect()
+}
+
+fn assert_sound(machine: &Machine, when: &str) {
+    let observer = Observer::open_in(machine.process().read_only_env(), Default::default());
+    let report = audit::verify(&observer.unwrap().snapshot().unwrap(), |_| ()).unwrap();
+    assert!(report.damage.is_empty(), "{when}: {report:?}");
+}
+
+/// The disk before each call of `run` that may change it, and at the end.
+fn states_during(disk: &SimDisk, run: impl Fn(shardroot_store::env::Env)) -> Vec<SimDisk> {
+    let machine = machine_with(&World::new(2), disk.copy());
+    let (process, states) = (machine.process(), Arc::<Mutex<Vec<SimDisk>>>::default());
+    let (disk, seen) = (machine.disk(), states.clone());
+    process.set_hook(move |call| {
+        use CallKind::{Create, Remove, Rename, Sync, Write};
+        if matches!(call.kind, Create | Remove | Rename | Sync | Write) {
+            seen.lock().unwrap().push(disk.copy());
+        }
+        Fault::None
+    });
+    run(process.env());
+    let mut states = std::mem::take(&mut *states.lock().unwrap());
+    assert!(states.len() > 5);
+    states.push(machine.disk().copy());
+    states
+}
+
+#[test]
+fn a_power_loss_at_any_step_of_the_upgrade_loses_nothing() {
+    for release in RELEASES {
+        let (world, disk) = (World::new(3), disk_with(&format!("{release}-lone"), "crashed"));
+        let open = |machine: &Machine| Store::open_in(machine.process().env(), options()).unwrap();
+        let whole = open(&machine_with(&world, disk.copy()));
+        let expected = (whole.head(), contents(&whole));
+        for state in states_during(&disk, |env| drop(Store::open_in(env, options()).unwrap())) {
+            for survival in [Survival::Nothing, Survival::Random, Survival::Everything] {
+                let machine = machine_with(&world, state.copy());
+                machine.disk().power_loss(survival);
+                let store = open(&machine);
+                assert!((store.head(), contents(&store)) == expected);
+                store.close().unwrap();
+                assert_sound(&machine, release);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_is_upgraded_from_its_reserve_and_takes_deletes() {
+    for (release, state) in RELEASES.iter().flat_map(|it| [(it, "crashed"), (it, "closed")]) {
+        let (world, disk) = (World::new(4), disk_with(&format!("{release}-lone"), state));
+        // The archives leave it out, for their size.
+        disk.write("reserve", &vec![1; 2 << 20]);
+        disk.set_free(0);
+        let machine = machine_with(&world, disk);
+        let store = Store::open_in(machine.process().env(), options()).unwrap();
+        assert!(store.get(0, "unread").unwrap().is_some());
+        store.commit(Commit::new().delete(0, "unread")).unwrap();
+        world.run_for(Duration::from_secs(10));
+        store.close().unwrap();
+        assert_sound(&machine, release);
+    }
+}
+
+#[test]
+fn a_gap_that_a_release_left_for_a_pin_is_no_damage_at_any_step_of_the_upgrade() {
+    let disk = disk_with("0.2.0-pinned", "store");
+    let lone = states_during(&disk, |env| drop(Store::open_in(env, options()).unwrap()));
+    let replica =
+        states_during(&disk, |env| drop(Store::open_replica(env, options(), drop).unwrap()));
+    for (step, state) in lone.into_iter().chain(replica).enumerate() {
+        assert_sound(&machine_with(&World::new(5), state), &format!("step {step}"));
+    }
+}
