@@ -32,6 +32,8 @@ pub(super) struct Encoded {
     pub has_puts: bool,
     /// It makes, replaces or removes a retention rule.
     pub has_rules: bool,
+    /// It backdates keys.
+    pub has_loads: bool,
     /// The highest number that any key of its puts ends in, or 0.
     pub highest_number: Seq,
 }
@@ -84,6 +86,7 @@ impl Encoded {
                     self.highest_number = self.highest_number.max(number_ahead(key, 0));
                 }
                 self.has_rules |= matches!(op, LoggedOp::SetRetention { .. });
+                self.has_loads |= matches!(op, LoggedOp::Backdate { .. });
                 return op.encode(&mut self.bytes);
             }
         };

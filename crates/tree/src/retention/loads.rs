@@ -4,7 +4,7 @@
 //! commits that loaded them and the ranges that they lie in. A key is backdated only if its own
 //! commit named a range that has it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::Ages;
 use crate::{Error, Item, Page, Result, Scan, Seq, ShardId};
 
-/// The lists lie in the manifest, so the earliest loads are forgotten beyond these. Their keys
-/// then count their age from the load, which only delays them.
-const MOST_COMMITS: usize = 1 << 16;
-const MOST_RANGES: usize = 1 << 14;
-const MOST_RANGE_BYTES: usize = 8 << 20;
+/// The list lies in memory and in the manifest, so a leader takes no more loads once it has this many
+/// [bytes](Loads::bytes).
+pub const MOST_BYTES: usize = 16 << 20;
 
 /// A shard, with a first and a last key.
 pub type Range = (ShardId, [Bytes; 2]);
@@ -68,6 +66,11 @@ impl Skips {
     }
 }
 
+/// What a range with these ends counts as.
+pub fn range_bytes([first, last]: [&[u8]; 2]) -> usize {
+    first.len() + last.len() + 32
+}
+
 /// A scan of the range, with both its ends.
 pub fn scan_of((shard, [first, last]): &Range) -> Scan {
     Scan::range(*shard, first.clone(), [last, &b"\0"[..]].concat())
@@ -78,20 +81,9 @@ impl Loads {
     pub fn add(&mut self, seq: Seq, shard: ShardId, keys: [&[u8]; 2], age_micros: u64) {
         match self.ages.back_mut() {
             Some((last, age)) if *last == seq => *age = age_micros.min(*age),
-            _ => {
-                self.ages.drain(..self.ages.len().saturating_sub(MOST_COMMITS - 1));
-                self.ages.push_back((seq, age_micros));
-                // Only now and then, since it visits all ranges.
-                if seq.is_multiple_of(64) {
-                    self.trim();
-                }
-            }
+            _ => self.ages.push_back((seq, age_micros)),
         }
-        let count = self.ranges.len();
         self.name((shard, keys.map(Bytes::copy_from_slice)), seq);
-        if self.ranges.len() > count && self.ranges.len() % 256 == 1 {
-            self.trim();
-        }
     }
 
     /// Notes that `seq` named `range`, as no later commit has.
@@ -106,24 +98,12 @@ impl Loads {
         }
     }
 
-    /// Drops the earliest ranges if they are over a limit, and an eighth more.
-    fn trim(&mut self) {
+    /// A little more than it takes in a manifest.
+    pub fn bytes(&self) -> usize {
         let size = |((_, [first, last]), named): (&Range, &Named)| {
-            first.len() + last.len() + named.skips.bits.len()
+            range_bytes([first, last]) + named.skips.bits.len()
         };
-        let mut bytes: usize = self.ranges.iter().map(size).sum();
-        if self.ranges.len() <= MOST_RANGES && bytes <= MOST_RANGE_BYTES {
-            return;
-        }
-        let by_age = self.ranges.iter().map(|it| (it.1.through, size(it), it.0.clone()));
-        let mut by_age = Vec::from_iter(by_age);
-        by_age.sort_unstable();
-        for (_, size, range) in by_age {
-            if self.ranges.len() > MOST_RANGES / 8 * 7 || bytes > MOST_RANGE_BYTES / 8 * 7 {
-                self.ranges.remove(&range);
-                bytes -= size;
-            }
-        }
+        self.ranges.iter().map(size).sum::<usize>() + self.ages.len() * size_of::<(Seq, u64)>()
     }
 
     /// The age that the keys of commit `seq` came with, if it was a load.
@@ -144,9 +124,11 @@ impl Loads {
     pub fn has(&self, shard: ShardId, key: &[u8], version: Seq) -> bool {
         let start = |first: Bytes| (shard, [first, Bytes::new()]);
         let begun = self.ranges.range(start(Bytes::new())..start([key, b"\0"].concat().into()));
-        begun.rev().any(|((_, [_, last]), named)| {
-            key <= last && self.commits(named, version).next().is_some_and(|it| it.0 == version)
-        })
+        begun.rev().any(|((_, [_, last]), named)| key <= last && self.is_among(named, version))
+    }
+
+    fn is_among(&self, named: &Named, version: Seq) -> bool {
+        self.commits(named, version).next().is_some_and(|it| it.0 == version)
     }
 
     /// The shard of each range.
@@ -154,23 +136,35 @@ impl Loads {
         self.ranges.keys().map(|range| range.0)
     }
 
-    /// For each range of the chosen shards: the first and last key that `read` finds in it, if any.
+    /// For each range of the chosen shards: the first and last loaded key that `read` finds in it, if any.
     pub fn narrowings(
         &self,
         read: impl Fn(Scan) -> Result<Page>,
         is_chosen: impl Fn(ShardId) -> bool,
     ) -> Result<Narrowings> {
         let narrowing = |(range, named): (&Range, &Named)| {
-            let all = scan_of(range).limit(1);
-            let end = |scan| Ok::<_, Error>(read(scan)?.entries.pop());
-            let ends = end(all.clone())?.zip(end(all.reverse())?);
+            let end = |mut scan: Scan| loop {
+                let Page { entries, cursor } = read(scan.clone())?;
+                match (entries.into_iter().find(|it| self.is_among(named, it.version)), cursor) {
+                    (None, Some(cursor)) => {
+                        scan = Scan { limit: 2 * scan.limit.min(512), ..scan.resume(cursor) }
+                    }
+                    (found, _) => return Ok::<_, Error>(found),
+                }
+            };
+            let all = Scan { max_bytes: 1 << 20, ..scan_of(range).limit(1) };
+            let Some(first) = end(all.clone())? else {
+                return Ok((range.clone(), named.through, None));
+            };
+            let ends = end(all.reverse())?.map(|last| (first, last));
             let ends = ends.map(|ends| <[Item; 2]>::from(ends).map(|it| it.key.to_vec().into()));
             Ok((range.clone(), named.through, ends))
         };
         self.ranges.iter().filter(|(range, _)| is_chosen(range.0)).map(narrowing).collect()
     }
 
-    /// Narrows the ranges that no commit has named since their `narrowings` were found.
+    /// Narrows the ranges that no commit has named since their `narrowings` were found, and forgets
+    /// the commits that are left with no range.
     pub fn narrow(&mut self, narrowings: &Narrowings) {
         for (range, through, ends) in narrowings {
             if self.ranges.get(range).is_none_or(|named| named.through != *through) {
@@ -184,6 +178,14 @@ impl Loads {
             let mut seqs = Vec::from_iter(both.map(|(seq, _)| seq));
             seqs.sort_unstable();
             seqs.into_iter().for_each(|seq| self.name(narrow.clone(), seq));
+        }
+        // Skips count places in the list of commits, so they are made again too.
+        let old = std::mem::take(self);
+        let mut kept = BTreeSet::new();
+        old.ranges.values().for_each(|named| kept.extend(old.commits(named, 0).map(|it| it.0)));
+        self.ages.extend(old.ages.iter().filter(|load| kept.contains(&load.0)));
+        for (range, named) in &old.ranges {
+            old.commits(named, 0).for_each(|(seq, _)| self.name(range.clone(), seq));
         }
     }
 }

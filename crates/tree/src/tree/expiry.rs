@@ -66,6 +66,11 @@ impl Expiry {
         self.0.as_ref().map(|all| all.loads.clone()).unwrap_or_default()
     }
 
+    /// How many ranges its loads have named.
+    pub fn loaded_ranges(&self) -> usize {
+        self.0.as_ref().map_or(0, |all| all.loads.ranges.len())
+    }
+
     pub fn with_loads(&self, loads: Loads) -> Self {
         let mut changed = self.clone();
         changed.change().loads = Arc::new(loads);

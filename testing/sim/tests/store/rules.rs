@@ -240,3 +240,39 @@ fn under_load_only_shards_with_a_due_key_are_written_however_many_keys_come_befo
         assert_eq!((keys(&node, 3).len(), roots()[0]), (0, before[0]));
     }
 }
+
+#[test]
+fn no_load_is_forgotten_and_one_that_the_list_has_no_room_for_is_invalid() {
+    let mut node = Node::new(roomy_options(2, 1 << 20));
+    let key = |tenant: u32, at: u32| format!("{tenant}/{at:0200}");
+    let load = |node: &Node, tenant| {
+        let add = |all: Commit, at| {
+            let (first, last) = (key(tenant, at).into(), format!("{}~", key(tenant, at)).into());
+            all.put(1, key(tenant, at), "").op(Op::Backdate {
+                of_shard: 1,
+                first,
+                last,
+                age: 40 * DAY,
+            })
+        };
+        node.store.commit((0..4000).fold(Commit::new(), add))
+    };
+    let refused = (0..12).find(|&tenant| load(&node, tenant).is_err());
+    node.store.compact(None).unwrap();
+    node.store.close().unwrap();
+    node.reopen();
+    // New keys of the same ranges must neither go, nor keep those ranges in the list.
+    let new = (0..4000).fold(Commit::new(), |all, at| all.put(1, key(0, at) + "new", ""));
+    node.store.commit(new.set_retention("0/", 30 * DAY)).unwrap();
+    run_under_load(&node, 20 * SECOND);
+    let left = node.store.scan(Scan::prefix(1, "0/")).unwrap().entries;
+    assert!(left.iter().all(|item| item.key.ends_with(b"new")), "their ages were forgotten");
+    assert_eq!((left.len(), refused), (4000, Some(10)));
+
+    assert!(matches!(load(&node, 10), Err(CommitError::Invalid(_))));
+    node.store.purge(None).unwrap();
+    load(&node, 10).unwrap();
+    node.store.commit(Commit::new().set_retention("9/", 30 * DAY)).unwrap();
+    run_under_load(&node, 20 * SECOND);
+    assert!(node.store.scan(Scan::prefix(1, "9/")).unwrap().entries.is_empty());
+}

@@ -7,6 +7,7 @@ mod ceilings;
 mod dates;
 mod gate;
 mod key_cache;
+mod loads;
 mod reads;
 mod round;
 mod rules;
@@ -24,6 +25,7 @@ use self::ceilings::Ceilings;
 pub(super) use self::dates::LastDate;
 use self::gate::Gate;
 use self::key_cache::KeyCache;
+use self::loads::LoadRoom;
 use self::round::Round;
 use self::rules::Rules;
 use self::used::Used;
@@ -73,6 +75,7 @@ pub(super) struct Sequencer {
     parked: Parked,
     gate: Gate,
     rules: Rules,
+    load_room: LoadRoom,
 }
 
 /// The highest number that a client has had judged. No number up to it runs again.
@@ -116,6 +119,7 @@ impl Sequencer {
             parked: Parked::default(),
             gate: Gate::new(shards),
             rules: Rules::default(),
+            load_room: LoadRoom::default(),
         }
     }
 

@@ -248,6 +248,10 @@ impl<'a> Round<'a> {
             sequencer.show(pipeline, RULES_SHARD);
             sequencer.rules.learn(&pipeline.shared, reach)?;
         }
+        if request.ops.has_loads && sequencer.load_room.is_used_up() {
+            sequencer.show(pipeline, RULES_SHARD);
+            sequencer.load_room.renew(&pipeline.shared, reach)?;
+        }
         let encoded = request.resolve(seq, &mut CommitReads::new(pipeline, sequencer, reach))?;
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
@@ -290,6 +294,9 @@ impl<'a> Round<'a> {
             request.take_back(encoded);
             return Err(stop);
         }
+        if encoded.has_loads {
+            sequencer.load_room.take(&encoded);
+        }
         if encoded.has_rules {
             sequencer.rules.apply(&encoded, seq);
             pipeline.background.retention.note_rule_change(seq);
@@ -326,8 +333,8 @@ impl<'a> Round<'a> {
                 searches.push(sequencer.ceilings.search(shard, prefix, seq));
             }
         }
-        let has_rules = request.ops.has_rules;
-        if keys.is_empty() && searches.is_empty() && !has_rules {
+        let reads_expiry = request.ops.has_rules || request.ops.has_loads;
+        if keys.is_empty() && searches.is_empty() && !reads_expiry {
             return Arc::new(true.into());
         }
         let is_warm = Arc::new(AtomicBool::new(false));
@@ -337,7 +344,7 @@ impl<'a> Round<'a> {
             let mut trees = TreeReader::new(&pipeline.shared, Reach::Disk);
             let _ = keys.iter().try_for_each(|(shard, key)| trees.get(*shard, key).map(drop));
             searches.iter().for_each(|search| search.run(&trees));
-            if has_rules {
+            if reads_expiry {
                 let _ = trees.get(RULES_SHARD, &[]);
             }
             done.store(true, Ordering::SeqCst);
