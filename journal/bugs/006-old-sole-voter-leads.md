@@ -1,6 +1,6 @@
 # 6. An old disk that said "sole voter" led beside the real leader
 
-Status: partly fixed
+Status: fixed
 Found by: the review of 5e87bd0
 
 **How it showed.** A copy from the middle of a growth, or of a forced recovery's survivor, elected itself at its start, served old values and saved
@@ -8,13 +8,9 @@ commits.
 
 **Cause.** A sole voter wins by bidding, so none of the checks on an election applied to it.
 
-**Fix.** An untrusted sole voter with learners listens for 3 s, or until all have answered with a log of its epoch. It does not bid while a peer of
+**The first fix, since removed.** An untrusted sole voter with learners listens for 3 s, or until all have answered with a log of its epoch. It does not bid while a peer of
 its store and epoch has a commit that it lacks, and stands down if it hears of one later, or of another leader in its term. It also skips up to 1,023
 terms at random, so that its entries cannot pass for those that it made and forgot. A store that has just been adopted does not wait.
-
-**Test.** `old_logs::an_old_disk_of_a_sole_voter_hears_its_peers_before_it_leads` and `one_that_hears_them_too_late_stops_and_the_others_go_on`:
-without the fix the old disk led in both. Both reproductions hold. `growth::a_sole_voter_leads_again_wherever_a_power_cut_strikes_its_election` now
-waits out the listening before each cut, or it would miss the election.
 
 **What failed.** A sole voter was made to wait without a limit, until each of its learners had answered. That was built and run, and the old disk of
 the expected failure no longer led. But six stories of faults failed, in which a sound sole voter restarts beside a dead learner, such as
@@ -22,7 +18,7 @@ the expected failure no longer led. But six stories of faults failed, in which a
 A forced recovery's survivor would need another recovery, and a new epoch, after each restart. Nor would it close the bug: a disk may name no learner,
 and those that it names may have been replaced without their knowledge.
 
-**Why no fix is complete.** Take a sole voter A, and copy its disk. In one run A restarts on that disk, and the other nodes have died or know no more
+**Why the partition alone cannot tell.** Take a sole voter A, and copy its disk. In one run A restarts on that disk, and the other nodes have died or know no more
 than before. In another, A goes on, gets two new peers and saves commits with them. A sole voter is its own quorum, so no node that the copy names
 need hear of any of that. Then A restarts on the copy, while the new peers are cut off. Its disk and every message that it gets are the same in both
 runs, and a clock cannot tell a long stop from an old copy. So whatever it does in one run it does in the other. In the first it must lead by itself,
@@ -34,8 +30,8 @@ it had diverged, or refused its leader's next entry at every opening. From readi
 could serve its own until the next commit. A wider skip was weighed, and not built. The skips stop once they have used half of an era's 2^28 terms, so each
 halving of that chance also halves the restarts that are covered at all. And the loss comes before any term matters.
 
-**Cost.** A sole voter's restart takes 3 s longer while any of its learners is down, blank or fetching.
+**Fix.** A sole voter that has restarted [asks the catalogue](../catalogue.md), or waits for `cluster confirm`.
 
-Known issue: a disk that is put back from when its node voted alone serves old data if no member reaches it for 3 s after its start, and what it saves is lost. It stops when one does, but for a chance of under one in a thousand. Give such a node an empty directory and never a snapshot.
+**Test.** `old_logs::an_old_disk_of_a_sole_voter_never_leads`, which was an expected failure, and `catalogue::a_sole_voter_hears_from_every_node_that_it_had_listed`.
 
-Expected to fail: testing/cluster-sim/tests/cluster/old_logs.rs::an_old_disk_of_a_sole_voter_never_leads
+**Cost.** With no catalogue, each start of a sole voter needs an operator.

@@ -1,6 +1,6 @@
 # 463. A returning member is believed if no other answers
 
-Status: open
+Status: fixed
 Found by: a reading of the fixed entries
 
 **How it showed.** A member that had missed a replacement came back while the partition's other nodes were paused. The replaced machine, a blank spare,
@@ -8,11 +8,13 @@ took its former seat. With a lone store on it, it closed that. With nothing paus
 
 **Cause.** The fix of 291 asks one more node, and goes on after a second without it.
 
-**Why it stays.** Nothing was built. The machine cannot tell this from the case in which it is still a member, has lost its disk, and the third node is dead.
+**Why the machine alone cannot tell.** The machine cannot tell this from the case in which it is still a member, has lost its disk, and the third node is dead.
 Its directory and every message are the same. There it must take the seat, or the partition stays down (P66), and a store that `--create` has made
-must close, or it saves commits that are lost (5). Left to try: give up such a seat, or open such a store again, once a later map shows that the caller
-was wrong. A node holds its seat for the life of its process, so that is a wide change, for a fault that a restart ends.
+must close, or it saves commits that are lost (5).
 
-Known issue: If a node that missed a `replace` comes back while the partition's other nodes do not answer, it can give the replaced machine its former seat, or close a lone store that now listens on that address. Nothing is lost. Restart that store, or empty that spare's directory before you use it.
+**Fix.** A blank node asks the [catalogue](../catalogue.md), which knows whose removal is saved. With no answer it takes a seat only from a caller that has
+a leader, is creating or recovering the partition, or has been confirmed. Any other caller could use its vote only in a doubtful election, which waits anyway.
 
-Expected to fail: stuck/returning-member-is-believed-with-no-witness
+A lone store on that address is left open if the catalogue or a map says that the member has left. With neither it still closes, since that loses nothing.
+
+**Test.** `stuck/returning-member-is-believed-with-no-witness`, and `fleet::catalogue::an_old_disk_among_former_members_neither_leads_nor_seats_them`.

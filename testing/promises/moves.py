@@ -188,7 +188,8 @@ LONE = Plan(1, "folder", 16, SMALL, [], history="4MiB")
 STORIES: dict[str, Story] = {
     "dump-load": (dump_and_load, Plan(3, "folder", 8, "", [])),
     "growth": (partial(growth, victim=None), LONE),
-    "growth-first-dies": (partial(growth, victim=0), LONE),
+    "growth-first-dies": (partial(growth, victim=0), replace(LONE, clustered=True)),
+    "growth-first-confirmed": (partial(growth, victim=0), replace(LONE, confirmed=True)),
     "growth-new-dies": (partial(growth, victim=1), LONE),
     "scheduled": (scheduled, Plan(3, "folder", 8, SMALL, [S.kill_one, S.kill_all, S.emptied_disk])),
 }

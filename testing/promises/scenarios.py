@@ -1,5 +1,6 @@
 """The faults, and the stores that suffer them."""
 
+import re
 import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -31,6 +32,8 @@ class Plan:
     wired: bool = False  # The network can be cut.
     python: bool = False  # The Python library's tasks commit too.
     history: str = "16MiB"
+    clustered: bool = False  # A lone node is in a cluster too.
+    confirmed: bool = False  # There is no catalogue, and an operator confirms each node that asks.
 
     def store_flags(self) -> list[str]:
         delay = f"{round(self.fsync_delay * 1000)}ms"
@@ -87,7 +90,9 @@ class Scenario:
         return f"Faults: {kind}, {fault.__name__.replace('_', ' ')}"
 
     def new_node(self) -> Node:
-        cluster = ["--cluster", "promises"] if self.plan.replicas == 3 else []
+        cluster = (
+            ["--cluster", "promises"] if self.plan.replicas == 3 or self.plan.clustered else []
+        )
         node = Node(self.rig, self.plan.disk, [*self.plan.store_flags(), *cluster])
         if self.plan.wired:
             self.wires.connect(node)
@@ -98,17 +103,39 @@ class Scenario:
         create = ["--create", "--shards", str(self.plan.shards)]
         if self.plan.replicas == 0:
             self.rig.run("apply", "--dir", self.nodes[0].dir, *create)
-        elif self.plan.replicas == 1:
+        elif self.plan.replicas == 1 and not self.plan.clustered:
             self.nodes[0].start(*create)
         else:
             self.start(self.nodes)
             zones = "".join(f'{node.name} = ["{node.addr}"]\n' for node in self.nodes)
             topology = self.rig.home / "topology.toml"
             topology.write_text(
-                f'cluster = "promises"\nreplicas = 3\nshards = {self.plan.shards}\n[zones]\n{zones}'
+                f'cluster = "promises"\nreplicas = {self.plan.replicas}\n{self.start_catalogue()}\n'
+                f"shards = {self.plan.shards}\n[zones]\n{zones}"
             )
             wait_until("init", lambda: not self.rig.attempt("cluster", "init", topology)[0])
+        if self.plan.confirmed:
+            self.rig.background(self.confirm)
         self.heal()
+
+    def start_catalogue(self) -> str:
+        """Gives its line of the topology. Its nodes suffer no fault."""
+        if self.plan.confirmed:
+            return ""
+        flags = ["--cluster", "promises", "--memory", "16MiB"]
+        nodes = [Node(self.rig, "folder", flags) for _ in range(3)]
+        for node in nodes:
+            node.judged = False
+            node.start()
+        return f"catalogue = {[node.addr for node in nodes]}"
+
+    def confirm(self) -> None:
+        """One disk is lost at a time, so no node that asks is on an old one."""
+        while not self.rig.stopping.wait(1):
+            status = self.rig.attempt("cluster", "status", *self.rig.target())[1]
+            if asks := re.search(r"`cluster confirm (\S+)`", str(status)):
+                self.rig.note(f"confirm {asks[1]}")
+                self.rig.attempt("cluster", "confirm", asks[1], *self.rig.target())
 
     def load(self) -> None:
         rig = self.rig
@@ -540,6 +567,15 @@ PLANS = {
             S.damaged_after_a_checkpoint,
             S.removed_directory,
         ],
+    ),
+    "three-confirmed": Plan(
+        3,
+        "folder",
+        16,
+        MIXED,
+        [S.forgetful_majority, S.damaged_manifest, S.emptied_disk, S.kill_all],
+        share=0.5,
+        confirmed=True,
     ),
     "three-python": Plan(
         3, "folder", 16, SMALL, [S.kill_one, S.pause, S.kill_all], share=0.5, python=True

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardroot_store::{LogEntry, ShardId};
 
 use crate::promise::Pledge;
-use crate::{Member, Message, NodeId, Process, Status};
+use crate::{Listing, Member, Message, NodeId, Process, Question, Status};
 
 /// Who a replica is. Its peers come from its log, or introduce themselves.
 #[derive(Clone, Debug)]
@@ -63,7 +63,10 @@ pub enum Input {
     /// The peer at this address asks for part of an image. Unless that is refused, the reply is the
     /// [gear](Status::gear) that it should keep to.
     Fetching(String, Reply<u32>),
-    /// What the replica posted to itself.
+    /// This peer is blank, and takes no seat until this replica
+    /// [vouches](crate::Replica::vouches_for_members) for it, or the catalogue does.
+    Unseated(NodeId),
+    /// What the replica posted to itself, or the answer to its question.
     Internal(Internal),
 }
 
@@ -78,6 +81,8 @@ pub(crate) enum News {
     Events,
     /// The `replica` file was written, or failed to be.
     Promised(shardroot_store::Result<Pledge>),
+    /// The catalogue has answered, or will not.
+    Listing { ticket: u64, listing: Listing },
     /// Old entries were read for a follower.
     History {
         follower: NodeId,
@@ -125,6 +130,9 @@ pub enum Request {
     /// Has a waiting node go on with the members that it can reach. Commits that only the others
     /// held are lost.
     ForceRecover,
+    /// Lets a doubtful election go on: no voter of this node's log has been replaced, or put back on an
+    /// old disk. If one has, saved commits may be lost. Done when there is a leader.
+    Confirm,
     /// Reports a damaged shard of this node, to be fetched from a peer. Done at once.
     Repair(ShardId),
 }
@@ -166,6 +174,8 @@ pub enum Output {
     },
     /// Entries have stopped reaching this peer, though it answers. Give them a new connection.
     Redial(NodeId),
+    /// Put this to the catalogue, and hand the replica the answer.
+    AskCatalogue(Question),
     /// The role, leader, term, membership or reason to wait has changed.
     Changed(Status),
     /// Close the replica, install a peer's image and open it again. Repeated while it is needed.

@@ -9,6 +9,7 @@
 //! untrusted until the node has caught up with a leader that was confirmed after that start.
 //! `docs/replication.md` states the rules, and `testing/model` checks them.
 
+mod catalogue;
 mod driver;
 pub mod life;
 mod log;
@@ -20,10 +21,11 @@ mod promise;
 mod replica;
 mod status;
 
+pub use catalogue::{Listing, Question, VoterList};
 pub use driver::{Config, Input, Internal, Output, Refusal, Reply, Request, Timing};
 pub use membership::{Member, NodeId};
 pub use message::{Message, Traffic};
 pub use process::Process;
 pub use promise::CLUSTER_NAME_BYTES;
 pub use replica::{FIRST_GEAR, MESSAGE_BYTES, Replica, TOP_GEAR};
-pub use status::{MemberStatus, Role, Status};
+pub use status::{MemberStatus, Role, Status, how_to_confirm};

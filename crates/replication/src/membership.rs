@@ -21,6 +21,9 @@ pub type NodeId = u64;
 /// Voters in a healthy partition. With more, a vote cast before a restart could lose a commit.
 pub(crate) const VOTERS: usize = 3;
 
+/// Marks a membership as catalogued. A reservation begins with a node's id, which is never 0.
+const CATALOGUED: &[u8] = &[0];
+
 /// A node of a partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -65,7 +68,11 @@ pub(crate) struct Membership {
     /// The epoch that the last forced recovery started, or 0. It is encoded where the store reads it.
     #[serde(skip)]
     pub epoch: u64,
-    /// If there is one, it is encoded after the rest.
+    /// The catalogue may have a list of its voters, so every later leader must keep that true, even
+    /// one that has not heard of any catalogue. If set, it is encoded after the rest.
+    #[serde(skip)]
+    pub catalogued: bool,
+    /// If there is one, it is encoded last.
     #[serde(skip)]
     pub reservation: Option<Reservation>,
 }
@@ -107,17 +114,20 @@ impl Membership {
     }
 
     pub fn encode(&self) -> Bytes {
-        let bytes = match self.reservation {
-            Some(reservation) => postcard::to_stdvec(&(self, reservation)),
-            None => postcard::to_stdvec(self),
-        };
+        let bytes = postcard::to_stdvec(self).and_then(|mut bytes| {
+            bytes.extend(CATALOGUED.iter().filter(|_| self.catalogued));
+            self.reservation.iter().try_fold(bytes, |bytes, it| postcard::to_extend(it, bytes))
+        });
         note::join(self.epoch, bytes.expect("a membership always serializes"))
     }
 
     pub fn decode(note: &[u8]) -> Option<Self> {
         let (epoch, rest) = note::split(note);
         let (membership, rest) = postcard::take_from_bytes(rest).ok()?;
-        let membership = Self { epoch, reservation: postcard::from_bytes(rest).ok(), ..membership };
+        let (catalogued, rest) =
+            rest.strip_prefix(CATALOGUED).map_or((false, rest), |it| (true, it));
+        let reservation = postcard::from_bytes(rest).ok();
+        let membership = Self { epoch, catalogued, reservation, ..membership };
         let sound = membership.seats.iter().any(|seat| seat.voter)
             && are_distinct(membership.seats.iter().map(Seat::id));
         sound.then_some(membership)
@@ -285,7 +295,7 @@ pub(crate) enum Health {
 
 impl Health {
     /// Whether it is fit to vote. A slow third voter delays no commit.
-    fn keeps_pace(self) -> bool {
+    pub fn keeps_pace(self) -> bool {
         matches!(self, Self::Good | Self::Slow)
     }
 }

@@ -121,10 +121,8 @@ pub(crate) struct Hello {
     pub report: Report,
     /// The receiver is no longer a member.
     pub removed: bool,
-    /// By the sender's log, only the sender votes.
-    pub votes_alone: bool,
-    /// The sender has led from an old disk, and its report counts for nothing.
-    pub is_disproved: bool,
+    /// How far a log must reach to hold all that the sender may have helped to save.
+    pub bar: Position,
 }
 
 /// What a node holds.

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::log::Position;
 use crate::message::{Envelope, Hello, Report};
 use crate::{Member, NodeId};
 
@@ -23,18 +24,10 @@ pub(crate) struct Peer {
     pub fetched: Option<Duration>,
     pub trusted: bool,
     pub report: Report,
-    /// These came with the report: see [`Hello`].
-    pub votes_alone: bool,
-    pub is_disproved: bool,
-    /// Its present incarnation has acknowledged an entry that this node made as leader.
-    pub has_followed: bool,
-}
-
-impl Peer {
-    /// Whether it has said that it holds anything of the partition.
-    pub fn holds_a_log(&self) -> bool {
-        self.incarnation.is_some() && !self.report.blank
-    }
+    /// Its [bar](Hello::bar), from a hello that it sent after it was last [canvassed](Peers::canvass).
+    pub bar: Option<Position>,
+    /// When it last refused its seat, as a blank node.
+    pub unseated: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -79,9 +72,8 @@ impl Peers {
             fetched: None,
             trusted: false,
             report: Report::default(),
-            votes_alone: false,
-            is_disproved: false,
-            has_followed: false,
+            bar: None,
+            unseated: None,
         })
     }
 
@@ -92,14 +84,26 @@ impl Peers {
         } else if hello.response == Some(peer.challenge) {
             peer.incarnation = Some(envelope.from_incarnation);
             peer.challenge = random();
-            (peer.trusted, peer.has_followed, peer.fetched) = (false, false, None);
+            (peer.trusted, peer.bar, peer.fetched, peer.unseated) = (false, None, None, None);
             Met::New
         } else {
             return Met::Unproven;
         };
-        (peer.report, peer.votes_alone) = (hello.report, hello.votes_alone);
-        peer.is_disproved = hello.is_disproved;
+        peer.report = hello.report;
+        if hello.response == Some(peer.challenge) {
+            peer.bar = Some(hello.bar);
+        }
         met
+    }
+
+    /// Forgets the bar of `member`. A new challenge tells its next answer from a delayed one.
+    pub fn canvass(&mut self, member: &Member, random: &dyn Fn() -> u64) {
+        let peer = self.add(member, random);
+        (peer.challenge, peer.bar) = (random(), None);
+    }
+
+    pub fn note_unseated(&mut self, id: NodeId, now: Duration) {
+        self.get_mut(id).into_iter().for_each(|peer| peer.unseated = Some(now));
     }
 
     /// Takes note of a message, and says whether it comes from the present incarnation.
@@ -107,7 +111,7 @@ impl Peers {
         let present = |peer: &&mut Peer| peer.incarnation == Some(envelope.from_incarnation);
         let Some(peer) = self.known.get_mut(&envelope.from).filter(present) else { return false };
         peer.heard = Some(now);
-        peer.trusted = (peer.trusted || envelope.trusted) && !peer.is_disproved;
+        peer.trusted |= envelope.trusted;
         true
     }
 

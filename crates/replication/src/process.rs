@@ -1,7 +1,7 @@
 //! What outlives one opening of a replica, and not its process.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,7 +19,8 @@ const LASTING: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug)]
 pub struct Process {
     name: u64,
-    has_led: Arc<AtomicBool>,
+    is_sole: Arc<AtomicBool>,
+    catalogue: Arc<AtomicU64>,
     /// The term and the end of the log, when a trusted replica last closed to fetch an image.
     left: Arc<Mutex<Option<(u64, Position)>>>,
     /// Since when every opening has met a file that it could not read.
@@ -29,8 +30,8 @@ pub struct Process {
 impl Process {
     /// A process that has just begun, with a `random` name.
     pub fn new(random: u64) -> Self {
-        let (has_led, left, unreadable_since) = Default::default();
-        Self { name: name_in(random), has_led, left, unreadable_since }
+        let (is_sole, catalogue, left, unreadable_since) = Default::default();
+        Self { name: name_in(random), is_sole, catalogue, left, unreadable_since }
     }
 
     /// A new incarnation.
@@ -38,13 +39,23 @@ impl Process {
         self.name | random & !NAME_BITS
     }
 
-    /// Whether an earlier opening has led, and so has given any peers the time to call.
-    pub(crate) fn has_led(&self) -> bool {
-        self.has_led.load(Ordering::Relaxed)
+    /// Tells its replica that the cluster has a catalogue of this `generation`, on other nodes.
+    pub fn note_catalogue(&self, generation: u64) {
+        self.catalogue.fetch_max(generation.saturating_add(1), Ordering::Relaxed);
     }
 
-    pub(crate) fn set_has_led(&self, has_led: bool) {
-        self.has_led.store(has_led, Ordering::Relaxed);
+    /// The generation of the latest catalogue that it knows of.
+    pub(crate) fn catalogue(&self) -> Option<u64> {
+        self.catalogue.load(Ordering::Relaxed).checked_sub(1)
+    }
+
+    /// Whether it has served as the only voter, and has proposed no other since.
+    pub(crate) fn is_sole(&self) -> bool {
+        self.is_sole.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_sole(&self, is_sole: bool) {
+        self.is_sole.store(is_sole, Ordering::Relaxed);
     }
 
     /// Fails an opening that has met `damage`, to be tried again, if that is a read error which may

@@ -28,6 +28,8 @@ pub struct Status {
     /// On a leader: a change of members is under way. Until it ends, a new voter cannot stand in
     /// for an old one.
     pub changing: bool,
+    /// On a leader: why the cluster's catalogue may lack its list of voters. Promotions wait meanwhile.
+    pub unlisted: Option<String>,
     /// The index of the entry that names the members. It rises with each change.
     pub membership_index: u64,
     /// The last entry in its log.
@@ -70,6 +72,15 @@ pub struct MemberStatus {
     pub healthy: Option<bool>,
     /// How many committed entries it lacks. Only the leader knows.
     pub lag: Option<u64>,
+}
+
+/// The way out of a doubtful election at `address`, and its risk.
+pub fn how_to_confirm(address: &str) -> String {
+    format!(
+        "Other nodes may have come to vote since its disk was written. If no running node of this \
+         partition is on an old copy of its disk or has been replaced, `cluster confirm {address}` goes \
+         on and loses nothing. Otherwise that serves old data, and may lose saved commits"
+    )
 }
 
 impl fmt::Display for Role {

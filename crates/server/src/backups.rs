@@ -128,7 +128,9 @@ impl Schedule {
     fn run(mut self, cut: &CancellationToken) {
         let mut next_beat = Instant::now();
         while !cut.is_cancelled() {
-            let serves = self.service.serving(&pb::Header::default()).is_ok();
+            // The partitions' leaders fill a new catalogue, and an old one would be wrong.
+            let serves = self.service.serving(&pb::Header::default()).is_ok()
+                && self.service.standing().partition != crate::cluster::map::CATALOGUE;
             *self.service.metrics.backups.state.lock() = serves.then_some(self.state);
             let has_news = self.collect();
             let now = Instant::now();

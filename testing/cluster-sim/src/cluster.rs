@@ -11,7 +11,7 @@ use shardroot_sim::{Process, Rng, Timeline, World};
 use shardroot_store::{Info, Options, Read, Scan};
 
 use crate::clients::Client;
-use crate::{History, Network, Node};
+use crate::{Catalogue, History, Network, Node};
 
 /// Shards in a simulated store.
 pub const SHARDS: u32 = 6;
@@ -64,6 +64,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     /// What lies between them.
     pub network: Network,
+    /// The cluster's catalogue, if it has one.
+    pub catalogue: Option<Catalogue>,
     /// What clients and observers have seen.
     pub history: History,
     /// What stores are opened with.
@@ -78,6 +80,8 @@ pub struct Cluster {
     pub fetching: Fetching,
     /// How often each thing of note has happened.
     pub counts: BTreeMap<&'static str, u64>,
+    /// The members, as a leader last announced them.
+    pub(crate) last_members: Vec<usize>,
     pub(crate) clients: Vec<Client>,
     pub(crate) agenda: Agenda,
     pub(crate) rng: Rng,
@@ -92,6 +96,8 @@ impl Cluster {
         let mut cluster = Self {
             nodes: Vec::new(),
             network: Network::new(world.rng()),
+            catalogue: Some(Catalogue::new(seed)),
+            last_members: vec![0, 1, 2],
             history: History::default(),
             options: Options {
                 identity: Some(Info { id: seed.into(), epoch: 1, shards: SHARDS }),

@@ -3,6 +3,7 @@
 //! A [`Cluster`] runs each node's life as a server does, with clients that retry and an observer on each
 //! directory. Its [`History`] checks all that those saw. A [`storm`] throws seeded faults at one.
 
+mod arbiter;
 mod clients;
 mod cluster;
 mod history;
@@ -16,6 +17,7 @@ mod observers;
 mod storm;
 mod trace;
 
+pub use arbiter::{Arbiter, Catalogue};
 pub use cluster::{Cluster, SHARDS, ms};
 pub use history::History;
 pub use network::Network;

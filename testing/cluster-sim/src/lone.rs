@@ -1,6 +1,6 @@
 //! A partition that begins as a lone store on node 0, and grows.
 
-use shardroot_replication::Replica;
+use shardroot_replication::{Replica, VoterList};
 use shardroot_store::{Options, Result, Store};
 
 use crate::Cluster;
@@ -20,6 +20,9 @@ impl Cluster {
     pub fn enrol(&mut self) -> bool {
         let (node, members) = (&self.nodes[0], self.members());
         let store = node.lone.clone().filter(|_| node.process.is_alive() && !node.paused);
+        if let Some(catalogue) = &mut self.catalogue {
+            catalogue.exchange(store.is_some().then(|| VoterList::alone(members[0].clone())));
+        }
         let enrol = |store| Replica::enrol(&store, members[0].clone(), &members[1..]).is_ok();
         let is_enrolled = store.is_some_and(enrol);
         if is_enrolled {

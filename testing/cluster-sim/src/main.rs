@@ -4,7 +4,7 @@
 use std::process::ExitCode;
 
 use shardroot_cluster_sim::{
-    born_storm, growth_storm, hang_storm, member_storm, storm, succession_storm,
+    Arbiter, born_storm, growth_storm, hang_storm, member_storm, storm, succession_storm,
 };
 use shardroot_sim::{Tally, storm_command};
 
@@ -18,9 +18,11 @@ fn main() -> ExitCode {
                 .with_max_level(tracing::Level::DEBUG)
                 .init();
         }
-        let mut counts = storm(seed);
+        // Every third seed has no catalogue.
+        let arbiter = if seed % 3 == 2 { Arbiter::Operator } else { Arbiter::Catalogue };
+        let mut counts = storm(seed, arbiter);
         let others = [growth_storm, succession_storm, hang_storm, member_storm, born_storm];
-        for (what, count) in others.into_iter().flat_map(|storm| storm(seed)) {
+        for (what, count) in others.into_iter().flat_map(|storm| storm(seed, arbiter)) {
             *counts.entry(what).or_default() += count;
         }
         Tally { counts, ..Tally::default() }

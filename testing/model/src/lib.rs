@@ -1,7 +1,7 @@
 //! A model of the rules that replication adds to Raft, checked over every order of events.
 //!
 //! It has votes, delayed and repeated messages, restarts with the same, an old or an empty disk,
-//! repairs, changes of voters from one voter on, and machines that were replaced.
+//! repairs, changes of voters from one voter on, machines that were replaced, and the catalogue.
 //! `docs/replication.md` states the rules. Each [`Weakening`] drops one, to show
 //! that the rule is needed and that the checks can fail.
 
@@ -11,7 +11,7 @@ mod state;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 pub use rules::Step;
-pub use state::{Set, State, only};
+pub use state::{Set, State, Voters, only};
 
 /// How much may happen in one history.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -34,6 +34,9 @@ pub struct Bounds {
     /// A node may vote before it has written the term, and forget that when it restarts.
     #[arg(long)]
     pub hangs: bool,
+    /// A doubtful election asks the catalogue of voters, and not an operator.
+    #[arg(long)]
+    pub catalogue: bool,
 }
 
 /// A rule to drop.
@@ -71,12 +74,22 @@ pub enum Weakening {
     IgnoreWitnesses,
     /// A node takes entries without first recording how far its leader had committed.
     ReplayUnwitnessed,
+    /// A sole voter that has restarted asks nobody.
+    SoleVotersAskNobody,
+    /// Nor does a candidate that needs the vote of an empty disk.
+    BlankVotesAskNobody,
+    /// Such a candidate asks only if it is untrusted.
+    TrustedCandidatesAskNobody,
+    /// A leader promotes a node that the catalogue does not list.
+    PromoteUnlisted,
+    /// A leader takes a node off the list before its demotion is saved.
+    UnlistEarly,
+    /// The catalogue takes the list of an earlier term's leader.
+    UnfencedLists,
+    /// Any answer from a listed node will do, whatever its log holds.
+    AnyAnswerWillDo,
     /// Not a rule but the assumption: a second disk is lost before the first has caught up.
     TwoDisksLost,
-    /// Nor this: a disk is lost, or comes back, from when its node was the only voter.
-    SoleVotersDiskLost,
-    /// Nor this: a disk comes back from when machines voted that have been replaced since.
-    OldDiskAmongFormerMembers,
 }
 
 /// One partition, to be explored from `start`.
@@ -146,15 +159,13 @@ impl Partition {
         state.nodes.iter().all(|node| node.witnessed <= (state.saved.rank().0, state.saved.end()))
     }
 
-    /// With every node running, some node would get the vote of all its voters.
+    /// With every node running, some node would get the vote of all its voters, and of all that are listed.
     fn someone_can_win(&self, state: &State) -> bool {
         state.nodes.iter().enumerate().any(|(id, node)| {
-            let agrees = |at: usize| {
-                let voter = &state.nodes[at];
-                self.bar(at, &voter.log) <= node.log.rank() && self.satisfies(voter, &node.log)
-            };
+            let agrees = |at| self.would_vote(state, at, &node.log);
+            let listed = if self.bounds.catalogue { state.listed.0 } else { 0 };
             self.may_campaign(id, &node.log)
-                && state::each(self.voters(&node.log).all()).all(agrees)
+                && state::each(self.voters(&node.log).all() | listed).all(agrees)
         })
     }
 }

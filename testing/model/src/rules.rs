@@ -13,6 +13,14 @@ pub enum Step {
     Vote { reign: usize, node: usize },
     /// It arrives at a node whose disk has hung, and which answers all the same.
     VoteUnwritten { reign: usize, node: usize },
+    /// A candidate reads the catalogue's list.
+    ReadList { reign: usize },
+    /// A node on that list tells it what its log holds.
+    Answer { reign: usize, node: usize },
+    /// A leader sends a list to the catalogue.
+    Offer { reign: usize, voters: Set },
+    /// Its last list arrives there.
+    List { reign: usize },
     /// A candidate counts its votes.
     Win { reign: usize },
     /// A leader adds an entry.
@@ -54,7 +62,7 @@ impl Partition {
     /// What a candidate's log must match for the vote of `node`. A learner is asked only by those
     /// that have not heard of its demotion. It cannot lead itself, so it asks no more of them than
     /// the entry that demoted it: what came later was saved without it.
-    pub(crate) fn bar(&self, node: usize, log: &Log) -> (u8, usize) {
+    fn bar(&self, node: usize, log: &Log) -> (u8, usize) {
         if log.voters().all() & only(node) != 0 || self.weakened(Weakening::LearnersAskTooMuch) {
             return log.rank();
         }
@@ -89,10 +97,8 @@ impl Partition {
             }
             if state.restarts < self.bounds.restarts {
                 steps.push(Step::Restart { node });
-                if state.lost & !only(node) == 0 || self.weakened(Weakening::TwoDisksLost) {
-                    let logs =
-                        older_logs(state, node).filter(|log| self.may_lose(state, node, log));
-                    steps.extend(logs.map(|log| Step::Lose { node, log }));
+                if self.may_lose(state, node) {
+                    steps.extend(older_logs(state, node).map(|log| Step::Lose { node, log }));
                 }
             }
         }
@@ -113,6 +119,9 @@ impl Partition {
                     );
                 }
             }
+            if self.bounds.catalogue {
+                self.catalogue_steps(state, at, steps);
+            }
             if reign.live && reign.won {
                 steps.push(Step::Commit { reign: at });
                 steps.extend(others().map(|node| Step::Vouch { reign: at, node }));
@@ -130,15 +139,26 @@ impl Partition {
         }
     }
 
-    /// Whether `node` may come back with only `log`. A sole voter has nobody to ask, so it must keep
-    /// its disk until a second voter is saved, and never go back to a log in which it is alone.
-    /// Nor may any node go back to a log in which a former member votes. Only listening for the
-    /// present members guards those cases, and the model has no time.
-    fn may_lose(&self, state: &State, node: usize, log: &Log) -> bool {
-        let alone = |log: &Log| log.voters().all() == only(node);
-        let names_former = log.voters().all() & self.former != 0;
-        (!(alone(log) || alone(&state.saved)) || self.weakened(Weakening::SoleVotersDiskLost))
-            && (!names_former || self.weakened(Weakening::OldDiskAmongFormerMembers))
+    fn catalogue_steps(&self, state: &State, at: usize, steps: &mut Vec<Step>) {
+        let reign = &state.reigns[at];
+        steps.extend((reign.offered != 0).then_some(Step::List { reign: at }));
+        if reign.live && !reign.won {
+            steps.extend(reign.unheard.is_none().then_some(Step::ReadList { reign: at }));
+            let canvassed = each(reign.canvassed & self.up());
+            steps.extend(canvassed.map(|node| Step::Answer { reign: at, node }));
+        } else if reign.live && reign.committed == reign.log.end() {
+            let lists = self.changes(state, reign).into_iter().chain([reign.log.voters()]);
+            steps.extend(lists.map(|voters| Step::Offer { reign: at, voters: voters.all() }));
+        } else if reign.live && self.weakened(Weakening::UnlistEarly) {
+            steps.push(Step::Offer { reign: at, voters: reign.log.voters().incoming });
+        }
+    }
+
+    /// Whether `node` may come back with an older log, or none. One disk is lost at a time, and never
+    /// that of the only voter.
+    fn may_lose(&self, state: &State, node: usize) -> bool {
+        (state.lost & !only(node) == 0 || self.weakened(Weakening::TwoDisksLost))
+            && state.saved.voters().all() != only(node)
     }
 
     /// Whether a quorum without `node` has acknowledged the whole of a leader's log. A repair is not a
@@ -155,18 +175,31 @@ impl Partition {
     }
 
     /// Whether `log` reaches all that `node` has witnessed.
-    pub(crate) fn satisfies(&self, node: &Node, log: &Log) -> bool {
+    fn satisfies(&self, node: &Node, log: &Log) -> bool {
         node.witnessed <= (log.rank().0, log.end()) || self.weakened(Weakening::IgnoreWitnesses)
     }
 
-    /// The voters that a leader's next entry may name. They change by one node at a time, to
-    /// two or three, and only once everything before is committed.
+    /// Whether `log` is complete enough for the vote of `node`.
+    pub(crate) fn would_vote(&self, state: &State, node: usize, log: &Log) -> bool {
+        let voter = &state.nodes[node];
+        self.bar(node, &voter.log) <= log.rank() && self.satisfies(voter, log)
+    }
+
+    /// The voters that a leader's next entry may name. A new one must be listed first.
     fn proposals(&self, state: &State, reign: &Reign) -> Vec<Voters> {
+        let (now, mut proposals) = (reign.log.voters(), self.changes(state, reign));
+        if self.bounds.catalogue && !self.weakened(Weakening::PromoteUnlisted) {
+            let allowed = now.all() | if reign.is_listed { reign.offered } else { 0 };
+            proposals.retain(|next| next.all() & !allowed == 0);
+        }
+        proposals.extend((reign.log.end() < self.bounds.commit_below).then_some(now));
+        proposals
+    }
+
+    /// Voters change by one node at a time, to two or three, and only once everything before is committed.
+    fn changes(&self, state: &State, reign: &Reign) -> Vec<Voters> {
         let now = reign.log.voters();
         let mut proposals = Vec::new();
-        if reign.log.end() < self.bounds.commit_below {
-            proposals.push(now);
-        }
         if reign.committed < reign.log.end() {
             return proposals;
         }
@@ -193,6 +226,27 @@ impl Partition {
                 self.vote(&mut state, reign, node, false)?;
                 state.nodes[node].written = written.or(Some(term));
             }
+            Step::ReadList { reign } => {
+                let reign = &mut state.reigns[reign];
+                reign.canvassed = state.listed.0 & !self.voters(&reign.log).all();
+                reign.unheard = Some(reign.canvassed);
+            }
+            Step::Answer { reign, node } => {
+                let agrees = self.would_vote(&state, node, &state.reigns[reign].log);
+                (agrees || self.weakened(Weakening::AnyAnswerWillDo)).then_some(())?;
+                state.reigns[reign].canvassed &= !only(node);
+                *state.reigns[reign].unheard.as_mut()? &= !only(node);
+            }
+            Step::Offer { reign, voters } => {
+                let reign = &mut state.reigns[reign];
+                reign.is_listed &= std::mem::replace(&mut reign.offered, voters) == voters;
+            }
+            Step::List { reign } => {
+                let reign = &mut state.reigns[reign];
+                let is_fenced = reign.term < state.listed.1;
+                (!is_fenced || self.weakened(Weakening::UnfencedLists)).then_some(())?;
+                (state.listed, reign.is_listed) = ((reign.offered, reign.term), reign.live);
+            }
             Step::Win { reign } => self.win(&mut state, reign)?,
             Step::Propose { reign, voters } => propose(&mut state, reign, voters),
             Step::Append { reign, node, len } => self.append(&mut state, reign, node, len)?,
@@ -200,6 +254,8 @@ impl Partition {
             Step::Vouch { reign, node } => self.vouch(&mut state, reign, node)?,
             Step::Restart { node } => self.restart(&mut state, node),
             Step::Lose { node, log } => {
+                state.old_copies &= !only(node);
+                state.old_copies |= if log.end() > 0 { only(node) } else { 0 };
                 state.nodes[node] = Node { term: log.rank().0, log, ..Node::default() };
                 state.lost |= only(node);
                 self.restart(&mut state, node);
@@ -245,9 +301,8 @@ impl Partition {
         state.hear(node, term);
         let again = self.weakened(Weakening::VoteAgainInATerm)
             && state.reigns.iter().any(|old| old.won && (old.term, old.node) == (term, candidate));
+        let is_complete = self.would_vote(state, node, &state.reigns[at].log);
         let (voter, reign) = (&mut state.nodes[node], &mut state.reigns[at]);
-        let is_complete =
-            reign.log.rank() >= self.bar(node, &voter.log) && self.satisfies(voter, &reign.log);
         if (!voter.voted || again) && is_complete {
             voter.voted = true;
             if reign.live {
@@ -261,11 +316,35 @@ impl Partition {
         Some(())
     }
 
+    /// Whether a win by the votes of all would rest on a log that may be too old to know who votes.
+    fn is_doubtful(&self, reign: &Reign) -> bool {
+        let own = only(reign.node as usize);
+        let is_excused = self.weakened(Weakening::BlankVotesAskNobody)
+            || (reign.trusted_votes & own != 0
+                && self.weakened(Weakening::TrustedCandidatesAskNobody));
+        match self.voters(&reign.log).all().count_ones() {
+            // Nothing is committed without a node that is one of two voters, or the only one.
+            ..=2 if reign.trusted_votes & own != 0 => false,
+            1 => !self.weakened(Weakening::SoleVotersAskNobody),
+            _ => reign.blank_votes != 0 && !is_excused,
+        }
+    }
+
+    /// Whether all that the catalogue lists have answered. With no catalogue, whether an operator could
+    /// confirm that no log in this election is an old copy, or a replaced machine's.
+    fn is_cleared(&self, state: &State, reign: &Reign) -> bool {
+        match self.bounds.catalogue {
+            true => reign.unheard == Some(0),
+            false => reign.votes & !reign.blank_votes & (state.old_copies | self.former) == 0,
+        }
+    }
+
     /// A candidate needs a quorum of trusted votes, or the vote of every voter, at most one of
     /// them blank. A vote that is not written counts only beside two that are, and with no change under way.
     fn win(&self, state: &mut State, at: usize) -> Option<()> {
-        let Reign { node, log, .. } = &state.reigns[at];
-        let is_complete = self.satisfies(&state.nodes[*node as usize], log);
+        let reign = &state.reigns[at];
+        let is_complete = self.satisfies(&state.nodes[reign.node as usize], &reign.log)
+            && (!self.is_doubtful(reign) || self.is_cleared(state, reign));
         let reign = &mut state.reigns[at];
         let voters = self.voters(&reign.log);
         let is_recorded = reign.unwritten_votes == 0
@@ -298,6 +377,8 @@ impl Partition {
         (term >= state.nodes[node].term && self.counts(state, reign, node)).then_some(())?;
         let committed = reign.log.prefix(reign.vouched_at[node]);
         state.hear(node, term);
+        // A candidate that hears its own term's leader gives up too.
+        state.depose(node);
         let follower = &mut state.nodes[node];
         if follower.log.rank() < committed.rank() && !self.weakened(Weakening::ReplayUnwitnessed) {
             follower.witnessed = follower.witnessed.max((committed.rank().0, committed.end()));

@@ -145,6 +145,14 @@ pub struct Reign {
     pub vouched: [u8; NODES],
     /// How many entries it knew to be committed when it told each that.
     pub vouched_at: [u8; NODES],
+    /// The last list of voters that it has sent to the catalogue.
+    pub offered: Set,
+    /// Whether the catalogue has taken that.
+    pub is_listed: bool,
+    /// Once a candidate has read the list: those on it that neither vote by its log nor have answered.
+    pub unheard: Option<Set>,
+    /// Those of them that have not restarted since.
+    pub canvassed: Set,
 }
 
 impl Reign {
@@ -170,6 +178,10 @@ pub struct State {
     pub saved: Log,
     /// The nodes that came back with an old or empty disk, and are not trusted yet.
     pub lost: Set,
+    /// Those of them whose disk was not empty.
+    pub old_copies: Set,
+    /// The voters that the catalogue lists, and the term of the leader that said so.
+    pub listed: (Set, u8),
     /// Restarts so far.
     pub restarts: u8,
     /// Changes of voters begun so far.
@@ -193,7 +205,7 @@ impl State {
             ..Reign::default()
         };
         let nodes = std::iter::repeat_n(node, nodes).collect();
-        Self { nodes, reigns: vec![leader], saved: log, ..Self::default() }
+        Self { nodes, reigns: vec![leader], saved: log, listed: (voters, 1), ..Self::default() }
     }
 
     /// Node 3 leads node 0. Node 1 was replaced while it was dead, and still has its log. Node 2 was
@@ -210,6 +222,7 @@ impl State {
         (state.nodes[0].log, state.nodes[3].log) = (log.clone(), log.clone());
         let leader = &mut state.reigns[0];
         (leader.node, leader.log, leader.committed) = (3, log.clone(), log.end());
+        state.listed.0 = log.voters().all();
         state
     }
 
@@ -217,8 +230,8 @@ impl State {
     pub fn depose(&mut self, node: usize) {
         for reign in self.reigns.iter_mut().filter(|reign| reign.node as usize == node) {
             let Reign { term, node, won, asked, vouched, vouched_at, .. } = *reign;
-            let log = reign.log.clone();
-            *reign = Reign { term, node, log, won, asked, vouched, vouched_at, ..Reign::default() };
+            let sent = Reign { log: reign.log.clone(), offered: reign.offered, ..Reign::default() };
+            *reign = Reign { term, node, won, asked, vouched, vouched_at, ..sent };
         }
     }
 
@@ -237,6 +250,7 @@ impl State {
         self.nodes[node].trusted = true;
         self.nodes[node].voted = true;
         self.lost &= !only(node);
+        self.old_copies &= !only(node);
         self.reigns.iter_mut().for_each(|reign| reign.forget_vouch(node));
     }
 
@@ -248,6 +262,7 @@ impl State {
         for reign in &mut self.reigns {
             reign.forget_vouch(node);
             reign.asked &= !only(node);
+            reign.canvassed &= !only(node);
         }
     }
 }

@@ -1,12 +1,17 @@
 //! The rules hold within small bounds, each is needed, and demoting a dead voter pays.
 
-use shardroot_model::{Bounds, Partition, State, Step, Weakening, only};
+use shardroot_model::{Bounds, Partition, State, Step, Voters, Weakening, only};
 use stateright::Model;
 
 const THREADS: usize = 2;
 
 fn bounds(campaigns: u8, restarts: u8, changes: u8) -> Bounds {
-    Bounds { campaigns, restarts, changes, commit_below: 0, repairs: false, hangs: false }
+    let (repairs, hangs, catalogue) = Default::default();
+    Bounds { campaigns, restarts, changes, commit_below: 0, repairs, hangs, catalogue }
+}
+
+fn with_catalogue(bounds: Bounds) -> Bounds {
+    Bounds { catalogue: true, ..bounds }
 }
 
 fn with_repairs(bounds: Bounds) -> Bounds {
@@ -51,9 +56,68 @@ fn the_rules_hold_among_former_members_and_a_replay_needs_its_witness() {
     let report = partition.clone().explore(THREADS);
     assert_eq!(report.failure, None);
     assert!(report.saves && report.states > 1_000, "{report:?}");
-    for weakening in [Weakening::ReplayUnwitnessed, Weakening::OldDiskAmongFormerMembers] {
+    for weakening in [Weakening::ReplayUnwitnessed, Weakening::BlankVotesAskNobody] {
         let weakened = Partition { weakening: Some(weakening), ..partition.clone() };
         assert!(weakened.explore(THREADS).failure.is_some(), "{weakening:?} did no harm");
+    }
+}
+
+#[test]
+fn the_rules_hold_with_a_catalogue_and_no_operator() {
+    for partition in [
+        Partition::new(3, 1, with_catalogue(bounds(1, 1, 1))),
+        Partition::new(3, 3, with_catalogue(bounds(1, 2, 0))),
+        Partition::succeeded(with_catalogue(bounds(1, 2, 0))),
+    ] {
+        let report = partition.explore(THREADS);
+        assert_eq!(report.failure, None);
+        assert!(report.saves && report.states > 10_000, "{report:?}");
+    }
+}
+
+#[test]
+fn a_member_that_was_replaced_while_it_was_paused_must_ask_too() {
+    let mut partition = Partition::succeeded(with_catalogue(bounds(1, 1, 0)));
+    partition.start.nodes[1].trusted = true;
+    assert_eq!(partition.clone().explore(THREADS).failure, None);
+    partition.weakening = Some(Weakening::TrustedCandidatesAskNobody);
+    assert!(partition.explore(THREADS).failure.is_some());
+}
+
+/// A search from the start finds these only among ten million states or more.
+#[test]
+fn a_list_must_be_fenced_and_keep_a_voter_until_its_demotion_is_saved() {
+    let promote = |reign, outgoing, incoming, len| {
+        let save = |voters, len| {
+            let append = Step::Append { reign, node: 1, len };
+            [Step::Propose { reign, voters }, append, Step::Commit { reign }]
+        };
+        let list = [Step::Offer { reign, voters: incoming }, Step::List { reign }];
+        let joint = Voters { incoming, outgoing };
+        [&list[..], &save(joint, len), &save(Voters::settled(incoming), len + 1)].concat()
+    };
+    let lead_again = vec![
+        Step::Offer { reign: 0, voters: 0b001 },
+        Step::Campaign { node: 0 },
+        Step::Win { reign: 1 },
+        Step::Commit { reign: 1 },
+    ];
+    let demote =
+        vec![Step::Propose { reign: 0, voters: Voters { incoming: 0b101, outgoing: 0b111 } }];
+    for (weakening, bounds, steps) in [
+        (Weakening::UnfencedLists, bounds(2, 1, 1), [lead_again, promote(1, 0b001, 0b011, 3)]),
+        (
+            Weakening::UnlistEarly,
+            bounds(1, 1, 3),
+            [[promote(0, 0b001, 0b011, 2), promote(0, 0b011, 0b111, 4)].concat(), demote],
+        ),
+    ] {
+        let mut partition = Partition::new(3, 1, with_catalogue(bounds));
+        let take = |state: State, step| partition.next_state(&state, step).unwrap();
+        partition.start = steps.concat().into_iter().fold(partition.start.clone(), take);
+        assert_eq!(partition.clone().explore(THREADS).failure, None);
+        partition.weakening = Some(weakening);
+        assert!(partition.explore(THREADS).failure.is_some(), "{weakening:?} did no harm");
     }
 }
 
@@ -76,7 +140,9 @@ fn each_rule_is_needed() {
         (Weakening::RepairAtOnce, 3, with_repairs(bounds(1, 2, 0))),
         (Weakening::IgnoreWitnesses, 2, with_repairs(bounds(1, 2, 1))),
         (Weakening::TwoDisksLost, 3, bounds(2, 2, 0)),
-        (Weakening::SoleVotersDiskLost, 1, bounds(1, 1, 1)),
+        (Weakening::PromoteUnlisted, 1, with_catalogue(bounds(1, 1, 1))),
+        (Weakening::AnyAnswerWillDo, 1, with_catalogue(bounds(1, 1, 1))),
+        (Weakening::SoleVotersAskNobody, 1, bounds(1, 1, 1)),
     ] {
         let weakened =
             Partition { weakening: Some(weakening), ..Partition::new(3, voters, bounds) };

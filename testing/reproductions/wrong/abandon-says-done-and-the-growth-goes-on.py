@@ -7,7 +7,20 @@ for good. A rerun in its place must wait for the growth. Name `held`, `failed` o
 import subprocess
 import sys
 
-from rig import TMP, call, cleanup, free_addrs, kill, need, parse, spawn, stop, verdict, within
+from rig import (
+    TMP,
+    call,
+    cleanup,
+    confirm,
+    free_addrs,
+    kill,
+    need,
+    parse,
+    spawn,
+    stop,
+    verdict,
+    within,
+)
 
 
 def play(case):
@@ -55,6 +68,7 @@ def play(case):
     need(within(60, saves), "the node saves nothing")
     stop(nodes[0])
     serve(0)
+    confirm(addrs[0])
     need(within(60, saves), "the node does not start again")
     return (
         None if members() == 1 else f"{case}: --abandon exits 0, and {members()} nodes are members"

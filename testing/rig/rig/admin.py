@@ -1,6 +1,7 @@
 """The operator's part: creates the cluster, watches its health, and changes its machines."""
 
 import asyncio
+import re
 
 from . import check
 from .plan import WITNESSES_START, Move
@@ -39,6 +40,7 @@ async def _status(site: Site) -> Record:
     status = await site.result("cluster", "status", _seeds(site))
     if status:
         sick = {it["partition"] for it in status["problems"] if it["severity"] != "warning"}
+        sick.discard("catalogue")
         site.out.write(kind="status", at=began, took=site.clock.now() - began, sick=sorted(sick))
     return status
 
@@ -47,7 +49,9 @@ async def _watch(site: Site) -> None:
     gap = max(0.5, len(site.plan.nodes) / 100)
     await site.clock.until(WITNESSES_START)
     while site.clock.now() + gap < site.plan.end:
-        await _status(site)
+        status = await _status(site)
+        if not site.plan.catalogue and (asks := re.search(r"`cluster confirm (\S+)`", str(status))):
+            await site.result("cluster", "confirm", asks[1], _seeds(site))
         await asyncio.sleep(gap)
 
 

@@ -35,7 +35,8 @@ async def run(plan: Plan, host: str, binary: str, data: Path, work: Path, out: P
     recorder.write(kind="start", host=host, cores=os.cpu_count(), at=site.started, plan=told)
 
     servers = {node: Server(site, node) for node in plan.nodes_on(host)}
-    for server in servers.values():
+    catalogue = [Server(site, node) for node in plan.catalogue_nodes if node.host == host]
+    for server in [*servers.values(), *catalogue]:
         await server.start()
     # What a witness was told would be lost with its machine, and then look like a phantom.
     witnessed = set() if host in plan.lost and site.started < 0 else plan.witnessed(host)
@@ -60,7 +61,7 @@ async def run(plan: Plan, host: str, binary: str, data: Path, work: Path, out: P
     for partition in witnessed:
         _judge(site, partition, [s for s in servers.values() if s.node.partition == partition])
     await agreed.until(plan.end + LINGER)
-    await asyncio.gather(*(server.stop() for server in servers.values()))
+    await asyncio.gather(*(server.stop() for server in [*servers.values(), *catalogue]))
 
 
 async def _note_jumps(site: Site) -> None:

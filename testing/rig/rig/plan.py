@@ -93,6 +93,10 @@ class Plan:
     workload: str = field(default="standard", metadata={"help": "as for `shardroot bench`"})
     bench: str = field(default="", metadata={"help": "more flags for each generator"})
     replicas: int = field(default=3, metadata={"help": "1 or 3"})
+    catalogue: int = field(
+        default=3,
+        metadata={"help": "its nodes, on the first machine. With 0, the rig confirms elections"},
+    )
     nodes_per_host: int = field(default=1, metadata={"help": "each has its own port"})
     port: int = field(
         default=7400,
@@ -140,6 +144,8 @@ class Plan:
             self.lose or {"old-disk", "empty-disk", "damage"} & set(self.faults)
         ):
             raise SystemExit("a lone node cannot survive losing its disk")
+        if self.catalogue not in (0, 3):
+            raise SystemExit("--catalogue is 0 or 3")
         if self.grow_at and self.replicas == 1:
             raise SystemExit("--grow-at needs three replicas")
         if "tight-disk" in self.faults and self.nodes_per_host > 1:
@@ -180,6 +186,12 @@ class Plan:
             Node(self.hosts[at % count], self.port + at // count, at // self.replicas)
             for at in range(count * self.nodes_per_host)
         ]
+
+    @property
+    def catalogue_nodes(self) -> list[Node]:
+        """The catalogue's nodes, which suffer no fault of the rig's."""
+        first = self.port + self.nodes_per_host
+        return [Node(self.admin, first + at, -1) for at in range(self.catalogue)]
 
     @property
     def lost(self) -> set[str]:
@@ -260,6 +272,7 @@ class Plan:
             'cluster = "rig"',
             f"replicas = {self.replicas}",
             f"shards = {self.shards}",
+            f"catalogue = {[node.addr for node in self.catalogue_nodes]}" if self.catalogue else "",
             "[zones]",
         ]
         for zone in range(self.replicas):

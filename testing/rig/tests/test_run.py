@@ -10,6 +10,8 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
+
 RIG = [sys.executable, "-m", "rig"]
 HOME = Path(__file__).parents[1]
 SHORT = [
@@ -45,9 +47,15 @@ def assert_passes(folder, faults):
     return figures
 
 
-def test_three_nodes_keep_every_promise_through_faults(tmp_path):
+@pytest.mark.parametrize("catalogue", [3, 0])
+def test_three_nodes_keep_every_promise_through_faults(tmp_path, catalogue):
     [host] = addresses(1)
-    assert start(tmp_path, host, [f"--hosts={host}", "--nodes-per-host=3"]).wait() == 0
+    assert (
+        start(
+            tmp_path, host, [f"--hosts={host}", "--nodes-per-host=3", f"--catalogue={catalogue}"]
+        ).wait()
+        == 0
+    )
     assert_passes(tmp_path, faults=2)
 
     # With one fault fewer the same run fails.

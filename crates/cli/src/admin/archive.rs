@@ -14,6 +14,8 @@ use shardroot_wire::pb::{ClusterMap, Description, Head, Placement, Seat};
 pub struct Archive {
     pub from: String,
     pub map: ClusterMap,
+    /// Where its catalogue was, which `map` leaves out. It has no backups.
+    pub catalogue: Option<Placement>,
 }
 
 impl Archive {
@@ -44,6 +46,7 @@ impl Archive {
                 map::merge(&mut map, unnamed);
             }
         }
+        let catalogue = map.placements.pop_if(|last| last.partition == map::CATALOGUE);
         let count = map.placements.last().map_or(0, |last| last.partition + 1);
         // Past the end, a larger cluster that used this prefix before may have left its places.
         if let Some((_, number)) = foreign.iter().find(|(_, number)| *number < count) {
@@ -53,7 +56,7 @@ impl Archive {
             map.placements.len() == count as usize,
             "the map in {from} lacks some of its {count} partitions"
         );
-        Ok(Self { from: from.into(), map })
+        Ok(Self { from: from.into(), map, catalogue })
     }
 
     /// The root to restore for each of `partitions`: its newest, or that of a time. One with no

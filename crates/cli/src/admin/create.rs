@@ -15,6 +15,7 @@ use shardroot_wire::pb::{ClusterMap, CreateRequest, Description, Expected, Host,
 use tonic::Code;
 
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, STARTING};
+use super::number::Number;
 use super::succession::seq_of;
 use super::topology::Machine;
 
@@ -142,10 +143,37 @@ async fn meet_once(
     Ok(answers.into_iter().flatten().collect())
 }
 
+/// The placement that an earlier run of a command gave to `machines`, which have answered as `nodes`.
+/// Its plan may have reached only its founder, so their maps are added to `map` first.
+pub async fn earlier_run(
+    fleet: &Fleet,
+    map: &mut ClusterMap,
+    machines: &[Machine],
+    nodes: &[Description],
+) -> Option<Placement> {
+    let seats = || nodes.iter().flat_map(|node| &node.seat);
+    fleet.learn_from(seats().map(|seat| seat.addr.as_str()), map).await;
+    let is_begun =
+        |it: &Placement| seats().any(|seat| it.hosts.iter().any(|host| host.id == seat.id));
+    map.placements
+        .iter()
+        .find(|it| is_on(it, machines) && (it.version == 0 || is_begun(it)))
+        .cloned()
+}
+
+/// Refuses a plan that has another partition's node.
+pub fn check_unplaced(map: &ClusterMap, plan: &Placement) -> Result<()> {
+    for (other, host) in plan.hosts.iter().filter_map(|host| fleet::find(map, &host.addr).ok()) {
+        let (addr, name) = (&host.addr, map::name(other.partition));
+        ensure!(other.partition == plan.partition, "{addr} is a node of {name}: use another");
+    }
+    Ok(())
+}
+
 /// Checks that `machines` are blank nodes that no partition has, and gives them ids.
 pub async fn recruit(fleet: &Fleet, map: &ClusterMap, machines: &[Machine]) -> Result<Vec<Host>> {
     if let Some((other, host)) = machines.iter().find_map(|it| fleet::find(map, &it.addr).ok()) {
-        bail!("{} is a node of partition {}: use another", host.addr, other.partition);
+        bail!("{} is a node of {}: use another", host.addr, map::name(other.partition));
     }
     let name = map.cluster.clone().unwrap_or_default().name;
     for node in meet(fleet, &name, machines, ASKING).await? {
@@ -283,7 +311,7 @@ async fn create_one(
                 Ok(exists.then_some(()).ok_or_else(|| status.message().to_owned()))
             }
             answer => fleet::retry_if_unavailable(answer.map(drop)).with_context(|| {
-                format!("{founder} could not create partition {partition} in its --dir")
+                format!("{founder} could not create {} in its --dir", map::name(partition))
             }),
         }
     };
@@ -317,13 +345,13 @@ pub async fn settled(
 /// A placement, as commands print it.
 pub fn placement_json(placement: &Placement) -> Value {
     let nodes = placement.hosts.iter().map(|host| json!({"addr": host.addr, "zone": host.zone}));
-    json!({"partition": placement.partition, "nodes": nodes.collect::<Value>()})
+    json!({"partition": Number(placement.partition), "nodes": nodes.collect::<Value>()})
 }
 
 /// The same for people, on one line.
 pub fn placement_text(placement: &Placement) -> String {
     let nodes = placement.hosts.iter().map(|host| format!("  {} ({})", host.addr, host.zone));
-    format!("partition {}:{}", placement.partition, nodes.collect::<String>())
+    format!("{}:{}", map::name(placement.partition), nodes.collect::<String>())
 }
 
 #[cfg(test)]

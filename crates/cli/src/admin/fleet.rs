@@ -264,11 +264,25 @@ impl Fleet {
                 since = Instant::now();
             } else if since.elapsed() > patience.timeout.0 {
                 let state = Vec::from_iter(reports.iter().map(Report::to_string));
-                bail!("partition {}: {why}{}", placement.partition, list(&state));
+                bail!("{}: {why}{}", map::name(placement.partition), list(&state));
             }
             tokio::time::sleep(pause).await;
             pause = (pause * 2).min(Duration::from_millis(500));
         }
+    }
+
+    /// Waits for a partition's leader, and gives its address and `seq`.
+    pub async fn await_leader(
+        &self,
+        placement: &Placement,
+        patience: Patience,
+    ) -> Result<(String, u64)> {
+        let check = async |reports: &[Report]| {
+            let found =
+                leader(reports).and_then(|(_, it)| Some((it.addr.clone(), it.head.as_ref()?.seq)));
+            Ok(found.ok_or_else(|| "it has no leader".to_owned()))
+        };
+        self.until(placement, patience, check).await
     }
 
     /// Hands `map` to every node in it that answers. The others hear of it by gossip.

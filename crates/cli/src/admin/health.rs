@@ -1,9 +1,11 @@
 //! Judges a partition from what its nodes say.
 
 use serde::Serialize;
+use shardroot_server::cluster::map::CATALOGUE;
 use shardroot_wire::pb::{Description, HostStatus, Placement, Role};
 
 use super::fleet::{self, Report};
+use super::number::Number;
 
 /// A disk with less than this part of it free is a problem.
 const LOW_DISK_PERCENT: u64 = 5;
@@ -26,7 +28,7 @@ pub enum Severity {
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Problem {
     pub severity: Severity,
-    pub partition: u32,
+    pub partition: Number,
     pub message: String,
 }
 
@@ -41,6 +43,9 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
     }
     if leader.is_some_and(|leader| leader.changing) {
         found.push((Severity::Degraded, "its members are changing".to_owned()));
+    }
+    if let Some(why) = leader.map(|leader| &leader.unlisted).filter(|why| !why.is_empty()) {
+        found.push((Severity::Warning, format!("no node can gain a vote for now: {why}")));
     }
     found.extend(disagreement(reports).map(|message| (Severity::Critical, message)));
     for report in reports {
@@ -58,8 +63,13 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
         }
         found.extend(report.answer.iter().flat_map(disk_problems));
     }
-    let partition = placement.partition;
-    found.into_iter().map(|(severity, message)| Problem { severity, partition, message }).collect()
+    // No commit waits for the catalogue.
+    let worst =
+        if placement.partition == CATALOGUE { Severity::Degraded } else { Severity::Critical };
+    let partition = Number(placement.partition);
+    let problem =
+        |(severity, message)| Problem { severity: worst.max(severity), partition, message };
+    found.into_iter().map(problem).collect()
 }
 
 /// Why the leader does not count on a node that says it is well.

@@ -1,8 +1,10 @@
 //! Creates a cluster from a topology.
 
 use anyhow::{Result, anyhow, bail, ensure};
+use shardroot_server::cluster::map::CATALOGUE;
 use shardroot_wire::pb::{ClusterId, ClusterMap, Description, Placement};
 
+use super::catalogue;
 use super::create::{self, Shards};
 use super::fleet::{Fleet, Patience};
 use super::seeding::{self, Overrides};
@@ -29,6 +31,7 @@ pub async fn init_as(
     overrides: Overrides,
     patience: Patience,
 ) -> Result<ClusterMap> {
+    catalogue::check(fleet, topology, patience).await?;
     let earlier = existing(fleet, nodes).await?;
     let mut map = earlier.clone().unwrap_or(planned);
 
@@ -66,6 +69,9 @@ pub async fn init_as(
     }
     let shards = Shards { asked: topology.shards, usual: nodes.iter().find_map(create::shards_of) };
     create::create(fleet, &mut map, &founders, shards, overrides.renumber, patience).await?;
+    if !topology.catalogue.is_empty() {
+        catalogue::add(fleet, &mut map, &topology.catalogue, false, patience).await?;
+    }
     Ok(map)
 }
 
@@ -76,6 +82,13 @@ pub fn plan(topology: &Topology) -> ClusterMap {
         cluster: Some(ClusterId { name: topology.cluster.clone(), nonce: create::draw() }),
         placements: numbered.map(|(number, machines)| create::plan(number, 0, machines)).collect(),
     }
+}
+
+/// Adds to a `planned` map the catalogue that would follow its partitions, for a dry run to show.
+pub fn with_catalogue(mut planned: ClusterMap, topology: &Topology) -> ClusterMap {
+    let catalogue = create::plan(CATALOGUE, 0, &topology.catalogue);
+    planned.placements.extend(Some(catalogue).filter(|it| !it.hosts.is_empty()));
+    planned
 }
 
 /// The map of the cluster that some of `nodes` are already in.

@@ -61,8 +61,9 @@ impl Judges {
         let done = async {
             ensure!(
                 is_granted,
-                "another command is recreating partition {partition}, or was within the last half \
-                 minute: see `cluster status`, and try again"
+                "another command is recreating {}, or was within the last half \
+                 minute: see `cluster status`, and try again",
+                map::name(partition)
             );
             tokio::select! {
                 done = work(&judges) => done,

@@ -1,12 +1,14 @@
 //! Creating, changing and judging a cluster: what the `cluster` commands and the demo share.
 
 pub mod archive;
+pub mod catalogue;
 pub mod census;
 pub mod create;
 pub mod fleet;
 pub mod health;
 pub mod init;
 pub mod judges;
+pub mod number;
 pub mod restore;
 pub mod seeding;
 mod silence;

@@ -10,13 +10,14 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use shardroot_backup::Found;
+use shardroot_server::cluster::map;
 use shardroot_wire::pb::{ClusterMap, Description, Intent, RestoreRequest, Role, StoreId};
 
 use super::archive::Archive;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::seeding::{self, Overrides};
 use super::topology::Topology;
-use super::{create, init};
+use super::{catalogue, create, init};
 use crate::runtime::block_on;
 
 /// How often nodes are asked to restore, if they keep coming back without what they had.
@@ -75,6 +76,7 @@ impl Restore<'_> {
              the topology and the nodes another cluster name",
             topology.cluster
         );
+        block_on(catalogue::check(self.fleet, topology, self.patience))?;
         let mut nodes = block_on(self.meet())?;
         let mut roots = self.plan_roots(&nodes)?;
         block_on(self.check_old_nodes_are_gone(&nodes, &roots))?;
@@ -101,8 +103,9 @@ impl Restore<'_> {
             let mut map =
                 init::init_as(fleet, topology, &nodes, self.plan(), overrides, patience).await?;
             let serves = |reports: &[Report]| reports.iter().all(Report::serves);
-            let created =
-                map.placements.iter().filter(|it| is_seated(self.group(&nodes, it.partition)));
+            let created = map::partitions(&map)
+                .iter()
+                .filter(|it| is_seated(self.group(&nodes, it.partition)));
             try_join_all(created.map(|it| create::settled(fleet, it, patience, serves))).await?;
             // From now on the same command is a new restore, which these nodes refuse once they have gone on.
             map.placements.iter_mut().for_each(|placement| placement.intent = None);
@@ -141,8 +144,8 @@ impl Restore<'_> {
         // that serve may have gone on since.
         let resumed = block_on(init::existing(self.fleet, nodes))?.filter(|map| {
             let generation = map.placements[0].generation;
-            map.placements.iter().all(|it| it.generation == generation && generation > 0)
-                && map.placements.iter().any(|it| it.version == 0 || it.intent.is_some())
+            map::partitions(map).iter().all(|it| it.generation == generation && generation > 0)
+                && map::partitions(map).iter().any(|it| it.version == 0 || it.intent.is_some())
         });
         let mut intents = resumed.iter().flat_map(|map| &map.placements).flat_map(|it| it.intent);
         if let Some(other) = intents.find(|it| it.at_micros != self.intent().at_micros) {

@@ -18,6 +18,8 @@ pub struct Topology {
     pub partitions: Vec<Vec<Machine>>,
     /// How many of the partitions were numbered by the operator.
     pub listed: usize,
+    /// The catalogue's nodes, or none.
+    pub catalogue: Vec<Machine>,
 }
 
 /// One node of a topology.
@@ -35,6 +37,7 @@ struct File {
     cluster: Spanned<String>,
     replicas: Option<Spanned<usize>>,
     shards: Option<Spanned<u32>>,
+    catalogue: Option<Spanned<Vec<Spanned<String>>>>,
     zones: Spanned<BTreeMap<String, Vec<Spanned<String>>>>,
     #[serde(default)]
     partition: Vec<Listed>,
@@ -86,6 +89,16 @@ impl Topology {
         free.sort_by_key(|machine| machine.line);
         check_addresses(&free)?;
 
+        let mut catalogue = Vec::new();
+        if let Some(addrs) = &file.catalogue {
+            let take =
+                |addr: &Spanned<String>| take_or_add(&mut free, addr.get_ref(), line(addr.span()));
+            catalogue.extend(addrs.get_ref().iter().map(take));
+            check_addresses(&catalogue)?;
+            check_partition(&catalogue, 3)
+                .map_err(|why| (line(addrs.span()), format!("in the catalogue, {why}")))?;
+        }
+
         let mut partitions = Vec::new();
         for Listed { nodes } in &file.partition {
             let take = |addr: &Spanned<String>| {
@@ -104,7 +117,7 @@ impl Topology {
             return Err((line(file.zones.span()), "the zones have no nodes".into()));
         }
         let (cluster, shards) = (file.cluster.into_inner(), file.shards.map(Spanned::into_inner));
-        Ok(Self { cluster, shards, partitions, listed })
+        Ok(Self { cluster, shards, partitions, listed, catalogue })
     }
 }
 
@@ -142,6 +155,14 @@ pub fn parse_address(text: &str) -> Result<String, String> {
 pub fn parse_machine(text: &str) -> Result<Machine, String> {
     let (zone, addr) = text.split_once('=').ok_or("write ZONE=HOST:PORT, as in east=db7:7400")?;
     Ok(Machine { addr: parse_address(addr)?, zone: zone.to_owned(), line: None })
+}
+
+/// Takes the machine at `addr` out of its zone. If it is in none, it is a zone of its own.
+fn take_or_add(free: &mut Vec<Machine>, addr: &str, line: usize) -> Machine {
+    match free.iter().position(|machine| machine.addr == addr) {
+        Some(index) => free.remove(index),
+        None => Machine { addr: addr.into(), zone: addr.into(), line: Some(line) },
+    }
 }
 
 fn check_addresses(machines: &[Machine]) -> Result<(), Mistake> {
@@ -260,6 +281,14 @@ mod tests {
     }
 
     #[test]
+    fn the_catalogue_s_nodes_may_be_in_zones_or_not() {
+        let text = format!("catalogue = ['h0-0:7400', 'b:1', 'c:1']\n{}", zones(&[2, 1, 1]));
+        let Topology { catalogue, partitions, .. } = Topology::parse(&text).unwrap();
+        assert_eq!(Vec::from_iter(catalogue.iter().map(|it| &it.zone)), ["z0", "b:1", "c:1"]);
+        assert_eq!(partitions.concat().len(), 3);
+    }
+
+    #[test]
     fn mistakes_are_named_by_line() {
         let good = zones(&[2, 2, 2]);
         let listing = |nodes| format!("{good}[[partition]]\nnodes = {nodes}");
@@ -270,6 +299,10 @@ mod tests {
             (good.replace("h1-1:7400", "h1-1"), 4, "no address"),
             (good.replace("h1-1", "0.0.0.0"), 4, "no address"),
             (good.replace("h2-0", "h0-1"), 5, "already on line 3"),
+            (format!("catalogue = []\n{good}"), 1, "has 3 nodes"),
+            (format!("catalogue = ['a:1',\n'a:1', 'b:1']\n{good}"), 2, "already on line 1"),
+            (format!("catalogue = ['a', 'b:1', 'c:1']\n{good}"), 1, "no address"),
+            (format!("catalogue = ['h0-0:7400', 'h0-1:7400', 'c:1']\n{good}"), 1, "both in zone"),
             (zones(&[2, 1, 1]), 2, "whole partitions"),
             (zones(&[3, 2, 1]), 2, "zone \"z0\" has 3"),
             (zones(&[]), 2, "no nodes"),

@@ -23,6 +23,8 @@ pub struct Layout {
     pub shards: u32,
     /// Each partition's addresses.
     pub partitions: Vec<Vec<String>>,
+    #[serde(default)]
+    pub catalogue: Vec<String>,
     /// Whether the stores were made. From then on an empty directory is a lost disk.
     pub created: bool,
 }
@@ -36,6 +38,11 @@ pub struct Shape {
     /// Copies of each partition: 1 or 3 [default: 3]
     #[arg(long, value_name = "R", value_parser = replicas)]
     replicas: Option<usize>,
+    /// Also run a catalogue of voters, on three more nodes
+    // With it no election waits for an operator. Off, because scripts count on P×R processes.
+    // Turn it on to test faults: journal/catalogue.md.
+    #[arg(long)]
+    catalogue: bool,
 }
 
 fn replicas(text: &str) -> Result<usize, &'static str> {
@@ -65,12 +72,18 @@ impl Layout {
                 dir.display()
             );
         }
+        ensure!(
+            !shape.catalogue || !layout.catalogue.is_empty(),
+            "the cluster in {} was made without --catalogue: leave that out, or use another --dir",
+            dir.display()
+        );
         Ok(layout)
     }
 
     fn create(dir: &Path, shape: Shape, shards: Option<u32>) -> Result<Self> {
         let replicas = shape.replicas.unwrap_or(DEFAULT_REPLICAS);
-        let count = usize::from(shape.partitions.unwrap_or(1)) * replicas;
+        let copies = usize::from(shape.partitions.unwrap_or(1)) * replicas;
+        let count = copies + if shape.catalogue { DEFAULT_REPLICAS } else { 0 };
         let mut ports: Vec<_> = PORTS.collect();
         ports.shuffle(&mut rand::rng());
         let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?.local_addr().ok();
@@ -80,7 +93,8 @@ impl Layout {
         let layout = Self {
             name: format!("local-{:016x}", rand::random::<u64>()),
             shards: shards.unwrap_or(Options::DEFAULT_SHARDS),
-            partitions: addrs.chunks(replicas).map(<[_]>::to_vec).collect(),
+            catalogue: addrs[copies..].to_vec(),
+            partitions: addrs[..copies].chunks(replicas).map(<[_]>::to_vec).collect(),
             created: false,
         };
         layout.save(dir).map(|()| layout)
@@ -99,6 +113,7 @@ impl Layout {
             shards: Some(self.shards),
             partitions: self.partitions.iter().map(partition).collect(),
             listed: self.partitions.len(),
+            catalogue: partition(&self.catalogue),
         }
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
 use futures_util::future::{join_all, try_join_all};
+use shardroot_server::cluster::map::CATALOGUE;
 use shardroot_store::disk::{Disk, OsDisk};
 
 pub use self::cores::Cores;
@@ -18,6 +19,7 @@ pub use self::layout::Shape;
 pub use self::node::{Node, end_with_parent};
 use crate::admin::fleet::{ASKING, Fleet, Patience};
 use crate::admin::init::init;
+use crate::admin::number::Number;
 use crate::args::{StoreArgs, TlsArgs};
 use crate::progress;
 
@@ -46,24 +48,29 @@ impl LocalCluster {
 
     /// Starts every node, and waits until all can serve.
     pub async fn start(&mut self) -> Result<()> {
-        let count: usize = self.layout.partitions.iter().map(Vec::len).sum();
+        let groups =
+            (0..).zip(&self.layout.partitions).chain([(CATALOGUE, &self.layout.catalogue)]);
+        let count: usize = groups.clone().map(|(_, addrs)| addrs.len()).sum();
         let cores = Cores::share_among(count)?;
-        for (partition, addrs) in self.layout.partitions.iter().enumerate() {
+        for (partition, addrs) in groups.clone() {
+            let name =
+                if partition == CATALOGUE { "catalogue".into() } else { format!("p{partition}") };
             for (replica, addr) in addrs.iter().enumerate() {
-                let dir = self.dir.join(format!("p{partition}-r{replica}"));
+                let dir = self.dir.join(format!("{name}-r{replica}"));
                 let mut flags = self.store.argv();
                 flags.extend(["--cluster".into(), self.layout.name.clone()]);
-                let start = || Node::start(partition, addr, dir, flags);
+                let start = || Node::start(Number(partition), addr, dir, flags);
                 self.nodes.push(cores.lend(self.nodes.len(), start)?);
             }
         }
         let bar = progress::items("nodes", count as u64);
         let (fleet, created) = (Fleet::new(&TlsArgs::default())?, self.layout.created);
+        let groups = Vec::from_iter(groups.map(|(_, addrs)| addrs.clone()));
         let ready = self.nodes.iter_mut().map(async |node| {
             let addr = node.addr.clone();
             tokio::select! {
                 ready = node.ready() => ready.map(|()| bar.inc(1)),
-                lost = explain_wait(&fleet, &addr), if created => Err(lost),
+                lost = explain_wait(&fleet, &addr, &groups), if created => Err(lost),
             }
         });
         let create = async {
@@ -90,11 +97,14 @@ impl LocalCluster {
 }
 
 /// Says now and then why a node cannot serve yet. It ends if the node is empty and nothing fills it.
-async fn explain_wait(fleet: &Fleet, addr: &str) -> Error {
+async fn explain_wait(fleet: &Fleet, addr: &String, groups: &[Vec<String>]) -> Error {
     loop {
         tokio::time::sleep(Duration::from_secs(10)).await;
+        let group = groups.iter().filter(|group| group.contains(addr)).flatten();
+        let peers = join_all(group.map(|peer| fleet.describe(peer, ASKING))).await;
+        let is_lost = peers.iter().flatten().all(|peer| peer.seat.is_none());
         match fleet.describe(addr, ASKING).await {
-            Ok(node) if node.seat.is_none() => {
+            Ok(_) if is_lost => {
                 return anyhow!(
                     "the directory of node {addr} is empty, and no other node has its partition: \
                      put the data back, or use another --dir"

@@ -12,6 +12,8 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
+use crate::admin::number::Number;
+
 /// Names the process that a node must not outlive.
 const PARENT: &str = "SHARDROOT_PARENT";
 /// How long a node may take to close before it is killed.
@@ -19,7 +21,7 @@ const CLOSING: Duration = Duration::from_secs(60);
 
 #[derive(Serialize)]
 pub struct Node {
-    pub partition: usize,
+    pub partition: Number,
     pub addr: String,
     pub dir: PathBuf,
     pub pid: u32,
@@ -32,7 +34,7 @@ pub struct Node {
 
 impl Node {
     /// Starts a node. Call it on the main thread: the node ends when its starter does.
-    pub fn start(partition: usize, addr: &str, dir: PathBuf, flags: Vec<String>) -> Result<Self> {
+    pub fn start(partition: Number, addr: &str, dir: PathBuf, flags: Vec<String>) -> Result<Self> {
         let program = std::env::current_exe()?;
         let text = |path: &Path| path.to_str().map(String::from).context("paths must be UTF-8");
         let serve = [&text(&program)?, "serve", "--dir", &text(&dir)?, "--listen", addr];

@@ -115,7 +115,10 @@ impl Exit {
                 Some(Self::Fetch { why: reason, from, damaged, past })
             }
             Output::Restart { reason, after } => Some(Self::Restart { why: reason, after }),
-            Output::Send { .. } | Output::Redial(_) | Output::Changed(_) => None,
+            Output::Send { .. }
+            | Output::Redial(_)
+            | Output::AskCatalogue(_)
+            | Output::Changed(_) => None,
         }
     }
 }

@@ -1,42 +1,33 @@
-//! Elections that rest on one disk alone.
+//! Elections that rest on one log's word about who votes.
 //!
-//! A sole voter needs no vote, and a blank vote may come from a machine that was replaced, emptied,
-//! and has taken its old seat again. In both cases an untrusted candidate has only its own log's word
-//! on who votes, and that log may be old. The real voters would be calling it, so it listens before
-//! it wins, and gives up as soon as it hears of a commit that it lacks.
-//!
-//! If it has won by then, its log may outrank the true one. It is then *disproved*: it counts as the
-//! partition's one lost disk, so that the others can elect a leader, and keeps what it has saved.
+//! A sole voter needs no vote, and a blank vote may come from a machine that was replaced and emptied.
+//! In both cases the candidate's log may be from before other nodes came to vote, and nothing on its
+//! disk or in any message would show that. So it reads the catalogue's list, and then hears from every
+//! node on it that would not vote anyway. One of those has all that is saved. Failing that, it waits
+//! for an operator's word that no log in the election is an old one.
 
 use std::time::Duration;
 
 use super::Replica;
+use super::epoch::is_forced;
+use super::requests::{Progress, done_if};
 use crate::log::Position;
-use crate::membership::Seat;
 use crate::message::Report;
 use crate::peers::Peer;
-use crate::{Member, NodeId};
-
-/// How long to listen, in election timeouts. A link that was refused rests for two, and a dial may take four.
-const LISTEN: u32 = 6;
-
-#[derive(Default)]
-pub(super) struct Doubt {
-    /// Since when the partition's real voters could have reached this node, and those that vote with it.
-    pub listening_since: Option<Duration>,
-    /// It has won such an election in this start, and has followed no other leader since.
-    pub has_won: bool,
-    /// A node whose saved history has parted from the one that this node went on to make.
-    pub disproved_by: Option<Member>,
-}
+use crate::process::name_in;
+use crate::{Listing, Member, NodeId, VoterList};
 
 /// Why such an election cannot be won now.
 pub(super) enum Objection<'a> {
-    Listening,
-    /// This node has saved commits that the log lacks.
+    /// This node may have saved commits that the log lacks.
     Rival(&'a Member),
-    /// The only other voter is blank, and no learner answers that could know better.
-    Unconfirmed,
+    /// The catalogue knows of a saved entry that the log lacks.
+    Outdated,
+    /// A sole voter's learners have not had the time to answer.
+    Starting,
+    /// This listed node has not answered.
+    Unheard(&'a Member),
+    NoList,
 }
 
 impl Replica {
@@ -49,131 +40,118 @@ impl Replica {
     /// The peers, members or not, whose commits are of this log's store and epoch.
     pub(super) fn peers_in_epoch(&self) -> impl Iterator<Item = &Peer> {
         let ours = (self.store.info().id, self.log_epoch());
-        self.peers.iter().filter(
-            move |Peer { report: Report { store, .. }, is_disproved, .. }| {
-                (store.id, store.epoch) == ours && !is_disproved
-            },
-        )
+        let is_ours = move |Report { store, .. }: Report| (store.id, store.epoch) == ours;
+        self.peers.iter().filter(move |peer| is_ours(peer.report))
     }
 
-    /// It asks whether a commit is held, not which is later: an old disk may have led a higher term.
     pub(super) fn rivals(&self) -> impl Iterator<Item = &Peer> {
-        // Within an epoch, voters never fall to one. So beside several, a sole voter is the old disk.
-        let has_grown = self.membership.voters().count() > 1;
-        let peers = self.peers_in_epoch().filter(move |peer| !(peer.votes_alone && has_grown));
-        peers.filter(|peer| !peer.has_followed && self.lacks(peer.report.committed))
+        self.peers_in_epoch().filter(|peer| self.lacks(peer.report.committed))
     }
 
-    /// Takes note that `id` holds this leader's log up to `index`. Once that covers the win, what
-    /// it gets from a successor goes on from this log, and casts no doubt on it.
-    pub(super) fn note_follower(&mut self, id: NodeId, index: u64) {
-        let covers_win = self.leader.as_ref().is_some_and(|leader| index >= leader.first_index);
-        self.peers.get_mut(id).into_iter().for_each(|peer| peer.has_followed |= covers_win);
+    /// Whether `id` runs on a disk that holds nothing of the partition, in its seat or not yet.
+    pub(super) fn is_seen_blank(&self, id: NodeId) -> bool {
+        let unseated = self.peers.get(id).and_then(|peer| peer.unseated);
+        match self.reachable(id) {
+            Some(peer) => peer.report.blank,
+            None => unseated.is_some_and(|at| self.now < at + self.config.timing.election * 10),
+        }
     }
 
-    /// Whether a longer log at `id` would put this node's own in doubt.
-    pub(super) fn would_doubt_for(&self, id: NodeId) -> bool {
-        self.doubt.has_won && self.trusted && !self.peers.get(id).is_some_and(|it| it.has_followed)
+    pub(super) fn has_a_blank_voter(&self) -> bool {
+        self.membership.voters().any(|id| self.is_seen_blank(id))
     }
 
-    pub(super) fn is_disproved(&self) -> bool {
-        self.doubt.disproved_by.is_some()
-    }
-
-    /// Whether it may have won such an election, in this start or, as its log shows, an earlier one.
-    fn may_have_won(&self) -> bool {
-        self.doubt.has_won || self.votes_alone()
-    }
-
-    /// Whether a win with the votes of all, `blank` ones among them or not, would rest on this disk alone.
+    /// Whether a win with the votes of all, `blank` ones among them or not, is such an election.
     pub(super) fn is_doubtful(&self, blank: bool) -> bool {
-        let is_new = self.election.charter.is_some() || self.membership.forming;
-        !self.trusted && !is_new && (blank || self.votes_alone())
+        self.election.charter.is_none()
+            && (blank || self.votes_alone())
+            && !self.is_indispensable()
+            && !self.is_still_founding()
     }
 
-    /// What stands against such a win, or against any bid after one.
+    /// Whether nothing can have been committed without this node, and it has forgotten nothing.
+    fn is_indispensable(&self) -> bool {
+        let is_one_of_two = self.membership.votes(self.me())
+            && self.membership.voters().count() <= 2
+            && !self.membership.is_joint();
+        (self.trusted && is_one_of_two) || (self.votes_alone() && self.config.process.is_sole())
+    }
+
+    /// Whether the processes that elected it to form the partition still run, and so were never emptied.
+    /// They stay blank while they copy a seed, and meanwhile it stands down.
+    fn is_still_founding(&self) -> bool {
+        let founders = &self.election.founders;
+        !founders.is_empty() && self.processes_forming().eq(founders.iter().copied())
+    }
+
+    pub(super) fn processes_forming(&self) -> impl Iterator<Item = u64> {
+        let voters = self.membership.voters().filter(|_| self.membership.forming);
+        voters.filter_map(|id| self.peers.get(id)?.incarnation).map(name_in)
+    }
+
+    /// Whether a blank node may take the seat that this one calls it by, with no catalogue's word.
+    pub fn vouches_for_members(&self) -> bool {
+        let is_current = match self.leader {
+            Some(_) => self.has_trusted_quorum(),
+            None => self.trusted && self.known_leader().is_some(),
+        };
+        is_current
+            || self.is_indispensable()
+            || self.election.charter.is_some()
+            || self.is_confirmed()
+    }
+
+    /// The catalogue's list, unless that is from before this log's forced recovery.
+    fn current_list(&self) -> Option<&VoterList> {
+        self.inquiry.list().filter(|list| !is_forced(self.last().term, list.saved))
+    }
+
+    /// The listed nodes that this log would not ask for a vote.
+    pub(super) fn canvassed(&self) -> impl Iterator<Item = &Peer> {
+        let list = self.current_list().filter(|_| self.leader.is_none());
+        let listed = list.into_iter().flat_map(|list| &list.voters).map(|voter| voter.id);
+        listed.filter(|&id| !self.membership.votes(id)).filter_map(|id| self.peers.get(id))
+    }
+
+    /// What stands against such a win.
     pub(super) fn objection(&self, blank: bool) -> Option<Objection<'_>> {
-        let is_doubtful = self.is_doubtful(blank);
-        if self.election.charter.is_some()
-            || !(is_doubtful || self.doubt.has_won || self.is_disproved())
+        if !self.is_doubtful(blank) {
+            return None;
+        }
+        let has_more = |peer: &&Peer| peer.bar.is_some_and(|bar| bar > self.last());
+        let is_silent = |id| id != self.me() && self.reachable(id).is_none();
+        let is_new = self.membership.forming && self.inquiry.answer == Some(Listing::Unlisted);
+        if let Some(rival) = self.rivals().chain(self.canvassed().filter(has_more)).next() {
+            Some(Objection::Rival(&rival.member))
+        } else if self.current_list().is_some_and(|list| self.lacks(list.saved)) {
+            Some(Objection::Outdated)
+        } else if self.now < self.started + self.config.timing.election
+            && self.membership.seats.iter().any(|seat| is_silent(seat.id()))
         {
-            return None;
-        }
-        let rival =
-            self.doubt.disproved_by.as_ref().or(self.rivals().next().map(|peer| &peer.member));
-        if let Some(rival) = rival {
-            return Some(Objection::Rival(rival));
-        } else if !is_doubtful {
-            return None;
-        }
-        let mut learners = self.membership.seats.iter().filter(|seat| !seat.votes());
-        let has_listened = self
-            .doubt
-            .listening_since
-            .is_none_or(|since| self.now >= since + LISTEN * self.config.timing.election);
-        if self.votes_alone() {
-            // A blank learner may be a spare too, and one of another epoch cannot know of this one's commits.
-            let knows = |id| self.peers_in_epoch().any(|it| it.member.id == id && it.holds_a_log());
-            let has_heard_all = match self.membership.seats.len() {
-                // It may have grown since. But not while this process has led it.
-                1 => self.config.process.has_led(),
-                _ => learners.all(|seat| knows(seat.id())),
-            };
-            (!has_listened && !has_heard_all).then_some(Objection::Listening)
-        } else if !has_listened {
-            Some(Objection::Listening)
+            // No promise covers the only voter's disk, but a learner may show that it was rolled back.
+            Some(Objection::Starting)
+        } else if self.is_confirmed() || is_new {
+            None
+        } else if self.current_list().is_none() {
+            Some(Objection::NoList)
         } else {
-            // A blank learner that has voted is a spare, or a second lost disk.
-            let confirms = |seat: &Seat| {
-                let is_new = seat.demoted_at == Position::default();
-                self.reachable(seat.id()).is_some_and(|peer| is_new || peer.holds_a_log())
-            };
-            let is_confirmed = self.membership.voters().count() > 2 || learners.any(confirms);
-            (!is_confirmed).then_some(Objection::Unconfirmed)
+            let unheard = self.canvassed().find(|peer| peer.bar.is_none());
+            unheard.map(|peer| Objection::Unheard(&peer.member))
         }
     }
 
-    /// A voter that has just started may be on an old disk too, and its real peers get their time.
-    pub(super) fn listen_for(&mut self, voter: NodeId) {
-        let holds_a_log = self.peers.get(voter).is_some_and(Peer::holds_a_log);
-        if holds_a_log && self.membership.votes(voter) {
-            self.doubt.listening_since = Some(self.now);
+    /// An operator's word holds for as long as this request waits. It overrules no evidence.
+    pub(super) fn confirm(&mut self, asked: Duration, begun: &mut bool) -> Progress {
+        if self.known_leader().is_some() {
+            return done_if(true);
         }
-    }
-
-    /// Acts on the peers' reports, after such a win.
-    pub(super) fn heed_rivals(&mut self) {
-        let Some(rival) = self.rivals().next().filter(|_| self.may_have_won()) else { return };
-        // A commit of a later term may be a true successor's, which this node has yet to get.
-        // A sole voter has committed its whole log, whether or not a crash has hidden that.
-        let committed = if self.votes_alone() { self.last() } else { self.committed() };
-        if rival.report.committed <= committed {
-            self.yield_to(rival.member.id);
-        } else if self.doubt.has_won {
-            self.give_up_trust();
-        } else if self.leader.is_some() {
-            self.stand_down(self.raft.term);
+        let is_there =
+            |id| id == self.me() || self.reachable(id).is_some() || self.is_seen_blank(id);
+        *begun |= !self.membership.is_empty() && self.membership.voters().all(is_there);
+        let objection = self.objection(self.has_a_blank_voter());
+        if *begun && !matches!(objection, Some(Objection::Rival(_) | Objection::Outdated)) {
+            return done_if(false);
         }
-    }
-
-    /// Such a win made this node trusted on its own disk's word, which a log that it lacks puts in
-    /// doubt. Only a new start makes its peers forget that trust too.
-    pub(super) fn give_up_trust(&mut self) {
-        if !self.is_disproved() {
-            self.config.process.set_has_led(false);
-            self.fail(
-                "a peer has entries that this node lacks, so its disk may be an old one".into(),
-            );
-        }
-    }
-
-    /// After such a win, takes no more part in a history that has parted from `rival`'s.
-    pub(super) fn yield_to(&mut self, rival: NodeId) {
-        if self.may_have_won() && !self.is_disproved() {
-            tracing::error!(rival, "this node has led from an old disk, and stops");
-            self.doubt.disproved_by = self.peers.get(rival).map(|peer| peer.member.clone());
-            self.stand_down(self.raft.term);
-            self.trusted = false;
-        }
+        self.refuse_soon(asked, self.unavailable().to_string())
     }
 }

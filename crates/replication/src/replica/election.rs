@@ -29,6 +29,8 @@ pub(super) struct Election {
     pub charter: Option<Membership>,
     /// The term that it was adopted in.
     pub charter_term: u64,
+    /// The processes whose votes last elected this node, while the partition was forming.
+    pub founders: Vec<u64>,
     /// Who has granted the present round.
     grants: BTreeMap<NodeId, Grant>,
     /// Rounds of real votes that have come to nothing. Each doubles the next one's time.
@@ -86,9 +88,6 @@ impl Replica {
             || (self.votes_alone() && self.witness_against(self.last()).is_some());
         let is_held_back = is_premature || self.is_sitting_out();
         if self.electorate().votes(self.me()) && !is_barred && !is_held_back {
-            if self.is_doubtful(false) {
-                self.stand_down(self.draw_term());
-            }
             self.raft.campaign(if asked {
                 raft::CAMPAIGN_TRANSFER
             } else {
@@ -148,18 +147,10 @@ impl Replica {
             // Raft would vote again. But the candidate may have led this term, and forgotten.
             return;
         }
-        if self.would_doubt_for(from) && !is_forced(term, last) && last > self.last() {
-            return self.give_up_trust();
-        }
-        // A disproved log is no measure of another, and its own branch must not go on.
-        let is_of_false_branch = self.is_disproved() && !self.lacks(last);
-        if !is_forced(term, last) && (last < self.known_commit() || is_of_false_branch) {
+        if !is_forced(term, last) && last < self.known_commit() {
             return;
         }
-        // A learner is asked only by those that have not heard of its demotion. It cannot lead, so
-        // it asks no more of them than that entry: whatever came later was saved without it.
-        let learner = self.membership.seat(self.me()).filter(|seat| !seat.votes());
-        let enough = learner.is_some_and(|seat| last >= seat.demoted_at) || self.is_disproved();
+        let enough = last >= self.bar();
         // Nor can a node lead whose log has hung on its way to the disk.
         let enough = enough || self.end_before_a_hang().is_some_and(|end| last >= end);
         let last = if enough { last.max(self.last()) } else { last };
@@ -185,6 +176,14 @@ impl Replica {
             // Both are polling, and the other has the better claim.
             self.stand_down(self.raft.term);
         }
+    }
+
+    /// How far a candidate's log must reach, to match this one. A learner is asked only by those that
+    /// have not heard of its demotion. It cannot lead, so it asks no more of them than that entry:
+    /// whatever came later was saved without it.
+    pub(super) fn bar(&self) -> Position {
+        let learner = self.membership.seat(self.me()).filter(|seat| !seat.votes());
+        learner.map_or(self.last(), |seat| seat.demoted_at)
     }
 
     pub(super) fn receive_voted(
@@ -241,15 +240,14 @@ impl Replica {
                 && self.objection(self.has_a_blank_vote()).is_none())
     }
 
-    pub(super) fn has_a_blank_vote(&self) -> bool {
+    fn has_a_blank_vote(&self) -> bool {
         self.election.grants.values().any(|grant| grant.blank)
     }
 
     /// The last entry that this node knows to be committed, whether or not its own log has it.
-    /// A trusted node's log is a better guide than a peer, which may have led from an old disk,
-    /// unless it has won on its own disk's word itself.
+    /// A trusted node's log is a better guide than a peer, which may have been wrongly confirmed.
     fn known_commit(&self) -> Position {
-        let peers = self.peers_in_epoch().filter(|_| !self.trusted || self.doubt.has_won);
+        let peers = self.peers_in_epoch().filter(|_| !self.trusted);
         let reported = peers.map(|peer| peer.report.committed);
         reported.fold(self.promise.witnessed(), Ord::max)
     }

@@ -15,9 +15,6 @@ const ELECTION_BITS: u32 = 28;
 /// A recovery skips up to this many eras, so that two recoveries from one log differ.
 const MOST_SKIPPED: u64 = 1 << 24;
 
-/// A sole voter that starts skips up to this many terms.
-const MOST_TERMS_SKIPPED: u64 = 1 << 10;
-
 fn era(term: u64) -> u64 {
     term >> ELECTION_BITS
 }
@@ -36,17 +33,11 @@ impl Replica {
 
     /// The epoch of a forced recovery, and the first place that its entry could have.
     pub(super) fn draw_epoch(&self) -> (u64, Position) {
-        let next = era(self.raft.term) + 1 + (self.env.random)() % MOST_SKIPPED;
+        // The catalogue may know of a recovery that no survivor does, and takes no list from before it.
+        let listed = self.inquiry.list().map_or(0, |list| list.saved.term);
+        let next = era(self.raft.term.max(listed)) + 1 + (self.env.random)() % MOST_SKIPPED;
         let first = Position { term: (next << ELECTION_BITS) + 1, index: self.last().index + 1 };
         (self.log_epoch() + next - era(self.last().term), first)
-    }
-
-    /// The term from which a sole voter bids. Nobody can tell it which terms it has led and
-    /// forgotten, and two different entries with one term and index would pass for the same.
-    pub(super) fn draw_term(&self) -> u64 {
-        let term = self.raft.term;
-        let is_era_young = era(term + (1 << (ELECTION_BITS - 1))) == era(term);
-        term + if is_era_young { (self.env.random)() % MOST_TERMS_SKIPPED } else { 0 }
     }
 
     /// Forgets what was heard in the present era, if `term` is of a later one. Its indexes and `seq`s
@@ -54,7 +45,6 @@ impl Replica {
     pub(super) fn enter_era_of(&mut self, term: u64) {
         if era(term) > era(self.raft.term) {
             self.reads.forget_answers();
-            (self.doubt.has_won, self.doubt.disproved_by) = (false, None);
         }
     }
 

@@ -221,7 +221,6 @@ impl Replica {
         if hint.is_none() && index > self.matched(from) {
             let now = self.now;
             self.touch_feed(from);
-            self.note_follower(from, index);
             self.tracked(from).into_iter().for_each(|tracked| tracked.flow.advance(now));
         }
         self.step(RaftMessage {

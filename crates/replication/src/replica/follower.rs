@@ -74,8 +74,6 @@ impl Replica {
         if self.follower.beat.is_none_or(|last| last.round <= beat.round) {
             self.follower.beat = Some(*beat);
         }
-        // That leader has compared the logs, and holds all that this node has committed.
-        self.doubt.has_won &= beat.verdict != Verdict::Follow;
         if !self.trusted && beat.vouch.is_some() && self.follower.vouched_at.is_none() {
             self.follower.vouched_at = Some(beat.commit);
             if self.last() < beat.commit {

@@ -54,9 +54,9 @@ impl Replica {
                 Ok(((store.clone(), Log::open(log)?, None), promise))
             })
         });
-        let mut replica = adopted.inspect_err(|_| drop(store.close()))?;
+        let replica = adopted.inspect_err(|_| drop(store.close()))?;
         // This store has been serving all along, and commits must not wait.
-        replica.doubt.listening_since = None;
+        replica.config.process.set_sole(true);
         Ok(replica)
     }
 

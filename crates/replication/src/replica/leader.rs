@@ -70,8 +70,6 @@ impl Replica {
     pub(super) fn take_office(&mut self) {
         tracing::info!(term = self.raft.term, "elected");
         let (unanimous, first_index) = (self.is_unanimous(), self.raft.raft_log.last_index());
-        let is_adopted = self.doubt.listening_since.is_none();
-        self.doubt.has_won |= !is_adopted && self.is_doubtful(self.has_a_blank_vote());
         if let Some(charter) = self.election.charter.take() {
             self.raft.raft_log.unstable.entries[0].context = charter.encode();
             (self.membership_index, self.membership) = (first_index, charter);
@@ -80,7 +78,9 @@ impl Replica {
         // Until then it would send each new commit index in a message of its own.
         self.raft.pending_conf_index = 0;
         self.trusted = true;
-        self.config.process.set_has_led(true);
+        self.config.process.set_sole(self.votes_alone());
+        self.election.founders = self.processes_forming().collect();
+        self.inquiry.end();
         self.disk_watch.reset();
         self.leader = Some(Leader {
             first_index,
@@ -244,6 +244,7 @@ impl Replica {
 
     pub(super) fn propose_members(&mut self, membership: &Membership) {
         tracing::info!(?membership, "changing members");
+        self.config.process.set_sole(membership.voters().eq([self.me()]));
         if let Some(leader) = &mut self.leader {
             (leader.proposing, leader.proposed_at) = (true, self.now);
         }
@@ -290,16 +291,32 @@ impl Replica {
     fn change_members(&mut self) {
         if !self.can_change_members() {
             return;
+        } else if self.has_catalogue() && !self.membership.catalogued && !self.membership.is_joint()
+        {
+            return self
+                .propose_members(&Membership { catalogued: true, ..self.membership.clone() });
         }
+        let next = self.prepare_next_members();
+        // Preparing may have proposed something else, or begun a handover.
+        if self.can_change_members()
+            && self.list_voters(next.as_ref())
+            && let Some(next) = next
+        {
+            self.leader.iter_mut().for_each(|leader| leader.trial = None);
+            self.propose_members(&next);
+        }
+    }
+
+    /// Works toward the next change of members, and gives it once its voters are ready for it.
+    fn prepare_next_members(&mut self) -> Option<Membership> {
         let position = self.position(self.membership_index).unwrap_or(self.last());
         let Some(next) = self.membership.next(position, |id| self.health(id)) else {
             self.drop_trial_if_passed();
-            return self.end_reservation_if_due();
+            self.end_reservation_if_due();
+            return None;
         };
         if !next.seat(self.me()).is_some_and(|seat| seat.voter) {
-            if let Some(heir) = self.heir() {
-                self.hand_over(heir, LAST_ANSWERS, "this node is being replaced");
-            }
+            self.hand_over(self.heir()?, LAST_ANSWERS, "this node is being replaced");
         } else if let Some(mark) = self.mark_to_pass(&next)
             && next.seats.iter().any(|seat| seat.voter && self.matched(seat.id()) <= mark)
         {
@@ -308,8 +325,8 @@ impl Replica {
                 self.propose_members(&self.membership.clone());
             }
         } else {
-            self.leader.iter_mut().for_each(|leader| leader.trial = None);
-            self.propose_members(&next);
+            return Some(next);
         }
+        None
     }
 }

@@ -54,7 +54,6 @@ impl Replica {
             (Body::Ask { ticket }, true) => {
                 self.receive_ask(Ask { node: from, ticket, urgent: true })
             }
-            (Body::Beat(..), true) => self.yield_to(from),
             (Body::Beat(beat, dating), false) => {
                 self.take_leaders_ages(&dating);
                 self.receive_beat(from, &beat);
@@ -89,9 +88,8 @@ impl Replica {
         if met == Met::New {
             self.forget_progress(from);
             self.peer_restarted(from);
-            self.listen_for(from);
+            self.read_list_after(from);
         }
-        self.heed_rivals();
         if hello.wants_reply || met == Met::Unproven {
             self.send_hello(from, Some(hello.challenge), met == Met::Unproven);
         }
@@ -110,6 +108,7 @@ impl Replica {
             Some(_) => self.peers.get(*id).is_none_or(|peer| peer.incarnation.is_none()),
         };
         let members = self.electorate().seats.iter().map(|seat| seat.id());
+        let members = members.chain(self.canvassed().map(|peer| peer.member.id));
         let due: Vec<NodeId> = members.filter(|&id| id != self.me()).filter(silent).collect();
         if !self.removed {
             due.into_iter().for_each(|id| self.greet(id));
@@ -144,8 +143,7 @@ impl Replica {
                 witnessed: self.promise.durable().witnessed,
             },
             removed: committed && self.membership.removed.contains(&to),
-            votes_alone: self.votes_alone(),
-            is_disproved: self.is_disproved(),
+            bar: self.bar().max(self.promise.witnessed()),
         };
         self.send(to, Body::Hello(hello));
     }

@@ -17,6 +17,7 @@ mod growth;
 mod handover;
 mod inbox;
 mod leader;
+mod listing;
 mod mail;
 mod memory_disk;
 mod outbox;
@@ -41,12 +42,12 @@ pub use self::gear::{FIRST_GEAR, TOP_GEAR};
 
 use self::ages::Ages;
 use self::damage::Damage;
-use self::doubt::Doubt;
 use self::election::Election;
 use self::follower::Follower;
 use self::handover::DiskWatch;
 use self::inbox::Inbox;
 use self::leader::Leader;
+use self::listing::Inquiry;
 use self::outbox::Outbox;
 use self::progress::Vitals;
 use self::reads::Reads;
@@ -87,7 +88,7 @@ pub struct Replica {
     membership_index: u64,
 
     // How this node stands.
-    /// Whether it has caught up since this start. Only being disproved takes that back.
+    /// Whether it has caught up since this start.
     trusted: bool,
     removed: bool,
     damage: Damage,
@@ -100,7 +101,7 @@ pub struct Replica {
     leader: Option<Leader>,
     follower: Follower,
     election: Election,
-    doubt: Doubt,
+    inquiry: Inquiry,
     reads: Reads,
     ages: Ages,
     requests: Vec<Pending>,
@@ -175,7 +176,7 @@ impl Replica {
             leader: None,
             follower: Follower::default(),
             election: Election::default(),
-            doubt: Doubt { listening_since: Some(now), ..Doubt::default() },
+            inquiry: Inquiry::default(),
             reads: Reads::default(),
             ages: Ages::default(),
             requests: Vec::new(),
@@ -208,11 +209,13 @@ impl Replica {
             Input::Fetching(address, reply) => reply(self.admit_fetch(&address)),
             _ if self.failure.is_some() => {}
             Input::Message(message) => self.receive(message),
+            Input::Unseated(id) => self.peers.note_unseated(id, self.now),
             Input::Internal(internal) if internal.incarnation != self.incarnation => {}
             Input::Internal(Internal { news, .. }) => match news {
                 News::Events => self.act_on(self.inbox.take_events()),
                 News::Promised(Ok(pledge)) => self.promise.written(pledge),
                 News::Promised(Err(error)) => self.fail(error.to_string()),
+                News::Listing { ticket, listing } => self.receive_listing(ticket, listing),
                 News::History { follower, term, range, entries } => {
                     self.send_history(follower, term, range, entries);
                 }
@@ -234,6 +237,7 @@ impl Replica {
                 self.lead();
             } else {
                 self.follow();
+                self.read_list_if_needed();
             }
             self.greet_the_silent();
             self.log().commit(self.raft.raft_log.committed);
@@ -261,7 +265,7 @@ impl Replica {
 
     /// Fails what is waiting, and closes the store. It blocks.
     pub fn close(mut self) -> Result<()> {
-        if self.trusted && !self.doubt.has_won && self.failure.is_none() && self.is_dismissed() {
+        if self.trusted && self.failure.is_none() && self.is_dismissed() {
             self.config.process.leave_trust(self.raft.term, self.last());
         }
         self.refuse_everything("the node is closing");

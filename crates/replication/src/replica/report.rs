@@ -5,9 +5,9 @@ use super::doubt::Objection;
 use crate::membership::{Health, Seat};
 use crate::message::{Beat, Verdict};
 use crate::peers::Peer;
-use crate::{Member, MemberStatus, NodeId, Output, Refusal, Role, Status};
+use crate::{Member, MemberStatus, NodeId, Output, Refusal, Role, Status, how_to_confirm};
 
-const LISTENING: &str = "listening for peers that may know more, before it leads";
+const FORCE: &str = "`cluster force-recover` goes on without them, and may lose saved commits";
 
 impl Replica {
     /// How it stands, as of the last input or poll.
@@ -22,6 +22,7 @@ impl Replica {
             stall: self.stall().map(Into::into),
             members: self.membership.seats.iter().map(|seat| self.member_status(seat)).collect(),
             changing: self.leader.is_some() && !self.are_members_settled(),
+            unlisted: self.unlisted(),
             membership_index: self.membership_index,
             last_index: self.raft.raft_log.last_index(),
             last_term: self.last().term,
@@ -165,19 +166,15 @@ impl Replica {
             let seats = self.electorate().seats.iter();
             seats.filter(|seat| seat.votes() && seat.id() != self.me()).map(|seat| &seat.member)
         };
-        let named = |keep: &dyn Fn(Option<&Peer>) -> bool| -> Vec<String> {
-            others()
-                .filter(|member| keep(self.reachable(member.id)))
-                .map(Member::to_string)
-                .collect()
+        let named = |keep: &dyn Fn(&&Member) -> bool| -> Vec<String> {
+            others().filter(keep).map(Member::to_string).collect()
         };
-        let missing = named(&|peer| peer.is_none()).join(" and ");
-        let blank = named(&|peer| peer.is_some_and(|peer| peer.report.blank));
-        let is_away = |member: &&Member| self.reachable(member.id).is_none();
+        let is_blank = |member: &&Member| self.is_seen_blank(member.id);
+        let is_away = |member: &&Member| self.reachable(member.id).is_none() && !is_blank(member);
+        let (missing, blank) = (named(&is_away).join(" and "), named(&is_blank));
         let is_only_fetching = others().filter(is_away).all(|member| self.is_fetching(member.id));
         let ends = others().filter_map(|member| Some(self.reachable(member.id)?.report.last));
         let longest = ends.fold(self.last(), Ord::max);
-        let force = "`cluster force-recover` goes on without them, and may lose saved commits";
         if let Some(stand_in) = &self.damage.stand_in {
             format!(
                 "{}. This node waits for a leader to fetch a copy from. If no other node has ever \
@@ -190,24 +187,14 @@ impl Replica {
         } else if self.is_left_behind() {
             format!(
                 "a forced recovery has begun without this node's log. Start its survivors; if there \
-                 are none, {force}"
+                 are none, {FORCE}"
             )
         } else if self.is_sole_no_more() {
             format!(
-                "this node has only the start of its partition's log. Start its peers; if they are gone for good, {force}"
+                "this node has only the start of its partition's log. Start its peers; if they are gone for good, {FORCE}"
             )
-        } else if let Some(rival) = &self.doubt.disproved_by {
-            format!(
-                "this node has led from an old disk, and {rival} holds saved commits that it lacks. \
-                 The others go on without it: copy out what you need, then empty its directory"
-            )
-        } else if let Some(Objection::Rival(rival)) = self.objection(false) {
-            format!(
-                "{rival} holds saved commits that this node lacks, so this node's disk may be an old \
-                 one. Start its peers; if they are gone for good, {force}"
-            )
-        } else if self.objection(false).is_some() {
-            LISTENING.into()
+        } else if let Some(objection) = self.objection(false) {
+            self.waiting_in_doubt(&objection, "this node has restarted as the only voter")
         } else if let Some(work) = self.end_before_a_hang().and(self.store.failing_work()) {
             format!("its disk fails its {work}, so it takes no entries. Start the other nodes")
         } else if self.has_a_hung_promise() || self.end_before_a_hang().is_some() {
@@ -224,12 +211,12 @@ impl Replica {
         } else if !missing.is_empty() {
             format!(
                 "waiting for {missing}: too few of the voters that answer have caught up since they \
-                 started, so commits may exist only there. Start them; if they are gone for good, {force}"
+                 started, so commits may exist only there. Start them; if they are gone for good, {FORCE}"
             )
         } else if blank.len() > 1 && !self.membership.forming {
             format!(
                 "the disks of {} are empty or damaged, so commits may have been lost with them. Put \
-                 their directories back; if they are gone for good, {force}",
+                 their directories back; if they are gone for good, {FORCE}",
                 blank.join(" and ")
             )
         } else if let Some(holder) =
@@ -242,19 +229,43 @@ impl Replica {
         } else if let Some(witness) = self.witness_against(longest) {
             format!(
                 "{witness} knows of saved commits that the voters have lost. Start any node that may \
-                 hold them, or put its directory back; if they are gone for good, {force}"
+                 hold them, or put its directory back; if they are gone for good, {FORCE}"
             )
-        } else {
-            match self.objection(!blank.is_empty()) {
-                Some(Objection::Listening) => LISTENING.into(),
-                Some(Objection::Unconfirmed) => format!(
-                    "the disk of {} is empty or damaged, and no other node can confirm that this \
-                     one's is not old. Start the partition's third node; if it is gone for good, \
-                     {force}",
-                    blank.join(" and ")
-                ),
-                _ => "electing a leader".into(),
+        } else if let Some(objection) = self.objection(!blank.is_empty()) {
+            let cause = format!("the disk of {} is empty or damaged", blank.join(" and "));
+            let has_more =
+                |it: &&Member| self.reachable(it.id).is_some_and(|it| it.report.last > self.last());
+            match others().find(has_more) {
+                Some(voter) => {
+                    format!("waiting for {voter}, which has more of the log, to be elected")
+                }
+                None => self.waiting_in_doubt(&objection, &cause),
             }
+        } else {
+            "electing a leader".into()
         }
+    }
+
+    fn waiting_in_doubt(&self, objection: &Objection<'_>, cause: &str) -> String {
+        let obstacle = match objection {
+            Objection::Starting => return "looking for its peers".into(),
+            Objection::Rival(rival) => {
+                return format!(
+                    "{rival} holds saved commits that this node lacks, so this node's disk may be an \
+                     old one. Start its peers; if they are gone for good, {FORCE}"
+                );
+            }
+            Objection::Outdated => {
+                return format!(
+                    "the catalogue knows of saved entries that this node lacks, so this node's disk \
+                     may be an old one. Start its peers; if they are gone for good, {FORCE}"
+                );
+            }
+            Objection::Unheard(voter) => {
+                format!("the catalogue lists {voter}, which does not answer: start it")
+            }
+            Objection::NoList => self.why_no_list(),
+        };
+        format!("{cause}, and {obstacle}. {}", how_to_confirm(&self.config.me.address))
     }
 }

@@ -53,6 +53,7 @@ impl Replica {
                 Request::Grow(new) => self.grow(new),
                 Request::AbandonGrowth => self.abandon_growth(),
                 Request::ForceRecover => self.force(begun),
+                Request::Confirm => self.confirm(pending.asked, begun),
                 Request::Repair(shard) => {
                     self.damage.add(Some(*shard));
                     done_if(true)
@@ -69,6 +70,16 @@ impl Replica {
         if self.requests.is_empty() {
             self.drop_charter();
         }
+    }
+
+    /// Whether an operator answers for this log's voters. One who is creating the partition does.
+    pub(super) fn is_confirmed(&self) -> bool {
+        let mut begun = self.requests.iter().filter(|pending| pending.begun);
+        begun.any(|pending| matches!(pending.request, Request::Confirm | Request::Create(_)))
+    }
+
+    pub(super) fn is_asked_to_force(&self) -> bool {
+        self.requests.iter().any(|pending| matches!(pending.request, Request::ForceRecover))
     }
 
     fn adopt_charter(&mut self, charter: Membership, term: u64) {
@@ -118,7 +129,8 @@ impl Replica {
             return Err(Refusal::AlreadyCreated);
         } else if self.election.charter.is_none() {
             let charter = Membership::founding(members.to_vec(), self.last().index);
-            self.adopt_charter(charter, self.raft.term);
+            let catalogued = self.has_catalogue();
+            self.adopt_charter(Membership { catalogued, ..charter }, self.raft.term);
         }
         *begun = true;
         done_if(false)
@@ -261,18 +273,15 @@ impl Replica {
             return Err(Refusal::Invalid(format!(
                 "this node does not hold the partition: {advice}"
             )));
-        } else if self.now < self.started + self.config.timing.election {
-            // Its peers have not had the time to answer.
+        } else if self.now < self.started + self.config.timing.election
+            || (self.has_catalogue() && self.inquiry.answer.is_none())
+        {
+            // Its peers, or the catalogue, have not had the time to answer.
             return done_if(false);
-        }
-        if let Some(rival) = &self.doubt.disproved_by {
-            return Err(Refusal::Invalid(format!(
-                "this node has led from an old disk, and lacks commits that {rival} has: run this there"
-            )));
         }
         // This log may be too old to name the node that has the most.
         let answering = self.peers.iter().filter_map(|peer| self.reachable(peer.member.id));
-        let best = answering.filter(|peer| !peer.is_disproved).max_by_key(|peer| peer.report.last);
+        let best = answering.max_by_key(|peer| peer.report.last);
         if let Some(peer) = best.filter(|peer| peer.report.last > self.last()) {
             let member = &peer.member;
             return Err(Refusal::Invalid(format!(

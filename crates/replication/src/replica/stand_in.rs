@@ -101,7 +101,6 @@ impl super::Replica {
     /// to catch up does not, even if its log names no members yet: what it witnessed stands for its log.
     pub(super) fn is_blank(&self) -> bool {
         let is_witness = !self.is_stand_in() && self.promise.durable().witnessed.term > 0;
-        (self.membership.is_empty() && !is_witness && !self.damage.is_dismantled())
-            || self.is_disproved()
+        self.membership.is_empty() && !is_witness && !self.damage.is_dismantled()
     }
 }

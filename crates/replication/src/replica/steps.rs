@@ -103,6 +103,7 @@ impl Replica {
         if self.leader.is_some() {
             self.stop_serving();
             self.leader = None;
+            self.inquiry.end();
             self.campaign_after(self.config.timing.election);
         }
         if term > self.raft.term {

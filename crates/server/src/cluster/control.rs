@@ -136,6 +136,16 @@ impl Cluster for Service {
     async fn force_recover(&self, _: Request<pb::ForceRecoverRequest>) -> Answer {
         self.request(replication::Request::ForceRecover).await
     }
+
+    async fn confirm(&self, request: Request<pb::ConfirmRequest>) -> Answer {
+        let seat = self.0.seat()?;
+        seat::check(seat, &Seat { id: request.get_ref().id, ..seat.clone() })?;
+        if seat.lone && self.0.inbox().is_err() {
+            self.0.confirmed.notify_waiters();
+            return Ok(Response::new(Done {}));
+        }
+        self.request(replication::Request::Confirm).await
+    }
 }
 
 /// Runs `work` whether or not its caller goes on waiting.
@@ -196,6 +206,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     .await;
     let head = store.as_ref().map(Store::head).or(found.as_ref().map(|it| it.returned));
     let last_head = status.as_ref().map(|it| it.last_head).or(found.as_ref().map(|it| it.last));
+    let unlisted = status.as_ref().and_then(|it| it.unlisted.clone()).unwrap_or_default();
     let (last_index, last_term, members, changing) =
         status.map(|it| (it.last_index, it.last_term, it.members, it.changing)).unwrap_or_default();
     Description {
@@ -214,6 +225,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         release: env!("CARGO_PKG_VERSION").into(),
         map: None,
         changing,
+        unlisted,
         seed: found.map(|it| it.seed),
         sync_latency_micros: sync_latency.as_micros() as u64,
         unreadable: unreadable.unwrap_or_default(),

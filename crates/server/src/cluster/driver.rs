@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use shardroot_replication::life::Exit;
 use shardroot_replication::{
-    Config, Input, MESSAGE_BYTES, Member, Message, Output, Refusal, Replica, Reply, Request, Role,
-    Status,
+    Config, Input, MESSAGE_BYTES, Member, Message, Output, Question, Refusal, Replica, Reply,
+    Request, Role, Status,
 };
 use shardroot_store::{Options, Result, Store};
 use shardroot_wire::pb::{self, Seat};
@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Accepted, Links};
-use super::{Shared, View, blocking, lone, map, seat};
+use super::{Shared, View, blocking, catalogue, lone, map, seat};
 use crate::Standing;
 
 /// The most inputs in one turn.
@@ -95,6 +95,7 @@ impl Driver {
         // Only a founder's seat has its zone.
         let map = shared.load_map().await;
         let zone = map::host(&map, seat).map_or(&seat.zone, |host| &host.zone).clone();
+        shared.look_for_catalogue();
         let me = Member { id: seat.id, address: seat.addr.clone(), zone };
         let (timing, replay_rate) = (Default::default(), shared.settings.fetch_rate / REPLAY_COST);
         let (partition, process, message_bytes) =
@@ -171,12 +172,24 @@ impl Driver {
 
     fn perform(&mut self, output: Output) -> Option<Exit> {
         match output {
-            Output::Send { to, address, message } => self.links.send(to, address, message),
+            Output::Send { to, address, message } => {
+                self.links.send(to, address, message, || self.replica.vouches_for_members())
+            }
+            Output::AskCatalogue(question) => self.ask_catalogue(question),
             Output::Redial(peer) => self.links.redial(peer),
             Output::Changed(status) => self.show(status),
             output => return Exit::of(output),
         }
         None
+    }
+
+    fn ask_catalogue(&self, question: Question) {
+        let (shared, inbox) = (self.shared.clone(), self.inbox.clone());
+        tokio::spawn(async move {
+            let (map, seat) = (shared.load_map().await, shared.seat.wait().await);
+            let listing = catalogue::ask(&shared, &map, seat, question.offer.as_ref()).await;
+            inbox.post(question.answer(listing));
+        });
     }
 
     fn show(&mut self, status: Status) {

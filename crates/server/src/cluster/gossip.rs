@@ -71,22 +71,10 @@ pub async fn fetch_naming(shared: &Arc<Shared>, seat: &Seat, from: &str) -> Resu
     Ok(())
 }
 
-/// Whether the node in `seat` has left its partition, though the peer at `from` calls it so. That
-/// peer may have been away, so one more is asked. It writes nothing.
-pub async fn has_left(shared: &Arc<Shared>, seat: &Seat, from: &str) -> bool {
-    let ask = async |addr: &str| {
-        let client = PeerClient::new(shared.dial(addr).ok()?);
-        timeout(WITNESS_TIMEOUT, call(&client, seat, 0, Vec::new())).await.ok()?.ok()?
-    };
-    let Some(mut map) = ask(from).await else { return false };
-    let hosts = map::placement(&map, seat.partition).map(|it| it.hosts.clone()).unwrap_or_default();
-    let others = hosts.iter().filter(|host| host.addr != from && host.addr != seat.addr);
-    let answers: FuturesUnordered<_> = others.map(|host| ask(&host.addr)).collect();
-    if let Some(theirs) = answers.filter_map(std::future::ready).next().await {
-        map::merge(&mut map, theirs.placements);
-    }
-    let latest = map::placement(&map, seat.partition).filter(|it| it.generation == seat.generation);
-    latest.is_some_and(|it| it.former.contains(&seat.addr)) && map::host(&map, seat).is_none()
+/// The map of the node at `addr`, if it soon gives it. This writes nothing.
+pub async fn map_of(shared: &Shared, seat: &Seat, addr: &str) -> Option<ClusterMap> {
+    let client = PeerClient::new(shared.dial(addr).ok()?);
+    timeout(WITNESS_TIMEOUT, call(&client, seat, 0, Vec::new())).await.ok()?.ok()?
 }
 
 /// Runs `calls` until `enough` of them have succeeded, or all have ended.
@@ -101,9 +89,9 @@ where
 fn check_generation(seat: &Seat, held: Option<&Placement>) -> Result<(), String> {
     if held.is_some_and(|held| held.generation > seat.generation) {
         return Err(format!(
-            "partition {} was created again on other nodes, so this copy must not serve: \
+            "{} was created again on other nodes, so this copy must not serve: \
              save what you need of it, then empty the directory",
-            seat.partition
+            map::name(seat.partition)
         ));
     }
     Ok(())
@@ -275,6 +263,7 @@ impl Shared {
     ) -> Result<ClusterMap, Status> {
         let shared = self.clone();
         let merged = blocking(move || shared.map.absorb(map)).await;
+        self.look_for_catalogue();
         merged.map_err(|error| Status::internal(format!("cannot write the map: {error}")))
     }
 }
@@ -310,6 +299,13 @@ mod tests {
         }
 
         async fn fetch(&self, _: Request<Streaming<pb::FetchRequest>>) -> Answers<pb::Chunk> {
+            unreachable!("it is only asked for its map")
+        }
+
+        async fn exchange_voters(
+            &self,
+            _: Request<pb::VotersRequest>,
+        ) -> Result<Response<pb::Voters>, Status> {
             unreachable!("it is only asked for its map")
         }
 
@@ -359,7 +355,7 @@ mod tests {
         let listener = Listener::bind(config).await.unwrap();
         let leader = listener.serve(Arc::new(Late(seat.clone(), Arc::default())));
 
-        shared.join(&leader.addr().to_string(), seat.clone()).await.unwrap();
+        shared.join(&leader.addr().to_string(), seat.clone(), true).await.unwrap();
         assert!(map::host(&shared.load_map().await, &seat).is_some());
     }
 

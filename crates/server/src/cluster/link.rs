@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use shardroot_replication::{Message, NodeId, Traffic};
+use shardroot_replication::{Input, Message, NodeId, Traffic};
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{Envelope, Hello, Seat};
 use shardroot_wire::{dial_peer, dial_peer_untimed};
@@ -32,6 +32,8 @@ const OVERHEAD: usize = 256;
 /// How long to leave a peer alone after a connection failed, or after it refused us.
 const AFTER_FAILURE: Duration = Duration::from_millis(50);
 const AFTER_REFUSAL: Duration = Duration::from_secs(1);
+/// A blank peer may take its seat as soon as this node has a leader.
+const AFTER_UNSEATED: Duration = Duration::from_millis(250);
 
 /// A replica's ways to its peers.
 pub struct Links {
@@ -70,7 +72,8 @@ impl Links {
         self.accepted.insert((link.from.clone(), message.traffic()), link);
     }
 
-    pub fn send(&mut self, to: NodeId, addr: String, message: Message) {
+    /// `vouches` is asked only for a new link: see [`Hello::vouches`].
+    pub fn send(&mut self, to: NodeId, addr: String, message: Message, vouches: impl Fn() -> bool) {
         let traffic = message.traffic();
         if let Some(asked) = traffic.answers() {
             if let Some(link) = self.accepted.get(&(addr.into(), asked)) {
@@ -81,7 +84,7 @@ impl Links {
         if self.dialled.get(&(to, traffic)).is_none_or(|link| link.task.is_finished()) {
             // Whatever broke the heartbeats' link may have broken the other in silence.
             self.redial(to);
-            let hello = super::hello(&self.seat, to, &addr);
+            let hello = Hello { vouches: vouches(), ..super::hello(&self.seat, to, &addr) };
             let link = Dialled::open(self.shared.clone(), addr, hello, traffic == Traffic::Entries);
             self.dialled.insert((to, traffic), link);
         }
@@ -103,6 +106,7 @@ impl Links {
 impl Dialled {
     fn open(shared: Arc<Shared>, addr: String, hello: Hello, is_bulk: bool) -> Self {
         let (queue, queued) = Queue::new(if is_bulk { BULK_BYTES } else { CONTROL_BYTES });
+        let peer = hello.to.as_ref().map_or(0, |seat| seat.id);
         let opening = Envelope { hello: Some(hello), ..Envelope::default() };
         let envelopes = stream::iter([opening]).chain(queued);
         let task = tokio::spawn(async move {
@@ -113,6 +117,9 @@ impl Dialled {
                 deliver(&shared, answers.into_inner(), None).await
             };
             if let Err(status) = carried.await {
+                if let (Code::Aborted, Ok(inbox)) = (status.code(), shared.inbox()) {
+                    inbox.post(Input::Unseated(peer));
+                }
                 tokio::time::sleep(report(&addr, &status)).await;
             }
         });
@@ -169,6 +176,7 @@ fn report(addr: &str, status: &Status) -> Duration {
             tracing::warn!("{addr} refuses this node: {}", status.message());
             AFTER_REFUSAL
         }
+        Code::Aborted => AFTER_UNSEATED,
         _ => {
             tracing::debug!("no link to {addr}: {status}");
             AFTER_FAILURE

@@ -5,20 +5,24 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
-use shardroot_replication::{Replica, Request};
+use shardroot_replication::{Listing, Replica, Request, VoterList, how_to_confirm};
 use shardroot_store::{Error, Head, Result, Store};
 use shardroot_wire::pb::{self, ClusterMap, Placement, Role, Seat};
 use shardroot_wire::{Malformed, status_of};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::control::refusal_status;
 use super::driver::member;
-use super::{Shared, View, blocking, founding, gossip, map, seat};
+use super::{Shared, View, blocking, catalogue, founding, gossip, map, seat};
 use crate::Standing;
 use crate::hang::{self, Hang};
 
 pub const STOPPING: &str = "it is stopping";
+
+/// How long to wait for a catalogue that has not answered, before asking it again.
+const RETRY: Duration = Duration::from_millis(250);
 
 /// Serves the store until the node stops, or gives it, still open, once it is enrolled.
 pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
@@ -26,11 +30,19 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
     let (env, options) = (shared.env.clone(), shared.options.clone());
     let store = match shared.lone_store() {
         Some(store) => store,
-        None => match shared.until_stopped(gossip::make_known(shared, seat, host_of(seat))).await {
+        None => {
+            let cleared = async {
+                gossip::make_known(shared, seat, host_of(seat)).await;
+                tokio::select! {
+                    () = shared.confirmed.notified() => Ok(()),
+                    checked = await_catalogue(shared, seat) => checked,
+                }
+            };
+            let Some(cleared) = shared.until_stopped(cleared).await else { return Ok(None) };
+            cleared.map_err(Error::Invalid)?;
             // It was made before the seat was taken.
-            Some(()) => blocking(move || Store::open_in(env, options)).await?,
-            None => return Ok(None),
-        },
+            blocking(move || Store::open_in(env, options)).await?
+        }
     };
     let leader = Some(seat.addr.as_str().into());
     shared.view.send_replace(View {
@@ -81,13 +93,53 @@ pub async fn close(shared: &Shared, why: &str) -> Result<()> {
 /// Refuses to serve a lone store once the map shows that its partition has grown.
 pub fn check_map(seat: &Seat, held: Option<&Placement>) -> Result<(), String> {
     if held.is_some_and(|held| held.generation == seat.generation && held.hosts.len() > 1) {
-        return Err(format!(
-            "partition {} has grown since this directory was its only copy, so it must not serve: \
-             empty it, and the other nodes will fill it",
-            seat.partition
-        ));
+        return Err(outgrown(seat));
     }
     Ok(())
+}
+
+/// The same by the catalogue, if there is one, which cannot have missed a growth. It also lists this node.
+async fn check_catalogue(shared: &Arc<Shared>, seat: &Seat) -> Result<(), Status> {
+    let (map, own) = (shared.load_map().await, VoterList::alone(member(host_of(seat))));
+    if catalogue::find(&map, seat).is_none() {
+        return Ok(());
+    }
+    match catalogue::ask(shared, &map, seat, Some(&own)).await {
+        Listing::Listed(list) if list == own => Ok(()),
+        Listing::Unreachable(why) => {
+            Err(Status::unavailable(format!("the catalogue does not answer ({why})")))
+        }
+        _ => Err(Status::failed_precondition(outgrown(seat))),
+    }
+}
+
+/// Makes that check until the catalogue answers.
+async fn await_catalogue(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
+    let mut shown = String::new();
+    loop {
+        let why = match check_catalogue(shared, seat).await {
+            Err(silence) if silence.code() == Code::Unavailable => format!(
+                "this node has restarted as the only copy, and {}. {}",
+                silence.message(),
+                how_to_confirm(&seat.addr)
+            ),
+            checked => return checked.map_err(|refusal| refusal.message().into()),
+        };
+        if why != shown {
+            tracing::warn!("{why}");
+            shared.show_closed(why.clone());
+            shown = why;
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+fn outgrown(seat: &Seat) -> String {
+    format!(
+        "partition {} has grown since this directory was its only copy, so it must not serve: \
+         empty it, and the other nodes will fill it",
+        seat.partition
+    )
 }
 
 /// Gives this node two learners. It must run to its end, whether or not the caller waits.
@@ -109,6 +161,8 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
         drop(seating);
         return shared.inbox()?.request(Request::Grow(new)).await.map_err(refusal_status);
     };
+    // Its replica may restart before it has listed itself.
+    check_catalogue(&shared, seat).await?;
     let me = member(host_of(seat));
     blocking(move || Replica::enrol(&store, me, &new)).await.map_err(status_of)?;
     let _ = shared.enrolled.set(());

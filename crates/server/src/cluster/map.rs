@@ -20,6 +20,19 @@ const FILE: &str = "map";
 /// not tell a lost map from that of a cluster of one, and would let a live number be given out.
 const SPARE: &str = "map.spare";
 
+/// The catalogue's number among the placements. Clients never see it.
+pub const CATALOGUE: u32 = u32::MAX;
+
+/// What messages call a partition.
+pub fn name(partition: u32) -> String {
+    if partition == CATALOGUE { "the catalogue".into() } else { format!("partition {partition}") }
+}
+
+/// The placements but the catalogue's.
+pub fn partitions(map: &ClusterMap) -> &[Placement] {
+    &map.placements[..map.placements.partition_point(|it| it.partition < CATALOGUE)]
+}
+
 /// Adds to `map` each of `others` that is later than what it has.
 pub fn merge(map: &mut ClusterMap, others: impl IntoIterator<Item = Placement>) {
     let mut merged = BTreeMap::new();
@@ -72,7 +85,8 @@ pub(super) fn digest(map: &ClusterMap) -> u64 {
 }
 
 /// The map as clients see it: the partitions that exist, and their addresses.
-pub(super) fn for_clients(map: ClusterMap) -> pb::PartitionMap {
+pub(super) fn for_clients(mut map: ClusterMap) -> pb::PartitionMap {
+    map.placements.truncate(partitions(&map).len());
     let version = map.placements.iter().map(|it| (it.generation << 20) + it.version).sum();
     let partition = |Placement { partition, generation, version, hosts, .. }| pb::Partition {
         id: partition,

@@ -5,16 +5,19 @@
 //!
 //! | File | Job |
 //! |---|---|
-//! | `seat` | Which node a directory belongs to |
+//! | `seat`, `admission` | Which node a directory belongs to, and whether a blank one may become it |
 //! | `life` | Opens the store, and opens it again after a failure or a fetch |
 //! | `lone` | Serves the only copy, until it grows to three |
 //! | `driver` | Feeds the replica its inputs, and carries out its outputs |
 //! | `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip` | Where every partition lives |
+//! | `catalogue` | Who may vote in each |
 //! | `control`, `relay`, `claims` | The operator's requests |
 //! | `restore`, `founding` | Fills a blank node's directory from a backup, and starts a partition from it |
 
+mod admission;
+mod catalogue;
 mod claims;
 mod control;
 mod driver;
@@ -47,7 +50,7 @@ use shardroot_wire::Tls;
 use shardroot_wire::pb::cluster_server::ClusterServer;
 use shardroot_wire::pb::peer_server::PeerServer;
 use shardroot_wire::pb::{self, Hello, Role, Seat};
-use tokio::sync::{Mutex, RwLock, SetOnce, watch};
+use tokio::sync::{Mutex, Notify, RwLock, SetOnce, watch};
 use tonic::Status;
 use tonic::service::RoutesBuilder;
 use tonic::transport::Channel;
@@ -92,6 +95,8 @@ struct Shared {
     founding: RwLock<()>,
     /// Set once a lone store is ready for a replica to adopt it.
     enrolled: SetOnce<()>,
+    /// Wakes a lone node that waits for the catalogue, when an operator answers for it.
+    confirmed: Notify,
     /// Why a store in no cluster is no longer served. The process stays, since a supervisor would
     /// start it again, and it would serve until the next call.
     outgrown: SetOnce<String>,
@@ -135,6 +140,7 @@ impl Member {
             seating: Mutex::default(),
             founding: RwLock::default(),
             enrolled: SetOnce::new(),
+            confirmed: Notify::new(),
             outgrown: SetOnce::new(),
             process: Process::new((env.random)()),
             restoring: restore::Restoring::default(),
@@ -339,7 +345,7 @@ fn hello(seat: &Seat, id: NodeId, addr: &str) -> Hello {
     let Seat { cluster, partition, generation, store, origin, .. } = seat.clone();
     let addr = addr.into();
     let to = Seat { cluster, partition, generation, store, origin, id, addr, ..Seat::default() };
-    Hello { version: seat::PEER_VERSION, from: seat.addr.clone(), to: Some(to) }
+    Hello { version: seat::PEER_VERSION, from: seat.addr.clone(), to: Some(to), vouches: false }
 }
 
 /// Runs `work` on a thread that may wait for the disk.

@@ -8,7 +8,7 @@ use shardroot_wire::pb::peer_server::Peer;
 use shardroot_wire::pb::{self, Chunk, Envelope, FetchRequest};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::{Shared, gossip, link, seat, source};
+use super::{Shared, catalogue, gossip, link, seat, source};
 
 type Answers<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -32,8 +32,10 @@ impl Peer for Service {
         request: Request<Streaming<Envelope>>,
     ) -> Result<Response<Answers<Envelope>>, Status> {
         let mut envelopes = request.into_inner();
-        let (from, seat) = seat::parse(envelopes.message().await?.and_then(|it| it.hello))?;
-        self.0.join(&from, seat).await?;
+        let hello = envelopes.message().await?.and_then(|it| it.hello);
+        let vouches = hello.as_ref().is_some_and(|hello| hello.vouches);
+        let (from, seat) = seat::parse(hello)?;
+        self.0.join(&from, seat, vouches).await?;
         Ok(self.while_running(link::accept(self.0.clone(), from, envelopes).map(Ok).boxed()))
     }
 
@@ -46,6 +48,13 @@ impl Peer for Service {
         seat::check(self.0.seat()?, &seat::parse(opening.hello.clone())?.1)?;
         let chunks = source::serve(&self.0, &opening, requests).await?;
         Ok(self.while_running(chunks.boxed()))
+    }
+
+    async fn exchange_voters(
+        &self,
+        request: Request<pb::VotersRequest>,
+    ) -> Result<Response<pb::Voters>, Status> {
+        catalogue::answer(&self.0, request.into_inner()).await.map(Response::new)
     }
 
     async fn gossip(

@@ -19,7 +19,8 @@ use shardroot_wire::pb::{ClusterId, Hello, Seat, StoreId};
 use shardroot_wire::{Malformed, status_of};
 use tonic::Status;
 
-use super::{Settings, Shared, blocking, files, founding, gossip};
+use super::admission::{self, Admission};
+use super::{Settings, Shared, blocking, files, founding, gossip, map};
 
 const FILE: &str = "member";
 
@@ -36,11 +37,10 @@ pub fn seat_of(dir: &Path) -> Option<Seat> {
 pub(super) fn load(disk: &dyn Disk, settings: &Settings) -> Result<Option<Seat>> {
     let dir = disk.location();
     let file = dir.join(FILE);
-    let has_peers = || disk.open(&Name::Replica.path(), Mode::Read).is_ok();
     let seat: Option<Seat> = match files::read(disk, Path::new(FILE)) {
         Ok(seat) => seat,
         // The `replica` file still keeps any other node from taking the directory.
-        Err(error) if error.kind() == ErrorKind::InvalidData && has_peers() => {
+        Err(error) if error.kind() == ErrorKind::InvalidData && has_been_a_replica(disk) => {
             tracing::warn!("{} is damaged, so the node's peers will say who it is", file.display());
             None
         }
@@ -62,6 +62,10 @@ pub(super) fn load(disk: &dyn Disk, settings: &Settings) -> Result<Option<Seat>>
         ))),
         seat => Ok(seat),
     }
+}
+
+fn has_been_a_replica(disk: &dyn Disk) -> bool {
+    disk.open(&Name::Replica.path(), Mode::Read).is_ok()
 }
 
 /// Takes the directory's own seat once a file that seemed damaged can be read after all. No peer
@@ -136,7 +140,7 @@ fn name(cluster: Option<&ClusterId>) -> &str {
 
 fn describe(seat: &Seat) -> String {
     let cluster = name(seat.cluster.as_ref());
-    format!("node {} of cluster \"{cluster}\", partition {}", seat.addr, seat.partition)
+    format!("node {} of cluster \"{cluster}\", {}", seat.addr, map::name(seat.partition))
 }
 
 /// Makes `seat` that of the node whose store, of `info`, its partition starts from. That store
@@ -213,7 +217,7 @@ pub(super) const PEER_VERSION: u32 = 3;
 
 /// The caller's address and the seat that it expects, if it speaks our version.
 pub(super) fn parse(hello: Option<Hello>) -> Result<(String, Seat), Status> {
-    let Hello { version, from, to } = hello.ok_or(Malformed("a stream starts with a hello"))?;
+    let Hello { version, from, to, .. } = hello.ok_or(Malformed("a stream starts with a hello"))?;
     if version != PEER_VERSION {
         return Err(Status::failed_precondition(format!(
             "peer protocol version {version} does not match this release's {PEER_VERSION}: \
@@ -239,11 +243,21 @@ impl Shared {
         )
     }
 
-    /// Takes the seat that the peer at `from` expects, if this node is blank.
-    pub(super) async fn join(self: &Arc<Self>, from: &str, seat: Seat) -> Result<(), Status> {
+    /// Takes the seat that the peer at `from` expects, if this node is blank, and that peer or the
+    /// catalogue `vouches` for it.
+    pub(super) async fn join(
+        self: &Arc<Self>,
+        from: &str,
+        seat: Seat,
+        vouches: bool,
+    ) -> Result<(), Status> {
         // An old copy of the partition's own store must stop at once, whoever calls.
         let is_copy = self.lone_store().is_some_and(|it| Some(store_id(it.info())) == seat.store);
-        if !self.seat.initialized() && !is_copy && gossip::has_left(self, &seat, from).await {
+        let admission = match self.seat.initialized() || is_copy {
+            true => Admission::Granted,
+            false => admission::ask(self, &seat, from).await,
+        };
+        if admission == Admission::Refused {
             return Err(Status::failed_precondition(format!("{} has left", describe(&seat))));
         }
         self.stop_if_outgrown(from, &seat);
@@ -260,6 +274,14 @@ impl Shared {
                     self.dir().display(),
                     seat.partition
                 )));
+            }
+            // A directory that has lost only its seat still names its node.
+            let disk = self.env.disk.clone();
+            if admission == Admission::Unknown
+                && !vouches
+                && !blocking(move || has_been_a_replica(&*disk)).await
+            {
+                return Err(Status::aborted("it is blank, and nobody vouches that it is a member"));
             }
             // With the map in place first, a seated node can always direct clients.
             gossip::fetch_naming(self, seat, from).await?;

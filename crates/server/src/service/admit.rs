@@ -12,6 +12,7 @@ use tonic::metadata::MetadataValue;
 
 use super::Service;
 use crate::Standing;
+use crate::cluster::map::CATALOGUE;
 use crate::hang::{self, Hang};
 
 /// How long one read barrier vouches for the node.
@@ -148,6 +149,10 @@ impl Service {
                 "this node serves partition {}, not {meant}: look up its nodes in the map",
                 standing.partition
             )));
+        }
+        if standing.partition == CATALOGUE && roles == [Role::Leader] {
+            let why = "this node is part of the catalogue, which takes no caller's commits";
+            return Err(Status::failed_precondition(why));
         }
         if standing.generation < header.generation {
             return Err(Status::unavailable(format!(

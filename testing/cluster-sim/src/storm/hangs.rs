@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Blow, LONGEST_FAULT, Storm, aimed_storm};
-use crate::{Cluster, ms};
+use crate::{Arbiter, Cluster, ms};
 
 /// A node takes its disk for hung after 5 s, and a leader demotes it after 10 s at most.
 const LONGEST_HANG: Duration = ms(16_000);
@@ -21,8 +21,8 @@ const BLOWS: [(&str, Blow); 5] = [
 ];
 
 /// As [`storm`](super::storm), with disks that hang.
-pub fn hang_storm(seed: u64) -> BTreeMap<&'static str, u64> {
-    aimed_storm(seed, &BLOWS)
+pub fn hang_storm(seed: u64, arbiter: Arbiter) -> BTreeMap<&'static str, u64> {
+    aimed_storm(seed, arbiter, &BLOWS)
 }
 
 impl Cluster {

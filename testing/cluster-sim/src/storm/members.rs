@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Blow, Storm, aimed_storm};
-use crate::{Cluster, ms};
+use crate::{Arbiter, Cluster, ms};
 
 const BLOWS: [(&str, Blow); 2] = [
     ("changes of members that are overwritten", Storm::overwrite_change),
@@ -12,8 +12,8 @@ const BLOWS: [(&str, Blow); 2] = [
 ];
 
 /// As [`storm`](super::storm), while members are replaced.
-pub fn member_storm(seed: u64) -> BTreeMap<&'static str, u64> {
-    aimed_storm(seed, &BLOWS)
+pub fn member_storm(seed: u64, arbiter: Arbiter) -> BTreeMap<&'static str, u64> {
+    aimed_storm(seed, arbiter, &BLOWS)
 }
 
 impl Storm {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::{Blow, LONGEST_FAULT, Storm, brew};
-use crate::ms;
+use crate::{Arbiter, ms};
 
 const BLOWS: [(&str, Blow); 9] = [
     ("replays cut short", Storm::cut_replay_short),
@@ -21,8 +21,8 @@ const BLOWS: [(&str, Blow); 9] = [
 ];
 
 /// As [`storm`](super::storm), after two members have been replaced.
-pub fn succession_storm(seed: u64) -> BTreeMap<&'static str, u64> {
-    let cluster = brew(seed, false, |cluster| {
+pub fn succession_storm(seed: u64, arbiter: Arbiter) -> BTreeMap<&'static str, u64> {
+    let cluster = brew(seed, arbiter, false, |cluster| {
         (cluster.options.history, cluster.message_bytes) = (Some(32 << 20), 2 << 10);
     });
     let mut storm = Storm::new(cluster);
@@ -39,6 +39,10 @@ pub fn succession_storm(seed: u64) -> BTreeMap<&'static str, u64> {
     if rng.bool() {
         storm.cluster.count("replays stranded among former members");
         storm.strand_replay();
+    }
+    if rng.bool() {
+        storm.cluster.count("old disks stranded among former members");
+        storm.strand_old_disk();
     }
     std::mem::take(&mut storm.end().counts)
 }
@@ -93,7 +97,7 @@ impl Storm {
     }
 
     /// As above, but the link is slow, so that the replay ends where it is cut. The node then forgets
-    /// what its peers have told it, and meets only former members for longer than it listens.
+    /// what its peers have told it, and meets only former members for seconds.
     fn strand_replay(&mut self) {
         let (node, others) = self.veteran();
         let end = self.cluster.status().expect("it has a leader").membership_index;
@@ -106,6 +110,17 @@ impl Storm {
         });
         self.cluster.kill(node);
         self.cluster.network.rate = None;
+        self.strand(&others);
+    }
+
+    fn strand_old_disk(&mut self) {
+        let (node, others) = self.veteran();
+        self.old_disk(node);
+        self.strand(&others);
+    }
+
+    /// Cuts the `others` off for seconds, while the first three machines run.
+    fn strand(&mut self, others: &[usize]) {
         others.iter().for_each(|&other| self.cluster.network.isolate(other));
         self.cluster.run_for(ms(500));
         (0..3).for_each(|node| self.cluster.start(node));
@@ -114,8 +129,7 @@ impl Storm {
         others.iter().for_each(|&other| self.cluster.network.rejoin(other));
     }
 
-    /// The members are out of reach for less time than a node listens. After that, an old disk
-    /// beside former members that are as old, or empty, looks like a whole partition.
+    /// An old disk beside former members that are as old, or empty, looks like a whole partition.
     fn go_back(&mut self, _: usize) {
         let (node, others) = self.veteran();
         self.old_disk(node);

@@ -1,6 +1,6 @@
 //! A log that is old, or only half replayed, is not believed about who votes.
 
-use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_cluster_sim::{Arbiter, Cluster, ms};
 use shardroot_replication::{Request, Role};
 use shardroot_sim::SimDisk;
 use shardroot_store::Commit;
@@ -21,7 +21,11 @@ struct Past {
 }
 
 fn succeeded(seed: u64) -> (Cluster, Past) {
-    let mut cluster = Cluster::new(seed);
+    succeeded_with(seed, Arbiter::Catalogue)
+}
+
+fn succeeded_with(seed: u64, arbiter: Arbiter) -> (Cluster, Past) {
+    let mut cluster = Cluster::with(seed, arbiter);
     (cluster.options.history, cluster.message_bytes) = (Some(32 << 20), 2 << 10);
     cluster.create();
     cluster.add_client(ms(50));
@@ -88,7 +92,7 @@ fn an_old_disk_of_one_of_two_voters_does_not_recruit_a_spare() {
     cluster.swap_disk(VETERAN, old);
     assert_none_leads(&mut cluster, &[VETERAN, SPARE], 20_000);
     let why = cluster.nodes[VETERAN].waiting();
-    assert!(why.contains("no other node can confirm") && why.contains("force-recover"), "{why}");
+    assert!(why.contains("the catalogue knows of") && why.contains("force-recover"), "{why}");
     cluster.network.heal();
     cluster.finish();
 }
@@ -101,7 +105,7 @@ fn nor_does_a_second_spare_confirm_it() {
     MEMBERS.into_iter().for_each(|node| cluster.network.isolate(node));
     cluster.swap_disk(VETERAN, old);
     assert_none_leads(&mut cluster, &[VETERAN, DEAD, SPARE], 20_000);
-    assert!(cluster.nodes[VETERAN].waiting().contains("no other node can confirm"));
+    assert!(cluster.nodes[VETERAN].waiting().contains("the catalogue knows of"));
     cluster.network.heal();
     cluster.finish();
 }
@@ -118,45 +122,44 @@ fn a_win_by_a_blank_vote_waits_until_the_members_could_have_called() {
     cluster.finish();
 }
 
-/// Until then the three cannot be told from a partition that has lost its power and one disk.
 #[test]
-fn an_old_disk_among_former_members_stops_when_a_member_calls() {
-    let (mut cluster, Past { disks: [_, old], .. }) = succeeded(7);
-    cluster.stop_clients();
-    for _ in 0..3 {
-        let leader = cluster.await_health();
-        assert_eq!(cluster.request(leader, Request::HandOver(None)), Ok(()));
+fn an_old_disk_among_former_members_never_leads() {
+    for (arbiter, age) in Arbiter::BOTH.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let (mut cluster, past) = succeeded_with(9, arbiter);
+        cluster.stop_clients();
+        MEMBERS.into_iter().for_each(|node| cluster.kill(node));
+        cluster.swap_disk(VETERAN, past.disks[age].copy());
+        assert_none_leads(&mut cluster, &[VETERAN, DEAD, SPARE], 10_000);
+        MEMBERS.into_iter().for_each(|node| cluster.start(node));
+        cluster.finish();
     }
-    MEMBERS.into_iter().for_each(|node| cluster.network.isolate(node));
-    cluster.swap_disk(VETERAN, old);
-    (0..3).for_each(|node| cluster.start(node));
-    // Its term may be one that the real partition has had.
-    cluster.history = Default::default();
-    cluster.wait_for("the old disk to lead", |it| {
-        it.nodes[VETERAN].status().is_some_and(|it| it.role == Role::Leader)
-    });
-    // No member calls the other two, so together they could go on.
-    cluster.kill(DEAD);
-    cluster.network.heal();
-    cluster.run_for(ms(300));
-    assert_none_leads(&mut cluster, &[VETERAN, SPARE], 10_000);
 }
 
-/// A known issue.
+/// It has never restarted, so it is still trusted.
 #[test]
-#[should_panic(expected = "an old log has been elected")]
-fn an_old_disk_among_former_members_never_leads() {
-    let (mut cluster, Past { disks: [_, old], .. }) = succeeded(9);
-    cluster.stop_clients();
-    MEMBERS.into_iter().for_each(|node| cluster.kill(node));
-    cluster.swap_disk(VETERAN, old);
-    cluster.history = Default::default();
-    assert_none_leads(&mut cluster, &[VETERAN, DEAD, SPARE], 10_000);
+fn nor_does_a_member_that_was_replaced_while_it_was_cut_off() {
+    for arbiter in Arbiter::BOTH {
+        let mut cluster = Cluster::with(4, arbiter);
+        cluster.create();
+        cluster.add_client(ms(50));
+        let old = cluster.nodes[VETERAN].machine.disk().copy();
+        await_commit(&mut cluster);
+        cluster.network.isolate(DEAD);
+        assert_eq!([DEAD, SPARE].map(|old| cluster.replace(old)), MEMBERS);
+        cluster.make_spare(SPARE);
+        await_commit(&mut cluster);
+        MEMBERS.into_iter().for_each(|node| cluster.kill(node));
+        cluster.swap_disk(VETERAN, old);
+        cluster.network.heal();
+        assert_none_leads(&mut cluster, &[VETERAN, DEAD, SPARE], 10_000);
+        MEMBERS.into_iter().for_each(|node| cluster.start(node));
+        cluster.finish();
+    }
 }
 
 /// A partition that has grown, and its first node's disk from when that voted alone.
-fn grown(seed: u64) -> (Cluster, SimDisk) {
-    let mut cluster = Cluster::new(seed);
+fn grown(seed: u64, arbiter: Arbiter) -> (Cluster, SimDisk) {
+    let mut cluster = Cluster::with(seed, arbiter);
     cluster.create_alone();
     cluster.add_client(ms(20));
     assert!(cluster.enrol());
@@ -171,7 +174,7 @@ fn grown(seed: u64) -> (Cluster, SimDisk) {
 #[test]
 fn an_old_disk_of_a_sole_voter_hears_its_peers_before_it_leads() {
     for seed in 0..4 {
-        let (mut cluster, old) = grown(seed);
+        let (mut cluster, old) = grown(seed, Arbiter::Catalogue);
         cluster.network.isolate(0);
         cluster.swap_disk(0, old);
         assert_none_leads(&mut cluster, &[0], 2500);
@@ -180,19 +183,30 @@ fn an_old_disk_of_a_sole_voter_hears_its_peers_before_it_leads() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "an old log has been elected")]
 fn an_old_disk_of_a_sole_voter_never_leads() {
-    let (mut cluster, old) = grown(9);
-    cluster.stop_clients();
-    cluster.network.isolate(0);
-    cluster.swap_disk(0, old);
-    assert_none_leads(&mut cluster, &[0], 10_000);
+    for (seed, arbiter) in (9..13).flat_map(|seed| Arbiter::BOTH.map(|it| (seed, it))) {
+        let (mut cluster, old) = grown(seed, arbiter);
+        cluster.stop_clients();
+        cluster.network.isolate(0);
+        cluster.swap_disk(0, old);
+        assert_none_leads(&mut cluster, &[0], 10_000);
+        // Now the others will need its vote.
+        (0..3).for_each(|node| cluster.kill(node));
+        cluster.network.heal();
+        assert_none_leads(&mut cluster, &[0], 10_000);
+        if arbiter == Arbiter::Operator {
+            assert_none_leads(&mut cluster, &[0, 1], 1000);
+        }
+        let refusal = cluster.request(0, Request::Confirm).unwrap_err().to_string();
+        assert!(refusal.contains("may be an old one"), "seed {seed}: {refusal}");
+        (1..3).for_each(|node| cluster.start(node));
+        cluster.finish();
+    }
 }
 
 #[test]
-fn an_old_disk_that_names_no_learner_listens_too() {
+fn an_old_disk_that_names_no_learner_waits_too() {
     let mut cluster = Cluster::new(8);
     cluster.create_alone();
     assert!(cluster.enrol());
@@ -213,71 +227,9 @@ fn an_old_disk_that_names_no_learner_listens_too() {
     cluster.finish();
 }
 
-#[test]
-fn one_that_hears_them_too_late_stops_and_the_others_go_on() {
-    for seed in 0..4 {
-        let (mut cluster, old) = grown(seed);
-        cluster.stop_clients();
-        cluster.network.isolate(0);
-        cluster.swap_disk(0, old);
-        let role = |it: &Cluster, node: usize| it.nodes[node].status().map(|it| it.role);
-        // Each start takes a higher term, so its term is not the one that gives way.
-        for _ in 0..5 {
-            cluster.kill(0);
-            cluster.start(0);
-            cluster.wait_for("it to lead", |it| role(it, 0) == Some(Role::Leader));
-        }
-        cluster.network.heal();
-        cluster.run_for(ms(300));
-        assert_none_leads(&mut cluster, &[0], 5000);
-        assert!(cluster.nodes[0].waiting().contains("holds saved commits"), "seed {seed}");
-        cluster.commit_nothing();
-    }
-}
-
-/// Its one entry has a higher term than any of theirs, and they need its vote.
-#[test]
-fn one_that_has_led_does_not_outrank_members_that_start_after_it() {
-    for seed in 0..12 {
-        let (mut cluster, old) = grown(seed);
-        cluster.stop_clients();
-        cluster.run_for(ms(1000));
-        let head = cluster.nodes[1].store().unwrap().head();
-        (1..3).for_each(|node| cluster.kill(node));
-        cluster.swap_disk(0, old);
-        cluster.start(0);
-        cluster.wait_for("it to lead", |it| it.leader() == Some(0));
-        if seed < 8 {
-            cluster.run_for(ms(1000));
-        } else {
-            // Nothing on its disk says yet that its entry was saved.
-            cluster.kill(0);
-        }
-        if seed % 2 == 0 {
-            cluster.stop(0);
-        }
-        (0..3).for_each(|node| cluster.start(node));
-        cluster.run_for(ms(500));
-        let refusal = cluster.request(0, Request::ForceRecover).unwrap_err().to_string();
-        assert!(refusal.contains("old disk"), "seed {seed}: {refusal}");
-
-        cluster.wait_for("a member to lead", |it| it.leader().is_some_and(|node| node != 0));
-        let leader = cluster.leader().unwrap();
-        assert_eq!(cluster.nodes[leader].store().unwrap().head(), head, "seed {seed}");
-        // That one has won by a blank vote, and must not take the old disk for the true one.
-        cluster.kill(0);
-        cluster.start(0);
-        cluster.run_for(ms(10_000));
-        assert_eq!(cluster.leader(), Some(leader), "seed {seed}");
-        cluster.empty_disk(0);
-        cluster.start(0);
-        cluster.finish();
-    }
-}
-
 /// The true partition's term is the later one, and the member with its last commits is down.
 #[test]
-fn one_that_has_led_casts_no_trusted_vote_for_a_member_that_lags() {
+fn such_a_disk_casts_no_trusted_vote_for_a_member_that_lags() {
     for seed in 0..4 {
         let mut cluster = Cluster::new(seed);
         cluster.create_alone();
@@ -299,8 +251,7 @@ fn one_that_has_led_casts_no_trusted_vote_for_a_member_that_lags() {
         let head = cluster.nodes[0].store().unwrap().head();
         cluster.kill(2);
         cluster.swap_disk(0, old);
-        cluster.start(0);
-        cluster.wait_for("it to lead", |it| it.leader() == Some(0));
+        assert_none_leads(&mut cluster, &[0], 5000);
         cluster.network.heal();
         cluster.run_for(ms(10_000));
         assert_eq!(cluster.nodes[1].status().unwrap().leader, None, "seed {seed}");
@@ -357,13 +308,14 @@ fn nor_does_it_count_on_that_node() {
 
 #[test]
 fn a_recovery_heeds_a_rival_that_answers_though_another_has_gone() {
-    let (mut cluster, Past { disks: [_, old], .. }) = succeeded(11);
+    let (mut cluster, Past { disks: [_, old], .. }) = succeeded_with(11, Arbiter::Operator);
     cluster.stop_clients();
     MEMBERS.into_iter().for_each(|node| cluster.kill(node));
     cluster.swap_disk(VETERAN, old);
     (0..3).for_each(|node| cluster.start(node));
     cluster.history = Default::default();
-    // Its log comes to end in a later term than theirs.
+    assert_eq!(cluster.request(VETERAN, Request::Confirm), Ok(()));
+    // That was wrong, and its log comes to end in a later term than theirs.
     for _ in 0..5 {
         let leader = cluster.await_health();
         assert_eq!(cluster.request(leader, Request::HandOver(None)), Ok(()));
@@ -376,27 +328,4 @@ fn a_recovery_heeds_a_rival_that_answers_though_another_has_gone() {
     cluster.run_for(ms(1000));
     let refusal = cluster.request(VETERAN, Request::ForceRecover).unwrap_err().to_string();
     assert!(refusal.contains("has saved commits that this node lacks"), "{refusal}");
-}
-
-/// Their calls arrive while its first entry is on its way to the disk.
-#[test]
-fn one_that_has_only_just_won_gives_way_to_members_that_need_its_vote() {
-    for seed in 0..4 {
-        let (mut cluster, old) = grown(seed);
-        cluster.stop_clients();
-        cluster.run_for(ms(1000));
-        let head = cluster.nodes[1].store().unwrap().head();
-        (1..3).for_each(|node| cluster.kill(node));
-        cluster.network.isolate(0);
-        cluster.swap_disk(0, old);
-        (0..3).for_each(|node| cluster.start(node));
-        cluster.wait_for("it to win", |it| it.nodes[0].status().is_some_and(|it| it.trusted));
-        cluster.nodes[0].process.pause();
-        cluster.network.heal();
-        cluster.run_for(ms(500));
-        cluster.nodes[0].process.resume();
-        cluster.wait_for("a member to lead", |it| it.leader().is_some_and(|node| node != 0));
-        let leader = cluster.leader().unwrap();
-        assert_eq!(cluster.nodes[leader].store().unwrap().head(), head, "seed {seed}");
-    }
 }

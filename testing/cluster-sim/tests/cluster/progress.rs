@@ -2,8 +2,8 @@
 
 use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::Request;
+use shardroot_sim::{CallKind, Fault};
 use shardroot_store::Commit;
-use shardroot_store::env::Pool;
 
 use crate::{await_commit, id, loaded, votes};
 
@@ -366,11 +366,16 @@ fn a_leader_whose_disk_hangs_on_an_entry_that_reached_nobody_lets_the_others_ele
         let last = |it: &Cluster| it.nodes[hung].status().unwrap().last_index;
         let (before, process) = (last(&cluster), cluster.nodes[hung].process.clone());
         // Its jobs stop before the entry is synced.
-        process.set_job_delay(Pool::Wait, ms(3_600_000));
+        process.clone().set_hook(move |call| {
+            assert_ne!(call.kind, CallKind::Sync);
+            if call.kind.changes_disk() {
+                process.pause();
+            }
+            Fault::None
+        });
         let store = cluster.nodes[hung].store().unwrap().clone();
         store.submit(Commit::new().put(0, "unsaved", "v"), drop);
         cluster.wait_for("an entry", |it| last(it) > before);
-        process.pause();
         cluster.run_for(ms(2000));
         sound.into_iter().for_each(|node| cluster.start(node));
         cluster.add_client(ms(10));

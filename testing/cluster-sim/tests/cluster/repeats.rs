@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use rayon::prelude::*;
-use shardroot_cluster_sim::{Cluster, born_storm, ms};
+use shardroot_cluster_sim::{Arbiter, Cluster, born_storm, ms};
 use shardroot_store::{Commit, CommitError, Expect, Outcome};
 
 fn commit(cluster: &mut Cluster, node: usize, commit: Commit) -> Outcome {
@@ -33,7 +33,7 @@ fn a_repeat_does_not_run_if_the_election_came_before_any_other_commit() {
 #[test]
 fn every_promise_holds_while_unsaved_commits_are_repeated() {
     let repeats = |seed| {
-        let counts = std::panic::catch_unwind(|| born_storm(seed));
+        let counts = std::panic::catch_unwind(|| born_storm(seed, Arbiter::Catalogue));
         let counts = counts.unwrap_or_else(|_| panic!("seed {seed} failed"));
         counts.get("unsaved commits repeated under a later fence").copied().unwrap_or(0)
     };

@@ -4,14 +4,21 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use shardroot_cluster_sim::{
-    growth_storm, hang_storm, member_storm, storm, succession_storm, traced_storm,
+    Arbiter, growth_storm, hang_storm, member_storm, storm, succession_storm, traced_storm,
 };
 
 type Counts = BTreeMap<&'static str, u64>;
 
-fn run_seeds(storm: fn(u64) -> Counts, seeds: u64) -> Vec<Counts> {
+type Storm = fn(u64, Arbiter) -> Counts;
+
+fn run_seeds(storm: Storm, seeds: u64) -> Vec<Counts> {
+    run_with(Arbiter::Catalogue, storm, seeds)
+}
+
+fn run_with(arbiter: Arbiter, storm: Storm, seeds: u64) -> Vec<Counts> {
     let run = |seed| {
-        std::panic::catch_unwind(|| storm(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"))
+        std::panic::catch_unwind(|| storm(seed, arbiter))
+            .unwrap_or_else(|_| panic!("seed {seed} failed"))
     };
     (0..seeds).into_par_iter().map(run).collect()
 }
@@ -78,6 +85,20 @@ fn every_promise_holds_while_members_change() {
 }
 
 #[test]
+fn every_promise_holds_with_no_catalogue_and_an_operator_who_confirms() {
+    let storms: [(Storm, u64); 5] = [
+        (storm, 150),
+        (growth_storm, 100),
+        (succession_storm, 30),
+        (hang_storm, 30),
+        (member_storm, 20),
+    ];
+    let runs =
+        storms.into_iter().flat_map(|(storm, seeds)| run_with(Arbiter::Operator, storm, seeds));
+    assert!(runs.filter(|counts| counts.contains_key("confirmations")).count() > 30);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {
         let [first, second] = [seed; 2].map(traced_storm);
@@ -91,5 +112,5 @@ fn a_seed_replays_exactly() {
 /// The seed that found bug 504. The store's `image` tests force its order of events.
 #[test]
 fn an_observer_names_no_damage_after_a_repair_has_failed_on_a_disk_error() {
-    storm(494_586);
+    storm(494_586, Arbiter::Catalogue);
 }

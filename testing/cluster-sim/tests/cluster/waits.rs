@@ -187,6 +187,7 @@ impl Host for Counting {
             role: Role::Leader,
             term: 1,
             leader: None,
+            unlisted: None,
             trusted: true,
             damaged: false,
             waiting: None,

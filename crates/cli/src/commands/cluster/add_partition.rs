@@ -1,12 +1,12 @@
 //! `shardroot cluster add-partition`
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use shardroot_server::cluster::map;
 use shardroot_store::limits;
 use shardroot_wire::pb::{ClusterMap, Intent, Placement, Seat};
 
 use crate::admin::create::{self, Shards};
-use crate::admin::fleet::{self, Fleet, Patience, Report, Seeds};
+use crate::admin::fleet::{Fleet, Patience, Report, Seeds};
 use crate::admin::judges::Judges;
 use crate::admin::seeding::{self, Overrides};
 use crate::admin::topology::{Machine, check_partition, parse_machine};
@@ -24,7 +24,7 @@ pub struct Args {
     shards: Option<u32>,
     /// Give it the number of partition P, which is lost. P's old nodes never serve again, and
     /// whatever they saved that the new nodes lack is gone
-    #[arg(long, value_name = "P")]
+    #[arg(long, value_name = "P", value_parser = clap::value_parser!(u32).range(..i64::from(map::CATALOGUE)))]
     recreate: Option<u32>,
     #[command(flatten)]
     overrides: Overrides,
@@ -59,20 +59,10 @@ async fn add_before(
     let cluster = map.cluster.clone().unwrap_or_default();
     let nodes = create::meet(&fleet, &cluster.name, &args.nodes, args.patience.timeout.0).await?;
     judges.hear(&fleet, &mut map).await;
-    // An earlier run's plan may have reached only its founder.
-    let seated = nodes.iter().filter(|node| node.seat.is_some());
-    fleet.learn_from(seated.map(|node| node.addr.as_str()), &mut map).await;
-    let earlier_run = map.placements.iter().find(|it| {
-        let seated = nodes
-            .iter()
-            .flat_map(|node| &node.seat)
-            .any(|seat| it.hosts.iter().any(|host| host.id == seat.id));
-        create::is_on(it, &args.nodes) && (it.version == 0 || seated)
-    });
+    let earlier_run = create::earlier_run(&fleet, &mut map, &args.nodes, &nodes).await;
+    let earlier_run = earlier_run.filter(|it| it.partition != map::CATALOGUE);
     let mut plan = match (earlier_run, args.recreate) {
-        (Some(placement), number) if number.is_none_or(|it| it == placement.partition) => {
-            placement.clone()
-        }
+        (Some(placement), number) if number.is_none_or(|it| it == placement.partition) => placement,
         (_, Some(number)) => {
             let Some(lost) = map::placement(&map, number) else {
                 bail!("the cluster has no partition {number}: leave --recreate out to add one");
@@ -98,7 +88,7 @@ async fn add_before(
         fleet.spread(&map).await;
         return Ok(placement);
     }
-    check_unplaced(&map, &plan)?;
+    create::check_unplaced(&map, &plan)?;
     let founder = create::founder(&plan, &nodes)?;
     let recreated = plan.generation > 0;
     if recreated && founder.seat.is_none() && !args.overrides.accept_data_loss {
@@ -108,7 +98,7 @@ async fn add_before(
         seeding::keep_to(&mut plan, founder).as_slice(),
         args.overrides.accept_data_loss,
     )?;
-    let reports = census::take(&fleet, &map.placements).await?;
+    let reports = census::take(&fleet, map::partitions(&map)).await?;
     let answers = || reports.iter().flatten().flat_map(|report| &report.answer);
     let seats: Vec<Seat> = answers().flat_map(|node| node.seat.clone()).collect();
     seeding::check_number(number, founder, args.overrides)?;
@@ -135,9 +125,9 @@ async fn add_before(
 
 /// A plan for the next number.
 fn extend(map: &ClusterMap, machines: &[Machine]) -> Result<Placement> {
-    let last = map.placements.last().expect("a map has a partition");
+    let last = map::partitions(map).last().context("the map of that node has no partition")?;
     ensure!(
-        map.placements.len() == last.partition as usize + 1,
+        map::partitions(map).len() == last.partition as usize + 1,
         "the map of that node lacks some partitions, as after damage to it: give another node as \
          --addr, or try again in a minute"
     );
@@ -149,12 +139,4 @@ fn extend(map: &ClusterMap, machines: &[Machine]) -> Result<Placement> {
         last.partition
     );
     Ok(create::plan(last.partition + 1, 0, machines))
-}
-
-fn check_unplaced(map: &ClusterMap, plan: &Placement) -> Result<()> {
-    for (other, host) in plan.hosts.iter().filter_map(|host| fleet::find(map, &host.addr).ok()) {
-        let (addr, number) = (&host.addr, other.partition);
-        ensure!(number == plan.partition, "{addr} is a node of partition {number}: use another");
-    }
-    Ok(())
 }

@@ -8,6 +8,7 @@ use shardroot_wire::pb::DrainRequest;
 
 use crate::admin::create;
 use crate::admin::fleet::{self, ACTING, Patience, Report, Seeds};
+use crate::admin::number::Number;
 use crate::args::Span;
 use crate::output::Output;
 
@@ -30,7 +31,8 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let partition = crate::runtime::block_on(drain(&args))?;
-    let result = json!({"node": args.node, "partition": partition, "drained": !args.cancel});
+    let result =
+        json!({"node": args.node, "partition": Number(partition), "drained": !args.cancel});
     let state = if args.cancel { "is not drained" } else { "can be stopped now" };
     out.line_as(&result, || format!("{} {state}", args.node))
 }

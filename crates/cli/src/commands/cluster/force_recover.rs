@@ -8,12 +8,13 @@ use tonic::Code;
 
 use crate::admin::create;
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
+use crate::admin::number::{self, Number};
 use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The partition that waits
-    #[arg(long, value_name = "P")]
+    /// The partition that waits, or `catalogue`
+    #[arg(long, value_name = "P", value_parser = number::parse)]
     partition: u32,
     /// Go on, though commits that only the missing nodes have are lost. Without this, the command
     /// only explains
@@ -29,37 +30,43 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let (leader, seq) = crate::runtime::block_on(recover(&args))?;
-    out.line_as(&json!({"partition": args.partition, "leader": leader, "seq": seq}), || {
+    out.line_as(&json!({"partition": Number(args.partition), "leader": leader, "seq": seq}), || {
         format!("{leader} leads, from seq {seq}. Now replace the lost nodes: `cluster replace`")
     })
 }
 
 async fn recover(args: &Args) -> Result<(String, u64)> {
-    let number = args.partition;
+    let (number, name) = (args.partition, map::name(args.partition));
     let (fleet, mut map) = args.seeds.connect().await?;
     fleet.update(&mut map, number).await;
     let placement = map::placement(&map, number).cloned();
-    let placement = placement.with_context(|| format!("the cluster has no partition {number}"))?;
+    let placement = placement
+        .with_context(|| format!("the cluster has no {}", name.trim_start_matches("the ")))?;
     let reports = fleet.survey_survivors(&placement).await;
     if let Some((leader, _)) = fleet::leader(&reports) {
-        bail!("partition {number} needs no recovery: {} leads it", leader.addr);
+        bail!("{name} needs no recovery: {} leads it", leader.addr);
     }
     if let Some(closed) = reports.iter().find(|report| report.is_closed()) {
         bail!(
-            "{closed}. It may have the most of partition {number}: run this again once it has \
+            "{closed}. It may have the most of {name}: run this again once it has \
              opened its store, or stop it to go on without it"
         );
     }
     let nodes = fleet::list(&reports.iter().map(Report::to_string).collect::<Vec<_>>());
     let holders = holders(&reports);
+    let remedy = match number {
+        map::CATALOGUE => "run `cluster add-catalogue --recreate`".into(),
+        _ => format!(
+            "restore a backup on a blank node and run `cluster add-partition --recreate {number}`"
+        ),
+    };
     ensure!(
         !holders.is_empty(),
-        "no node that answers holds partition {number}:{nodes}\nIf it is lost, restore a backup on \
-         a blank node and run `cluster add-partition --recreate {number}`"
+        "no node that answers holds {name}:{nodes}\nIf it is lost, {remedy}"
     );
     ensure!(
         args.accept_data_loss,
-        "partition {number} waits:{nodes}\nForcing it on LOSES every saved commit that only the \
+        "{name} waits:{nodes}\nForcing it on LOSES every saved commit that only the \
          missing or emptied nodes had, and clients may have been told of those. If a node's disk \
          can still be read, start that node instead. Otherwise make sure that the missing nodes \
          are off, and run this again with --accept-data-loss"
@@ -70,7 +77,7 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
     let placement = create::settled(&fleet, &placement, args.patience, |_| true).await?;
     map::merge(&mut map, [placement.clone()]);
     fleet.spread(&map).await;
-    leader_and_seq(&fleet, &placement, args.patience).await
+    fleet.await_leader(&placement, args.patience).await
 }
 
 /// The nodes that have a log, the most complete first.
@@ -106,17 +113,4 @@ async fn force(fleet: &Fleet, holders: &[&Description]) -> Result<()> {
         }
     }
     bail!("no node could take over:{}", fleet::list(&refusals))
-}
-
-async fn leader_and_seq(
-    fleet: &Fleet,
-    placement: &Placement,
-    patience: Patience,
-) -> Result<(String, u64)> {
-    let check = async |reports: &[Report]| {
-        let found = fleet::leader(reports)
-            .and_then(|(_, it)| Some((it.addr.clone(), it.head.as_ref()?.seq)));
-        Ok(found.ok_or_else(|| "it has no leader".to_owned()))
-    };
-    fleet.until(placement, patience, check).await
 }

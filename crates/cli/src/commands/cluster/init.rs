@@ -6,7 +6,7 @@ use anyhow::Result;
 
 use crate::admin::create;
 use crate::admin::fleet::{Fleet, Patience};
-use crate::admin::init::{init, plan};
+use crate::admin::init::{init, plan, with_catalogue};
 use crate::admin::seeding::Overrides;
 use crate::admin::topology::Topology;
 use crate::args::TlsArgs;
@@ -22,6 +22,7 @@ A topology file:
     cluster = \"prod\"
     replicas = 3     # or 1, for partitions of one lone node
     shards = 4096
+    catalogue = [\"db1:7401\", \"db2:7401\", \"db3:7401\"]   # optional: three more small nodes
 
     [zones]
     east  = [\"db1:7400\", \"db4:7400\"]
@@ -48,7 +49,7 @@ pub struct Args {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let topology = Topology::read(&args.topology)?;
     let map = if args.dry_run {
-        plan(&topology)
+        with_catalogue(plan(&topology), &topology)
     } else {
         crate::runtime::block_on(init(
             &Fleet::new(&args.tls)?,

@@ -1,7 +1,9 @@
 //! `shardroot cluster`
 
+mod add_catalogue;
 mod add_partition;
 mod add_replicas;
+mod confirm;
 mod drain;
 mod force_recover;
 mod init;
@@ -32,6 +34,10 @@ pub enum Command {
     AddPartition(add_partition::Args),
     /// Give a serving lone node two more copies
     AddReplicas(add_replicas::Args),
+    /// Give the cluster a catalogue of voters
+    AddCatalogue(add_catalogue::Args),
+    /// Let a doubtful election go on, where there is no catalogue to ask
+    Confirm(confirm::Args),
     /// Make a waiting partition go on without its missing nodes
     ForceRecover(force_recover::Args),
 }
@@ -46,6 +52,8 @@ pub fn run(command: Command, out: Output) -> Result<()> {
         Command::Replace(args) => replace::run(args, out),
         Command::AddPartition(args) => add_partition::run(args, out),
         Command::AddReplicas(args) => add_replicas::run(args, out),
+        Command::AddCatalogue(args) => add_catalogue::run(args, out),
+        Command::Confirm(args) => confirm::run(args, out),
         Command::ForceRecover(args) => force_recover::run(args, out),
     }
 }

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::{Result, anyhow};
-use shardroot_wire::pb::{ClusterMap, Placement};
+use shardroot_wire::pb::Placement;
 
 use crate::admin::archive::Archive;
 use crate::admin::create;
 use crate::admin::fleet::{Fleet, Patience};
+use crate::admin::init::with_catalogue;
 use crate::admin::restore::Restore;
 use crate::admin::topology::{Machine, Topology, check_partition};
 use crate::args::{Size, TlsArgs};
@@ -56,7 +57,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (fleet, archive) = (Fleet::new(&args.tls)?, Archive::open(&args.from)?);
     let topology = match &args.topology {
         Some(file) => Topology::read(file)?,
-        None => topology_of(&archive.map)?,
+        None => topology_of(&archive)?,
     };
     // The backups say which data has which number.
     let topology = Topology { listed: topology.partitions.len(), ..topology };
@@ -71,7 +72,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         patience: args.patience,
     };
     let (map, roots) = match args.dry_run {
-        true => (restore.plan(), restore.roots(&Vec::from_iter(0..topology.listed as u32), &[])?),
+        true => (
+            with_catalogue(restore.plan(), &topology),
+            restore.roots(&Vec::from_iter(0..topology.listed as u32), &[])?,
+        ),
         false => restore.run()?,
     };
     for placement in &map.placements {
@@ -90,7 +94,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     Ok(())
 }
 
-fn topology_of(map: &ClusterMap) -> Result<Topology> {
+fn topology_of(Archive { map, catalogue, .. }: &Archive) -> Result<Topology> {
     let machines = |Placement { partition, hosts, .. }: &Placement| {
         let machines = Vec::from_iter(hosts.iter().map(Machine::from));
         // It may have been saved in the middle of a replacement.
@@ -104,5 +108,6 @@ fn topology_of(map: &ClusterMap) -> Result<Topology> {
         shards: None,
         partitions: map.placements.iter().map(machines).collect::<Result<_>>()?,
         listed: map.placements.len(),
+        catalogue: catalogue.iter().flat_map(|it| &it.hosts).map(Machine::from).collect(),
     })
 }

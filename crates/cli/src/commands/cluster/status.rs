@@ -2,10 +2,12 @@
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use shardroot_server::cluster::map::{self, CATALOGUE};
 
 use crate::admin::census;
 use crate::admin::fleet::{Report, Seeds};
 use crate::admin::health::{self, Problem, Severity};
+use crate::admin::number;
 use crate::output::Output;
 
 /// In a cluster with more partitions than this, people see only the problems unless they ask.
@@ -16,8 +18,8 @@ pub struct Args {
     /// List every node, even in a large cluster. JSON always does
     #[arg(long)]
     all: bool,
-    /// Ask only this partition's nodes
-    #[arg(long, value_name = "N")]
+    /// Ask only this partition's nodes, or those of the `catalogue`
+    #[arg(long, value_name = "N", value_parser = number::parse)]
     partition: Option<u32>,
     /// Fail if there is any problem worse than a warning
     #[arg(long)]
@@ -33,6 +35,8 @@ struct Status {
     healthy: bool,
     problems: Vec<Problem>,
     partitions: Vec<Partition>,
+    /// Empty if the cluster has none.
+    catalogue: Vec<Node>,
 }
 
 #[derive(Serialize)]
@@ -63,7 +67,11 @@ async fn gather(seeds: &Seeds, only: Option<u32>) -> Result<Status> {
     let (fleet, mut map) = seeds.connect_within(census::PATIENCE).await?;
     if let Some(only) = only {
         map.placements.retain(|placement| placement.partition == only);
-        ensure!(!map.placements.is_empty(), "the cluster has no partition {only}");
+        ensure!(
+            !map.placements.is_empty(),
+            "the cluster has no {}",
+            map::name(only).trim_start_matches("the ")
+        );
     }
     let surveys = census::take(&fleet, &map.placements).await?;
     let (mut problems, mut partitions) = (Vec::new(), Vec::new());
@@ -75,7 +83,8 @@ async fn gather(seeds: &Seeds, only: Option<u32>) -> Result<Status> {
     problems.sort_by_key(|problem| (problem.severity, problem.partition));
     let cluster = map.cluster.unwrap_or_default().name;
     let healthy = problems.iter().all(|problem| problem.severity == Severity::Warning);
-    Ok(Status { cluster, healthy, problems, partitions })
+    let catalogue = partitions.pop_if(|it| it.partition == CATALOGUE).map_or(vec![], |it| it.nodes);
+    Ok(Status { cluster, healthy, problems, partitions, catalogue })
 }
 
 impl From<Report> for Node {
@@ -99,12 +108,14 @@ impl Status {
         let nodes: Vec<_> = self
             .partitions
             .iter()
-            .flat_map(|it| it.nodes.iter().map(|node| (it.partition, node)))
+            .flat_map(|it| it.nodes.iter().map(|node| (it.partition.to_string(), node)))
+            .chain(self.catalogue.iter().map(|node| ("catalogue".into(), node)))
             .collect();
         let problem = |Problem { severity, partition, message }: &Problem| {
             format!(
-                "{:<8}  partition {partition}: {message}",
-                format!("{severity:?}").to_uppercase()
+                "{:<8}  {}: {message}",
+                format!("{severity:?}").to_uppercase(),
+                map::name(partition.0)
             )
         };
         let mut lines: Vec<_> = self.problems.iter().map(problem).collect();
@@ -135,7 +146,7 @@ impl Status {
                     .disk_free_bytes
                     .map_or("-".into(), |it| bytesize::ByteSize(it).to_string());
                 lines.push(row([
-                    &partition.to_string(),
+                    partition,
                     &node.addr,
                     &node.zone,
                     node.role,
@@ -160,7 +171,13 @@ mod tests {
         let answer = Ok(Description { release: "9.8.7".into(), ..Description::default() });
         let nodes = vec![Node::from(Report { host: Host::default(), answer })];
         let partitions = vec![Partition { partition: 0, nodes }];
-        let status = Status { cluster: "c".into(), healthy: true, problems: vec![], partitions };
+        let status = Status {
+            cluster: "c".into(),
+            healthy: true,
+            problems: vec![],
+            partitions,
+            catalogue: vec![],
+        };
         assert!(status.text(true).ends_with("9.8.7"));
     }
 }

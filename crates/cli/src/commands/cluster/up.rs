@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use futures_util::future::join_all;
 use serde_json::json;
+use shardroot_server::cluster::map;
 
 use crate::args::StoreArgs;
 use crate::local_cluster::{LocalCluster, Node, Shape};
@@ -38,7 +39,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 /// Returns only if the cluster cannot start.
 async fn serve(cluster: &mut LocalCluster, out: Output) -> Result<()> {
     cluster.start().await?;
-    out.line_as(&json!({ "nodes": cluster.nodes }), || describe(&cluster.nodes))?;
+    let (catalogue, nodes): (Vec<_>, Vec<_>) =
+        cluster.nodes.iter().partition(|node| node.partition.0 == map::CATALOGUE);
+    out.line_as(&json!({ "nodes": nodes, "catalogue": catalogue }), || describe(&cluster.nodes))?;
     // Reaping a dead node at once lets a script see that its pid is gone.
     let reap = async |node: &mut Node| {
         if let Ok(status) = node.ended().await {
@@ -51,7 +54,7 @@ async fn serve(cluster: &mut LocalCluster, out: Output) -> Result<()> {
 
 fn describe(nodes: &[Node]) -> String {
     let line = |Node { partition, addr, pid, dir, .. }: &Node| {
-        format!("partition {partition}  {addr}  pid {pid}  {}\n", dir.display())
+        format!("{}  {addr}  pid {pid}  {}\n", map::name(partition.0), dir.display())
     };
     let lines: String = nodes.iter().map(line).collect();
     format!("{lines}\nTry `shardroot status --addr {}`. Ctrl-C stops the cluster.", nodes[0].addr)

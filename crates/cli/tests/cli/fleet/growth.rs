@@ -93,8 +93,20 @@ fn a_node_in_no_cluster_grows_under_its_clients_observers_feeds_and_backups() {
 
 #[test]
 fn a_growth_outlives_its_command_and_its_node_and_can_be_given_up() {
+    outlive_and_give_up(true);
+}
+
+#[test]
+fn with_no_catalogue_that_node_must_be_confirmed() {
+    outlive_and_give_up(false);
+}
+
+fn outlive_and_give_up(has_catalogue: bool) {
     let mut rig = Rig::blank(1, &[]);
     rig.init(1, 1).run().success();
+    if has_catalogue {
+        rig.add_catalogue();
+    }
     let mut traffic = rig.traffic();
     rig.start(1);
     // This one takes days to copy a store.
@@ -107,6 +119,9 @@ fn a_growth_outlives_its_command_and_its_node_and_can_be_given_up() {
     rig.kill(2);
     rig.kill(0);
     rig.start(0);
+    if !has_catalogue {
+        rig.confirm(0);
+    }
     traffic.flows();
 
     rig.start_all([4, 5]);

@@ -1,6 +1,7 @@
 //! Clusters of real processes, brought up as an operator would, and kept busy through faults.
 
 mod backups;
+mod catalogue;
 mod creation;
 mod damage;
 mod faults;

@@ -77,6 +77,7 @@ fn a_node_whose_growth_was_abandoned_moves_as_a_lone_one_does() {
     // Its log then ends in an election's entry.
     rig.take(1).stop(Signal::TERM);
     rig.start(1);
+    rig.confirm(1);
     rig.get(1, 1);
     rig.take(1).stop(Signal::TERM);
     copy(&rig, 4);

@@ -19,6 +19,9 @@ use crate::support::{Call, Running, Signal, eventually, shardroot, signal};
 /// The shards that [`Traffic`] writes.
 const SHARDS: u64 = 8;
 
+/// The machines that [`Rig::add_catalogue`] uses.
+pub const CATALOGUE: [usize; 3] = [13, 14, 15];
+
 /// Machine `n` is in zone `n % 3`, and [`init`](Self::init) puts it in partition `n / replicas`.
 pub struct Rig {
     // First, so that the processes end before their directories go.
@@ -101,6 +104,13 @@ impl Rig {
         assert!(self.running.insert(machine, process).is_none(), "it was running");
     }
 
+    /// The same for one that has begun to grow, and so must be confirmed.
+    pub fn start_in_doubt(&mut self, machine: usize) {
+        let process = self.serve(machine).dir(self.path(machine)).spawn();
+        assert!(self.running.insert(machine, process).is_none(), "it was running");
+        self.confirm(machine);
+    }
+
     pub fn pid(&self, machine: usize) -> u32 {
         self.running[&machine].pid()
     }
@@ -136,6 +146,24 @@ impl Rig {
         }
         fs::write(self.path("topology.toml"), text).unwrap();
         shardroot(["cluster", "init"]).args([self.path("topology.toml")])
+    }
+
+    /// `cluster add-catalogue`.
+    pub fn catalogue_on(&self, machines: [usize; 3]) -> Call {
+        let nodes = machines.map(|machine| format!("z{}={}", machine % 3, self.addr(machine)));
+        self.call(&["cluster", "add-catalogue"]).args(nodes)
+    }
+
+    pub fn add_catalogue(&mut self) {
+        self.start_all(CATALOGUE);
+        self.catalogue_on(CATALOGUE).run().success();
+    }
+
+    /// Confirms a machine, once it asks for that.
+    pub fn confirm(&self, machine: usize) {
+        let way_out = format!("`cluster confirm {}`", self.addr(machine));
+        self.status_when("it is in doubt", |status| reports(status, &way_out));
+        self.call_at(machine, &["cluster", "confirm", &self.addr(machine)]).run().success();
     }
 
     /// A command that knows the addresses of running machines.

@@ -112,7 +112,7 @@ fn a_sole_voter_answers_the_commit_that_it_has_taken_before_it_stops() {
     rig.take(0).stop(Signal::TERM);
     // Longer than a leader looks for an heir.
     rig.flags = vec!["--fsync-delay=1s".into()];
-    rig.start_alone(0);
+    rig.start_in_doubt(0);
     let mut put = rig.call_at(0, &["put", "--timeout=15s", "--shard=1", "k", "v"]).spawn();
     eventually("the commit is being written", || {
         fs::read_dir(rig.path(0).join("logs")).ok()?.next()?.ok()

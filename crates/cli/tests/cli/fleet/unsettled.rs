@@ -69,6 +69,7 @@ fn a_restore_whose_partitions_have_all_gone_on_is_finished_once() {
     let ((all, _), mut new) = (backed_up(&noise()), Rig::blank(3, &["--fetch-rate=1KiB"]));
     end_while_peers_copy(&new, restore(&new, 1, 3, all.path()));
     restart_with(&mut new, "--fsync-delay=0ms");
+    new.confirm(0);
     new.put(0, 0, "since").run().success();
     restore(&new, 1, 3, all.path()).run().success();
     assert_eq!(new.get(0, 0), "since");

@@ -1,0 +1,104 @@
+//! Gives a cluster its catalogue: the part that `init`, `restore`, `up` and `add-catalogue` share.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use shardroot_server::cluster::map::{self, CATALOGUE};
+use shardroot_wire::pb::{ClusterMap, Description, Placement};
+
+use super::census;
+use super::create::{self, Shards};
+use super::fleet::{self, ASKING, Fleet, Patience, Report};
+use super::judges::Judges;
+use super::topology::{Machine, Topology};
+
+/// Unless its first node was started with `--shards`.
+const SHARDS: Shards = Shards { asked: None, usual: Some(16) };
+
+/// Checks, before anything is created, that any nodes which `topology` has for a catalogue are ready.
+pub async fn check(fleet: &Fleet, topology: &Topology, patience: Patience) -> Result<()> {
+    meet(fleet, &topology.cluster, &topology.catalogue, patience).await.map(drop)
+}
+
+async fn meet(
+    fleet: &Fleet,
+    cluster: &str,
+    machines: &[Machine],
+    patience: Patience,
+) -> Result<Vec<Description>> {
+    let nodes = create::meet(fleet, cluster, machines, patience.timeout.0).await?;
+    if let Some(node) = nodes.iter().find(|node| node.seed.is_some_and(|seed| seed.seq > 0)) {
+        bail!("{} holds a store: start the catalogue's nodes on empty directories", node.addr);
+    }
+    Ok(nodes)
+}
+
+/// Creates the catalogue on `machines`, unless an earlier run has, and waits until it has the voters
+/// of every partition that has a leader. With `recreate` it takes the place of one that is lost.
+pub async fn add(
+    fleet: &Fleet,
+    map: &mut ClusterMap,
+    machines: &[Machine],
+    recreate: bool,
+    patience: Patience,
+) -> Result<()> {
+    let nodes =
+        meet(fleet, &map.cluster.clone().unwrap_or_default().name, machines, patience).await?;
+    let known = map.clone();
+    let create = async |judges: &Judges| {
+        judges.hear(fleet, map).await;
+        let plan = match create::earlier_run(fleet, map, machines, &nodes).await {
+            Some(earlier) if earlier.partition == CATALOGUE => earlier,
+            _ => plan(fleet, map, machines, recreate).await?,
+        };
+        if plan.version > 0 {
+            create::settled(fleet, &plan, patience, |all| all.iter().all(Report::serves)).await?;
+            fleet.spread(map).await;
+            return Ok(());
+        }
+        create::check_unplaced(map, &plan)?;
+        let founder = create::founder(&plan, &nodes)?;
+        map::merge(map, [plan]);
+        create::create(fleet, map, &[(CATALOGUE, founder)], SHARDS, false, patience).await
+    };
+    Judges::while_recreating(fleet, &known, (CATALOGUE, machines), create).await?;
+    await_lists(fleet, map, patience).await
+}
+
+/// Even the first has a generation, so that it supersedes one that `map` has missed.
+async fn plan(
+    fleet: &Fleet,
+    map: &ClusterMap,
+    machines: &[Machine],
+    recreate: bool,
+) -> Result<Placement> {
+    let old = map::placement(map, CATALOGUE);
+    if let Some(old) = old {
+        ensure!(
+            recreate && fleet::leader(&fleet.survey(old, ASKING).await).is_none(),
+            "the cluster already has {}. Swap its nodes with `cluster replace`. If it is lost, stop \
+             them, and run `cluster add-catalogue --recreate`",
+            create::placement_text(old)
+        );
+    }
+    let generation = create::generation_after(old.map_or(0, |old| old.generation));
+    Ok(create::plan(CATALOGUE, generation, machines))
+}
+
+async fn await_lists(fleet: &Fleet, map: &ClusterMap, patience: Patience) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let surveys = census::take(fleet, map::partitions(map)).await?;
+        let mut leaders = surveys.iter().filter_map(|reports| fleet::leader(reports));
+        let Some((_, late)) = leaders.find(|(_, it)| !it.unlisted.is_empty()) else {
+            return Ok(());
+        };
+        ensure!(
+            began.elapsed() < patience.timeout.0,
+            "the catalogue was created, but {} cannot list its voters: {}",
+            late.addr,
+            late.unlisted
+        );
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}

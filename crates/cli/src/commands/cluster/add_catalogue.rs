@@ -1,0 +1,37 @@
+//! `shardroot cluster add-catalogue`
+
+use anyhow::{Result, anyhow};
+use shardroot_server::cluster::map::{self, CATALOGUE};
+
+use crate::admin::fleet::{Patience, Seeds};
+use crate::admin::topology::{Machine, check_partition, parse_machine};
+use crate::admin::{catalogue, create};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+The catalogue lists each partition's voters, so that no election has to wait for `cluster confirm`.
+Its nodes are small, and may share machines with others.")]
+pub struct Args {
+    /// Three blank nodes in three zones
+    #[arg(value_name = "ZONE=HOST:PORT", required = true, value_parser = parse_machine)]
+    nodes: Vec<Machine>,
+    /// Take the place of a catalogue that is lost. The partitions' leaders fill the new one
+    #[arg(long)]
+    recreate: bool,
+    #[command(flatten)]
+    patience: Patience,
+    #[command(flatten)]
+    seeds: Seeds,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    check_partition(&args.nodes, 3).map_err(|why| anyhow!(why))?;
+    let map = crate::runtime::block_on(async {
+        let (fleet, mut map) = args.seeds.connect().await?;
+        catalogue::add(&fleet, &mut map, &args.nodes, args.recreate, args.patience).await?;
+        anyhow::Ok(map)
+    })?;
+    let placement = map::placement(&map, CATALOGUE).expect("it was just created");
+    out.line_as(&create::placement_json(placement), || create::placement_text(placement))
+}

@@ -1,0 +1,184 @@
+//! Doubtful elections, with a catalogue to ask and without one.
+
+use std::fs;
+
+use serde_json::Value;
+use shardroot_server::cluster::seat_of;
+
+use super::growth::add_replicas;
+use super::rig::{CATALOGUE, Rig, copy_dir, faults, reports};
+use crate::support::{Call, eventually};
+
+/// A restart of all that comes with a lost disk.
+fn lose_power_and_a_disk(rig: &mut Rig, machines: [usize; 3]) {
+    machines.into_iter().for_each(|machine| rig.kill(machine));
+    fs::remove_dir_all(rig.path(machines[2])).unwrap();
+    rig.start_all(machines);
+}
+
+fn confirm(rig: &Rig, machine: usize) -> Call {
+    rig.call(&["cluster", "confirm", &rig.addr(machine)])
+}
+
+fn await_doubt(rig: &Rig, why: &str) -> Value {
+    rig.status_when(why, |it| reports(it, why) && reports(it, "`cluster confirm 127."))
+}
+
+/// Puts a copy of a directory in the place of a stopped machine's.
+fn put_back(rig: &mut Rig, copy: &str, machine: usize) {
+    fs::remove_dir_all(rig.path(machine)).unwrap();
+    copy_dir(&rig.path(copy), &rig.path(machine));
+}
+
+#[test]
+fn with_no_catalogue_a_lost_disk_in_a_restart_of_all_waits_to_be_confirmed() {
+    let mut rig = Rig::three(&[]);
+    let mut traffic = rig.traffic();
+    lose_power_and_a_disk(&mut rig, [0, 1, 2]);
+    await_doubt(&rig, "no catalogue");
+    assert_eq!(seat_of(&rig.path(2)), None);
+    rig.kill(1);
+    confirm(&rig, 1).run().fails_with("Start it first");
+    rig.status_when("it is missed", |it| reports(it, "waiting for node"));
+    confirm(&rig, 0).run().fails_with("waiting for node");
+    rig.start(1);
+    await_doubt(&rig, "no catalogue");
+    assert!(confirm(&rig, 0).run().success().stderr.contains("may be lost"));
+    // A new epoch would end it.
+    traffic.flows();
+    assert!(confirm(&rig, 0).run().success().stderr.contains("nothing was confirmed"));
+    rig.check(traffic);
+}
+
+#[test]
+fn with_a_catalogue_it_heals_and_only_that_election_waits_for_the_catalogue() {
+    let mut rig = Rig::three(&[]);
+    let mut traffic = rig.traffic();
+    rig.add_catalogue();
+    lose_power_and_a_disk(&mut rig, [0, 1, 2]);
+    traffic.flows();
+    rig.healthy();
+
+    (0..3).chain(CATALOGUE).for_each(|machine| rig.kill(machine));
+    rig.start_all(0..3);
+    traffic.flows();
+    rig.status_when("promotions wait", |it| reports(it, "no node can gain a vote"));
+    lose_power_and_a_disk(&mut rig, [1, 2, 0]);
+    await_doubt(&rig, "the catalogue does not answer");
+    rig.start_all(CATALOGUE);
+    traffic.flows();
+    rig.check(traffic);
+}
+
+#[test]
+fn the_catalogue_is_confirmed_recovered_and_recreated_and_is_filled_again_each_time() {
+    let mut rig = Rig::three(&[]);
+    let mut traffic = rig.traffic();
+    rig.add_catalogue();
+    lose_power_and_a_disk(&mut rig, CATALOGUE);
+    let status = await_doubt(&rig, "no catalogue");
+    assert!(faults(&status).iter().all(|it| it["severity"] != "critical"), "{status}");
+    assert_eq!(confirm(&rig, CATALOGUE[0]).run().success().last()["partition"], "catalogue");
+    rig.healthy();
+
+    let mut heals = |rig: &mut Rig| {
+        rig.healthy();
+        lose_power_and_a_disk(rig, [0, 1, 2]);
+        traffic.flows();
+        rig.healthy();
+    };
+    CATALOGUE[1..].iter().for_each(|&machine| rig.destroy(machine));
+    let force = ["cluster", "force-recover", "--partition=catalogue", "--accept-data-loss"];
+    let seq = eventually("a recovery", || rig.call(&force).run().lines().pop())["seq"].as_u64();
+    rig.start_all([CATALOGUE[1], CATALOGUE[2]]);
+    rig.status_when("it is filled", |it| it["catalogue"][0]["seq"].as_u64() > seq);
+    heals(&mut rig);
+
+    CATALOGUE.into_iter().for_each(|machine| rig.destroy(machine));
+    rig.start_all(CATALOGUE);
+    rig.catalogue_on(CATALOGUE).run().fails_with("--recreate");
+    rig.catalogue_on(CATALOGUE).args(["--recreate"]).run().success();
+    heals(&mut rig);
+    rig.check(traffic);
+}
+
+#[test]
+fn an_old_disk_among_former_members_neither_leads_nor_seats_them() {
+    for has_catalogue in [true, false] {
+        let mut rig = Rig::three(&[]);
+        if has_catalogue {
+            rig.add_catalogue();
+        }
+        (0..3).for_each(|machine| rig.kill(machine));
+        copy_dir(&rig.path(0), &rig.path("old"));
+        rig.start_all(0..5);
+        rig.healthy();
+        rig.kill(1);
+        for (old, new) in [(1, 3), (2, 4)] {
+            rig.call_at(0, &["cluster", "replace", &rig.addr(old), &rig.addr(new)]).run().success();
+        }
+        rig.destroy(2);
+        rig.put(0, 0, "new").run().success();
+        rig.status_when("all is listed", |it| faults(it).is_empty());
+        [0, 3, 4].into_iter().for_each(|machine| rig.kill(machine));
+        put_back(&mut rig, "old", 0);
+        rig.start_all(0..3);
+        let get = rig.call_at(0, &["get", "--timeout=6s", "--shard=1", "k"]).run();
+        assert!(!get.status.success() && get.lines().is_empty(), "an old disk has answered");
+        assert_eq!(seat_of(&rig.path(2)), None);
+        if has_catalogue {
+            confirm(&rig, 0).run().fails_with("has been replaced");
+        }
+        rig.kill(1);
+        rig.start_all(3..5);
+        assert_eq!(rig.get(3, 0), "new");
+    }
+}
+
+#[test]
+fn a_lone_node_asks_the_catalogue_whether_it_has_grown() {
+    let mut rig = Rig::blank(3, &[]);
+    rig.init(1, 1).run().success();
+    rig.add_catalogue();
+    rig.put(0, 0, "old").run().success();
+    [0].into_iter().chain(CATALOGUE).for_each(|machine| rig.kill(machine));
+    copy_dir(&rig.path(0), &rig.path("old"));
+    rig.start(0);
+    await_doubt(&rig, "the catalogue does not answer");
+    confirm(&rig, 0).run().success();
+    assert_eq!(rig.get(0, 0), "old");
+    rig.kill(0);
+    rig.start_all([0].into_iter().chain(CATALOGUE));
+    rig.put(0, 0, "new").run().success();
+
+    add_replicas(&rig, 0, [1, 2]).run().success();
+    (0..3).for_each(|machine| rig.kill(machine));
+    rig.serve(0).dir(rig.path("old")).args(["--cluster", "test"]).run().fails_with("has grown");
+}
+
+#[test]
+fn init_makes_a_catalogue_that_is_no_partition() {
+    let mut rig = Rig::blank(7, &[]);
+    let init = |rig: &Rig| {
+        let (init, file) = (rig.init(1, 3), rig.path("topology.toml"));
+        let addrs = CATALOGUE.map(|machine| rig.addr(machine));
+        let text = format!("catalogue = {addrs:?}\n{}", fs::read_to_string(&file).unwrap());
+        fs::write(file, text).map(|()| init).unwrap()
+    };
+    init(&rig).args(["--timeout=1s"]).run().fails_with("nothing was changed");
+    assert_eq!(seat_of(&rig.path(0)), None);
+    rig.start_all(CATALOGUE);
+    for _ in 0..2 {
+        assert_eq!(init(&rig).run().success().last()["partition"], "catalogue");
+    }
+    rig.catalogue_on([3, 4, 5]).args(["--recreate"]).run().fails_with("already has the catalogue");
+    let added = rig.call(&["cluster", "add-partition", &format!("z={}", rig.addr(3))]).run();
+    assert_eq!(added.success().last()["partition"], 1);
+    rig.put(CATALOGUE[0], 1, "v").run().success();
+    assert!(!rig.put(CATALOGUE[0], u32::MAX, "v").args(["--timeout=2s"]).run().status.success());
+    rig.call(&["cluster", "replace", &rig.addr(CATALOGUE[0]), &rig.addr(6)]).run().success();
+    rig.destroy(CATALOGUE[0]);
+    let status = rig.healthy();
+    let count = |field: &str| status[field].as_array().unwrap().len();
+    assert_eq!((count("partitions"), count("catalogue")), (2, 3));
+}

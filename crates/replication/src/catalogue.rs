@@ -1,0 +1,85 @@
+//! What a cluster's catalogue holds for one partition, and how a replica asks for it.
+//!
+//! The list names every node that votes, or could come to without another write to the catalogue.
+//! A leader adds a node before it proposes its promotion, and takes it off once its demotion is saved.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use shardroot_store::Bytes;
+
+use crate::driver::News;
+use crate::log::Position;
+use crate::{Input, Internal, Member, NodeId};
+
+/// A partition's possible voters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterList {
+    /// An entry that its leader had saved, in its own term.
+    pub(crate) saved: Position,
+    /// Counts that leader's lists.
+    pub(crate) serial: u64,
+    pub(crate) voters: Vec<Member>,
+    /// The nodes whose removal is saved.
+    pub(crate) removed: BTreeSet<NodeId>,
+}
+
+/// What the catalogue says of a partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Listing {
+    /// Its latest list, as of some moment after the question was asked.
+    Listed(VoterList),
+    /// It has none.
+    Unlisted,
+    /// It gave no answer, for this reason. An offer may still reach it.
+    Unreachable(String),
+}
+
+/// A replica's question to the catalogue. Each must get its [answer](Self::answer) within seconds.
+#[derive(Debug)]
+pub struct Question {
+    /// A list for the catalogue to take first, if that [outranks](VoterList::outranks) its own.
+    pub offer: Option<VoterList>,
+    pub(crate) incarnation: u64,
+    pub(crate) ticket: u64,
+}
+
+impl VoterList {
+    /// The list of a lone node. That of any leader outranks it.
+    pub fn alone(member: Member) -> Self {
+        Self { voters: vec![member], ..Self::default() }
+    }
+
+    /// Whether it takes the place of `other`. A later epoch has later terms, so this fences both.
+    pub fn outranks(&self, other: &Self) -> bool {
+        (self.saved.term, self.serial) > (other.saved.term, other.serial)
+    }
+
+    /// Whether `id` may vote.
+    pub fn names(&self, id: NodeId) -> bool {
+        self.voters.iter().any(|voter| voter.id == id)
+    }
+
+    /// Whether `id` has left the partition for good.
+    pub fn has_removed(&self, id: NodeId) -> bool {
+        self.removed.contains(&id)
+    }
+
+    /// Its bytes, on the network and in the catalogue's store.
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a list always serializes").into()
+    }
+
+    /// The other way.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+impl Question {
+    /// What to give the replica that asked.
+    pub fn answer(self, listing: Listing) -> Input {
+        let Self { incarnation, ticket, .. } = self;
+        Input::Internal(Internal { incarnation, news: News::Listing { ticket, listing } })
+    }
+}

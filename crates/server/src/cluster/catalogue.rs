@@ -1,0 +1,146 @@
+//! The catalogue: a partition that holds facts about the others, and takes no caller's commit.
+//!
+//! Each kind of fact has a prefix of keys. So far there is one, `voters/`. Its keys name the
+//! catalogue's own epoch, since a forced recovery may bring back a list that has been replaced. The
+//! catalogue then has no lists until their leaders repeat them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use prost::Message;
+use shardroot_replication::{Listing, VoterList};
+use shardroot_store::{Commit, Expect};
+use shardroot_wire::pb::peer_client::PeerClient;
+use shardroot_wire::pb::{self, ClusterMap, Seat, VotersRequest};
+use shardroot_wire::{Malformed, status_of};
+use tokio::time::timeout;
+use tonic::{Code, Status};
+
+use super::control::refusal_status;
+use super::map::{self, CATALOGUE};
+use super::{Shared, blocking, seat};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The catalogue that the node in `seat` can ask. Its own nodes have none.
+pub fn find<'a>(map: &'a ClusterMap, seat: &Seat) -> Option<&'a pb::Placement> {
+    map::placement(map, CATALOGUE)
+        .filter(|_| seat.partition != CATALOGUE && map.cluster == seat.cluster)
+}
+
+impl Shared {
+    /// Tells the replica if the map names a catalogue for it.
+    pub(super) fn look_for_catalogue(&self) {
+        if let Some(seat) = self.seat.get()
+            && let Some(catalogue) = find(&self.map.load(), seat)
+        {
+            self.process.note_catalogue(catalogue.generation);
+        }
+    }
+}
+
+/// Offers the catalogue in `map` a list for the partition of `seat`, and gives what it then has.
+/// Any of its nodes can read and only its leader can write, so all are asked at once.
+pub async fn ask(
+    shared: &Shared,
+    map: &ClusterMap,
+    seat: &Seat,
+    offer: Option<&VoterList>,
+) -> Listing {
+    let list = offer.map(VoterList::encode).unwrap_or_default();
+    let offer = Some(pb::Voters { generation: seat.generation, list });
+    let request = VotersRequest { cluster: seat.cluster.clone(), partition: seat.partition, offer };
+    let call = async |addr: &str| {
+        let mut node = PeerClient::new(shared.dial(addr)?);
+        let answer = timeout(CALL_TIMEOUT, node.exchange_voters(request.clone())).await;
+        list_in(answer.map_err(|_| Status::unavailable("it did not answer"))??.get_ref())
+    };
+    let mut calls = FuturesUnordered::new();
+    for host in find(map, seat).map_or(&[][..], |catalogue| &catalogue.hosts) {
+        calls.push(call(&host.addr));
+    }
+    let mut why = "see `cluster status`".to_owned();
+    while let Some(answer) = calls.next().await {
+        match answer {
+            Ok(list) => return list.map_or(Listing::Unlisted, Listing::Listed),
+            Err(status) if status.code() == Code::FailedPrecondition => {
+                why = status.message().into()
+            }
+            Err(status) => tracing::debug!("a node of the catalogue gave no list: {status}"),
+        }
+    }
+    Listing::Unreachable(why)
+}
+
+/// The other side of [`ask`].
+pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::Voters, Status> {
+    let VotersRequest { cluster, partition, offer } = request;
+    let seat = shared.seat()?;
+    seat::check(seat, &Seat { cluster, partition: CATALOGUE, ..seat.clone() })?;
+    let offer = offer.ok_or(Malformed("a request for voters names a generation"))?;
+    shared.inbox()?.read_barrier().await.map_err(refusal_status)?;
+    let store = shared.view.borrow().serving().cloned();
+    let store = store.ok_or_else(|| Status::unavailable("it has stopped serving"))?;
+
+    let epoch = store.info().epoch;
+    let (store, key) = (store.in_epoch(epoch), format!("voters/{epoch}/{partition}"));
+    let shard = partition % store.shards();
+    let (reader, wanted) = (store.clone(), key.clone());
+    let found = blocking(move || reader.get(shard, wanted)).await.map_err(status_of)?;
+    let unchanged = found.as_ref().map_or(Expect::Absent, |found| Expect::Version(found.version));
+    let held = pb::Voters::decode(found.map(|found| found.value).unwrap_or_default());
+    let held = held.map_err(|error| Status::data_loss(error.to_string()))?;
+
+    let latest = later(partition, &held, &offer)?;
+    if *latest != held && !latest.list.is_empty() {
+        let commit = Commit::new().when(shard, key.clone(), unchanged);
+        let saved = store.commit_async(commit.put(shard, key, latest.encode_to_vec())).await;
+        saved.map_err(|error| Status::unavailable(error.to_string()))?;
+    }
+    Ok(latest.clone())
+}
+
+/// Fences a write by the partition's generation, and within that by its epoch and term.
+fn later<'a>(
+    partition: u32,
+    held: &'a pb::Voters,
+    offer: &'a pb::Voters,
+) -> Result<&'a pb::Voters, Status> {
+    if held.generation > offer.generation {
+        let why = format!("partition {partition} was created again on other nodes");
+        return Err(Status::failed_precondition(why));
+    }
+    Ok(match (list_in(held)?.filter(|_| held.generation == offer.generation), list_in(offer)?) {
+        (Some(old), new) if !new.as_ref().is_some_and(|new| new.outranks(&old)) => held,
+        _ => offer,
+    })
+}
+
+fn list_in(voters: &pb::Voters) -> Result<Option<VoterList>, Status> {
+    let decode = || VoterList::decode(&voters.list).ok_or(Malformed("that is no list of voters"));
+    Ok((!voters.list.is_empty()).then(decode).transpose()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::driver::member;
+    use super::*;
+
+    #[test]
+    fn a_list_counts_only_in_its_own_generation() {
+        let of = |generation, id| {
+            let list = VoterList::alone(member(pb::Host { id, ..pb::Host::default() })).encode();
+            pb::Voters { generation, list }
+        };
+        let read = |generation| pb::Voters { generation, ..pb::Voters::default() };
+        let held = of(5, 1);
+        for (offer, latest) in
+            [(read(5), of(5, 1)), (of(5, 2), of(5, 1)), (read(6), read(6)), (of(6, 2), of(6, 2))]
+        {
+            assert_eq!(*later(0, &held, &offer).unwrap(), latest);
+        }
+        assert!(later(0, &held, &of(4, 2)).unwrap_err().message().contains("created again"));
+    }
+}
