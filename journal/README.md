@@ -48,6 +48,8 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [cached-is-not-durable](cached-is-not-durable.md) | What a restart may not believe after a failed sync |
 | [directory](directory.md) | A directory that changes under its writer |
 | [format-2](format-2.md) | Changing the format after a release |
+| [format-3](format-3.md) | Frozen shapes, and versions in records |
+| [lines](lines.md) | Proving that a store passed through a root once its history is gone |
 
 ## Observers and backups
 

@@ -1,6 +1,6 @@
 # 467. A run that could not be listed hid a swap from a paused observer
 
-Status: partly fixed
+Status: fixed
 Found by: a reading of the fixed entries
 Last fix tried by: the tester of the store's fixes, who ran it in part
 
@@ -18,6 +18,5 @@ of 1,000 an observer then took a restart for a swap. That was undone. Failing th
 
 **Cost.** One more listing when a run is listed, and when an observer meets a new run.
 
-Known issue: if a lone node starts on an older copy of a crashed directory, on a disk where it cannot even make an empty file, and commits and crashes before its first checkpoint, an observer that sleeps until history has passed its root can miss the swap. One that may not list the top folder can miss it on any full disk. Open observers anew after you put a directory back.
-
-Expected to fail: testing/sim/tests/observer/swaps.rs::a_copy_is_noticed_though_its_first_run_could_make_no_file_and_crashed
+**The root fix.** A node that could make no file, and crashed before its first checkpoint, still left no trace. Format 3 has a [line](../lines.md) in each record, so a run that commits cannot
+go unlisted. `runs` and the empty files are gone. `a_copy_is_noticed_though_its_first_run_could_make_no_file_and_crashed` was expected to fail, and passes.

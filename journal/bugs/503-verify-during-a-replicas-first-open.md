@@ -1,6 +1,6 @@
 # 503. `verify` can call a sound replica damaged after its upgrade
 
-Status: open
+Status: fixed
 Found by: the tester of the closing fixes
 
 **How it showed.** A replica of 0.2.0 had a gap in its history behind a reader's pin. For about 20 ms of its first open, `verify` named that gap as a lost segment. If the node was killed
@@ -8,8 +8,9 @@ just then, it went on doing so. The fixes of 468 and 499 caused it.
 
 **Cause.** The open makes the ballast, which says that this release has written there, before it marks the gap.
 
-**What failed.** No fix was built: it was found after the code was frozen. Left to try: mark the gap first. Neither fix is undone, since without them `verify` passes history that is really lost.
+**Fix.** The manifest's version says whether gaps are marked, and no file's presence does. The upgrade marks the gap before it publishes its manifest.
 
-Known issue: `verify` can name a lost segment in a sound replica whose history has a gap that 0.2.0 left behind a reader's snapshot: during its first open after the upgrade, or until that snapshot ends if the open crashed. End long reads before you upgrade a node.
+**Test.** `upgrade::interrupted::a_gap_that_a_release_left_for_a_pin_is_no_damage_at_any_step_of_the_upgrade` verifies a store of 0.2.0 before each changing call of its first open.
+`wrong/verify-during-a-replicas-first-open` now runs the real 0.2.0. It showed the fault before the fix and holds after it, also with `crash`.
 
-Expected to fail: wrong/verify-during-a-replicas-first-open (race)
+**Cost.** Format 2 does not say which release wrote it. So a segment that a store of 0.3.0 lost behind a pin is excused too, with a warning at the upgrade.
